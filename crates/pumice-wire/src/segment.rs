@@ -1,0 +1,128 @@
+//! The parsed value of a TCP header, without ports and without the session option.
+
+use core::ops::{Add, AddAssign, Sub};
+
+use arrayvec::ArrayVec;
+
+/// The session option takes 16 of TCP's 40 option bytes, which leaves room for two blocks.
+pub const MAX_SACK_BLOCKS: usize = 2;
+
+/// A TCP sequence number. Arithmetic wraps, and comparisons are modulo 2^32 (RFC 9293, 3.4).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SequenceNumber(pub u32);
+
+impl SequenceNumber {
+    /// Whether `self` is less than 2^31 behind `other`.
+    #[inline]
+    pub const fn is_before(self, other: Self) -> bool {
+        (self.0.wrapping_sub(other.0) as i32) < 0
+    }
+
+    /// Whether `other` is before `self`.
+    #[inline]
+    pub const fn is_after(self, other: Self) -> bool {
+        other.is_before(self)
+    }
+}
+
+impl Add<u32> for SequenceNumber {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, count: u32) -> Self {
+        Self(self.0.wrapping_add(count))
+    }
+}
+
+impl AddAssign<u32> for SequenceNumber {
+    #[inline]
+    fn add_assign(&mut self, count: u32) {
+        *self = *self + count;
+    }
+}
+
+impl Sub<u32> for SequenceNumber {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, count: u32) -> Self {
+        Self(self.0.wrapping_sub(count))
+    }
+}
+
+impl Sub for SequenceNumber {
+    /// The distance from `earlier` forward to `self`, modulo 2^32.
+    type Output = u32;
+
+    #[inline]
+    fn sub(self, earlier: Self) -> u32 {
+        self.0.wrapping_sub(earlier.0)
+    }
+}
+
+bitflags::bitflags! {
+    /// The control bits of a TCP header.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct TcpFlags: u8 {
+        /// No more data from the sender.
+        const FIN = 0x01;
+        /// Synchronize sequence numbers.
+        const SYN = 0x02;
+        /// Reset the connection.
+        const RST = 0x04;
+        /// Push the data to the application.
+        const PSH = 0x08;
+        /// The acknowledgment field is significant.
+        const ACK = 0x10;
+    }
+}
+
+/// One received range of a SACK option (RFC 2018).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SackBlock {
+    /// The first sequence number of the range.
+    pub start: SequenceNumber,
+    /// The sequence number after the last one of the range.
+    pub end: SequenceNumber,
+}
+
+/// The fields of a TCP header that a TCP state machine reads and writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SegmentHeader {
+    /// The sequence number of the SYN or of the first payload byte.
+    pub sequence: SequenceNumber,
+    /// The next sequence number that the sender expects. Significant with [`TcpFlags::ACK`].
+    pub acknowledgment: SequenceNumber,
+    /// The control bits.
+    pub flags: TcpFlags,
+    /// The receive window, before scaling.
+    pub window: u16,
+    /// The MSS option of a SYN: the largest payload beside the session option and no other.
+    pub max_segment_size: Option<u16>,
+    /// The window scale option of a SYN.
+    pub window_scale: Option<u8>,
+    /// Whether a SYN has the SACK-permitted option.
+    pub sack_permitted: bool,
+    /// The blocks of the SACK option of a segment without SYN.
+    pub sack_blocks: ArrayVec<SackBlock, MAX_SACK_BLOCKS>,
+}
+
+impl SegmentHeader {
+    /// The sequence number after this segment, counting SYN, `payload_length` bytes and FIN.
+    #[inline]
+    pub fn get_end_sequence(&self, payload_length: usize) -> SequenceNumber {
+        let control_count = (self.flags & (TcpFlags::SYN | TcpFlags::FIN))
+            .bits()
+            .count_ones();
+        self.sequence + (payload_length as u32 + control_count)
+    }
+
+    /// The bytes that the SACK option takes from the MSS, padding included.
+    #[inline]
+    pub fn get_sack_option_length(&self) -> usize {
+        match self.sack_blocks.len() {
+            0 => 0,
+            block_count => 4 + 8 * block_count,
+        }
+    }
+}
