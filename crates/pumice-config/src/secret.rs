@@ -1,0 +1,85 @@
+//! Files that only their owner may access.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+
+use crate::ConfigError;
+use crate::load::{open_file, parse_toml, read_text};
+
+/// What [`write_secret_file`] does if its `path` exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExistingFile {
+    /// Return an error and leave the file unchanged.
+    Refuse,
+    /// Replace the file.
+    Replace,
+}
+
+/// Like [`crate::load_toml`], but refuses a file that its group or other users may access.
+pub fn load_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let file = open_file(path)?;
+    let metadata = file
+        .metadata()
+        .map_err(|error| ConfigError::for_file(path, error))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let cause = format_args!(
+            "mode {mode:04o} gives other users access to this secret; run `chmod 600` on it"
+        );
+        return Err(ConfigError::for_file(path, cause));
+    }
+    parse_toml(&read_text(file, path)?, path)
+}
+
+/// Writes `contents` to `path` with mode 0600, atomically and durably.
+pub fn write_secret_file(
+    path: &Path,
+    contents: &str,
+    existing_file: ExistingFile,
+) -> Result<(), ConfigError> {
+    write_atomically(path, contents, existing_file)
+        .map_err(|error| ConfigError::for_file(path, format_args!("cannot write: {error}")))
+}
+
+fn write_atomically(path: &Path, contents: &str, existing_file: ExistingFile) -> io::Result<()> {
+    let directory = path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."));
+    let mut file = tempfile::Builder::new()
+        .permissions(PermissionsExt::from_mode(0o600))
+        .tempfile_in(directory)?;
+    file.write_all(contents.as_bytes())?;
+    file.as_file().sync_all()?;
+    match existing_file {
+        ExistingFile::Refuse => file.persist_noclobber(path)?,
+        ExistingFile::Replace => file.persist(path)?,
+    };
+    File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn secret_is_private_and_replaced_only_on_request() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("secret.toml");
+        let load_value = || load_secret_toml::<toml::Table>(&path).map(|table| table["a"].clone());
+
+        write_secret_file(&path, "a = 1", ExistingFile::Refuse).unwrap();
+        assert!(write_secret_file(&path, "a = 2", ExistingFile::Refuse).is_err());
+        assert_eq!(load_value(), Ok(1.into()));
+        write_secret_file(&path, "a = 3", ExistingFile::Replace).unwrap();
+        assert_eq!(load_value(), Ok(3.into()));
+        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+        assert!(load_value().unwrap_err().cause.contains("mode 0640"));
+    }
+}

@@ -1,0 +1,165 @@
+//! Value types that several files share.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::de::{self, DeserializeOwned, IntoDeserializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A duration written with a unit, such as `"2s"`, `"2000ms"` or `"1h 30m"`, in any letter case.
+/// Zero needs no unit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConfigDuration(pub Duration);
+
+impl From<Duration> for ConfigDuration {
+    fn from(duration: Duration) -> Self {
+        Self(duration)
+    }
+}
+
+impl From<ConfigDuration> for Duration {
+    fn from(duration: ConfigDuration) -> Self {
+        duration.0
+    }
+}
+
+impl FromStr for ConfigDuration {
+    type Err = humantime::DurationError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        humantime::parse_duration(&text.trim().to_lowercase()).map(Self)
+    }
+}
+
+impl fmt::Display for ConfigDuration {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_duration(self.0).fmt(formatter)
+    }
+}
+
+/// A non-empty range of ports above 0, written `"1024-65535"`, or one port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PortRange(pub RangeInclusive<u16>);
+
+impl FromStr for PortRange {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        match (first.trim().parse(), last.trim().parse()) {
+            (Ok(first @ 1..), Ok(last)) if first <= last => Ok(Self(first..=last)),
+            _ => Err("ports must be 1 to 65535, the lower one first"),
+        }
+    }
+}
+
+impl fmt::Display for PortRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.0.start(), self.0.end())
+    }
+}
+
+/// Parses a string, or the digits of an integer, with [`FromStr`].
+struct TextVisitor<T>(&'static str, PhantomData<T>);
+
+impl<T: FromStr<Err: fmt::Display>> de::Visitor<'_> for TextVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.0)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(|error| {
+            E::custom(format_args!("expected {}, found {text:?}: {error}", self.0))
+        })
+    }
+
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<T, E> {
+        self.visit_str(&number.to_string())
+    }
+}
+
+macro_rules! implement_serde_as_text {
+    ($type:ty, $expected:literal) => {
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                deserializer.deserialize_any(TextVisitor($expected, PhantomData))
+            }
+        }
+    };
+}
+
+implement_serde_as_text!(ConfigDuration, "a duration with a unit, such as \"2s\"");
+implement_serde_as_text!(PortRange, "a port range, such as \"1024-65535\"");
+
+/// For `#[serde(deserialize_with)]`: reads, in any letter case, an enum whose serialized variant
+/// names are lower case.
+pub fn deserialize_ignoring_case<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    parse_variant(&String::deserialize(deserializer)?)
+}
+
+/// [`deserialize_ignoring_case`] for an optional field, which also needs `#[serde(default)]`.
+pub fn deserialize_option_ignoring_case<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    Option::<String>::deserialize(deserializer)?
+        .map(|name| parse_variant(&name))
+        .transpose()
+}
+
+fn parse_variant<T: DeserializeOwned, E: de::Error>(name: &str) -> Result<T, E> {
+    T::deserialize(name.trim().to_lowercase().into_deserializer())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(rename_all = "kebab-case")]
+    enum Steering {
+        EcmpModulo,
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Document {
+        #[serde(deserialize_with = "deserialize_ignoring_case")]
+        steering: Steering,
+        start: ConfigDuration,
+        stop: ConfigDuration,
+        ports: PortRange,
+    }
+
+    #[test]
+    fn values_parse_as_typed_and_round_trip() {
+        let text = "steering = 'ECMP-Modulo'\nstart = 0\nstop = '1.5 S'\nports = '10 - 20'";
+        let expected = Document {
+            steering: Steering::EcmpModulo,
+            start: Duration::ZERO.into(),
+            stop: Duration::from_millis(1500).into(),
+            ports: PortRange(10..=20),
+        };
+        assert_eq!(toml::from_str(text).as_ref(), Ok(&expected));
+        let serialized = toml::to_string(&expected).unwrap();
+        assert_eq!(toml::from_str(&serialized), Ok(expected));
+    }
+
+    #[test]
+    fn invalid_port_ranges_are_refused() {
+        for text in ["0-10", "20-10", "1-65536", "", "1-2-3"] {
+            assert!(text.parse::<PortRange>().is_err(), "{text}");
+        }
+    }
+}
