@@ -1,0 +1,43 @@
+//! Batched UDP and the other raw Linux system calls of Pumice. Nothing here needs privileges.
+//!
+//! ```
+//! use pumice_io::{ReceiveBatch, SendBatch, SocketOptions, Transmit, UdpSocket, wait_readable};
+//! use std::os::fd::AsFd;
+//!
+//! let socket = UdpSocket::bind("127.0.0.1:0".parse()?, SocketOptions::default())?;
+//! let transmit = Transmit {
+//!     destination: socket.local_address(),
+//!     payload: b"datagram",
+//!     is_coalescible: false,
+//! };
+//! assert_eq!(SendBatch::new().send(&socket, [transmit]).sent_count, 1);
+//!
+//! wait_readable([socket.as_fd()], None)?;
+//! let mut batch = ReceiveBatch::new(64, 2048);
+//! assert_eq!(batch.receive(&socket)?, 1);
+//! for (source, payload) in batch.iter() {
+//!     assert_eq!((source, payload), (socket.local_address(), &b"datagram"[..]));
+//! }
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+#![allow(unsafe_code)]
+
+mod clock;
+mod message;
+mod poll;
+mod process;
+mod receive;
+mod send;
+mod socket;
+mod socket_group;
+
+pub use clock::read_clock;
+pub use poll::{Poller, Waker, wait_readable};
+pub use process::{
+    ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,
+    send_signal,
+};
+pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
+pub use send::{SendBatch, SendReport, Transmit};
+pub use socket::{ReceiveQueueStatus, SocketOptions, UdpSocket};
+pub use socket_group::{MAX_WORKER_COUNT, WorkerSockets, bind_socket_group};

@@ -1,0 +1,67 @@
+//! Child processes and resource limits.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+pub use rustix::process::Signal;
+use rustix::process::{self, Pid, Resource};
+
+/// Makes the kernel send SIGKILL to the process of `command` when its parent ends.
+///
+/// The parent is the *thread* that spawns the command, so that thread must outlive the child.
+pub fn kill_on_parent_exit(command: &mut Command) -> &mut Command {
+    let parent_id = process::getpid();
+    let set_signal = move || {
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        if process::getppid() != Some(parent_id) {
+            // The parent ended before the signal was set.
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        Ok(())
+    };
+    // SAFETY: the closure makes two system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(set_signal) }
+}
+
+/// Sends `signal` to `child`. Does nothing if `child` has exited, as its id may be in use again.
+pub fn send_signal(child: &mut Child, signal: Signal) -> io::Result<()> {
+    if child.try_wait()?.is_none() {
+        process::kill_process(Pid::from_child(child), signal)?;
+    }
+    Ok(())
+}
+
+/// Raises this process's soft limit of open files to the hard limit.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    let mut limit = process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(process::setrlimit(Resource::Nofile, limit)?)
+}
+
+/// What this process has used so far.
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceUsage {
+    /// User and kernel time of all threads.
+    pub cpu_time: Duration,
+    /// The largest resident set. Linux carries it over `exec`, so it is at least the resident set
+    /// that the parent had when it spawned this process.
+    pub peak_resident_bytes: u64,
+}
+
+/// Reads this process's resource usage.
+pub fn get_resource_usage() -> ResourceUsage {
+    // SAFETY: `rusage` holds only integers, and the kernel writes one `rusage`.
+    let usage = unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        usage
+    };
+    let convert_time =
+        |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    ResourceUsage {
+        cpu_time: convert_time(usage.ru_utime) + convert_time(usage.ru_stime),
+        peak_resident_bytes: usage.ru_maxrss as u64 * 1024,
+    }
+}

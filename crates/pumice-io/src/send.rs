@@ -1,0 +1,223 @@
+//! Batched sending with `sendmmsg` and UDP segmentation offload (GSO).
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use crate::message::{ControlMessage, EMPTY_HEADER, RawAddress, Scratch};
+use crate::socket::{UdpSocket, check_result};
+use crate::socket_group::STEERING_HEADER_BYTES;
+
+/// Messages in one system call. A longer input takes several calls.
+const MAX_MESSAGE_COUNT: usize = 256;
+/// `UDP_MAX_SEGMENTS` of the oldest kernels that have GSO.
+const MAX_SEGMENT_COUNT: usize = 64;
+/// A GSO run must fit in one IP packet, headers included.
+const MAX_RUN_BYTES: usize = 65_000;
+
+/// One datagram to send.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmit<'a> {
+    /// The receiver.
+    pub destination: SocketAddr,
+    /// The UDP payload.
+    pub payload: &'a [u8],
+    /// Allows GSO with adjacent coalescible datagrams that have the same destination, the same
+    /// first 4 bytes and the same length. The last of a run may be shorter.
+    pub is_coalescible: bool,
+}
+
+/// The outcome of [`SendBatch::send`], in datagrams.
+#[derive(Debug, Default)]
+pub struct SendReport {
+    /// Accepted by the kernel.
+    pub sent_count: usize,
+    /// Dropped because the send buffer was full or the kernel refused them.
+    pub dropped_count: usize,
+    /// The cause of the last drop.
+    pub last_error: Option<io::Error>,
+}
+
+/// Reusable state for sending. One batch can serve many sockets, and it copies no payload.
+#[derive(Default)]
+pub struct SendBatch {
+    messages: Vec<Message>,
+    vectors: Vec<Scratch<libc::iovec>>,
+    headers: Vec<Scratch<libc::mmsghdr>>,
+}
+
+struct Message {
+    destination: RawAddress,
+    segment_length: ControlMessage<u16>,
+    /// The datagrams of this message, as indices into `SendBatch::vectors`.
+    vector_range: Range<usize>,
+}
+
+/// The last message, while further datagrams can join it.
+struct Run<'a> {
+    first: Transmit<'a>,
+    segment_count: usize,
+}
+
+impl Run<'_> {
+    #[inline]
+    fn accepts(&self, next: &Transmit<'_>) -> bool {
+        let segment_length = self.first.payload.len();
+        // A local receiver steers a whole run by the header of its first datagram.
+        next.is_coalescible
+            && next.destination == self.first.destination
+            && (STEERING_HEADER_BYTES..=segment_length).contains(&next.payload.len())
+            && next.payload[..STEERING_HEADER_BYTES] == self.first.payload[..STEERING_HEADER_BYTES]
+            && self.segment_count < MAX_SEGMENT_COUNT
+            && (self.segment_count + 1) * segment_length <= MAX_RUN_BYTES
+    }
+}
+
+impl SendBatch {
+    /// An empty batch. Its memory grows to a fixed limit and is then reused.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Sends `transmits` in order, without blocking. A datagram that cannot be sent is dropped and
+    /// counted, and the others are still sent.
+    pub fn send<'a>(
+        &mut self,
+        socket: &UdpSocket,
+        transmits: impl IntoIterator<Item = Transmit<'a>>,
+    ) -> SendReport {
+        let mut report = SendReport::default();
+        let mut open_run: Option<Run<'a>> = None;
+        // An earlier call whose iterator panicked may have left pointers behind.
+        self.clear();
+        for transmit in transmits {
+            match (&mut open_run, self.messages.last_mut()) {
+                (Some(run), Some(message)) if run.accepts(&transmit) => {
+                    message.vector_range.end += 1;
+                    run.segment_count += 1;
+                    if transmit.payload.len() < run.first.payload.len() {
+                        open_run = None;
+                    }
+                }
+                _ => {
+                    if self.messages.len() == MAX_MESSAGE_COUNT {
+                        self.flush(socket, &mut report);
+                    }
+                    self.start_message(&transmit);
+                    open_run = transmit.is_coalescible.then_some(Run {
+                        first: transmit,
+                        segment_count: 1,
+                    });
+                }
+            }
+            self.vectors.push(Scratch(libc::iovec {
+                iov_base: transmit.payload.as_ptr().cast_mut().cast(),
+                iov_len: transmit.payload.len(),
+            }));
+        }
+        self.flush(socket, &mut report);
+        report
+    }
+
+    #[inline]
+    fn start_message(&mut self, transmit: &Transmit<'_>) {
+        // The length is read only for a run, which `MAX_RUN_BYTES` keeps within 16 bits.
+        let segment_length = transmit.payload.len() as u16;
+        self.messages.push(Message {
+            destination: RawAddress::encode(transmit.destination),
+            segment_length: ControlMessage::new(libc::SOL_UDP, libc::UDP_SEGMENT, segment_length),
+            vector_range: self.vectors.len()..self.vectors.len() + 1,
+        });
+    }
+
+    fn clear(&mut self) {
+        self.messages.clear();
+        self.vectors.clear();
+        self.headers.clear();
+    }
+
+    fn flush(&mut self, socket: &UdpSocket, report: &mut SendReport) {
+        self.headers.extend(
+            self.messages
+                .iter()
+                .map(|message| build_header(message, &self.vectors[message.vector_range.clone()])),
+        );
+        let mut index = 0;
+        while let Some(message) = self.messages.get(index) {
+            // SAFETY: the headers point into `messages`, `vectors` and the payloads that `send`
+            // borrows, none of which changes before `clear`.
+            match unsafe { send_messages(socket, &mut self.headers[index..]) } {
+                Ok(message_count) => {
+                    let sent_messages = self.messages[index..][..message_count].iter();
+                    report.sent_count += sent_messages
+                        .map(|message| message.vector_range.len())
+                        .sum::<usize>();
+                    index += message_count;
+                }
+                Err(error) => {
+                    self.handle_failure(socket, message, error, report);
+                    index += 1;
+                }
+            }
+        }
+        self.clear();
+    }
+
+    /// Sends a refused run one datagram at a time, since GSO fails where plain sends work: on a
+    /// device without checksum offload, or above the route's MTU.
+    #[cold]
+    fn handle_failure(
+        &self,
+        socket: &UdpSocket,
+        message: &Message,
+        error: io::Error,
+        report: &mut SendReport,
+    ) {
+        let vectors = &self.vectors[message.vector_range.clone()];
+        if vectors.len() == 1 || error.kind() == io::ErrorKind::WouldBlock {
+            report.dropped_count += vectors.len();
+            report.last_error = Some(error);
+            return;
+        }
+        for vector in vectors.chunks(1) {
+            // SAFETY: as in `flush`, the only caller.
+            match unsafe { send_messages(socket, &mut [build_header(message, vector)]) } {
+                Ok(_) => report.sent_count += 1,
+                Err(error) => {
+                    report.dropped_count += 1;
+                    report.last_error = Some(error);
+                }
+            }
+        }
+    }
+}
+
+#[inline]
+fn build_header(message: &Message, vectors: &[Scratch<libc::iovec>]) -> Scratch<libc::mmsghdr> {
+    let mut result = EMPTY_HEADER;
+    let header = &mut result.0.msg_hdr;
+    header.msg_name = (&raw const message.destination).cast_mut().cast();
+    header.msg_namelen = RawAddress::LENGTH;
+    header.msg_iov = vectors.as_ptr().cast_mut().cast();
+    header.msg_iovlen = vectors.len() as _;
+    if vectors.len() > 1 {
+        header.msg_control = (&raw const message.segment_length).cast_mut().cast();
+        header.msg_controllen = size_of_val(&message.segment_length) as _;
+    }
+    result
+}
+
+/// Returns how many leading `headers` were sent, or the error of the first.
+///
+/// # Safety
+///
+/// Every pointer in `headers` must be valid for reads of its stated length.
+unsafe fn send_messages(
+    socket: &UdpSocket,
+    headers: &mut [Scratch<libc::mmsghdr>],
+) -> io::Result<usize> {
+    let (pointer, count) = (headers.as_mut_ptr().cast(), headers.len() as _);
+    // SAFETY: the caller guarantees the inner pointers, and the kernel writes only `msg_len`.
+    check_result(unsafe { libc::sendmmsg(socket.as_raw_fd(), pointer, count, 0) })
+}

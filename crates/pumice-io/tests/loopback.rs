@@ -1,0 +1,189 @@
+//! Exercises the system calls on loopback sockets and child processes.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+use std::time::Duration;
+
+use pumice_io::*;
+
+const TIMEOUT: Option<Duration> = Some(Duration::from_secs(20));
+const LOOPBACK: &str = "127.0.0.1:0";
+
+fn bind_socket(address: &str, enable_gro: bool) -> std::io::Result<UdpSocket> {
+    let options = SocketOptions {
+        enable_gro,
+        ..Default::default()
+    };
+    UdpSocket::bind(address.parse().unwrap(), options)
+}
+
+fn send_all(socket: &UdpSocket, destination: SocketAddr, payloads: &[Vec<u8>]) {
+    let transmits = payloads.iter().map(|payload| Transmit {
+        destination,
+        payload,
+        is_coalescible: true,
+    });
+    let report = SendBatch::new().send(socket, transmits);
+    assert_eq!(report.sent_count, payloads.len(), "{report:?}");
+}
+
+/// Returns the payloads, which must come from `sender`, and the number of messages that held them.
+fn receive_all(socket: &UdpSocket, sender: &UdpSocket, count: usize) -> (Vec<Vec<u8>>, usize) {
+    let mut batch = ReceiveBatch::for_gro(8);
+    let (mut payloads, mut message_count) = (Vec::new(), 0);
+    while payloads.len() < count {
+        assert_eq!(wait_readable([socket.as_fd()], TIMEOUT).unwrap(), [true]);
+        message_count += batch.receive(socket).unwrap();
+        for (source, payload) in batch.iter_mut() {
+            assert_eq!(source, sender.local_address());
+            payloads.push(payload.to_vec());
+        }
+    }
+    (payloads, message_count)
+}
+
+#[test]
+fn coalesced_datagrams_keep_their_boundaries() {
+    let lengths = [vec![100; 70], vec![40, 100, 200, 3, 3, 200]].concat();
+    let payloads: Vec<Vec<u8>> = (lengths.iter().zip(0u8..))
+        .map(|(&length, index)| {
+            (0..length)
+                .map(|offset| if offset < 4 { 1 } else { index })
+                .collect()
+        })
+        .collect();
+    for (address, enable_gro, expected_message_count) in [
+        (LOOPBACK, false, 76),
+        (LOOPBACK, true, 7),
+        ("[::1]:0", true, 7),
+    ] {
+        let Ok(sender) = bind_socket(address, false) else {
+            assert_ne!(address, LOOPBACK);
+            eprintln!("skipped {address}: this host has no IPv6 loopback");
+            continue;
+        };
+        let receiver = bind_socket(address, enable_gro).unwrap();
+        send_all(&sender, receiver.local_address(), &payloads);
+        let received = receive_all(&receiver, &sender, payloads.len());
+        assert_eq!(received, (payloads.clone(), expected_message_count));
+    }
+}
+
+#[test]
+fn failing_destination_does_not_lose_the_rest_of_the_batch() {
+    let socket = bind_socket(LOOPBACK, false).unwrap();
+    // The kernel refuses port 0, in runs and in single datagrams.
+    let transmits = (0..1200).map(|index| Transmit {
+        destination: match index % 24 {
+            23 => socket.local_address(),
+            _ => LOOPBACK.parse().unwrap(),
+        },
+        payload: b"payload",
+        is_coalescible: index % 6 < 4,
+    });
+    let report = SendBatch::new().send(&socket, transmits);
+    assert_eq!((report.sent_count, report.dropped_count), (50, 1150));
+    assert_eq!(report.last_error.unwrap().kind(), ErrorKind::InvalidInput);
+    assert_eq!(receive_all(&socket, &socket, 50).0.len(), 50);
+}
+
+#[test]
+fn oversized_and_empty_datagrams_are_skipped() {
+    let socket = bind_socket(LOOPBACK, false).unwrap();
+    send_all(
+        &socket,
+        socket.local_address(),
+        &[vec![1; 17], vec![], vec![2; 16]],
+    );
+    let mut batch = ReceiveBatch::new(1, 16);
+    let mut payloads = Vec::new();
+    for _ in 0..3 {
+        wait_readable([socket.as_fd()], TIMEOUT).unwrap();
+        assert_eq!(batch.receive(&socket).unwrap(), 1);
+        payloads.extend(batch.iter().map(|(_, payload)| payload.to_vec()));
+    }
+    assert_eq!((payloads, batch.truncated_count()), (vec![vec![2; 16]], 1));
+    assert_eq!(batch.receive(&socket).unwrap(), 0);
+    assert_eq!(batch.iter().count(), 0);
+}
+
+#[test]
+fn full_receive_queue_is_reported() {
+    let options = SocketOptions {
+        buffer_bytes: 4096,
+        enable_gro: false,
+    };
+    let receiver = UdpSocket::bind(LOOPBACK.parse().unwrap(), options).unwrap();
+    let sender = bind_socket(LOOPBACK, false).unwrap();
+    send_all(&sender, receiver.local_address(), &vec![vec![0; 100]; 64]);
+    wait_readable([receiver.as_fd()], TIMEOUT).unwrap();
+    let status = receiver.get_receive_queue_status().unwrap();
+    assert_eq!(status.capacity_bytes, 8192);
+    assert!(
+        status.queued_bytes > 0 && status.dropped_count > 0,
+        "{status:?}"
+    );
+}
+
+#[test]
+fn group_steers_by_lane_and_priority_flag() {
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 3, 1 << 20).unwrap();
+    let sender = bind_socket(LOOPBACK, false).unwrap();
+    let mut payloads = vec![vec![1]];
+    for lane in [0, 1, 2, 3, 4, 254] {
+        payloads.extend([0x00, 0x02, 0xfd, 0xff].map(|flags| vec![1, flags, lane, 0]));
+    }
+    send_all(&sender, group[0].outside.local_address(), &payloads);
+    for (sockets, worker_index) in group.iter().zip(0..) {
+        for (socket, priority_flag) in [(&sockets.outside, 0), (&sockets.priority, 2)] {
+            let mut expected = payloads.clone();
+            expected.retain(|payload| match payload[..] {
+                [_, flags, lane, _] => (flags & 2, lane % 3) == (priority_flag, worker_index),
+                _ => (priority_flag, worker_index) == (0, 0),
+            });
+            assert_eq!(receive_all(socket, &sender, expected.len()).0, expected);
+        }
+    }
+}
+
+#[test]
+fn second_group_cannot_join_the_first() {
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20).unwrap();
+    let error = bind_socket_group(group[0].outside.local_address(), 2, 1 << 20).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::AddrInUse);
+}
+
+#[test]
+fn poller_reports_waker_until_reset_and_honours_timeout() {
+    let waker = Waker::new().unwrap();
+    let mut poller = Poller::new().unwrap();
+    poller.register(&waker, 7).unwrap();
+    for _ in 0..2 {
+        std::thread::scope(|scope| {
+            scope.spawn(|| waker.wake());
+            assert!(poller.wait(TIMEOUT).unwrap().eq([7]));
+        });
+        assert!(poller.wait(Some(Duration::ZERO)).unwrap().eq([7]));
+        waker.reset();
+        let (start, timeout) = (read_clock(), Duration::from_micros(300));
+        assert_eq!(poller.wait(Some(timeout)).unwrap().count(), 0);
+        assert!(read_clock() - start >= timeout);
+    }
+}
+
+#[test]
+fn child_ends_by_signal_or_with_its_parent_thread() {
+    let spawn_child = || {
+        kill_on_parent_exit(Command::new("sleep").arg("20"))
+            .spawn()
+            .unwrap()
+    };
+    let mut child = spawn_child();
+    send_signal(&mut child, Signal::TERM).unwrap();
+    assert_eq!(child.wait().unwrap().signal(), Some(libc::SIGTERM));
+    let mut orphan = std::thread::spawn(spawn_child).join().unwrap();
+    assert_eq!(orphan.wait().unwrap().signal(), Some(libc::SIGKILL));
+}
