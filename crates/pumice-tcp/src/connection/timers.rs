@@ -1,0 +1,110 @@
+//! The retransmission, persist, reordering and delayed-ACK timers, and the caller's probes.
+
+use pumice_wire::Instant;
+
+use super::{Connection, Flags, NO_DEADLINE};
+use crate::{Config, State};
+
+impl Connection {
+    /// When `handle_timeout` is due. Valid after `poll_segment` has returned `None`.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let loss_deadline = self.sender.as_ref().and_then(|sender| sender.loss_deadline);
+        let deadline = self
+            .retransmission_deadline
+            .min(self.ack_deadline)
+            .min(loss_deadline.unwrap_or(NO_DEADLINE));
+        (deadline != NO_DEADLINE).then_some(deadline)
+    }
+
+    /// Runs the timers that have expired at `now`.
+    pub fn handle_timeout(&mut self, _config: &Config, now: Instant) {
+        if has_expired(self.ack_deadline, now) {
+            self.ack_deadline = NO_DEADLINE;
+            self.request_ack();
+        }
+        if let Some(sender) = &mut self.sender
+            && sender.loss_deadline.is_some_and(|deadline| deadline <= now)
+        {
+            sender.detect_losses(&mut self.path, now);
+        }
+        if !has_expired(self.retransmission_deadline, now) {
+            return;
+        }
+        // The transmission that follows starts the timer again.
+        self.retransmission_deadline = NO_DEADLINE;
+        if self.state == State::SynSent {
+            self.path.rtt.increase_backoff();
+            self.flags.insert(Flags::SYN_PENDING);
+        } else if let Some(sender) = &mut self.sender {
+            if sender.scoreboard.is_empty() {
+                sender.window_probe_count = sender.window_probe_count.saturating_add(1);
+                self.flags.insert(Flags::PROBE_PENDING);
+            } else {
+                sender.handle_retransmission_timeout(&mut self.path);
+            }
+        }
+    }
+
+    /// Probes a path that may have lost everything in flight, like a tail loss probe (RFC 8985, 7).
+    ///
+    /// The next poll yields one segment that the peer must answer: the SYN, the newest missing
+    /// data or FIN, or else a window probe, which also serves as a keepalive. The retransmission
+    /// timer restarts without backoff. When the probe is acknowledged, everything sent before it
+    /// and still missing is retransmitted. Does nothing in `SynReceived`, `TimeWait` and `Closed`.
+    pub fn resend(&mut self, now: Instant) {
+        match self.state {
+            State::SynSent => self.flags.insert(Flags::SYN_PENDING),
+            State::SynReceived | State::TimeWait | State::Closed => {}
+            _ => {
+                self.flags.insert(Flags::PROBE_PENDING);
+                if self.send_unacknowledged != self.send_next {
+                    self.restart_retransmission_timer(now);
+                }
+            }
+        }
+    }
+
+    /// Makes the next poll yield an ACK. Does nothing during the handshake and in `Closed`.
+    pub fn request_ack(&mut self) {
+        if !self.is_in_handshake() {
+            self.flags.insert(Flags::ACK_PENDING);
+        }
+    }
+
+    pub(super) fn schedule_delayed_ack(&mut self, config: &Config, now: Instant) {
+        self.ack_deadline = self.ack_deadline.min(now + config.max_ack_delay);
+    }
+
+    pub(super) fn restart_retransmission_timer(&mut self, now: Instant) {
+        self.retransmission_deadline = now + self.path.rtt.get_timeout();
+    }
+
+    /// Starts the persist timer if the peer's window is all that stops the sender.
+    pub(super) fn start_persist_timer(&mut self, now: Instant) {
+        if self.retransmission_deadline == NO_DEADLINE
+            && let Some(sender) = &self.sender
+        {
+            self.retransmission_deadline =
+                now + self.path.rtt.get_timeout_after(sender.window_probe_count);
+        }
+    }
+
+    /// An ACK that acknowledges nothing still shows that the path works, so a backed-off sender
+    /// probes at once, unless its last transmission may still be in flight.
+    pub(super) fn resume_after_outage(&mut self, now: Instant) {
+        if !self.path.rtt.is_backed_off() || self.send_window == 0 {
+            return;
+        }
+        self.path.rtt.limit_backoff();
+        self.retransmission_deadline = self
+            .retransmission_deadline
+            .min(now + self.path.rtt.get_timeout());
+        if now - self.last_send_time >= self.path.rtt.get_timeout_after(0) {
+            self.flags.insert(Flags::PROBE_PENDING);
+        }
+    }
+}
+
+fn has_expired(deadline: Instant, now: Instant) -> bool {
+    deadline != NO_DEADLINE && deadline <= now
+}
