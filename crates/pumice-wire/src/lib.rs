@@ -1,8 +1,48 @@
 //! Wire formats of the Pumice protocol, as specified in `docs/protocol.md`.
-#![no_std]
+//!
+//! A UDP payload is a [`Datagram`] of [`Frame`]s. Most frames carry an inner [`Packet`], which is
+//! real IP and TCP. Parsers return a [`ParseError`] for any input and never panic.
+#![cfg_attr(not(feature = "std"), no_std)]
 
+#[cfg(feature = "std")]
+mod authentication;
+mod backup;
+mod checksum;
+pub mod codec;
+mod control;
+mod datagram;
+mod error;
+mod frame;
+mod identifiers;
+#[cfg(feature = "std")]
+mod outbox;
+mod packet;
 mod segment;
+mod tcp_options;
 mod time;
 
+#[cfg(feature = "std")]
+pub use authentication::{Credential, MacKey, Signer};
+pub use backup::{BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH};
+pub use control::{
+    Claims, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce,
+    MAX_KEY_USAGES, MAX_SERVICES, ServiceOffer, Verdict,
+};
+pub use datagram::{
+    DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frames,
+    HEADER_LENGTH, PROTOCOL_VERSION, TRAILER_LENGTH, Trailer, get_datagram_limit,
+    get_max_segment_size,
+};
+pub use error::ParseError;
+pub use frame::{
+    DenyReason, Frame, LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH, Origin, PACKET_FRAME_TYPE,
+    RefuseReason, RejectReason, ResetCause,
+};
+pub use identifiers::{
+    EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,
+};
+#[cfg(feature = "std")]
+pub use outbox::{Outbox, Route, Transmit};
+pub use packet::{Packet, PacketBuilder, SessionOption, translate_packet};
 pub use segment::{MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TcpFlags};
 pub use time::Instant;

@@ -1,0 +1,70 @@
+//! Datagram authentication with SipHash-2-4-128.
+
+use std::fmt;
+
+use siphasher::sip128::SipHasher24;
+use subtle::ConstantTimeEq;
+
+use crate::codec::Field;
+use crate::{Claims, Datagram, EndpointId, Incarnation, TRAILER_LENGTH};
+
+const TAG_LENGTH: usize = 16;
+
+/// The key of one direction between two parties.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct MacKey(pub [u8; 16]);
+
+impl MacKey {
+    fn compute_tag(&self, message: &[u8]) -> [u8; TAG_LENGTH] {
+        SipHasher24::new_with_key(&self.0).hash(message).as_bytes()
+    }
+
+    /// Whether `datagram` has a trailer whose tag this key made.
+    pub fn verify(&self, datagram: &Datagram<'_>) -> bool {
+        let bytes = datagram.as_bytes();
+        datagram.trailer.is_some_and(|trailer| {
+            let expected_tag = self.compute_tag(&bytes[..bytes.len() - TAG_LENGTH]);
+            u128::from_ne_bytes(expected_tag)
+                .ct_eq(&u128::from_ne_bytes(trailer.tag))
+                .into()
+        })
+    }
+}
+
+impl fmt::Debug for MacKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("MacKey(..)")
+    }
+}
+
+/// What makes the [`Trailer`](crate::Trailer) of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signer {
+    /// The inside endpoint that sends or receives the datagram, or 0 between gateways.
+    pub endpoint_id: EndpointId,
+    /// That endpoint's incarnation.
+    pub incarnation: Incarnation,
+    /// The key of the datagram's direction.
+    pub key: MacKey,
+}
+
+impl Signer {
+    /// Fills in the last [`TRAILER_LENGTH`] bytes of `datagram`.
+    pub(crate) fn write_trailer(&self, datagram: &mut [u8]) {
+        let trailer_start = datagram.len() - TRAILER_LENGTH;
+        (self.endpoint_id, self.incarnation).write(&mut &mut datagram[trailer_start..]);
+        let (message, tag) = datagram.split_at_mut(datagram.len() - TAG_LENGTH);
+        tag.copy_from_slice(&self.key.compute_tag(message));
+    }
+}
+
+/// The identity and the secrets of an inside endpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Credential {
+    /// What the holder is entitled to.
+    pub claims: Claims,
+    /// Authenticates datagrams from the endpoint to gateways.
+    pub endpoint_key: MacKey,
+    /// Authenticates datagrams from gateways to the endpoint.
+    pub gateway_key: MacKey,
+}

@@ -1,0 +1,80 @@
+//! The envelope of a backup: the part that an endpoint can check without a key.
+
+use crate::codec::{Field, read_bytes, write_bytes};
+use crate::{KeyId, ParseError, SessionId};
+
+/// The format version that this release writes.
+pub const BACKUP_VERSION: u8 = 1;
+/// The envelope's bytes: version, key id, session id and CRC-32.
+pub const BACKUP_OVERHEAD: usize = 1 + 2 + 8 + 4;
+/// The longest backup of any version. Endpoints reserve this much for each flow.
+pub const MAX_BACKUP_LENGTH: usize = 159;
+
+/// The bytes of a backup, not yet checked. In a frame, a length byte precedes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backup<'a>(pub &'a [u8]);
+
+/// The fields of a backup's envelope, which are the same in every version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackupContents<'a> {
+    /// The format version of `sealed_record`.
+    pub version: u8,
+    /// The key that sealed the record.
+    pub key_id: KeyId,
+    /// The session that the record describes.
+    pub session_id: SessionId,
+    /// The ciphertext and its authentication tag.
+    pub sealed_record: &'a [u8],
+}
+
+#[cfg(feature = "std")]
+impl<'a> Backup<'a> {
+    /// Verifies the checksum and splits the envelope. This proves integrity, not authenticity.
+    pub fn parse(self) -> Result<BackupContents<'a>, ParseError> {
+        let (mut input, checksum) = self.0.split_last_chunk().ok_or(ParseError::Truncated)?;
+        if crc32fast::hash(input) != u32::from_be_bytes(*checksum) {
+            return Err(ParseError::BadChecksum);
+        }
+        Ok(BackupContents {
+            version: Field::read(&mut input)?,
+            key_id: Field::read(&mut input)?,
+            session_id: Field::read(&mut input)?,
+            sealed_record: input,
+        })
+    }
+}
+
+#[cfg(feature = "std")]
+impl BackupContents<'_> {
+    /// Writes the envelope to `buffer`. Panics if `sealed_record` does not fit.
+    pub fn write<'b>(&self, buffer: &'b mut [u8; MAX_BACKUP_LENGTH]) -> Backup<'b> {
+        let backup = &mut buffer[..BACKUP_OVERHEAD + self.sealed_record.len()];
+        let (body, checksum) = backup.split_at_mut(backup.len() - size_of::<u32>());
+        (
+            (self.version, self.key_id),
+            (self.session_id, self.sealed_record),
+        )
+            .write(&mut &mut *body);
+        checksum.copy_from_slice(&crc32fast::hash(body).to_be_bytes());
+        Backup(backup)
+    }
+}
+
+impl<'a> Field<'a> for Backup<'a> {
+    fn get_length(&self) -> usize {
+        1 + self.0.len()
+    }
+
+    fn write(&self, output: &mut &mut [u8]) {
+        (self.0.len() as u8).write(output);
+        write_bytes(output, self.0);
+    }
+
+    fn read(input: &mut &'a [u8]) -> Result<Self, ParseError> {
+        let length = usize::from(u8::read(input)?);
+        if length > MAX_BACKUP_LENGTH {
+            return Err(ParseError::InvalidField);
+        }
+        read_bytes(input, length).map(Self)
+    }
+}

@@ -1,0 +1,247 @@
+//! The frames of a datagram. `docs/protocol.md` says who sends each one and when.
+
+use core::net::SocketAddr;
+
+use crate::codec::{Field, Padding};
+use crate::{
+    Backup, EndpointId, InnerAddress, Nonce, ParseError, SessionId, wire_enum, wire_struct,
+};
+
+/// The type byte of [`Frame::Packet`], whose body is just the inner packet.
+pub const PACKET_FRAME_TYPE: u8 = 1;
+/// The least packet and padding bytes in an outside [`Frame::Open`]: no reply is longer.
+pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 248;
+/// The padding of a [`Frame::ListRequest`], which bounds the page that answers it.
+pub const LIST_REQUEST_PADDING: Padding = Padding(1100);
+
+wire_enum! {
+    /// Why an acceptor did not take a SYN.
+    pub enum RejectReason {
+        /// Another session holds the tuple.
+        Conflict = 0,
+        /// Nothing listens on the destination, or the listener is unhealthy or draining.
+        NotListening = 1,
+        /// The acceptor is at its limit of flows or of handshakes.
+        Overloaded = 2,
+        /// The acceptor holds too many handshakes from unvalidated addresses.
+        CookieRequired = 3,
+    }
+}
+
+wire_enum! {
+    /// Why a connection was refused.
+    #[derive(thiserror::Error)]
+    #[allow(missing_docs, reason = "each variant's message documents it")]
+    pub enum RefuseReason {
+        #[error("the SYN has no session option")]
+        MissingOption = 0,
+        #[error("no service or route matches the destination address")]
+        NoRoute = 1,
+        #[error("the service has no healthy backend")]
+        NoBackend = 2,
+        #[error("no public port is free for the destination address")]
+        PortsExhausted = 3,
+        #[error("nothing listens on the destination address")]
+        NotListening = 4,
+        #[error("the gateway or the acceptor is overloaded")]
+        Overloaded = 5,
+        #[error("the source address is not the one in the opener's credential")]
+        Forbidden = 6,
+    }
+}
+
+wire_enum! {
+    /// Why an endpoint cannot give a backup or take a segment.
+    pub enum DenyReason {
+        /// It does not have the session.
+        Unknown = 0,
+        /// The session was closed in both directions, with every byte received.
+        Closed = 1,
+        /// It has the session, but its backup is missing or fails its checksum.
+        Damaged = 2,
+    }
+}
+
+wire_enum! {
+    /// The evidence on which a gateway ends a session.
+    #[derive(thiserror::Error)]
+    #[allow(missing_docs, reason = "each variant's message documents it")]
+    pub enum ResetCause {
+        #[error("the peer no longer has the session")]
+        Denied = 0,
+        #[error("the peer has finished closing the session")]
+        Closed = 1,
+        #[error("the peer has restarted or left the cluster")]
+        PeerDeparted = 2,
+        #[error("no copy of the session's backup verifies")]
+        BackupLost = 3,
+    }
+}
+
+wire_struct! {
+    /// What an inside acceptor learns about the opener.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Origin {
+        /// The opener's inner address. An outside opener chooses it freely.
+        pub client: InnerAddress,
+        /// The service address that the opener connected to.
+        pub service: InnerAddress,
+        /// The opener's underlay address, which the handshake proves.
+        pub underlay: SocketAddr,
+    }
+}
+
+macro_rules! frames {
+    ($($(#[$meta:meta])* $name:ident = $frame_type:tt {
+        $($(#[$field_meta:meta])* $field:ident: $type:ty),* $(,)?
+    })*) => {
+        /// One message of a datagram. Bytes after the known fields are ignored.
+        #[derive(Clone, Debug, PartialEq, Eq)]
+        #[allow(missing_docs, reason = "fields that need more than their name have a comment")]
+        pub enum Frame<'a> {
+            $($(#[$meta])* $name { $($(#[$field_meta])* $field: $type),* },)*
+        }
+
+        impl<'a> Frame<'a> {
+            /// Decodes the `body` of a frame of type `frame_type`.
+            #[inline]
+            pub fn parse(frame_type: u8, mut body: &'a [u8]) -> Result<Self, ParseError> {
+                match frame_type {
+                    $($frame_type => Ok(Self::$name { $($field: Field::read(&mut body)?),* }),)*
+                    _ => Err(ParseError::UnknownFrame),
+                }
+            }
+
+            /// The type byte.
+            #[inline]
+            pub fn get_type(&self) -> u8 {
+                match self {
+                    $(Self::$name { .. } => $frame_type,)*
+                }
+            }
+
+            /// The length of the encoded fields.
+            #[inline]
+            pub fn get_body_length(&self) -> usize {
+                match self {
+                    $(Self::$name { $($field),* } => 0 $(+ $field.get_length())*,)*
+                }
+            }
+
+            /// Encodes the fields to `body`, whose length is [`Self::get_body_length`].
+            #[inline]
+            pub fn write_body(&self, mut body: &mut [u8]) {
+                match self {
+                    $(Self::$name { $($field),* } => { $($field.write(&mut body);)* })*
+                }
+            }
+        }
+    };
+}
+
+frames! {
+    /// A segment without SYN, in any direction.
+    Packet = PACKET_FRAME_TYPE { packet: &'a [u8] }
+    /// Opener to gateway: a SYN.
+    Open = 2 {
+        /// How often the opener has sent this SYN before.
+        retransmission_count: u8,
+        /// The value of a [`Frame::Cookie`], or 0.
+        cookie: u64,
+        padding: Padding,
+        packet: &'a [u8],
+    }
+    /// Gateway to acceptor: the translated SYN.
+    Syn = 3 {
+        /// How many rejections preceded this offer.
+        attempt: u8,
+        /// Whether the opener is inside or has answered a cookie.
+        is_validated: bool,
+        /// The lowest and highest port of the public pool.
+        port_range: (u16, u16),
+        /// Absent toward an outside acceptor.
+        origin: Option<Origin>,
+        backup: Backup<'a>,
+        packet: &'a [u8],
+    }
+    /// Acceptor to gateway, and gateway to opener: the SYN-ACK.
+    Accept = 4 {
+        /// The opener's nonce. It is 0 from the acceptor.
+        nonce: Nonce,
+        backup: Backup<'a>,
+        packet: &'a [u8],
+    }
+    /// Acceptor to gateway: the echo of a [`Frame::Syn`] that it did not take.
+    Reject = 5 {
+        reason: RejectReason,
+        attempt: u8,
+        is_validated: bool,
+        /// After a conflict: a free port on the same public address, or 0 if there is none.
+        free_port: u16,
+        backup: Backup<'a>,
+        packet: &'a [u8],
+    }
+    /// Gateway to opener: the connection is refused.
+    Refuse = 6 { nonce: Nonce, reason: RefuseReason }
+    /// Gateway to outside opener: repeat the SYN with this cookie.
+    Cookie = 7 { nonce: Nonce, cookie: u64 }
+    /// Gateway to endpoint: send your backup of this session.
+    Query = 8 { session_id: SessionId }
+    /// Endpoint to gateway: a backup, as an answer or ahead of a packet.
+    Backup = 9 { backup: Backup<'a> }
+    /// Endpoint to gateway: the negative answer to a query or to a segment.
+    Deny = 10 {
+        session_id: SessionId,
+        /// The identifier in the denied segment's session option, or 0 after a query.
+        peer_id: EndpointId,
+        reason: DenyReason,
+    }
+    /// Gateway to endpoint: the session has ended.
+    Reset = 11 { session_id: SessionId, cause: ResetCause }
+    /// Gateway to endpoint: try another gateway. For a SYN, `session_id` is the nonce.
+    Unreachable = 12 { session_id: SessionId }
+    /// Inside endpoint to gateway: seal this record under the current key.
+    Reseal = 13 { backup: Backup<'a> }
+    /// Gateway to inside endpoint: replace your backup with this one.
+    Repair = 14 { backup: Backup<'a> }
+    /// Endpoint to gateway: a liveness check of the data path.
+    Probe = 15 { token: u64, padding: Padding }
+    /// The answer to a [`Frame::Probe`].
+    ProbeReply = 16 { token: u64, list_version: u64 }
+    /// Endpoint to gateway: send the gateway list from index `offset` on.
+    ListRequest = 17 { token: u64, offset: u16, padding: Padding }
+    /// The answer to a [`Frame::ListRequest`].
+    List = 18 {
+        token: u64,
+        list_version: u64,
+        total_count: u16,
+        offset: u16,
+        /// Consecutive [`GatewayInfo`](crate::GatewayInfo) values.
+        entries: &'a [u8],
+    }
+    /// Inside endpoint to a gateway's control address. The body is a [`Heartbeat`](crate::Heartbeat).
+    Heartbeat = 19 { body: &'a [u8] }
+    /// Gateway to inside endpoint. The body is a [`HeartbeatAck`](crate::HeartbeatAck).
+    HeartbeatAck = 20 { body: &'a [u8] }
+    /// Between control addresses: a message of the membership protocol.
+    Gossip = 21 { message: &'a [u8] }
+    /// Between data addresses: handle `datagram` as if it came from `source`, and do not relay it.
+    Relay = 22 { source: SocketAddr, datagram: &'a [u8] }
+}
+
+impl Frame<'_> {
+    /// Whether the frame counts only in an authenticated datagram, if no party is outside.
+    /// The others are protected by the session id or by the token that they name.
+    #[inline]
+    pub fn requires_authentication(&self) -> bool {
+        !matches!(
+            self,
+            Self::Packet { .. }
+                | Self::Unreachable { .. }
+                | Self::Probe { .. }
+                | Self::ProbeReply { .. }
+                | Self::ListRequest { .. }
+                | Self::List { .. }
+        )
+    }
+}

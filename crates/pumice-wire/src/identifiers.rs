@@ -1,0 +1,138 @@
+//! Identifiers and inner addresses. Underlay addresses are plain [`SocketAddr`]s.
+
+use core::fmt;
+use core::net::{IpAddr, SocketAddr};
+
+use crate::codec::Field;
+use crate::{ParseError, wire_struct};
+
+macro_rules! identifiers {
+    ($($(#[$meta:meta])* $name:ident($type:ty, $format:literal);)*) => {$(
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub $type);
+
+        impl Field<'_> for $name {
+            #[inline]
+            fn get_length(&self) -> usize {
+                size_of::<$type>()
+            }
+
+            #[inline]
+            fn write(&self, output: &mut &mut [u8]) {
+                self.0.write(output);
+            }
+
+            #[inline]
+            fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
+                Field::read(input).map(Self)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, $format, self.0)
+            }
+        }
+    )*};
+}
+
+identifiers! {
+    /// The stable identity of an inside endpoint, from its credential.
+    EndpointId(u32, "{}");
+    /// A random value that changes whenever an inside endpoint loses its connections.
+    Incarnation(u32, "{:08x}");
+    /// The unguessable name of a session: a keyed hash of its record.
+    SessionId(u64, "{:016x}");
+    /// The opener's random value, which names a flow until it learns the [`SessionId`].
+    Nonce(u64, "{:016x}");
+    /// The number of a sealing key. A newer key has a higher number.
+    KeyId(u16, "{}");
+    /// The hash of a service name.
+    ServiceId(u64, "{:016x}");
+}
+
+impl EndpointId {
+    /// The identifier of every outside endpoint.
+    pub const OUTSIDE: Self = Self(0);
+
+    /// Whether the identifier names a registered endpoint.
+    #[inline]
+    pub const fn is_inside(self) -> bool {
+        self.0 != 0
+    }
+}
+
+#[cfg(feature = "std")]
+impl ServiceId {
+    /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case.
+    pub fn from_name(name: &str) -> Self {
+        Self(siphasher::sip::SipHasher24::new().hash(name.to_ascii_lowercase().as_bytes()))
+    }
+}
+
+wire_struct! {
+    /// An address and port as TCP sees them.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub struct InnerAddress {
+        /// The address in the inner IP header.
+        pub ip: IpAddr,
+        /// The port in the inner TCP header.
+        pub port: u16,
+    }
+}
+
+impl From<SocketAddr> for InnerAddress {
+    fn from(address: SocketAddr) -> Self {
+        Self {
+            ip: address.ip(),
+            port: address.port(),
+        }
+    }
+}
+
+impl From<InnerAddress> for SocketAddr {
+    fn from(address: InnerAddress) -> Self {
+        Self::new(address.ip, address.port)
+    }
+}
+
+impl fmt::Display for InnerAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        SocketAddr::from(*self).fmt(formatter)
+    }
+}
+
+wire_struct! {
+    /// The inner addresses of one direction of a flow. The protocol is always TCP.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub struct Tuple {
+        /// The sender.
+        pub source: InnerAddress,
+        /// The receiver.
+        pub destination: InnerAddress,
+    }
+}
+
+impl Tuple {
+    /// The tuple of the opposite direction.
+    #[inline]
+    #[must_use]
+    pub const fn reverse(self) -> Self {
+        Self {
+            source: self.destination,
+            destination: self.source,
+        }
+    }
+
+    /// Whether both addresses have the same IP version, as those of any packet do.
+    pub const fn has_one_family(&self) -> bool {
+        self.source.ip.is_ipv4() == self.destination.ip.is_ipv4()
+    }
+}
+
+impl fmt::Display for Tuple {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} -> {}", self.source, self.destination)
+    }
+}
