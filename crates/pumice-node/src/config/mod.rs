@@ -1,0 +1,159 @@
+//! The gateway's configuration file. `docs/configuration.md` describes each key.
+
+mod addresses;
+#[cfg(test)]
+mod tests;
+mod validate;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use pumice_config::{ConfigDuration, ConfigError, PortRange, load_toml, resolve_path};
+use serde::{Deserialize, Serialize};
+
+pub use addresses::{AdminAddress, Prefix};
+
+/// The file that `pumice init` writes.
+pub const CONFIG_TEMPLATE: &str = include_str!("template.toml");
+
+/// The configuration of one gateway. Every key has a default.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// The data address, which identifies this gateway and is the source of all that it forwards.
+    pub listen: SocketAddr,
+    /// The control address. See [`get_control_address`](Self::get_control_address).
+    pub control: Option<SocketAddr>,
+    /// An address that all gateways share, on which they only receive.
+    pub anycast: Option<SocketAddr>,
+    /// Where the admin API listens. Without it there is no admin API.
+    pub admin: Option<AdminAddress>,
+    /// Control addresses of gateways to join through. This gateway's own is ignored.
+    pub peers: Vec<SocketAddr>,
+    /// The number of forwarding threads.
+    pub workers: usize,
+    /// The cluster's key file. In a file, it is relative to that file's directory.
+    pub key_file: PathBuf,
+    /// The largest underlay IP packet that reaches every endpoint unfragmented.
+    pub path_mtu: u16,
+    /// The longest time from SIGTERM to exit.
+    pub drain_timeout: ConfigDuration,
+    /// Endpoint identifiers whose credentials are refused.
+    pub revoked_endpoints: Vec<u32>,
+    /// The session cache.
+    pub cache: CacheConfig,
+    /// The source addresses and ports of translated flows.
+    pub public: PublicPoolConfig,
+    /// The load-balanced addresses.
+    pub services: Vec<ServiceConfig>,
+    /// Where outside servers are.
+    pub routes: Vec<RouteConfig>,
+}
+
+/// The `[cache]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CacheConfig {
+    /// The most cached sessions, over all workers.
+    pub capacity: usize,
+    /// How long a session stays cached without a packet.
+    pub idle_timeout: ConfigDuration,
+}
+
+/// The `[public]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PublicPoolConfig {
+    /// Inner addresses. Every address of a prefix is used.
+    pub addresses: Vec<Prefix>,
+    /// The ports used on each address.
+    pub ports: PortRange,
+}
+
+/// One `[[services]]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServiceConfig {
+    /// The name that credentials and status output use.
+    pub name: String,
+    /// The inner address (VIP) and port that clients connect to.
+    pub address: SocketAddr,
+}
+
+/// One `[[routes]]` table. The longest matching prefix wins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RouteConfig {
+    /// Inner addresses of outside servers.
+    pub prefix: Prefix,
+    /// The underlay address of the endpoint that serves them.
+    pub via: SocketAddr,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 7400).into(),
+            control: None,
+            anycast: None,
+            admin: None,
+            peers: Vec::new(),
+            workers: 1,
+            key_file: "keys.toml".into(),
+            path_mtu: 1280,
+            drain_timeout: Duration::from_secs(30).into(),
+            revoked_endpoints: Vec::new(),
+            cache: CacheConfig::default(),
+            public: PublicPoolConfig::default(),
+            services: Vec::new(),
+            routes: Vec::new(),
+        }
+    }
+}
+
+impl Default for CacheConfig {
+    fn default() -> Self {
+        Self {
+            capacity: 4_000_000,
+            idle_timeout: Duration::from_secs(300).into(),
+        }
+    }
+}
+
+impl Default for PublicPoolConfig {
+    fn default() -> Self {
+        Self {
+            addresses: Vec::new(),
+            ports: PortRange(1024..=65535),
+        }
+    }
+}
+
+impl GatewayConfig {
+    /// Reads and validates the file at `path`, and resolves the paths in it.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load_toml(path)?;
+        config.validate(path)?;
+        config.key_file = resolve_path(path, &config.key_file);
+        if let Some(AdminAddress::Unix(socket_path)) = &mut config.admin {
+            *socket_path = resolve_path(path, socket_path);
+        }
+        Ok(config)
+    }
+
+    /// Writes this configuration to `path`, without comments.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let text = toml::to_string(self).map_err(|error| ConfigError::for_file(path, error))?;
+        std::fs::write(path, text).map_err(|error| ConfigError::for_file(path, error))
+    }
+
+    /// `control`, or else the port after `listen`. If `listen` has port 0, so has the result.
+    pub fn get_control_address(&self) -> SocketAddr {
+        let port = match self.listen.port() {
+            0 => 0,
+            data_port => data_port.saturating_add(1),
+        };
+        self.control.unwrap_or((self.listen.ip(), port).into())
+    }
+}

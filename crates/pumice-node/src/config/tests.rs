@@ -1,0 +1,115 @@
+//! Parsing and validation of configuration files.
+
+use pumice_config::parse_toml;
+
+use super::*;
+
+fn parse_config(text: &str) -> Result<GatewayConfig, ConfigError> {
+    let path = Path::new("gateway.toml");
+    let config: GatewayConfig = parse_toml(text, path)?;
+    config.validate(path).map(|()| config)
+}
+
+#[test]
+fn template_comments_are_valid_and_state_the_defaults() {
+    let lines = CONFIG_TEMPLATE
+        .lines()
+        .filter(|line| !line.starts_with("# "));
+    let uncommented_lines: Vec<_> = lines.map(|line| line.trim_start_matches('#')).collect();
+    let uncommented = parse_config(&uncommented_lines.join("\n")).unwrap();
+    let template = parse_config(CONFIG_TEMPLATE).unwrap();
+    let expected = GatewayConfig {
+        control: Some(template.get_control_address()),
+        peers: uncommented.peers.clone(),
+        anycast: uncommented.anycast,
+        routes: uncommented.routes.clone(),
+        ..template
+    };
+    assert_eq!(uncommented, expected);
+}
+
+#[test]
+fn saved_file_loads_with_paths_relative_to_its_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("gateway.toml");
+    let mut config = parse_config(CONFIG_TEMPLATE).unwrap();
+    config.admin = Some("UNIX:admin.sock".parse().unwrap());
+    config.save(&path).unwrap();
+    config.key_file = directory.path().join("keys.toml");
+    config.admin = Some(AdminAddress::Unix(directory.path().join("admin.sock")));
+    assert_eq!(GatewayConfig::load(&path), Ok(config));
+}
+
+#[test]
+fn each_invalid_value_names_its_key_and_cause() {
+    let cases = [
+        ("listen = '0.0.0.0:7400'", "listen", "specific unicast"),
+        ("listen = '[::ffff:127.0.0.1]:1'", "listen", "IPv4-mapped"),
+        ("listen = '127.0.0.1'", "listen", "invalid socket address"),
+        (
+            "listen = '127.0.0.1:65535'",
+            "control",
+            "differs from `listen`",
+        ),
+        ("control = '[::1]:7401'", "control", "IP version"),
+        ("anycast = '127.0.0.1:7401'", "anycast", "differs"),
+        ("admin = '192.0.2.1:80'", "admin", "loopback"),
+        ("peers = ['127.0.0.1:7400']", "peers[0]", "control address"),
+        ("peers = ['127.0.0.1:0']", "peers[0]", "port"),
+        ("workers = 0", "workers", "1 to 255"),
+        ("worker = 2", "worker", "unknown field"),
+        ("path_mtu = 576", "path_mtu", "1280 to 9000"),
+        (
+            "revoked_endpoints = [1, 0]",
+            "revoked_endpoints[1]",
+            "identifier 0",
+        ),
+        ("cache.idle_timeout = 0", "cache.idle_timeout", "1ms to"),
+        ("public.addresses = []", "public.addresses", "at least one"),
+        (
+            "public.addresses = ['10.0.0.1/24']",
+            "public.addresses[0]",
+            "host bits",
+        ),
+        (
+            "public.addresses = ['2001:db8::/32']",
+            "public.addresses[0]",
+            "exceeds",
+        ),
+        (
+            "public.addresses = ['10.0.0.0/24', '10.0.0.9']",
+            "public.addresses[1]",
+            "twice",
+        ),
+        (
+            "services = [{name = 'a b', address = '10.0.0.1:1'}]",
+            "services[0].name",
+            "ASCII",
+        ),
+        (
+            "services = [{name = 'a', address = '10.0.0.1:1'}, {name = 'A', address = '10.0.0.1:2'}]",
+            "services[1].name",
+            "earlier",
+        ),
+        (
+            "services = [{name = 'a', address = '10.0.0.1:1'}, {name = 'b', address = '10.0.0.1:1'}]",
+            "services[1].address",
+            "earlier",
+        ),
+        (
+            "routes = [{prefix = '0.0.0.0/0', via = '127.0.0.1:7400'}]",
+            "routes[0].via",
+            "this gateway",
+        ),
+    ];
+    for (text, expected_key, expected_cause) in cases {
+        let pool = if text.starts_with("public") {
+            ""
+        } else {
+            "public.addresses = ['203.0.113.1']"
+        };
+        let error = parse_config(&format!("{text}\n{pool}")).unwrap_err();
+        assert_eq!(error.key.as_deref(), Some(expected_key), "{error}");
+        assert!(error.cause.contains(expected_cause), "{error}");
+    }
+}

@@ -1,0 +1,248 @@
+//! The rules that a parsed configuration must meet.
+
+use std::collections::HashSet;
+use std::fmt::Display;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use pumice_config::{ConfigDuration, ConfigError};
+use pumice_io::MAX_WORKER_COUNT;
+
+use super::{AdminAddress, GatewayConfig};
+use crate::membership::MAX_MEMBER_COUNT;
+
+/// From the IPv6 minimum to jumbo frames.
+const PATH_MTU_RANGE: RangeInclusive<u16> = 1280..=9000;
+/// Over 300 times the largest gateway that the design plans for.
+const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
+/// With the default ports, 4 billion flows to each destination.
+const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
+const MAX_SERVICE_NAME_BYTES: usize = 63;
+const MAX_TIMEOUT: ConfigDuration = ConfigDuration(Duration::from_secs(24 * 3600));
+
+/// The key and the cause.
+type Check = Result<(), (String, String)>;
+
+fn refuse(key: impl Display, cause: impl Display) -> Check {
+    Err((key.to_string(), cause.to_string()))
+}
+
+impl GatewayConfig {
+    /// Checks every rule that needs no other file and no socket. `path` names the file in errors.
+    pub fn validate(&self, path: &Path) -> Result<(), ConfigError> {
+        (self.check_limits())
+            .and_then(|()| self.check_sockets())
+            .and_then(|()| self.check_public_pool())
+            .and_then(|()| self.check_services())
+            .and_then(|()| self.check_routes())
+            .map_err(|(key, cause)| ConfigError::for_key(path, key, cause))
+    }
+
+    fn check_limits(&self) -> Check {
+        let min_idle_timeout = Duration::from_millis(1).into();
+        check_range("workers", self.workers, 1..=MAX_WORKER_COUNT)?;
+        check_range("path_mtu", self.path_mtu, PATH_MTU_RANGE)?;
+        check_range(
+            "cache.capacity",
+            self.cache.capacity,
+            1..=MAX_CACHE_CAPACITY,
+        )?;
+        check_range(
+            "cache.idle_timeout",
+            self.cache.idle_timeout,
+            min_idle_timeout..=MAX_TIMEOUT,
+        )?;
+        check_range(
+            "drain_timeout",
+            self.drain_timeout,
+            Duration::ZERO.into()..=MAX_TIMEOUT,
+        )?;
+        if self.peers.len() > MAX_MEMBER_COUNT {
+            return refuse(
+                "peers",
+                format!("expected at most {MAX_MEMBER_COUNT} entries"),
+            );
+        }
+        match self.revoked_endpoints.iter().position(|&id| id == 0) {
+            Some(index) => refuse(
+                format!("revoked_endpoints[{index}]"),
+                "no credential has identifier 0",
+            ),
+            None => Ok(()),
+        }
+    }
+
+    fn check_sockets(&self) -> Check {
+        let control = self.get_control_address();
+        check_unicast("listen", self.listen.ip())?;
+        self.check_underlay("control", control)?;
+        if control == self.listen && control.port() != 0 {
+            return refuse("control", "expected an address that differs from `listen`");
+        }
+        if let Some(anycast) = self.anycast {
+            self.check_underlay("anycast", anycast)?;
+            check_port("anycast", anycast)?;
+            if [self.listen, control].contains(&anycast) {
+                return refuse(
+                    "anycast",
+                    "expected an address that differs from `listen` and `control`",
+                );
+            }
+        }
+        for (index, &peer) in self.peers.iter().enumerate() {
+            let key = format!("peers[{index}]");
+            self.check_underlay(&key, peer)?;
+            check_port(&key, peer)?;
+            if peer == self.listen {
+                return refuse(
+                    key,
+                    format!(
+                        "{peer} is a data address; expected a control address, such as {control}"
+                    ),
+                );
+            }
+        }
+        match self.admin {
+            Some(AdminAddress::Tcp(address)) if !address.ip().is_loopback() => refuse(
+                "admin",
+                format!(
+                    "the admin API has no authentication; expected a loopback address or unix:PATH, found {address}"
+                ),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_public_pool(&self) -> Check {
+        if self.public.addresses.is_empty() {
+            return refuse(
+                "public.addresses",
+                "expected at least one address or prefix",
+            );
+        }
+        let mut addresses = HashSet::new();
+        for (index, prefix) in self.public.addresses.iter().enumerate() {
+            let key = format!("public.addresses[{index}]");
+            for address in prefix.iter_addresses() {
+                check_unicast(&key, address)?;
+                if !addresses.insert(address) {
+                    return refuse(key, format!("{address} is listed twice"));
+                }
+                if addresses.len() > MAX_PUBLIC_ADDRESS_COUNT {
+                    return refuse(
+                        key,
+                        format!("the pool exceeds {MAX_PUBLIC_ADDRESS_COUNT} addresses"),
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_services(&self) -> Check {
+        let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
+        for (index, service) in self.services.iter().enumerate() {
+            let (key, name) = (format!("services[{index}].name"), &service.name);
+            let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+            if !(1..=MAX_SERVICE_NAME_BYTES).contains(&name.len())
+                || !name.bytes().all(is_name_byte)
+            {
+                return refuse(
+                    key,
+                    format!(
+                        "expected 1 to {MAX_SERVICE_NAME_BYTES} ASCII letters, digits, `-`, `_` or `.`, found {name:?}"
+                    ),
+                );
+            }
+            if !names.insert(name.to_ascii_lowercase()) {
+                return refuse(key, format!("an earlier service is also named {name:?}"));
+            }
+            let key = format!("services[{index}].address");
+            check_unicast(&key, service.address.ip())?;
+            check_port(&key, service.address)?;
+            if !addresses.insert(service.address) {
+                return refuse(
+                    key,
+                    format!("an earlier service also has {}", service.address),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn check_routes(&self) -> Check {
+        let mut prefixes = HashSet::new();
+        for (index, route) in self.routes.iter().enumerate() {
+            if !prefixes.insert(route.prefix) {
+                return refuse(
+                    format!("routes[{index}].prefix"),
+                    format!("an earlier route also has {}", route.prefix.0),
+                );
+            }
+            let key = format!("routes[{index}].via");
+            self.check_underlay(&key, route.via)?;
+            check_port(&key, route.via)?;
+            if [
+                Some(self.listen),
+                Some(self.get_control_address()),
+                self.anycast,
+            ]
+            .contains(&Some(route.via))
+            {
+                return refuse(key, format!("{} is an address of this gateway", route.via));
+            }
+        }
+        Ok(())
+    }
+
+    /// A gateway sends from one address, so it reaches only that address's IP version.
+    fn check_underlay(&self, key: &str, address: SocketAddr) -> Check {
+        if address.is_ipv4() != self.listen.is_ipv4() {
+            return refuse(
+                key,
+                format!("{address} has another IP version than `listen`"),
+            );
+        }
+        check_unicast(key, address.ip())
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Check {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    refuse(
+        key,
+        format!(
+            "expected {} to {}, found {value}",
+            range.start(),
+            range.end()
+        ),
+    )
+}
+
+fn check_unicast(key: &str, address: IpAddr) -> Check {
+    if address.is_unspecified() || address.is_multicast() {
+        return refuse(
+            key,
+            format!("expected one specific unicast address, found {address}"),
+        );
+    }
+    if address != address.to_canonical() {
+        return refuse(
+            key,
+            format!(
+                "{address} is IPv4-mapped; expected {}",
+                address.to_canonical()
+            ),
+        );
+    }
+    Ok(())
+}
+
+fn check_port(key: &str, address: SocketAddr) -> Check {
+    check_range(key, address.port(), 1..=u16::MAX)
+        .map_err(|(key, cause)| (key, format!("port: {cause}")))
+}
