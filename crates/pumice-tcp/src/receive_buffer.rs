@@ -75,10 +75,12 @@ impl ReceiveBuffer {
                 payload = &payload[..payload.len().min(allowed_length as usize)];
             }
             let data_end = start + payload.len() as u32;
-            has_fin &= fin_sequence == Some(data_end)
-                || !reassembly
+            has_fin &= match fin_sequence {
+                Some(fin_sequence) => fin_sequence == data_end,
+                None => !reassembly
                     .get_end()
-                    .is_some_and(|end| end.is_after(data_end));
+                    .is_some_and(|end| end.is_after(data_end)),
+            };
         }
         let data_end = start + payload.len() as u32;
         let end = data_end + u32::from(has_fin);
