@@ -12,7 +12,7 @@ const CUBIC_BETA: f64 = 0.7;
 const RENO_ALPHA: f64 = 3.0 * (1.0 - CUBIC_BETA) / (1.0 + CUBIC_BETA);
 
 /// The part of the congestion state that an idle connection keeps.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Congestion {
     window: u32,
     slow_start_threshold: u32,

@@ -44,6 +44,16 @@ pub(crate) struct Sender {
     peak_flight_bytes: u32,
     duplicate_ack_count: u8,
     epoch: Option<Box<Epoch>>,
+    undo: Option<Box<Undo>>,
+}
+
+/// What reverts the last window reduction if reordering, not loss, turns out to have caused it.
+#[derive(Debug)]
+struct Undo {
+    congestion: Congestion,
+    peak_flight_bytes: u32,
+    /// The retransmissions since the reduction that are not known to be spurious.
+    retransmission_count: u32,
 }
 
 impl Sender {
@@ -66,6 +76,11 @@ impl Sender {
                 // Too early for the retransmission, so the original has arrived (RFC 8985, 6.2).
                 Transmission::Retransmission if now - segment.send_time < path.rtt.get_min() => {
                     is_reordered = true;
+                    if segment.serial >= self.recovery_serial
+                        && let Some(undo) = &mut self.undo
+                    {
+                        undo.retransmission_count = undo.retransmission_count.saturating_sub(1);
+                    }
                     return;
                 }
                 Transmission::Retransmission | Transmission::Probe => {}
@@ -85,6 +100,7 @@ impl Sender {
         self.duplicate_ack_count = 0;
         if is_reordered {
             path.rtt.record_reordering();
+            self.undo_spurious_reduction(path);
         }
         if let Some(segment) = newest {
             self.record_delivery(path, now, &segment);
@@ -132,6 +148,7 @@ impl Sender {
         path.congestion.handle_timeout(path.segment_size);
         self.scoreboard.mark_all_lost();
         self.start_recovery(0);
+        self.undo = None;
         self.sample_serial = self.recovery_serial;
         self.loss_deadline = None;
     }
@@ -161,6 +178,9 @@ impl Sender {
             self.scoreboard
                 .record_retransmission(now, index, Transmission::Retransmission);
         self.update_peak_flight();
+        if let Some(undo) = &mut self.undo {
+            undo.retransmission_count = undo.retransmission_count.saturating_add(1);
+        }
         Some(segment)
     }
 
@@ -171,6 +191,7 @@ impl Sender {
             .scoreboard
             .record_retransmission(now, index, Transmission::Probe);
         self.sample_serial = self.scoreboard.get_next_serial();
+        self.undo = None;
         Some(segment)
     }
 
@@ -198,9 +219,25 @@ impl Sender {
     fn declare_lost(&mut self, path: &mut Path, index: u64, segment: &SentSegment) {
         self.scoreboard.mark_lost(index);
         if segment.serial >= self.recovery_serial {
+            self.undo = Some(Box::new(Undo {
+                congestion: path.congestion.clone(),
+                peak_flight_bytes: self.peak_flight_bytes,
+                retransmission_count: 0,
+            }));
             path.congestion.handle_loss(path.segment_size);
             // The first retransmission does not wait for the flight to shrink (RFC 6675, 5).
             self.start_recovery(1);
+        }
+    }
+
+    fn undo_spurious_reduction(&mut self, path: &mut Path) {
+        if self.scoreboard.find_first_lost().is_none()
+            && let Some(undo) = self.undo.take_if(|undo| undo.retransmission_count == 0)
+        {
+            path.congestion = undo.congestion;
+            self.peak_flight_bytes = undo.peak_flight_bytes;
+            self.recovery_serial = 0;
+            self.epoch = None;
         }
     }
 

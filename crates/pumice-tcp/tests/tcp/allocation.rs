@@ -1,0 +1,47 @@
+//! Heap use, counted by the allocator on the test's own thread.
+
+use allocation_counter::measure;
+use pumice_tcp::{Config, Connection, State};
+use pumice_wire::{Instant, SequenceNumber};
+
+fn forward_segments(
+    config: &Config,
+    now: Instant,
+    source: &mut Connection,
+    destination: &mut Connection,
+) {
+    while let Some(segment) = source.poll_segment(config, now) {
+        destination.handle_segment(config, now, &segment.header, segment.payload[0]);
+    }
+}
+
+#[test]
+fn exchange_allocates_little_and_an_idle_connection_holds_nothing() {
+    let (config, now) = (&Config::default(), Instant::ZERO);
+    let mut client = Connection::connect(config, SequenceNumber(1));
+    let syn = client.poll_segment(config, now).unwrap().header;
+    let mut server = Connection::accept(config, SequenceNumber(2), &syn);
+    let usage = measure(|| {
+        let mut message = [1; 64];
+        forward_segments(config, now, &mut server, &mut client);
+        client.write(config, &message).unwrap();
+        forward_segments(config, now, &mut client, &mut server);
+        assert_eq!(server.read(config, &mut message), 64);
+        server.write(config, &message).unwrap();
+        forward_segments(config, now, &mut server, &mut client);
+        assert_eq!(client.read(config, &mut message), 64);
+        let now = client.get_deadline().unwrap();
+        client.handle_timeout(config, now);
+        forward_segments(config, now, &mut client, &mut server);
+    });
+    println!("{usage:?}, connection size: {}", size_of::<Connection>());
+    assert_eq!(usage.bytes_current, 0);
+    assert!(usage.count_total <= 10 && usage.bytes_total <= 1024);
+    assert!(size_of::<Connection>() <= 128);
+    for connection in [client, server] {
+        assert_eq!(
+            (connection.get_state(), connection.get_deadline()),
+            (State::Established, None)
+        );
+    }
+}

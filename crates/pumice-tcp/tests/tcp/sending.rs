@@ -1,0 +1,210 @@
+use pumice_tcp::{Config, Events};
+
+use crate::script::*;
+
+#[test]
+fn write_stops_at_the_limit_and_acks_free_space() {
+    let config = Config {
+        send_buffer_bytes: 1500,
+        ..build_config()
+    };
+    let mut script = Script::in_established_with(config, &build_syn(SYN));
+    assert_eq!(
+        script.connection.write(&script.config, &[0; 2000]),
+        Ok(1500)
+    );
+    assert_eq!(script.connection.write(&script.config, b"x"), Ok(0));
+    script.expect(&[(ACK, 1, 1, 1000), (ACK, 1001, 1, 500)]);
+    assert_eq!(script.receive_sack(1001, &[]), Events::WRITABLE);
+    assert_eq!(
+        script.receive_sack(1501, &[]),
+        Events::WRITABLE | Events::ACKNOWLEDGED
+    );
+    script.expect_idle();
+}
+
+#[test]
+fn slow_start_doubles_from_ten_segments_and_restarts_after_idle() {
+    let mut script = Script::in_established();
+    script.write(30_000);
+    script.expect_data(0..10);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(10_001, &[]);
+    script.expect_data(10..30);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(30_001, &[]);
+    script.advance(1000);
+    script.write(30_000);
+    script.expect_data(30..40);
+}
+
+#[test]
+fn timeout_doubles_from_200_millis_and_sends_one_segment() {
+    let mut script = Script::with_flight(3);
+    for expected_millis in [200, 400, 800, 1600] {
+        assert_eq!(script.expire_timer(), expected_millis);
+        script.expect_data([0]);
+    }
+}
+
+#[test]
+fn sack_repairs_a_loss_and_then_a_lost_retransmission() {
+    let mut script = Script::with_flight(5);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1, &[(1001, 5001)]);
+    script.write(1000);
+    script.expect_data([0, 5]);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1, &[(1001, 6001)]);
+    script.expect_data([0]);
+}
+
+#[test]
+fn loss_reduces_the_window_to_seven_tenths() {
+    let mut script = Script::with_flight(10);
+    script.write(20_000);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1, &[(1001, 10_001)]);
+    script.expect_data([0].into_iter().chain(10..16));
+}
+
+#[test]
+fn overtaken_segment_is_lost_only_after_the_reordering_window() {
+    let mut script = Script::with_flight(2);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1, &[(1001, 2001)]);
+    script.expect(&[]);
+    assert_eq!(script.expire_timer(), 2);
+    script.expect_data([0]);
+}
+
+#[test]
+fn observed_reordering_disables_the_three_segment_threshold() {
+    let mut script = Script::with_flight(8);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1, &[(1001, 2001)]);
+    script.receive_sack(2001, &[]);
+    script.receive_sack(2001, &[(3001, 8001)]);
+    script.expect(&[]);
+    script.receive_sack(8001, &[]);
+    script.expect_idle();
+}
+
+#[test]
+fn reneged_data_is_retransmitted_after_a_timeout() {
+    let mut script = Script::with_flight(2);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1, &[(1001, 2001)]);
+    script.receive_sack(1001, &[]);
+    script.expire_timer();
+    script.expect_data([1]);
+}
+
+#[test]
+fn three_duplicate_acks_retransmit_for_a_peer_without_sack() {
+    let mut syn = build_syn(SYN);
+    syn.sack_permitted = false;
+    let mut script = Script::in_established_with(build_config(), &syn);
+    script.write(5000);
+    for expected_indexes in [0..5, 0..0, 0..0] {
+        script.expect_data(expected_indexes);
+        script.receive_sack(1, &[]);
+    }
+    script.expect_data([0]);
+}
+
+#[test]
+fn zero_window_is_probed_with_backoff_until_it_opens() {
+    let mut script = Script::with_flight(1);
+    script.receive_window(1001, 0);
+    script.write(1000);
+    script.expect(&[]);
+    for expected_millis in [200, 400, 800] {
+        assert_eq!(script.expire_timer(), expected_millis);
+        script.expect(&[(ACK, 1000, 1, 0)]);
+        script.receive_window(1001, 0);
+        script.expect(&[]);
+    }
+    script.receive_window(1001, 100);
+    script.expect(&[(ACK, 1001, 1, 400)]);
+    assert_eq!(script.expire_timer(), 200);
+}
+
+#[test]
+fn resend_of_an_idle_connection_is_a_window_probe() {
+    let mut script = Script::in_established();
+    script.connection.resend(script.now);
+    script.expect(&[(ACK, 0, 1, 0)]);
+    script.expect_idle();
+}
+
+#[test]
+fn sacked_probe_retransmits_the_whole_flight_at_once() {
+    let mut script = Script::with_flight(10);
+    script.advance(50);
+    script.connection.resend(script.now);
+    script.expect_data([9]);
+    script.advance(1);
+    script.receive_sack(1, &[(9001, 10_001)]);
+    script.expect_data(0..9);
+}
+
+#[test]
+fn false_alarm_costs_one_segment_and_no_window() {
+    let mut script = Script::with_flight(10);
+    script.advance(190);
+    script.connection.resend(script.now);
+    script.expect_data([9]);
+    assert_eq!(
+        (script.connection.get_deadline().unwrap() - script.now).as_millis(),
+        200
+    );
+    for index in 1..=10 {
+        script.receive_sack(1 + 1000 * index, &[]);
+        script.expect(&[]);
+    }
+    script.write(20_000);
+    script.expect_data(10..30);
+}
+
+fn build_long_outage() -> Script {
+    let mut script = Script::with_flight(5);
+    for _ in 0..8 {
+        script.expire_timer();
+        script.expect_data([0]);
+    }
+    script.advance(1000);
+    script
+}
+
+#[test]
+fn sacked_probe_restarts_the_flow_after_a_long_outage() {
+    let mut script = build_long_outage();
+    script.connection.resend(script.now);
+    script.expect_data([4]);
+    script.advance(RTT_MILLIS);
+    script.receive_sack(1, &[(4001, 5001)]);
+    script.expect_data(0..2);
+    assert!(script.expire_timer() <= 3200);
+}
+
+#[test]
+fn ack_without_progress_restarts_the_flow_after_a_long_outage() {
+    let mut script = build_long_outage();
+    script.receive_sack(1, &[]);
+    script.expect_data([4]);
+    script.receive_sack(1, &[]);
+    script.expect(&[]);
+    assert!(script.expire_timer() <= 3200);
+}
+
+#[test]
+fn ack_that_an_outage_delayed_is_no_rtt_sample() {
+    let mut script = build_long_outage();
+    script.receive_sack(5001, &[]);
+    assert_eq!(
+        script.connection.get_round_trip_time().unwrap().as_millis(),
+        RTT_MILLIS.into()
+    );
+    script.expect_idle();
+}
