@@ -1,0 +1,102 @@
+//! What the orchestrator of one host records.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Micros, Operation, SECOND, Scenario, Target};
+
+/// An operation as it really happened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// What was done.
+    pub operation: Operation,
+    /// Before this time it had no effect.
+    pub started_at: Micros,
+    /// By this time it had its full effect: the process was dead, its successor was registered with
+    /// the gateways, or the flows were damaged. For `drain`, the process had left; if it never did,
+    /// [`NEVER`](crate::NEVER).
+    pub finished_at: Micros,
+}
+
+impl Fault {
+    /// A logged `action` on `target`.
+    pub fn new(action: Action, target: Target, started_at: Micros, finished_at: Micros) -> Self {
+        let operation = Operation::Process { action, target };
+        Self {
+            operation,
+            started_at,
+            finished_at,
+        }
+    }
+}
+
+/// A stream file that some process was started to write.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamEntry {
+    /// The file's name within the history directory.
+    pub file_name: String,
+    /// Whether a fault killed the writer, so that the file may be cut short or absent.
+    pub was_killed: bool,
+}
+
+/// Resource use of one host, for the report. Never evidence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Resources {
+    /// User and kernel time of the gateways, in seconds.
+    pub gateway_cpu_s: f64,
+    /// The sum of the gateways' counters.
+    pub packets_forwarded: u64,
+    /// The sum of the gateways' peak resident sizes.
+    pub gateway_peak_rss_bytes: u64,
+    /// User and kernel time of the endpoint processes, in seconds.
+    pub endpoint_cpu_s: f64,
+    /// The sum of the endpoint processes' peak resident sizes.
+    pub endpoint_peak_rss_bytes: u64,
+    /// Inner packets that endpoints sent.
+    pub endpoint_packets: u64,
+    /// Bytes that they sent beyond plain IP and TCP: encapsulation, the option, control messages.
+    pub endpoint_overhead_bytes: u64,
+}
+
+/// The orchestrator's account of a run, stored as `run.json` in the history directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunLog {
+    /// What was run.
+    pub scenario: Scenario,
+    /// This host's index among `host_count`.
+    pub host_index: u32,
+    /// The number of hosts whose summaries make up the report.
+    pub host_count: u32,
+    /// The faults of every host, in any order; bursts may be left out. A fault on another host is
+    /// entered at its scheduled time, widened by the uncertainty of the clocks.
+    pub faults: Vec<Fault>,
+    /// The streams of this host.
+    pub streams: Vec<StreamEntry>,
+    /// The directory lease, which is P6's bound after a silent crash.
+    pub lease: Micros,
+    /// The time that a datagram may spend in queues between a gateway's lookup and the recorder of
+    /// stray traffic, beyond the emulated delay.
+    pub delivery_allowance: Micros,
+    /// Resource use.
+    pub resources: Resources,
+    /// Failures of the lab itself, such as an interrupt or a crashed process. Any makes the run
+    /// invalid.
+    pub errors: Vec<String>,
+}
+
+impl RunLog {
+    /// The log of a single-host run of `scenario` in which nothing has happened yet.
+    pub fn new(scenario: Scenario) -> Self {
+        Self {
+            scenario,
+            host_index: 0,
+            host_count: 1,
+            faults: Vec::new(),
+            streams: Vec::new(),
+            lease: 3 * SECOND,
+            delivery_allowance: SECOND / 2,
+            resources: Resources::default(),
+            errors: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! The scenario file. `docs/lab.md` is the reference for every key.
+
+mod event;
+mod validation;
+
+use std::path::Path;
+use std::time::Duration;
+
+use pumice_config::{ConfigDuration, ConfigError, PortRange, deserialize_ignoring_case};
+use serde::{Deserialize, Serialize};
+
+pub use event::*;
+pub use validation::*;
+
+use crate::{Micros, Schedule, to_micros};
+
+/// A cluster, its load and its faults. Build one in code with `..Default::default()`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// Determines every random choice.
+    #[serde(default)]
+    pub seed: u64,
+    /// When the load stops and the sweep starts.
+    pub duration: ConfigDuration,
+    /// The processes.
+    pub cluster: Cluster,
+    /// The emulated links.
+    #[serde(default)]
+    pub network: Networks,
+    /// The flow classes.
+    #[serde(default)]
+    pub flows: Vec<FlowClass>,
+    /// The faults and bursts.
+    #[serde(default)]
+    pub events: Vec<Event>,
+}
+
+impl Scenario {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        pumice_config::load_toml::<Self>(path)?.into_validated(path)
+    }
+
+    /// Parses and validates `text`. `path` only names the source in errors.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
+        pumice_config::parse_toml::<Self>(text, path)?.into_validated(path)
+    }
+
+    fn into_validated(self, path: &Path) -> Result<Self, ConfigError> {
+        Schedule::new(self.clone())
+            .map_err(|error| ConfigError::for_key(path, error.key, error.cause))?;
+        Ok(self)
+    }
+
+    /// Returns the outside link of `class`: `[network.outside]` with the class's overrides.
+    pub fn get_outside_link(&self, class: &FlowClass) -> Link {
+        class.network.apply_to(self.get_default_outside_link())
+    }
+
+    /// Returns `[network.outside]`, with defaults filled in.
+    pub fn get_default_outside_link(&self) -> Link {
+        self.network.outside.apply_to(Link::default())
+    }
+
+    /// Returns `[network.inside]`, with defaults filled in.
+    pub fn get_inside_link(&self) -> Link {
+        self.network.inside.apply_to(Link::default())
+    }
+
+    /// Returns the emulated round trip between the two ends of a flow of `class`.
+    pub fn get_round_trip(&self, class: &FlowClass) -> Micros {
+        let inside = self.get_inside_link();
+        let other = match class.direction {
+            Direction::Internal => inside,
+            Direction::Inbound | Direction::Outbound => self.get_outside_link(class),
+        };
+        to_micros(inside.rtt) + to_micros(other.rtt)
+    }
+
+    /// Returns the endpoints' `user_timeout`: the override, or the product's 120 s.
+    pub fn get_user_timeout(&self) -> Duration {
+        (self.cluster.user_timeout).map_or(Duration::from_secs(120), Duration::from)
+    }
+}
+
+/// The `[cluster]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Cluster {
+    /// Gateway processes at the start.
+    pub gateways: u32,
+    /// Worker threads in each gateway.
+    pub workers: u32,
+    /// Who chooses a packet's gateway.
+    #[serde(deserialize_with = "deserialize_ignoring_case")]
+    pub steering: Steering,
+    /// How long emulated routers keep using a failed gateway.
+    pub detection_delay: ConfigDuration,
+    /// Inside acceptors at the start. Backend `i` serves service `i % services`.
+    pub backends: u32,
+    /// Service addresses.
+    pub services: u32,
+    /// Inside openers.
+    pub clients: u32,
+    /// Outside acceptors.
+    pub servers: u32,
+    /// Inside endpoints that share a process.
+    pub endpoints_per_process: u32,
+    /// Addresses in the translation pool.
+    pub public_addresses: u32,
+    /// Ports in the translation pool.
+    pub public_ports: PortRange,
+    /// Overrides the gateway's default.
+    pub cache_idle_timeout: Option<ConfigDuration>,
+    /// Overrides the gateway's default.
+    pub cache_capacity: Option<u64>,
+    /// Overrides the endpoints' default.
+    pub user_timeout: Option<ConfigDuration>,
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self {
+            gateways: 1,
+            workers: 1,
+            steering: Steering::Endpoint,
+            detection_delay: Duration::from_secs(1).into(),
+            backends: 0,
+            services: 1,
+            clients: 0,
+            servers: 0,
+            endpoints_per_process: 1,
+            public_addresses: 8,
+            public_ports: PortRange(1024..=65535),
+            cache_idle_timeout: None,
+            cache_capacity: None,
+            user_timeout: None,
+        }
+    }
+}
+
+/// Who chooses a packet's gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Steering {
+    /// The sending agent.
+    Endpoint,
+    /// Routers that move only a departed gateway's flows.
+    Ecmp,
+    /// Routers that move nearly all flows on any change.
+    EcmpModulo,
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Networks {
+    /// Between outside endpoints and gateways.
+    pub outside: Network,
+    /// Between inside endpoints and gateways.
+    pub inside: Network,
+}
+
+/// A network table as written. Each key that is set overrides the same field of a [`Link`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+#[expect(missing_docs, reason = "the fields are documented on Link")]
+pub struct Network {
+    pub rtt: Option<ConfigDuration>,
+    pub jitter: Option<ConfigDuration>,
+    pub loss: Option<f64>,
+    pub duplicate: Option<f64>,
+    pub reorder: Option<f64>,
+    pub mtu: Option<u16>,
+    pub shared_hosts: Option<bool>,
+}
+
+impl Network {
+    fn apply_to(&self, base: Link) -> Link {
+        Link {
+            rtt: self.rtt.map_or(base.rtt, Duration::from),
+            jitter: self.jitter.map_or(base.jitter, Duration::from),
+            loss: self.loss.unwrap_or(base.loss),
+            duplicate: self.duplicate.unwrap_or(base.duplicate),
+            reorder: self.reorder.unwrap_or(base.reorder),
+            mtu: self.mtu.unwrap_or(base.mtu),
+            shared_hosts: self.shared_hosts.unwrap_or(base.shared_hosts),
+        }
+    }
+}
+
+/// The conditions between an endpoint and the gateways.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Link {
+    /// The round trip; each direction adds half.
+    pub rtt: Duration,
+    /// The largest random extra delay.
+    pub jitter: Duration,
+    /// The fraction of datagrams dropped.
+    pub loss: f64,
+    /// The fraction of datagrams delivered twice.
+    pub duplicate: f64,
+    /// The fraction of datagrams delivered late.
+    pub reorder: f64,
+    /// The largest underlay IP packet, in bytes.
+    pub mtu: u16,
+    /// Whether the inbound flows of one process share an agent and datagrams.
+    pub shared_hosts: bool,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            rtt: Duration::ZERO,
+            jitter: Duration::ZERO,
+            loss: 0.0,
+            duplicate: 0.0,
+            reorder: 0.0,
+            mtu: 1500,
+            shared_hosts: false,
+        }
+    }
+}
+
+/// One `[[flows]]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FlowClass {
+    /// Names the class in events and in the report.
+    pub name: String,
+    /// Which kinds of endpoint open and accept.
+    #[serde(deserialize_with = "deserialize_ignoring_case")]
+    pub direction: Direction,
+    /// Long flows, opened evenly. Excludes `rate`.
+    pub count: Option<u64>,
+    /// Short flows a second. Excludes `count`.
+    pub rate: Option<f64>,
+    /// When the first flow opens.
+    #[serde(default)]
+    pub start: ConfigDuration,
+    /// When flows stop opening. The default is the scenario's `duration`.
+    pub stop: Option<ConfigDuration>,
+    /// The size of a request.
+    #[serde(default = "get_default_message_bytes")]
+    pub request_bytes: u64,
+    /// The size of a response.
+    #[serde(default = "get_default_message_bytes")]
+    pub response_bytes: u64,
+    /// The responder's delay between request and response.
+    #[serde(default)]
+    pub think_time: ConfigDuration,
+    /// The period of exchanges after the opening one.
+    pub interval: Option<ConfigDuration>,
+    /// Who sends requests.
+    #[serde(default, deserialize_with = "deserialize_ignoring_case")]
+    pub initiator: Initiator,
+    /// The Zipf exponent over destinations.
+    #[serde(default)]
+    pub skew: f64,
+    /// The index of the only service or server used.
+    pub destination: Option<u32>,
+    /// Overrides `[network.outside]`.
+    #[serde(default)]
+    pub network: Network,
+    /// Whether refusals leave the run valid.
+    #[serde(default)]
+    pub allow_refused: bool,
+}
+
+fn get_default_message_bytes() -> u64 {
+    64
+}
+
+impl FlowClass {
+    /// A class with every default. Set `count` or `rate` before use.
+    pub fn new(name: impl Into<String>, direction: Direction) -> Self {
+        Self {
+            name: name.into(),
+            direction,
+            count: None,
+            rate: None,
+            start: ConfigDuration::default(),
+            stop: None,
+            request_bytes: get_default_message_bytes(),
+            response_bytes: get_default_message_bytes(),
+            think_time: ConfigDuration::default(),
+            interval: None,
+            initiator: Initiator::Opener,
+            skew: 0.0,
+            destination: None,
+            network: Network::default(),
+            allow_refused: false,
+        }
+    }
+
+    /// Whether each flow closes after its opening exchange.
+    pub fn is_short(&self) -> bool {
+        self.rate.is_some()
+    }
+}
+
+/// Which kinds of endpoint open and accept a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    /// A device to a service.
+    Inbound,
+    /// A client to a server.
+    Outbound,
+    /// A client to a service.
+    Internal,
+}
+
+/// Who sends the request of an exchange.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Initiator {
+    /// The opener.
+    #[default]
+    Opener,
+    /// The acceptor.
+    Acceptor,
+    /// The opener on even flow indices, the acceptor on odd ones.
+    Alternate,
+}

@@ -1,0 +1,320 @@
+//! Expansion of `[[events]]`: repetitions, `any`, and the existence of each target.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::random::{Purpose, draw_bits, scale_bits};
+use crate::scenario::Table;
+use crate::{
+    Action, DamageMode, Event, FlowId, Initiator, MAX_ENDPOINTS, MAX_EVENTS, MAX_GATEWAYS, Micros,
+    Role, Scenario, ScenarioError, Sides, Target, TargetPattern, to_micros,
+};
+
+/// One occurrence of an event, with one target.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ScheduledEvent {
+    /// When it is due.
+    pub at: Micros,
+    /// The index into `scenario.events`.
+    pub source_index: usize,
+    /// What happens.
+    pub operation: Operation,
+}
+
+/// What an event or a logged fault does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// An action on one gateway or endpoint.
+    Process {
+        /// Never a flow action.
+        action: Action,
+        /// Its subject.
+        target: Target,
+    },
+    /// One exchange on each selected flow.
+    Burst(Burst),
+    /// Damage to the backups of the flows that are live at that time.
+    DamageBackups {
+        /// The flows.
+        flows: FlowRange,
+        /// The ends whose copy is damaged.
+        sides: Sides,
+        /// The kind of damage.
+        mode: DamageMode,
+    },
+    /// A silent abort of the flows that are live at that time.
+    Forget {
+        /// The flows.
+        flows: FlowRange,
+        /// The ends that abort.
+        sides: Sides,
+    },
+}
+
+/// Consecutive flows of one class.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FlowRange {
+    /// The index into `scenario.flows`.
+    pub class: usize,
+    /// The flow indices.
+    pub indices: Range<u64>,
+}
+
+impl FlowRange {
+    /// Whether `flow` is in the range.
+    pub fn contains(&self, flow: FlowId) -> bool {
+        flow.class() == self.class && self.indices.contains(&flow.index())
+    }
+}
+
+/// A burst. Without `via`, every live flow of `flows` takes part. With `via`, `flows` runs from
+/// `offset` to the end of the class, and at most `count` of the flows that match take part.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Burst {
+    /// The candidates.
+    pub flows: FlowRange,
+    /// How many flows must take part for the run to be valid.
+    pub count: Option<u64>,
+    /// The span over which the exchanges start.
+    pub over: Micros,
+    /// Who sends the requests.
+    pub initiator: Initiator,
+    /// Gateway indices. Empty selects flows whatever their gateway.
+    pub via: Vec<u32>,
+}
+
+impl Burst {
+    /// Returns the delay after the event of exchange `rank` among `total`.
+    pub fn get_delay(&self, rank: u64, total: u64) -> Micros {
+        super::scale_span(self.over, rank, total)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct TargetState {
+    is_stopped: bool,
+    is_paused: bool,
+    is_isolated: bool,
+}
+
+impl TargetState {
+    /// Whether `any` may draw this target for `action`.
+    fn is_eligible(self, action: Action) -> bool {
+        match action {
+            Action::Restart | Action::Move | Action::Replace => true,
+            Action::Resume => self.is_paused,
+            Action::Heal => self.is_isolated,
+            Action::Pause | Action::Drain => !self.is_stopped && !self.is_paused,
+            Action::Isolate => !self.is_stopped && !self.is_isolated,
+            _ => !self.is_stopped,
+        }
+    }
+
+    fn apply_action(&mut self, action: Action) {
+        match action {
+            Action::Pause | Action::Resume => {
+                self.is_paused = action == Action::Pause && !self.is_stopped;
+            }
+            Action::Isolate | Action::Heal => self.is_isolated = action == Action::Isolate,
+            _ => {
+                self.is_stopped = matches!(action, Action::Kill | Action::Drain);
+                self.is_paused = false;
+            }
+        }
+    }
+}
+
+/// The targets that exist at one time of the expansion.
+struct Topology {
+    states: BTreeMap<Target, TargetState>,
+    seed: u64,
+    draw_count: u64,
+}
+
+impl Topology {
+    fn new(scenario: &Scenario) -> Self {
+        let cluster = &scenario.cluster;
+        let counts = [
+            (Role::Gateway, cluster.gateways),
+            (Role::Backend, cluster.backends),
+            (Role::Client, cluster.clients),
+            (Role::Server, cluster.servers),
+        ];
+        let states = (counts.into_iter())
+            .flat_map(|(role, count)| (0..count).map(move |index| Target::new(role, index)))
+            .map(|target| (target, TargetState::default()));
+        Self {
+            states: states.collect(),
+            seed: scenario.seed,
+            draw_count: 0,
+        }
+    }
+
+    /// Resolves `patterns` to distinct targets. An `any` without a candidate yields nothing.
+    fn resolve_patterns(&mut self, patterns: &[TargetPattern], action: Action) -> Vec<Target> {
+        let mut targets: Vec<_> = (patterns.iter())
+            .filter_map(|pattern| Some(Target::new(pattern.role, pattern.index?)))
+            .collect();
+        for &TargetPattern { role, .. } in patterns.iter().filter(|p| p.index.is_none()) {
+            let peers = self
+                .states
+                .range(Target::new(role, 0)..=Target::new(role, u32::MAX));
+            if action == Action::Add {
+                let taken = peers.map(|(target, _)| target).chain(&targets);
+                let last = taken.filter(|target| target.role == role).max();
+                targets.push(Target::new(
+                    role,
+                    last.map_or(0, |last| last.index.saturating_add(1)),
+                ));
+                continue;
+            }
+            let mut candidates = peers
+                .filter(|(target, state)| state.is_eligible(action) && !targets.contains(target));
+            let bits = draw_bits(self.seed, Purpose::AnyTarget, self.draw_count);
+            self.draw_count += 1;
+            let rank = scale_bits(bits, candidates.clone().count() as u64);
+            let drawn = candidates.nth(rank as usize).map(|(&target, _)| target);
+            targets.extend(drawn);
+        }
+        targets
+    }
+
+    /// Applies `action` to `target`, or returns why it cannot be applied.
+    fn apply_action(&mut self, action: Action, target: Target) -> Result<(), String> {
+        let state = self.states.get(&target);
+        let is_gateway = target.role == Role::Gateway;
+        let limit = if is_gateway {
+            MAX_GATEWAYS
+        } else {
+            MAX_ENDPOINTS
+        };
+        match action {
+            Action::Add if !is_gateway && target.role != Role::Backend => {
+                Err(format!("`add` starts gateways and backends, not {target}"))
+            }
+            Action::Add if target.index >= limit => {
+                Err(format!("the index of {target} must be below {limit}"))
+            }
+            Action::Add if state.is_some_and(|state| !state.is_stopped) => {
+                Err(format!("{target} is already running"))
+            }
+            Action::Move | Action::Replace if is_gateway => {
+                Err(format!("`{action}` applies to endpoints, not {target}"))
+            }
+            _ if action != Action::Add && state.is_none() => {
+                Err(format!("{target} does not exist at that time"))
+            }
+            _ => {
+                self.states.entry(target).or_default().apply_action(action);
+                Ok(())
+            }
+        }
+    }
+}
+
+pub(super) fn expand_events(
+    scenario: &Scenario,
+    flow_counts: &[u64],
+) -> Result<Vec<ScheduledEvent>, ScenarioError> {
+    let mut topology = Topology::new(scenario);
+    let mut events = Vec::new();
+    for (at, source_index) in list_occurrences(scenario)? {
+        let event = &scenario.events[source_index];
+        let table = Table(format!("events[{source_index}]."));
+        let mut push_operation = |operation| {
+            events.push(ScheduledEvent {
+                at,
+                source_index,
+                operation,
+            })
+        };
+        let action = event.action;
+        for target in topology.resolve_patterns(&event.targets, action) {
+            if let Err(cause) = topology.apply_action(action, target) {
+                table.require(false, "targets", cause)?;
+            }
+            push_operation(Operation::Process { action, target });
+        }
+        let is_selected = |class: &crate::FlowClass| Some(&class.name) == event.flows.as_ref();
+        if let Some(class) = scenario.flows.iter().position(is_selected) {
+            let via = topology.resolve_patterns(&event.via, Action::Restart);
+            for target in &via {
+                let exists = target.role == Role::Gateway && topology.states.contains_key(target);
+                table.require(
+                    exists,
+                    "via",
+                    format_args!("{target} is not a gateway at that time"),
+                )?;
+            }
+            push_operation(build_flow_operation(
+                scenario,
+                event,
+                class,
+                flow_counts[class],
+                &via,
+            ));
+        }
+    }
+    Ok(events)
+}
+
+/// Returns the time and the source index of each occurrence, in order.
+fn list_occurrences(scenario: &Scenario) -> Result<Vec<(Micros, usize)>, ScenarioError> {
+    let mut occurrences = Vec::new();
+    let mut expanded_count = 0_u64;
+    for (index, event) in scenario.events.iter().enumerate() {
+        let first = to_micros(event.at);
+        let last = to_micros(
+            event
+                .until
+                .unwrap_or(scenario.duration)
+                .min(scenario.duration),
+        );
+        let period = event.every.map(to_micros);
+        let count = period.map_or(1, |period| (last - first) / period + 1);
+        let target_count = event.targets.len().max(1) as u64;
+        expanded_count = expanded_count.saturating_add(count.saturating_mul(target_count));
+        Table(format!("events[{index}].")).require(
+            expanded_count <= MAX_EVENTS as u64,
+            if period.is_some() { "every" } else { "targets" },
+            format_args!("the scenario expands to more than {MAX_EVENTS} events"),
+        )?;
+        occurrences.extend((0..count).map(|rank| (first + rank * period.unwrap_or(0), index)));
+    }
+    occurrences.sort_unstable();
+    Ok(occurrences)
+}
+
+fn build_flow_operation(
+    scenario: &Scenario,
+    event: &Event,
+    class: usize,
+    flow_count: u64,
+    via: &[Target],
+) -> Operation {
+    let first = event.offset.unwrap_or(0).min(flow_count);
+    let count = event.count.filter(|_| via.is_empty()).unwrap_or(flow_count);
+    let flows = FlowRange {
+        class,
+        indices: first..(first + count).min(flow_count),
+    };
+    let sides = event.side.unwrap_or(Sides::Both);
+    match event.action {
+        Action::Burst => Operation::Burst(Burst {
+            flows,
+            count: event.count,
+            over: event.over.map_or(0, to_micros),
+            initiator: event.initiator.unwrap_or(scenario.flows[class].initiator),
+            via: via.iter().map(|target| target.index).collect(),
+        }),
+        Action::Forget => Operation::Forget { flows, sides },
+        _ => Operation::DamageBackups {
+            flows,
+            sides,
+            mode: event.mode.unwrap_or(DamageMode::Delete),
+        },
+    }
+}
