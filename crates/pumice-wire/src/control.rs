@@ -112,6 +112,8 @@ wire_enum! {
 
 wire_enum! {
     /// The phase of a gateway's life.
+    #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+    #[cfg_attr(feature = "serde", serde(rename_all = "lowercase"))]
     pub enum GatewayState {
         /// It takes heartbeats, but its directory is incomplete.
         Starting = 0,
@@ -125,6 +127,7 @@ wire_enum! {
 wire_struct! {
     /// One entry of the gateway list.
     #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+    #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
     pub struct GatewayInfo {
         /// Where flow traffic goes. It is also the gateway's identity.
         pub data_address: SocketAddr,
