@@ -3,14 +3,17 @@
 //! Every error is a [`ConfigError`] that names the file, the key and the cause. Give each
 //! deserialized struct `#[serde(deny_unknown_fields)]`, so that a misspelled key is an error.
 
+mod credential;
 mod error;
 mod load;
 mod secret;
 mod values;
 
+pub use credential::{CredentialFile, load_credential};
 pub use error::ConfigError;
 pub use load::{MAX_FILE_BYTES, load_toml, parse_toml, resolve_path};
 pub use secret::{ExistingFile, load_secret_toml, write_secret_file};
 pub use values::{
-    ConfigDuration, PortRange, deserialize_ignoring_case, deserialize_option_ignoring_case,
+    ConfigDuration, FormatVersion, PortRange, SecretBytes, deserialize_ignoring_case,
+    deserialize_option_ignoring_case,
 };

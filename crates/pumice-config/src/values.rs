@@ -62,6 +62,53 @@ impl fmt::Display for PortRange {
     }
 }
 
+/// Key material, written in hexadecimal and hidden from `Debug` output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SecretBytes<const LENGTH: usize>(pub [u8; LENGTH]);
+
+impl<const LENGTH: usize> fmt::Debug for SecretBytes<LENGTH> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretBytes(..)")
+    }
+}
+
+impl<const LENGTH: usize> Serialize for SecretBytes<LENGTH> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex::encode(self.0))
+    }
+}
+
+impl<'de, const LENGTH: usize> Deserialize<'de> for SecretBytes<LENGTH> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut bytes = [0; LENGTH];
+        hex::decode_to_slice(String::deserialize(deserializer)?.trim(), &mut bytes).map_err(
+            |_| de::Error::custom(format_args!("expected {} hexadecimal digits", 2 * LENGTH)),
+        )?;
+        Ok(Self(bytes))
+    }
+}
+
+/// The `version` key of a stored file, which must equal `VERSION`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FormatVersion<const VERSION: u32>;
+
+impl<const VERSION: u32> Serialize for FormatVersion<VERSION> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u32(VERSION)
+    }
+}
+
+impl<'de, const VERSION: u32> Deserialize<'de> for FormatVersion<VERSION> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match u32::deserialize(deserializer)? {
+            version if version == VERSION => Ok(Self),
+            version => Err(de::Error::custom(format_args!(
+                "this program reads format version {VERSION}, found {version}"
+            ))),
+        }
+    }
+}
+
 /// Parses a string, or the digits of an integer, with [`FromStr`].
 struct TextVisitor<T>(&'static str, PhantomData<T>);
 

@@ -5,15 +5,15 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::membership::{Member, MemberState};
+use pumice_wire::{GatewayInfo, GatewayState};
 
 /// The state of one gateway. Counters count from its start, and lag by at most 10 ms.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The version of the program.
     pub version: String,
-    /// Its phase. `/ready` returns 200 only in [`MemberState::Ready`].
-    pub state: MemberState,
+    /// Its phase. `/ready` returns 200 only in [`GatewayState::Ready`].
+    pub state: GatewayState,
     /// The bound data address.
     pub data_address: SocketAddr,
     /// The bound control address.
@@ -29,7 +29,7 @@ pub struct Status {
     /// Inner packets forwarded by all workers.
     pub packets_forwarded: u64,
     /// Every gateway that is not down, this one included.
-    pub members: Vec<Member>,
+    pub members: Vec<GatewayInfo>,
     /// Every counter and gauge by name, summed over all threads.
     pub counters: BTreeMap<String, u64>,
 }

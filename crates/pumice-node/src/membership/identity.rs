@@ -2,31 +2,8 @@
 
 use std::net::SocketAddr;
 
+use pumice_wire::{GatewayInfo, GatewayState};
 use serde::{Deserialize, Serialize};
-
-/// The phase of a gateway process. Only a ready gateway is advertised to endpoints.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum MemberState {
-    /// Its directory has not caught up yet.
-    #[default]
-    Starting,
-    /// It accepts traffic.
-    Ready,
-    /// It forwards what still arrives, and will exit.
-    Draining,
-}
-
-/// A gateway of the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    /// The address of its workers, which is its identity for endpoints.
-    pub data_address: SocketAddr,
-    /// The address of its control socket, which is its identity for SWIM.
-    pub control_address: SocketAddr,
-    /// Its phase.
-    pub state: MemberState,
-}
 
 /// Orders the identities that one control address has had. The greatest is current.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,7 +15,7 @@ pub(super) struct Version {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Identity {
-    pub(super) member: Member,
+    pub(super) member: GatewayInfo,
     pub(super) version: Version,
 }
 
@@ -46,10 +23,11 @@ impl Identity {
     /// Stands for whichever process is at `control_address`, as the target of an announcement.
     pub(super) fn for_address(control_address: SocketAddr) -> Self {
         Self {
-            member: Member {
+            member: GatewayInfo {
                 data_address: control_address,
                 control_address,
-                state: MemberState::Starting,
+                lane_count: 0,
+                state: GatewayState::Starting,
             },
             version: Version::default(),
         }

@@ -12,10 +12,9 @@ use std::time::Duration;
 use foca::{AccumulatingRuntime, Codec, Foca, OwnedNotification, PostcardCodec, Timer};
 use foca_rand::SeedableRng;
 use foca_rand::rngs::SmallRng;
-use pumice_wire::Instant;
+use pumice_wire::{GatewayInfo, GatewayState, Instant};
 
 use identity::{Identity, Version};
-pub use identity::{Member, MemberState};
 
 /// The longest message. It fits a 1,280-byte path MTU with its frame and IPv6 headers.
 pub const MAX_MESSAGE_BYTES: usize = 1100;
@@ -60,7 +59,7 @@ pub struct Membership {
 
 impl Membership {
     /// Joins through the control addresses `seeds`. `random_seed` must differ in each process.
-    pub fn new(local: Member, seeds: &[SocketAddr], random_seed: u64, now: Instant) -> Self {
+    pub fn new(local: GatewayInfo, seeds: &[SocketAddr], random_seed: u64, now: Instant) -> Self {
         let identity = Identity {
             member: local,
             version: Version {
@@ -136,7 +135,7 @@ impl Membership {
     }
 
     /// Changes this gateway's state and tells every member directly.
-    pub fn set_state(&mut self, state: MemberState, now: Instant) {
+    pub fn set_state(&mut self, state: GatewayState, now: Instant) {
         let mut local = *self.swim.identity();
         if local.member.state != state {
             local.member.state = state;
@@ -158,14 +157,14 @@ impl Membership {
     }
 
     /// [`get_members`](Self::get_members), if the list may have changed since the last call.
-    pub fn poll_members(&mut self) -> Option<Vec<Member>> {
+    pub fn poll_members(&mut self) -> Option<Vec<GatewayInfo>> {
         std::mem::take(&mut self.has_changed).then(|| self.get_members())
     }
 
     /// This gateway and all others that are not down, in order of data address.
-    pub fn get_members(&self) -> Vec<Member> {
+    pub fn get_members(&self) -> Vec<GatewayInfo> {
         let peers = self.swim.iter_members().map(|entry| entry.id().member);
-        let mut members: Vec<Member> = peers.chain([self.swim.identity().member]).collect();
+        let mut members: Vec<GatewayInfo> = peers.chain([self.swim.identity().member]).collect();
         members.sort_by_key(|member| (member.data_address, member.control_address));
         members
     }

@@ -21,15 +21,16 @@ impl Cluster {
     /// Node 0 is the only seed.
     fn start(node_count: u16) -> Self {
         let mut cluster = Self::default();
-        (0..node_count).for_each(|index| cluster.start_node(index, MemberState::Ready));
+        (0..node_count).for_each(|index| cluster.start_node(index, GatewayState::Ready));
         cluster.wait_until_converged();
         cluster
     }
 
-    fn start_node(&mut self, index: u16, state: MemberState) {
-        let local = Member {
+    fn start_node(&mut self, index: u16, state: GatewayState) {
+        let local = GatewayInfo {
             data_address: ([127, 0, 0, 1], 20_000 + index).into(),
             control_address: get_control_address(index),
+            lane_count: 1,
             state,
         };
         self.start_count += 1;
@@ -38,7 +39,7 @@ impl Cluster {
         self.nodes.insert(index, node);
     }
 
-    fn set_state(&mut self, index: u16, state: MemberState) {
+    fn set_state(&mut self, index: u16, state: GatewayState) {
         self.nodes
             .get_mut(&index)
             .unwrap()
@@ -75,7 +76,7 @@ impl Cluster {
     /// Returns the time until every node lists exactly the running nodes, with their states.
     fn wait_until_converged(&mut self) -> Duration {
         let start = self.now;
-        let expected: Vec<Member> = self
+        let expected: Vec<GatewayInfo> = self
             .nodes
             .values()
             .map(|node| node.swim.identity().member)
@@ -96,10 +97,10 @@ impl Cluster {
 fn state_change_reaches_every_member_in_one_hop() {
     let mut cluster = Cluster::start(40);
     cluster.nodes.get_mut(&3).unwrap().poll_members().unwrap();
-    cluster.set_state(7, MemberState::Draining);
+    cluster.set_state(7, GatewayState::Draining);
     assert_eq!(cluster.wait_until_converged(), STEP);
     let members = cluster.nodes.get_mut(&3).unwrap().poll_members().unwrap();
-    assert_eq!(members[7].state, MemberState::Draining);
+    assert_eq!(members[7].state, GatewayState::Draining);
 }
 
 #[test]
@@ -108,13 +109,13 @@ fn restart_supersedes_a_predecessor_with_a_higher_generation() {
     for (index, downtime_secs) in [(2, 0), (2, 10), (0, 0), (0, 10)] {
         let mut cluster = Cluster::start(5);
         for _ in 0..1000 {
-            cluster.set_state(index, MemberState::Starting);
-            cluster.set_state(index, MemberState::Ready);
+            cluster.set_state(index, GatewayState::Starting);
+            cluster.set_state(index, GatewayState::Ready);
         }
         cluster.advance_by(Duration::from_secs(1));
         cluster.nodes.remove(&index);
         cluster.advance_by(Duration::from_secs(downtime_secs));
-        cluster.start_node(index, MemberState::Starting);
+        cluster.start_node(index, GatewayState::Starting);
         let elapsed = cluster.wait_until_converged();
         assert!(
             elapsed
@@ -161,7 +162,7 @@ fn leaving_member_is_removed_before_any_probe_fails() {
 #[test]
 fn truncated_message_is_refused() {
     let mut cluster = Cluster::start(2);
-    cluster.set_state(1, MemberState::Draining);
+    cluster.set_state(1, GatewayState::Draining);
     let (_, message) = cluster.nodes.get_mut(&1).unwrap().poll_message().unwrap();
     let result = cluster
         .nodes
@@ -181,9 +182,9 @@ fn measure_convergence() {
         cluster.sent_bytes = 0;
         cluster.advance_by(Duration::from_secs(10));
         let idle_rate = cluster.sent_bytes / 10 / usize::from(node_count);
-        cluster.start_node(node_count, MemberState::Ready);
+        cluster.start_node(node_count, GatewayState::Ready);
         let join = cluster.wait_until_converged();
-        cluster.start_node(1, MemberState::Starting);
+        cluster.start_node(1, GatewayState::Starting);
         let restart = cluster.wait_until_converged();
         cluster.nodes.remove(&2);
         let kill = cluster.wait_until_converged();

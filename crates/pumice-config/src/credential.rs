@@ -1,0 +1,143 @@
+//! The credential file of an inside endpoint.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::num::NonZero;
+use std::path::Path;
+
+use pumice_wire::{Claims, Credential, EndpointId, MAX_SERVICES, MacKey, ServiceId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ConfigError, ExistingFile, FormatVersion, SecretBytes, load_secret_toml, write_secret_file,
+};
+
+const FILE_COMMENT: &str = "\
+# A Pumice endpoint credential. Keep it secret, and use it in one process at a time.
+# The keys derive from the other values, so gateways ignore an edited copy.
+";
+
+/// A credential with the names of its services, of which its claims hold only hashes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CredentialFile {
+    /// The credential.
+    pub credential: Credential,
+    /// The name of each of `credential.claims.services`, in the same order.
+    pub service_names: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    version: FormatVersion<1>,
+    endpoint_id: NonZero<u32>,
+    ipv4: Option<Ipv4Addr>,
+    ipv6: Option<Ipv6Addr>,
+    services: Vec<String>,
+    endpoint_key: SecretBytes<16>,
+    gateway_key: SecretBytes<16>,
+}
+
+/// Reads the credential in the file at `path`.
+pub fn load_credential(path: &Path) -> Result<Credential, ConfigError> {
+    CredentialFile::load(path).map(|file| file.credential)
+}
+
+impl CredentialFile {
+    /// Reads the file at `path`, which only its owner may have access to.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let document: Document = load_secret_toml(path)?;
+        if document.services.len() > MAX_SERVICES {
+            let cause = format_args!("expected at most {MAX_SERVICES} names");
+            return Err(ConfigError::for_key(path, "services", cause));
+        }
+        let claims = Claims {
+            endpoint_id: EndpointId(document.endpoint_id.get()),
+            ipv4: document.ipv4,
+            ipv6: document.ipv6,
+            services: hash_names(&document.services).collect(),
+        };
+        Ok(Self {
+            credential: Credential {
+                claims,
+                endpoint_key: MacKey(document.endpoint_key.0),
+                gateway_key: MacKey(document.gateway_key.0),
+            },
+            service_names: document.services,
+        })
+    }
+
+    /// Writes the file at `path` with mode 0600.
+    pub fn save(&self, path: &Path, existing_file: ExistingFile) -> Result<(), ConfigError> {
+        let claims = &self.credential.claims;
+        if !hash_names(&self.service_names).eq(claims.services.iter().copied()) {
+            return Err(ConfigError::for_key(
+                path,
+                "services",
+                "the names differ from the claims",
+            ));
+        }
+        let document = Document {
+            version: FormatVersion,
+            endpoint_id: NonZero::new(claims.endpoint_id.0)
+                .ok_or_else(|| ConfigError::for_key(path, "endpoint_id", "expected 1 or more"))?,
+            ipv4: claims.ipv4,
+            ipv6: claims.ipv6,
+            services: self.service_names.clone(),
+            endpoint_key: SecretBytes(self.credential.endpoint_key.0),
+            gateway_key: SecretBytes(self.credential.gateway_key.0),
+        };
+        let text =
+            toml::to_string(&document).map_err(|error| ConfigError::for_file(path, error))?;
+        write_secret_file(path, &format!("{FILE_COMMENT}{text}"), existing_file)
+    }
+}
+
+fn hash_names(names: &[String]) -> impl Iterator<Item = ServiceId> {
+    names.iter().map(|name| ServiceId::from_name(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VERSION_1: &str = r#"version = 1
+endpoint_id = 7
+ipv4 = "10.0.0.7"
+services = ["web"]
+endpoint_key = "01010101010101010101010101010101"
+gateway_key = "abababababababababababababababab"
+"#;
+
+    #[test]
+    fn version_1_loads_and_saves_unchanged() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), VERSION_1).unwrap();
+        let loaded = CredentialFile::load(file.path()).unwrap();
+        assert_eq!(loaded.credential.claims.endpoint_id, EndpointId(7));
+        assert_eq!(
+            loaded.credential.claims.services[..],
+            [ServiceId::from_name("web")]
+        );
+        assert_eq!(loaded.credential.gateway_key, MacKey([0xab; 16]));
+        loaded.save(file.path(), ExistingFile::Replace).unwrap();
+        let saved = std::fs::read_to_string(file.path()).unwrap();
+        assert_eq!(saved, format!("{FILE_COMMENT}{VERSION_1}"));
+    }
+
+    #[test]
+    fn errors_name_the_key_and_hide_the_secret() {
+        let too_many_services = format!("[{}", "\"a\",".repeat(MAX_SERVICES));
+        for (old, new, expected_key) in [
+            ("version = 1", "version = 2\nadded_key = 1", "version"),
+            ("= 7", "= 0", "endpoint_id"),
+            ("ab\"", "\"", "gateway_key"),
+            ("[", &too_many_services, "services"),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(file.path(), VERSION_1.replace(old, new)).unwrap();
+            let error = load_credential(file.path()).unwrap_err();
+            assert_eq!(error.key.as_deref(), Some(expected_key), "{error}");
+            assert!(!error.cause.contains("abab"), "{error}");
+        }
+    }
+}
