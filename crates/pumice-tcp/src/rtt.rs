@@ -91,8 +91,10 @@ impl RttEstimator {
     }
 
     /// How long an overtaken segment may be late before it counts as lost (RFC 8985, 6.2).
+    /// The steps are shares of the smoothed RTT, because jitter can be far above the minimum RTT.
     pub fn get_reordering_window(&self) -> Duration {
-        let micros = self.min_micros / 4 * u32::from(self.reordering_steps.max(1));
-        Duration::from_micros(micros.min(self.smoothed_micros).into())
+        let widened = self.smoothed_micros / u32::from(MAX_REORDERING_STEPS)
+            * u32::from(self.reordering_steps);
+        Duration::from_micros(widened.max(self.min_micros / 4).into())
     }
 }
