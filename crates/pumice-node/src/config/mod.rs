@@ -20,7 +20,7 @@ pub const CONFIG_TEMPLATE: &str = include_str!("template.toml");
 /// The configuration of one gateway. Every key has a default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct GatewayConfig {
+pub struct NodeConfig {
     /// The data address, which identifies this gateway and is the source of all that it forwards.
     pub listen: SocketAddr,
     /// The control address. See [`get_control_address`](Self::get_control_address).
@@ -91,7 +91,7 @@ pub struct RouteConfig {
     pub via: SocketAddr,
 }
 
-impl Default for GatewayConfig {
+impl Default for NodeConfig {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 7400).into(),
@@ -130,7 +130,7 @@ impl Default for PublicPoolConfig {
     }
 }
 
-impl GatewayConfig {
+impl NodeConfig {
     /// Reads and validates the file at `path`, and resolves the paths in it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = load_toml(path)?;

@@ -4,9 +4,9 @@ use pumice_config::parse_toml;
 
 use super::*;
 
-fn parse_config(text: &str) -> Result<GatewayConfig, ConfigError> {
+fn parse_config(text: &str) -> Result<NodeConfig, ConfigError> {
     let path = Path::new("gateway.toml");
-    let config: GatewayConfig = parse_toml(text, path)?;
+    let config: NodeConfig = parse_toml(text, path)?;
     config.validate(path).map(|()| config)
 }
 
@@ -18,7 +18,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
     let uncommented_lines: Vec<_> = lines.map(|line| line.trim_start_matches('#')).collect();
     let uncommented = parse_config(&uncommented_lines.join("\n")).unwrap();
     let template = parse_config(CONFIG_TEMPLATE).unwrap();
-    let expected = GatewayConfig {
+    let expected = NodeConfig {
         control: Some(template.get_control_address()),
         peers: uncommented.peers.clone(),
         anycast: uncommented.anycast,
@@ -37,7 +37,7 @@ fn saved_file_loads_with_paths_relative_to_its_directory() {
     config.save(&path).unwrap();
     config.key_file = directory.path().join("keys.toml");
     config.admin = Some(AdminAddress::Unix(directory.path().join("admin.sock")));
-    assert_eq!(GatewayConfig::load(&path), Ok(config));
+    assert_eq!(NodeConfig::load(&path), Ok(config));
 }
 
 #[test]

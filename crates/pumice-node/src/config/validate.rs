@@ -10,7 +10,7 @@ use std::time::Duration;
 use pumice_config::{ConfigDuration, ConfigError};
 use pumice_io::MAX_WORKER_COUNT;
 
-use super::{AdminAddress, GatewayConfig};
+use super::{AdminAddress, NodeConfig};
 use crate::membership::MAX_MEMBER_COUNT;
 
 /// From the IPv6 minimum to jumbo frames.
@@ -29,7 +29,7 @@ fn refuse(key: impl Display, cause: impl Display) -> Check {
     Err((key.to_string(), cause.to_string()))
 }
 
-impl GatewayConfig {
+impl NodeConfig {
     /// Checks every rule that needs no other file and no socket. `path` names the file in errors.
     pub fn validate(&self, path: &Path) -> Result<(), ConfigError> {
         (self.check_limits())
