@@ -4,19 +4,29 @@
 //! 2. A [`Schedule`] derives every flow and event from its seed.
 //! 3. Endpoints write [`Record`]s, and the orchestrator writes a [`RunLog`]. Together they are a
 //!    [`History`].
+//! 4. [`summarize_history`] checks one host's history, and [`merge_summaries`] makes the [`Report`]
+//!    from the summaries of all hosts. [`check_history`] does both for a single host.
 //!
 //! The crate opens no socket and starts no process.
 
+mod checker;
+mod histogram;
 mod history;
 mod payload;
 mod random;
+mod report;
 mod scenario;
 mod schedule;
+mod summary;
 
+pub use checker::{check_history, summarize_history};
+pub use histogram::{Histogram, Percentiles};
 pub use history::*;
 pub use payload::Payload;
+pub use report::*;
 pub use scenario::*;
 pub use schedule::*;
+pub use summary::{Promise, Summary, Violation};
 
 /// Microseconds: a span, or a time since the start of the load.
 pub type Micros = u64;

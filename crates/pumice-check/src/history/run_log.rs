@@ -58,6 +58,19 @@ pub struct Resources {
     pub endpoint_overhead_bytes: u64,
 }
 
+impl Resources {
+    /// Adds the use of another host or process.
+    pub fn add(&mut self, other: &Self) {
+        self.gateway_cpu_s += other.gateway_cpu_s;
+        self.packets_forwarded += other.packets_forwarded;
+        self.gateway_peak_rss_bytes += other.gateway_peak_rss_bytes;
+        self.endpoint_cpu_s += other.endpoint_cpu_s;
+        self.endpoint_peak_rss_bytes += other.endpoint_peak_rss_bytes;
+        self.endpoint_packets += other.endpoint_packets;
+        self.endpoint_overhead_bytes += other.endpoint_overhead_bytes;
+    }
+}
+
 /// The orchestrator's account of a run, stored as `run.json` in the history directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunLog {

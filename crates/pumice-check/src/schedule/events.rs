@@ -54,6 +54,18 @@ pub enum Operation {
     },
 }
 
+impl Operation {
+    /// Returns the flows that a flow action selects from.
+    pub fn get_flows(&self) -> Option<&FlowRange> {
+        match self {
+            Self::Process { .. } => None,
+            Self::Burst(Burst { flows, .. })
+            | Self::DamageBackups { flows, .. }
+            | Self::Forget { flows, .. } => Some(flows),
+        }
+    }
+}
+
 /// Consecutive flows of one class.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FlowRange {

@@ -1,0 +1,106 @@
+//! P6: stable identifiers, and no traffic to departed endpoints.
+
+use std::collections::BTreeMap;
+
+use super::Checker;
+use crate::histogram::to_millis;
+use crate::{Action, Endpoint, IdentityRecord, Micros, Promise, Role, StrayRecord, to_micros};
+
+impl Checker<'_> {
+    pub(super) fn check_strays(&mut self, strays: &[StrayRecord]) {
+        for &StrayRecord {
+            departed,
+            session,
+            at,
+            accepted_by,
+        } in strays
+        {
+            let target = departed.target;
+            let detail = if let Some(other) = accepted_by {
+                format!(
+                    "generation {} of {} accepted session {session:#x} of generation {} of {target}",
+                    other.generation, other.target, departed.generation
+                )
+            } else if let Some(bound) = self
+                .get_stray_bound(departed, at)
+                .filter(|&bound| at > bound)
+            {
+                let delay = to_millis(at - bound);
+                format!(
+                    "session {session:#x} reached the former address of {target} {delay} ms after its bound"
+                )
+            } else {
+                continue;
+            };
+            self.summary.add_violation(Promise::P6, None, at, detail);
+        }
+    }
+
+    /// Returns the latest permitted arrival of flow traffic at the address of `departed`, or `None`
+    /// if the address is not forbidden at `arrived_at`.
+    fn get_stray_bound(&self, departed: Endpoint, arrived_at: Micros) -> Option<Micros> {
+        // Servers are reached by route, not by lookup.
+        if !matches!(departed.target.role, Role::Backend | Role::Client) {
+            return None;
+        }
+        let stop = self.faults.get_stop(departed)?;
+        let successor = self
+            .faults
+            .get_lives(departed.target)
+            .get(departed.generation as usize + 1);
+        let successor = successor
+            .map(|life| life.start)
+            .filter(|start| start.started_at <= arrived_at);
+        if successor.is_some_and(|start| matches!(start.action, Action::Restart | Action::Add)) {
+            return None;
+        }
+        let log = &self.summary.log;
+        let link = log.scenario.get_inside_link();
+        let lease_end = stop.finished_at + log.lease;
+        let goodbye = (stop.action == Action::Drain).then_some(stop);
+        // A gateway that may have missed the goodbye or the successor has only the lease.
+        let announced_at = goodbye.or(successor).and_then(|announcement| {
+            let window = announcement.started_at..arrived_at;
+            let may_be_missed = link.loss > 0.0
+                || self.faults.has_outage(departed.target, &window)
+                || (self.faults.iter_targets(Role::Gateway))
+                    .any(|gateway| self.faults.has_outage(gateway, &window));
+            (!may_be_missed).then_some(announcement.finished_at)
+        });
+        let delay = to_micros(link.rtt) + 2 * to_micros(link.jitter) + log.delivery_allowance;
+        Some(announced_at.map_or(lease_end, |at| at.min(lease_end)) + delay)
+    }
+
+    /// Lives that no `replace` separates have one identifier, and no others share it.
+    pub(super) fn check_identities(&mut self, identities: &[IdentityRecord]) {
+        let mut identifiers = BTreeMap::new();
+        let mut owners = BTreeMap::new();
+        for &IdentityRecord {
+            endpoint,
+            endpoint_id,
+        } in identities.iter().filter(|record| record.endpoint_id != 0)
+        {
+            let mut lives = self
+                .faults
+                .get_lives(endpoint.target)
+                .iter()
+                .take(endpoint.generation as usize + 1);
+            let replacement_count = lives
+                .clone()
+                .filter(|life| life.start.action == Action::Replace)
+                .count();
+            let identity = (endpoint.target, replacement_count);
+            if *identifiers.entry(identity).or_insert(endpoint_id) != endpoint_id
+                || *owners.entry(endpoint_id).or_insert(identity) != identity
+            {
+                let detail = format_args!(
+                    "generation {} of {} has endpoint_id {endpoint_id}, which is changed or shared",
+                    endpoint.generation, endpoint.target
+                );
+                let started_at = lives.next_back().map_or(0, |life| life.start.started_at);
+                self.summary
+                    .add_violation(Promise::P6, None, started_at, detail);
+            }
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! The verdict on one end: P1 if it had no cause to fail, P5 if it had.
+
+use super::Checker;
+use super::losses::{JudgedEnd, Loss, LossKind};
+use crate::histogram::to_millis;
+use crate::summary::BIN_WIDTH;
+use crate::{Action, EndRecord, NEVER, Operation, Outcome, Promise, Role, SECOND, Side, Sweep};
+
+impl Checker<'_> {
+    pub(super) fn check_end(&mut self, end: &JudgedEnd) {
+        let record = end.record;
+        if record.side == Side::Opener {
+            self.count_opener(end);
+        }
+        if record.established_at.is_none() {
+            return;
+        }
+        if record.mismatch_count > 0 {
+            self.report_end(Promise::P1, end, "read bytes that differ from those sent");
+        }
+        if record.has_changed {
+            self.report_end(Promise::P2, end, "saw its tuple, session or peer change");
+        }
+        self.summary.classes[end.flow.class()].flows.swept +=
+            u64::from(record.sweep == Sweep::Completed);
+        if end.own_stop.is_some() {
+            return;
+        }
+        match (record.outcome, end.loss) {
+            (Outcome::Provisional, _) if self.faults.has_final_outage(record.endpoint.target) => {}
+            (Outcome::Provisional | Outcome::Died, _) => {
+                self.summary.add_record_error(
+                    "an end has no final record, but no fault stopped its endpoint",
+                );
+            }
+            (Outcome::Forgotten, _) if self.is_forget_logged(end) => {}
+            (Outcome::Forgotten, _) => {
+                self.report_end(Promise::P1, end, "was aborted without a `forget`")
+            }
+            (_, Some(loss)) => self.check_end_after_loss(end, loss),
+            (_, None) => self.check_intact_end(end),
+        }
+    }
+
+    fn check_intact_end(&mut self, end: &JudgedEnd) {
+        let record = end.record;
+        let defect = match record.outcome {
+            Outcome::Closed if self.is_close_expected(end) => return,
+            Outcome::Closed | Outcome::UnexpectedEof => {
+                return self.report_end(Promise::P1, end, "read a clean end of stream too early");
+            }
+            Outcome::Open if record.pending_exchanges > 0 => "hung in an exchange",
+            Outcome::Open if self.schedule.get_class(end.flow).is_short() => {
+                "never finished closing"
+            }
+            Outcome::Open if self.is_sweep_missing(end) => "was never swept",
+            Outcome::Open => return,
+            Outcome::TimedOut => "timed out although both endpoints survived",
+            _ => "was reset without cause",
+        };
+        if !self.has_long_outage(end) {
+            self.report_end(Promise::P1, end, defect);
+        } else if record.outcome != Outcome::Open {
+            self.count_reset(end);
+        }
+    }
+
+    fn check_end_after_loss(&mut self, end: &JudgedEnd, loss: Loss) {
+        let record = end.record;
+        let is_drained = matches!(loss.kind, LossKind::PeerStopped(_, Action::Drain));
+        if matches!(record.outcome, Outcome::Closed | Outcome::UnexpectedEof) {
+            let is_complete = record.outcome == Outcome::Closed && self.is_close_expected(end);
+            if !is_drained && !is_complete {
+                self.report_end(
+                    Promise::P5,
+                    end,
+                    "read a clean end of stream in place of a reset",
+                );
+            }
+            return;
+        }
+        let is_open = record.outcome == Outcome::Open;
+        let deadline = self.get_reset_deadline(end, loss);
+        if let Some(deadline) = deadline.filter(|&deadline| record.ended_at > deadline) {
+            let state = if is_open {
+                "was still not reset"
+            } else {
+                "was reset"
+            };
+            let delay = to_millis(record.ended_at - deadline);
+            self.report_end(
+                Promise::P5,
+                end,
+                format_args!("{state} {delay} ms after its deadline"),
+            );
+        } else if !is_open {
+            self.count_reset(end);
+        } else if loss.kind == LossKind::Damage
+            && record.sweep == Sweep::NotSwept
+            && self.is_sweep_missing(end)
+            && !self.has_long_outage(end)
+        {
+            self.report_end(
+                Promise::P5,
+                end,
+                "was neither reset nor swept after damage to its backup",
+            );
+        }
+    }
+
+    fn is_close_expected(&self, end: &JudgedEnd) -> bool {
+        let is_finished = match self.schedule.get_class(end.flow).is_short() {
+            true => end.record.completed_exchanges > 0,
+            false => matches!(end.record.sweep, Sweep::Completed | Sweep::Answered),
+        };
+        is_finished && end.record.pending_exchanges == 0
+    }
+
+    fn is_sweep_missing(&self, end: &JudgedEnd) -> bool {
+        !self.schedule.get_class(end.flow).is_short()
+            && self.schedule.get_sweep_initiator(end.flow) == end.record.side
+            && end.record.sweep != Sweep::Completed
+    }
+
+    fn is_forget_logged(&self, end: &JudgedEnd) -> bool {
+        self.faults.flow_faults.iter().any(|fault| {
+            matches!(&fault.operation, Operation::Forget { flows, sides }
+                if flows.contains(end.flow) && sides.contains(end.record.side))
+        })
+    }
+
+    /// Counts a flow at its opener, or at its acceptor when the opener is gone, so that it is
+    /// counted once over all hosts.
+    fn count_reset(&mut self, end: &JudgedEnd) {
+        let is_peer_gone = end.loss.is_some_and(|loss| loss.kind != LossKind::Damage);
+        let is_counted = end.record.side == Side::Opener || is_peer_gone;
+        self.summary.classes[end.flow.class()].flows.reset += u64::from(is_counted);
+    }
+
+    fn count_opener(&mut self, end: &JudgedEnd) {
+        let record = end.record;
+        self.count_offered_flow(end);
+        let class = &mut self.summary.classes[end.flow.class()];
+        class.last_opened_at = class.last_opened_at.max(record.opened_at);
+        if let Some(established_at) = record.established_at {
+            let scheduled_at = self.schedule.get_open_time(end.flow).min(record.opened_at);
+            class.flows.established += 1;
+            class
+                .latencies
+                .connect
+                .record(established_at.saturating_sub(scheduled_at));
+            *class
+                .live_changes
+                .entry(established_at / BIN_WIDTH)
+                .or_default() += 1;
+            let live_limit = end.get_live_limit().max(established_at);
+            if live_limit < NEVER {
+                *class
+                    .live_changes
+                    .entry(live_limit / BIN_WIDTH)
+                    .or_default() -= 1;
+            }
+            self.summary.get_bin(established_at).established += 1;
+        } else if record.outcome == Outcome::Refused {
+            class.flows.refused += 1;
+            self.summary.get_bin(record.ended_at).refused += 1;
+        }
+    }
+
+    /// An opener names its flow as soon as it is established. So a connection that stayed anonymous
+    /// is a second session of some flow, unless a fault silenced an opener or stopped the acceptor.
+    pub(super) fn check_unidentified_end(&mut self, record: &EndRecord) {
+        let window = record.opened_at.saturating_sub(self.user_timeout)..record.ended_at + SECOND;
+        let has_cause = record.outcome == Outcome::Provisional
+            || self
+                .faults
+                .was_unavailable(record.endpoint.target, &(record.opened_at..window.end))
+            || self.faults.has_long_outage([], &window, self.user_timeout)
+            || (self.faults.iter_targets(Role::Client))
+                .any(|client| self.faults.was_unavailable(client, &window))
+            || (self.faults.flow_faults.iter())
+                .any(|fault| fault.started_at <= window.end && fault.finished_at >= window.start);
+        if !has_cause {
+            let (target, session) = (record.endpoint.target, record.session);
+            let detail =
+                format_args!("{target} accepted session {session:#x}, which no opener used");
+            self.summary
+                .add_violation(Promise::P2, None, record.opened_at, detail);
+        }
+    }
+
+    pub(super) fn report_unknown_flow(&mut self, record: &EndRecord) {
+        let detail = format_args!(
+            "{} read the name of a flow that does not exist",
+            record.endpoint.target
+        );
+        self.summary
+            .add_violation(Promise::P1, None, record.ended_at, detail);
+    }
+
+    pub(super) fn report_end(
+        &mut self,
+        promise: Promise,
+        end: &JudgedEnd,
+        defect: impl std::fmt::Display,
+    ) {
+        let EndRecord {
+            side,
+            endpoint,
+            session,
+            ended_at,
+            ..
+        } = *end.record;
+        let detail = format_args!(
+            "the {side} ({}, session {session:#x}) {defect}",
+            endpoint.target
+        );
+        self.summary
+            .add_violation(promise, Some(end.flow), ended_at, detail);
+    }
+}

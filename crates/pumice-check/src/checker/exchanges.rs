@@ -1,0 +1,130 @@
+//! The exchanges that one end started: latencies, P4 and the sweep's time limit.
+
+use super::losses::JudgedEnd;
+use super::{Checker, RECOVERY_BOUND};
+use crate::histogram::to_millis;
+use crate::summary::BurstSummary;
+use crate::{ExchangeKind, ExchangeRecord, Micros, Promise, Role, Target, to_micros};
+
+impl Checker<'_> {
+    /// `exchanges` are in order of completion, unfinished ones last.
+    pub(super) fn check_exchanges(&mut self, end: &JudgedEnd, exchanges: &[ExchangeRecord]) {
+        let mut stalled_until = 0;
+        for exchange in exchanges {
+            self.check_completion(end, exchange);
+            if let ExchangeKind::Burst(index) = exchange.kind {
+                let arrivals = exchange.first_live_at.map(|at| (at, at));
+                let burst = BurstSummary {
+                    flow_count: 1,
+                    arrivals,
+                };
+                self.summary.bursts.entry(index).or_default().merge(burst);
+            }
+            // An exchange queued behind a stalled one is neither a second stall nor a bystander.
+            if exchange.kind == ExchangeKind::Sweep || exchange.scheduled_at < stalled_until {
+                continue;
+            }
+            let finished_at = exchange.completed_at.unwrap_or(end.record.ended_at);
+            let is_stalled = self.has_gateway_changed(exchange, finished_at);
+            if is_stalled {
+                stalled_until = finished_at;
+                self.check_recovery(end, exchange);
+            }
+            if exchange.completed_at.is_none() {
+                continue;
+            }
+            let think_time = to_micros(self.schedule.get_class(end.flow).think_time);
+            let latency = finished_at.saturating_sub(exchange.scheduled_at + think_time);
+            let latencies = &mut self.summary.classes[end.flow.class()].latencies;
+            if is_stalled {
+                latencies.stall.record(latency);
+                let bin = self.summary.get_bin(finished_at);
+                bin.stalls += 1;
+                bin.longest_stall = bin.longest_stall.max(latency);
+            } else {
+                latencies.bystander.record(latency);
+            }
+        }
+    }
+
+    fn check_completion(&mut self, end: &JudgedEnd, exchange: &ExchangeRecord) {
+        let Some(completed_at) = exchange.completed_at else {
+            if end.loss.is_none()
+                && end.own_stop.is_none()
+                && !end.is_abandoned()
+                && !self.has_long_outage(end)
+            {
+                self.report_end(Promise::P1, end, "started an exchange that never completed");
+            }
+            return;
+        };
+        self.summary.get_bin(completed_at).exchanges += 1;
+        if end
+            .loss
+            .is_some_and(|loss| loss.is_certain && exchange.scheduled_at > loss.finished_at)
+        {
+            self.report_end(
+                Promise::P5,
+                end,
+                "completed an exchange after its peer was gone",
+            );
+        }
+        let sweep_deadline = exchange.scheduled_at + self.user_timeout + RECOVERY_BOUND;
+        if exchange.kind == ExchangeKind::Sweep
+            && completed_at > sweep_deadline
+            && !self.has_long_outage(end)
+        {
+            self.report_end(
+                Promise::P1,
+                end,
+                "completed its sweep after `user_timeout` plus 2 s",
+            );
+        }
+    }
+
+    /// Whether a gateway of the flow failed or was replaced since the previous exchange.
+    fn has_gateway_changed(&self, exchange: &ExchangeRecord, finished_at: Micros) -> bool {
+        let before = exchange.path_before;
+        before != exchange.path_after
+            || [before.send, before.receive].into_iter().any(|index| {
+                let gateway = Target::new(Role::Gateway, index.into());
+                self.faults
+                    .was_unavailable(gateway, &(exchange.previous_at..finished_at))
+            })
+    }
+
+    fn check_recovery(&mut self, end: &JudgedEnd, exchange: &ExchangeRecord) {
+        let Some(first_live_at) = exchange.first_live_at else {
+            return;
+        };
+        // Without an acknowledgement, the wait counts until the flow ended or may have been lost.
+        let acknowledged_at = exchange.acknowledged_at.or(exchange.completed_at);
+        let waited_until = acknowledged_at.unwrap_or_else(|| {
+            let lost_at = end.loss.map_or(Micros::MAX, |loss| loss.started_at);
+            end.get_live_limit().min(end.record.ended_at).min(lost_at)
+        });
+        let class = self.schedule.get_class(end.flow);
+        let round_trip = self.schedule.scenario().get_round_trip(class);
+        let recovery = waited_until.saturating_sub(first_live_at + round_trip);
+        if acknowledged_at.is_some() {
+            self.summary.classes[end.flow.class()]
+                .latencies
+                .recovery
+                .record(recovery);
+        }
+        if recovery > RECOVERY_BOUND
+            && !exchange.is_exempt
+            && !self.is_exempt(end, &(first_live_at..waited_until))
+        {
+            let detail = format_args!(
+                "the {} ({}, session {:#x}) waited {} ms for an acknowledgement",
+                exchange.side,
+                end.record.endpoint.target,
+                end.record.session,
+                to_millis(recovery),
+            );
+            self.summary
+                .add_violation(Promise::P4, Some(end.flow), first_live_at, detail);
+        }
+    }
+}

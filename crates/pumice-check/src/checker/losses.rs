@@ -1,0 +1,292 @@
+//! Finds the fault, if any, that cost an end its peer or its backup, and the deadline that P5 sets.
+
+use super::faults::Transition;
+use super::{Checker, RECOVERY_BOUND};
+use crate::{
+    Action, Direction, EndRecord, Endpoint, FlowId, Micros, NEVER, Operation, Outcome, Peer, Role,
+    SECOND, Side, Target, Unanswered,
+};
+
+/// An end with what the schedule and the fault log say about it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct JudgedEnd<'a> {
+    pub flow: FlowId,
+    pub record: &'a EndRecord,
+    pub peer: Option<Peer>,
+    /// The fault that stopped this end's own endpoint while the connection existed.
+    pub own_stop: Option<Transition>,
+    pub loss: Option<Loss>,
+}
+
+impl JudgedEnd<'_> {
+    pub(super) fn iter_targets(&self) -> impl Iterator<Item = Target> {
+        [self.record.endpoint.target]
+            .into_iter()
+            .chain(self.peer.map(|peer| peer.target))
+    }
+
+    /// Whether this end was aborted, or its final state is unknown.
+    pub(super) fn is_abandoned(&self) -> bool {
+        matches!(
+            self.record.outcome,
+            Outcome::Forgotten | Outcome::Provisional | Outcome::Died
+        )
+    }
+
+    /// Returns when the flow may have stopped being live.
+    pub(super) fn get_live_limit(&self) -> Micros {
+        let ended_at = match self.record.outcome {
+            Outcome::Provisional | Outcome::Open => NEVER,
+            _ => self.record.ended_at,
+        };
+        let loss = self.loss.filter(|loss| loss.kind != LossKind::Damage);
+        let stops = [
+            self.own_stop.map(|stop| stop.started_at),
+            loss.map(|loss| loss.started_at),
+        ];
+        stops.into_iter().flatten().fold(ended_at, Micros::min)
+    }
+}
+
+/// A fault that permits a reset.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Loss {
+    pub kind: LossKind,
+    pub started_at: Micros,
+    pub finished_at: Micros,
+    /// False if the flow opened so close to the fault that it may have been spared.
+    pub is_certain: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum LossKind {
+    /// This life of the peer was stopped by this action.
+    PeerStopped(Endpoint, Action),
+    PeerForgot,
+    Damage,
+}
+
+impl Checker<'_> {
+    /// `other` is the other end of the same session, if it is on this host.
+    pub(super) fn judge_end<'r>(
+        &self,
+        flow: FlowId,
+        record: &'r EndRecord,
+        other: Option<&EndRecord>,
+    ) -> JudgedEnd<'r> {
+        let peer = (other.map(|other| other.endpoint.into()))
+            .or(record.peer)
+            .or_else(|| self.get_scheduled_peer(flow, record.side));
+        let own_stop = self.faults.get_stop(record.endpoint).filter(|stop| {
+            stop.started_at <= record.ended_at
+                || matches!(record.outcome, Outcome::Provisional | Outcome::Died)
+        });
+        let opened_at = match record.side {
+            Side::Opener => record.opened_at,
+            Side::Acceptor => self.schedule.get_open_time(flow).min(record.opened_at),
+        };
+        let peer_stop = match peer {
+            Some(peer) => self.find_peer_stop(peer, opened_at, record),
+            None => self.find_service_stop(flow, record),
+        };
+        let flow_fault = self.find_flow_fault(flow, opened_at, record, other);
+        // A stopped peer sets the deadline, and the earliest fault permits the reset.
+        let loss = peer_stop.or(flow_fault).map(|loss| Loss {
+            started_at: flow_fault
+                .map_or(NEVER, |fault| fault.started_at)
+                .min(loss.started_at),
+            ..loss
+        });
+        let loss = loss.filter(|loss| {
+            loss.started_at <= record.ended_at || record.outcome == Outcome::Provisional
+        });
+        JudgedEnd {
+            flow,
+            record,
+            peer,
+            own_stop,
+            loss,
+        }
+    }
+
+    fn get_scheduled_peer(&self, flow: FlowId, side: Side) -> Option<Peer> {
+        let target = match (side, self.schedule.get_class(flow).direction) {
+            (Side::Acceptor, _) => self.schedule.get_opener(flow),
+            (_, Direction::Outbound) => {
+                Target::new(Role::Server, self.schedule.get_destination(flow))
+            }
+            _ => return None,
+        };
+        Some(Peer {
+            target,
+            generation: None,
+        })
+    }
+
+    fn find_peer_stop(&self, peer: Peer, opened_at: Micros, record: &EndRecord) -> Option<Loss> {
+        let established_at = record.established_at?;
+        let lives = (0..).zip(self.faults.get_lives(peer.target));
+        let candidates = lives.filter(|(generation, life)| match peer.generation {
+            Some(known) => *generation == known,
+            None => {
+                life.start.started_at <= established_at
+                    && life.stop.is_none_or(|stop| stop.finished_at >= opened_at)
+            }
+        });
+        let mut loss: Option<Loss> = None;
+        for (generation, life) in candidates {
+            let Some(stop) = life.stop else {
+                return loss.map(|loss| Loss {
+                    is_certain: false,
+                    ..loss
+                });
+            };
+            let endpoint = Endpoint {
+                target: peer.target,
+                generation,
+            };
+            loss = Some(Loss {
+                kind: LossKind::PeerStopped(endpoint, stop.action),
+                started_at: loss.map_or(stop.started_at, |loss| loss.started_at),
+                finished_at: stop.finished_at,
+                is_certain: true,
+            });
+        }
+        loss
+    }
+
+    /// For an opener that never heard from its backend: the earliest stop of any that it could be.
+    fn find_service_stop(&self, flow: FlowId, record: &EndRecord) -> Option<Loss> {
+        (self.faults.iter_targets(Role::Backend))
+            .filter(|&target| self.is_destination(flow, target))
+            .map(|target| Peer {
+                target,
+                generation: None,
+            })
+            .filter_map(|peer| self.find_peer_stop(peer, record.opened_at, record))
+            .min_by_key(|loss| loss.started_at)
+            .map(|loss| Loss {
+                is_certain: false,
+                ..loss
+            })
+    }
+
+    /// Whether `acceptor` is the server of `flow`, or a backend of its service.
+    pub(super) fn is_destination(&self, flow: FlowId, acceptor: Target) -> bool {
+        let destination = self.schedule.get_destination(flow);
+        let service_count = self.schedule.scenario().cluster.services;
+        match self.schedule.get_class(flow).direction {
+            Direction::Outbound => acceptor == Target::new(Role::Server, destination),
+            _ => acceptor.role == Role::Backend && acceptor.index % service_count == destination,
+        }
+    }
+
+    fn find_flow_fault(
+        &self,
+        flow: FlowId,
+        opened_at: Micros,
+        record: &EndRecord,
+        other: Option<&EndRecord>,
+    ) -> Option<Loss> {
+        let forgot_at = other
+            .filter(|other| other.outcome == Outcome::Forgotten)
+            .map(|other| other.ended_at);
+        let may_have_forgotten = other.is_none_or(|other| other.outcome == Outcome::Provisional);
+        let mut found: Option<Loss> = None;
+        for fault in &self.faults.flow_faults {
+            // A paused end applies the fault only when it resumes.
+            let (kind, finished_at) = match &fault.operation {
+                Operation::Forget { flows, sides }
+                    if flows.contains(flow)
+                        && sides.contains(record.side.opposite())
+                        && (forgot_at.is_some() || may_have_forgotten) =>
+                {
+                    (
+                        LossKind::PeerForgot,
+                        forgot_at.unwrap_or(0).max(fault.finished_at),
+                    )
+                }
+                Operation::DamageBackups { flows, .. } if flows.contains(flow) => {
+                    (LossKind::Damage, fault.finished_at)
+                }
+                _ => continue,
+            };
+            let is_stronger =
+                found.is_none_or(|loss| loss.kind == LossKind::Damage && kind != loss.kind);
+            if finished_at >= opened_at && is_stronger {
+                found = Some(Loss {
+                    kind,
+                    started_at: found.map_or(fault.started_at, |loss| loss.started_at),
+                    finished_at,
+                    is_certain: kind == LossKind::PeerForgot && forgot_at.is_some(),
+                });
+            }
+        }
+        found
+    }
+
+    /// Returns when the end must have been reset, or `None` if it has sent nothing since the loss.
+    pub(super) fn get_reset_deadline(&self, end: &JudgedEnd, loss: Loss) -> Option<Micros> {
+        let unanswered = end.record.unanswered?;
+        let ended_at = end.record.ended_at;
+        let short_deadline = self
+            .find_answerable_packet(loss, unanswered)
+            .filter(|&sent_at| {
+                !unanswered.is_exempt
+                    && !self.is_exempt(end, &(sent_at..ended_at.min(sent_at + RECOVERY_BOUND)))
+            });
+        // A paused end cannot run its own timer.
+        let own_target = end.record.endpoint.target;
+        let is_suspended = self
+            .faults
+            .has_outage(own_target, &(unanswered.first_sent_at..ended_at));
+        let long_deadline = (!is_suspended)
+            .then(|| unanswered.first_sent_at.max(loss.finished_at) + self.user_timeout);
+        let deadline = short_deadline.into_iter().chain(long_deadline).min()?;
+        Some(deadline + RECOVERY_BOUND)
+    }
+
+    /// Returns when the end first sent a packet that some holder could deny.
+    fn find_answerable_packet(&self, loss: Loss, unanswered: Unanswered) -> Option<Micros> {
+        let LossKind::PeerStopped(peer, _) = loss.kind else {
+            return find_next_packet(unanswered, loss.finished_at);
+        };
+        if !loss.is_certain {
+            return None;
+        }
+        // A server is in no directory, so only a successor at the same address can deny.
+        let is_reachable = |action| match action {
+            Action::Replace => false,
+            Action::Move => peer.target.role != Role::Server,
+            _ => true,
+        };
+        let successors = self
+            .faults
+            .get_lives(peer.target)
+            .iter()
+            .skip(peer.generation as usize + 1);
+        successors
+            .take_while(|life| is_reachable(life.start.action))
+            .find_map(|life| {
+                let sent_at = find_next_packet(unanswered, life.start.finished_at)?;
+                let has_time = life
+                    .stop
+                    .is_none_or(|stop| stop.started_at > sent_at + RECOVERY_BOUND);
+                has_time.then_some(sent_at)
+            })
+    }
+}
+
+/// Returns the latest possible time of the first transmission at or after `after`. Only the first
+/// and the last are recorded; between them, a doubling timeout of at most 1 s bounds the gap.
+fn find_next_packet(unanswered: Unanswered, after: Micros) -> Option<Micros> {
+    let Unanswered {
+        first_sent_at,
+        last_sent_at,
+        ..
+    } = unanswered;
+    if first_sent_at >= after {
+        return Some(first_sent_at);
+    }
+    (last_sent_at >= after).then(|| last_sent_at.min(after + (after - first_sent_at) + SECOND))
+}

@@ -1,0 +1,142 @@
+//! Judges the history of one host.
+//!
+//! Each end is judged from its own record, the schedule and the fault log, so the two ends of a
+//! flow may be on different hosts. Where both are present they are also compared.
+
+mod departures;
+mod ends;
+mod exchanges;
+pub(crate) mod faults;
+mod flows;
+pub(crate) mod load;
+mod losses;
+mod tuples;
+
+use std::collections::HashMap;
+
+use faults::{FaultIndex, Span};
+use losses::JudgedEnd;
+
+use crate::{
+    DropRecord, EndRecord, History, Micros, Report, SECOND, ScenarioError, Schedule, Side, Summary,
+    merge_summaries, to_micros,
+};
+
+/// The bound of P4, and the short bound of P5.
+const RECOVERY_BOUND: Micros = 2 * SECOND;
+
+/// Judges a run on a single host. Reorders the records of `history`.
+pub fn check_history(history: &mut History) -> Result<Report, ScenarioError> {
+    merge_summaries(vec![summarize_history(history)?])
+}
+
+/// Judges what one host saw. Reorders the records of `history`.
+pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError> {
+    let schedule = Schedule::new(history.log.scenario.clone())?;
+    identify_acceptors(&mut history.ends);
+    history.ends.sort_by_cached_key(|end| end.flow);
+    history
+        .exchanges
+        .sort_by_cached_key(|exchange| exchange.flow);
+    history.drops.sort_unstable();
+
+    let mut checker = Checker {
+        user_timeout: to_micros(history.log.scenario.get_user_timeout()),
+        is_single_host: history.log.host_count == 1,
+        faults: &FaultIndex::new(&history.log),
+        bursts: load::list_unconditional_bursts(&schedule),
+        schedule: &schedule,
+        drops: &history.drops,
+        tuple_uses: Vec::new(),
+        summary: Summary::new(history.log.clone()),
+    };
+    let mut exchanges = history
+        .exchanges
+        .chunk_by_mut(|a, b| a.flow == b.flow)
+        .peekable();
+    let mut judged_ends = Vec::new();
+    for ends in history.ends.chunk_by(|a, b| a.flow == b.flow) {
+        let Some(flow) = ends[0].flow else {
+            ends.iter()
+                .for_each(|end| checker.check_unidentified_end(end));
+            continue;
+        };
+        while exchanges.next_if(|chunk| chunk[0].flow < flow).is_some() {
+            checker.note_exchange_without_end();
+        }
+        let flow_exchanges = exchanges.next_if(|chunk| chunk[0].flow == flow);
+        if schedule.contains_flow(flow) {
+            checker.check_flow(
+                flow,
+                ends,
+                flow_exchanges.unwrap_or_default(),
+                &mut judged_ends,
+            );
+        } else {
+            checker.report_unknown_flow(&ends[0]);
+        }
+    }
+    exchanges.for_each(|_| checker.note_exchange_without_end());
+    checker.check_tuples();
+    checker.check_strays(&history.strays);
+    checker.check_identities(&history.identities);
+    checker.summary.compact();
+    Ok(checker.summary)
+}
+
+/// Gives each acceptor that never learned its flow the flow of the opener with its session.
+fn identify_acceptors(ends: &mut [EndRecord]) {
+    let mut flows: HashMap<_, _> = (ends.iter())
+        .filter(|end| end.flow.is_none() && end.session != 0)
+        .map(|end| (end.session, None))
+        .collect();
+    if flows.is_empty() {
+        return;
+    }
+    for opener in ends.iter().filter(|end| end.side == Side::Opener) {
+        flows
+            .entry(opener.session)
+            .and_modify(|flow| *flow = opener.flow);
+    }
+    for end in ends.iter_mut().filter(|end| end.flow.is_none()) {
+        end.flow = flows.get(&end.session).copied().flatten();
+    }
+}
+
+struct Checker<'a> {
+    schedule: &'a Schedule,
+    faults: &'a FaultIndex,
+    /// Sorted.
+    drops: &'a [DropRecord],
+    bursts: Vec<load::UnconditionalBurst<'a>>,
+    user_timeout: Micros,
+    /// Whether every record of the run is in this history.
+    is_single_host: bool,
+    tuple_uses: Vec<tuples::TupleUse>,
+    summary: Summary,
+}
+
+impl Checker<'_> {
+    /// P4's exemption: during `window`, the lab dropped a packet of the flow, or an end was
+    /// unreachable from every gateway.
+    fn is_exempt(&self, end: &JudgedEnd, window: &Span) -> bool {
+        let session = end.record.session;
+        let first = self
+            .drops
+            .partition_point(|drop| (drop.session, drop.at) < (session, window.start));
+        self.drops
+            .get(first)
+            .is_some_and(|drop| drop.session == session && drop.at <= window.end)
+            || end
+                .iter_targets()
+                .any(|target| self.faults.was_unavailable(target, window))
+            || self.faults.has_cluster_outage(window)
+    }
+
+    /// Whether the flow's path was down for longer than the promises assume.
+    fn has_long_outage(&self, end: &JudgedEnd) -> bool {
+        let lifetime = end.record.opened_at..end.record.ended_at;
+        self.faults
+            .has_long_outage(end.iter_targets(), &lifetime, self.user_timeout)
+    }
+}
