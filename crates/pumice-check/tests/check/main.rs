@@ -1,0 +1,10 @@
+//! Tests of the public API, in one binary.
+
+mod fixture;
+mod hosts;
+mod promises;
+mod report;
+mod resets;
+mod scenario;
+mod schedule;
+mod validity;

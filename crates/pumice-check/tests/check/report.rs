@@ -1,0 +1,112 @@
+//! The figures and the three renderings of a report.
+
+use pumice_check::*;
+use serde_json::json;
+
+use crate::fixture::*;
+
+#[test]
+fn json_has_every_documented_key() {
+    let mut run = Run::new();
+    run.add_stall(30 * MILLISECOND);
+    run.0.log.resources = Resources {
+        gateway_cpu_s: 1.5,
+        packets_forwarded: 7,
+        gateway_peak_rss_bytes: 8,
+        endpoint_cpu_s: 2.5,
+        endpoint_peak_rss_bytes: 9,
+        endpoint_packets: 4,
+        endpoint_overhead_bytes: 206,
+    };
+    let report = run.check_alone();
+    let json = serde_json::to_value(&report).unwrap();
+    let create_percentiles = |count: usize, ms: f64| json!({"count": count, "p50": ms, "p99": ms, "p999": ms, "max": ms});
+    let bystander_count = run.0.exchanges.len() - 8 - 1;
+    for (pointer, expected) in [
+        ("/passed", json!(true)),
+        ("/valid", json!(true)),
+        (
+            "/violations",
+            json!({"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "examples": []}),
+        ),
+        ("/flows/established", json!(208)),
+        ("/stall_ms", create_percentiles(1, 250.0)),
+        ("/recovery_ms", create_percentiles(1, 30.0)),
+        ("/bystander_ms", create_percentiles(bystander_count, 20.0)),
+        ("/connect_ms", create_percentiles(208, 20.0)),
+        ("/storm_arrival_ms", json!(0.0)),
+        ("/connections_per_s", json!(20.0)),
+        (
+            "/gateways",
+            json!({"cpu_s": 1.5, "packets_forwarded": 7, "peak_rss_bytes": 8}),
+        ),
+        (
+            "/endpoints",
+            json!({"cpu_s": 2.5, "peak_rss_bytes": 9, "overhead_bytes_per_packet": 51.5}),
+        ),
+        (
+            "/classes/device/flows",
+            json!({"established": 8, "peak_live": 8, "broken": 0, "reset": 0, "refused": 0, "swept": 8}),
+        ),
+        ("/classes/device/stall_ms/count", json!(1)),
+        ("/classes/short/stall_ms/count", json!(0)),
+        ("/timeline/52/at_ms", json!(5200)),
+        ("/timeline/52/stall_max_ms", json!(250.0)),
+        (
+            "/events",
+            json!([{"at_ms": 5000.0, "description": "kill gateway:0"}]),
+        ),
+    ] {
+        assert_eq!(json.pointer(pointer), Some(&expected), "{pointer}");
+    }
+    let exchange_count: u64 = report.timeline.iter().map(|bin| bin.exchanges).sum();
+    assert_eq!(exchange_count, run.0.exchanges.len() as u64);
+    assert_eq!(serde_json::from_value::<Report>(json).unwrap(), report);
+}
+
+#[test]
+fn only_the_first_exchange_after_a_failure_is_a_stall_and_think_time_is_subtracted() {
+    let mut run =
+        Run::from_scenario(&SCENARIO.replace("count = 8", "count = 8\nthink_time = '10ms'"));
+    let stall = *run.add_stall(SECOND);
+    let expected_bystanders = run.check_alone().total.bystander_ms;
+    run.0.exchanges.push(ExchangeRecord {
+        scheduled_at: 5500 * MILLISECOND,
+        completed_at: Some(6300 * MILLISECOND),
+        ..stall
+    });
+    let total = run.check_alone().total;
+    assert_eq!((total.stall_ms.count, total.stall_ms.max), (1, 1210.0));
+    assert_eq!(total.bystander_ms, expected_bystanders);
+}
+
+#[test]
+fn restarted_gateway_stalls_a_flow_that_keeps_it() {
+    let mut run = Run::new();
+    run.add_fault(Action::Restart, GATEWAY, 20 * SECOND);
+    let exchange = create_exchange(FLOW, Side::Opener, ExchangeKind::Periodic, 21 * SECOND);
+    run.0.exchanges.push(ExchangeRecord {
+        previous_at: 19 * SECOND,
+        ..exchange
+    });
+    assert_eq!(run.check_alone().total.stall_ms.count, 1);
+}
+
+#[test]
+fn class_names_stay_text_in_the_terminal_and_in_html() {
+    let name = r"<script>&\u001b[2J";
+    let burst = format!("[[events]]\nat = '9s'\naction = 'burst'\nflows = \"{name}\"\ncount = 5");
+    let mut run = Run::from_scenario(&(SCENARIO.replace("device", name) + &burst));
+    run.add_stall(3 * SECOND);
+    let report = run.check_alone();
+    let text = report.to_string();
+    assert!(
+        text.contains("VIOLATED (1)") && text.ends_with("FAILED and INVALID\n"),
+        "{text}"
+    );
+    assert!(!text.contains('\x1b'));
+    let html = render_html(&report);
+    assert!(html.contains("burst &lt;script&gt;&amp;") && !html.contains("<script"));
+    assert_eq!(html.matches("<svg").count(), 3);
+    assert!(!html.contains("NaN"));
+}

@@ -1,0 +1,180 @@
+//! P5: which faults permit a reset, and by when it is due. Every fault is at 3 s and takes 100 ms.
+
+use pumice_check::Promise::*;
+use pumice_check::Side::{Acceptor, Opener};
+use pumice_check::*;
+
+use crate::fixture::*;
+
+fn create_run_after(action: Action) -> Run {
+    let mut run = Run::new();
+    let (flows, sides) = (
+        FlowRange {
+            class: 0,
+            indices: 0..1,
+        },
+        Sides::Acceptor,
+    );
+    let (operation, outcome) = match action {
+        Action::Forget => (Operation::Forget { flows, sides }, Outcome::Forgotten),
+        Action::DamageBackups => (
+            Operation::DamageBackups {
+                flows,
+                sides,
+                mode: DamageMode::Swap,
+            },
+            Outcome::Open,
+        ),
+        _ => (
+            Operation::Process {
+                action,
+                target: BACKEND,
+            },
+            Outcome::Provisional,
+        ),
+    };
+    run.0.log.faults.push(Fault {
+        operation,
+        started_at: 3 * SECOND,
+        finished_at: 3100 * MILLISECOND,
+    });
+    if outcome != Outcome::Open {
+        run.end_flow(Acceptor, outcome, 3 * SECOND);
+    }
+    run
+}
+
+/// The opener sends from `sent_millis` on, and ends at `ended_millis`.
+fn end_opener(
+    run: &mut Run,
+    outcome: Outcome,
+    sent_millis: u64,
+    ended_millis: u64,
+) -> &mut Unanswered {
+    let end = run.end_flow(Opener, outcome, ended_millis * MILLISECOND);
+    end.pending_exchanges = 1;
+    end.unanswered.insert(Unanswered {
+        first_sent_at: sent_millis * MILLISECOND,
+        last_sent_at: end.ended_at,
+        is_exempt: false,
+    })
+}
+
+#[test]
+fn each_fault_has_its_bound_from_the_next_packet() {
+    for (action, bound_millis) in [
+        (Action::Forget, 2000),
+        (Action::DamageBackups, 2000),
+        (Action::Restart, 2000),
+        (Action::Move, 2000),
+        (Action::Kill, 12_000),
+        (Action::Replace, 12_000),
+    ] {
+        let mut run = create_run_after(action);
+        end_opener(&mut run, Outcome::Reset, 5000, 5000 + bound_millis);
+        let flows = run.assert_violations(&[]).total.flows;
+        assert_eq!((flows.reset, flows.broken), (1, 0), "{action}");
+        for outcome in [Outcome::Reset, Outcome::Open] {
+            end_opener(&mut run, outcome, 5000, 5001 + bound_millis);
+            run.assert_violations(&[P5]);
+        }
+    }
+}
+
+#[test]
+fn clean_end_of_stream_is_not_a_reset() {
+    for outcome in [Outcome::UnexpectedEof, Outcome::Closed] {
+        let mut run = create_run_after(Action::Restart);
+        end_opener(&mut run, outcome, 5000, 5020);
+        run.assert_violations(&[P5]);
+    }
+}
+
+#[test]
+fn exchange_that_completes_after_the_peer_died_was_rerouted() {
+    let mut run = create_run_after(Action::Restart);
+    run.0.exchanges.push(create_exchange(
+        FLOW,
+        Opener,
+        ExchangeKind::Periodic,
+        5 * SECOND,
+    ));
+    run.assert_violations(&[P5]);
+}
+
+#[test]
+fn silent_survivor_and_damaged_flow_that_continues_pass() {
+    let mut run = create_run_after(Action::Kill);
+    run.end_flow(Opener, Outcome::Open, 30 * SECOND);
+    run.assert_violations(&[]);
+
+    let mut run = create_run_after(Action::DamageBackups);
+    assert!(run.assert_violations(&[]).valid);
+    run.get_end(FLOW, Opener).sweep = Sweep::NotSwept;
+    run.assert_violations(&[P5]);
+}
+
+#[test]
+fn dropped_packet_extends_the_bound_to_user_timeout() {
+    for (ended_millis, expected) in [(17_000, &[][..]), (17_001, &[P5])] {
+        let mut run = create_run_after(Action::Restart);
+        end_opener(&mut run, Outcome::TimedOut, 5000, ended_millis).is_exempt = true;
+        run.assert_violations(expected);
+    }
+}
+
+#[test]
+fn state_of_the_holder_at_the_next_packet_sets_the_bound() {
+    for (first, second, expected) in [
+        (Action::Kill, Action::Restart, &[P5][..]),
+        (Action::Restart, Action::Move, &[P5]),
+        (Action::Restart, Action::Kill, &[]),
+        (Action::Restart, Action::Replace, &[]),
+        (Action::Replace, Action::Restart, &[]),
+    ] {
+        let mut run = create_run_after(first);
+        run.add_fault(second, BACKEND, 4 * SECOND);
+        end_opener(&mut run, Outcome::Reset, 5000, 8000);
+        run.assert_violations(expected);
+    }
+}
+
+#[test]
+fn packets_sent_before_the_successor_runs_do_not_start_the_bound() {
+    let mut run = create_run_after(Action::Kill);
+    run.add_fault(Action::Restart, BACKEND, 6500 * MILLISECOND);
+    end_opener(&mut run, Outcome::Reset, 3500, 9720).last_sent_at = 9700 * MILLISECOND;
+    run.assert_violations(&[]);
+}
+
+#[test]
+fn unrelated_fault_permits_no_reset() {
+    let mut before_the_fault = create_run_after(Action::Kill);
+    end_opener(&mut before_the_fault, Outcome::Reset, 2900, 2999);
+    before_the_fault.assert_violations(&[P1]);
+
+    for action in [Action::Kill, Action::Forget, Action::DamageBackups] {
+        let mut another_flow = create_run_after(action);
+        another_flow.get_end(OTHER_FLOW, Opener).outcome = Outcome::Reset;
+        another_flow.assert_violations(&[P1]);
+    }
+
+    let mut later_generation = Run::new();
+    later_generation.add_fault(Action::Restart, BACKEND, 0);
+    let acceptor = later_generation.get_end(FLOW, Acceptor);
+    acceptor.endpoint.generation = 1;
+    let peer = Some(acceptor.endpoint.into());
+    later_generation
+        .end_flow(Opener, Outcome::Reset, 5 * SECOND)
+        .peer = peer;
+    later_generation.assert_violations(&[P1]);
+}
+
+#[test]
+fn opener_that_never_heard_from_its_killed_backend_may_be_reset() {
+    let mut run = create_run_after(Action::Kill);
+    run.0.ends.retain(|end| end.endpoint.target != BACKEND);
+    let opener = run.end_flow(Opener, Outcome::TimedOut, 11 * SECOND);
+    (opener.peer, opener.completed_exchanges) = (None, 0);
+    run.assert_violations(&[]);
+}
