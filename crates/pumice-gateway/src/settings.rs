@@ -1,0 +1,181 @@
+//! What an operator configures: [`Settings`] can be replaced at run time, [`GatewayConfig`] cannot.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, InnerAddress, KeyId, ServiceId};
+
+use crate::ClusterKeys;
+
+/// The values that all gateways of a cluster share. They apply to new flows only, except for
+/// `keys` and `revoked_endpoints`: an established flow needs nothing but its record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// The secrets.
+    pub keys: ClusterKeys,
+    /// The service addresses. One service may have several.
+    pub services: Vec<Service>,
+    /// The source addresses of translated flows, of either IP version.
+    pub public_addresses: Vec<IpAddr>,
+    /// The source ports of translated flows.
+    pub public_ports: RangeInclusive<u16>,
+    /// Where outbound flows go. The longest matching prefix wins.
+    pub routes: Vec<OutsideRoute>,
+    /// The identifiers whose credentials are no longer valid.
+    pub revoked_endpoints: BTreeSet<EndpointId>,
+}
+
+/// An address whose flows are balanced over the backends of a service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Service {
+    /// The service.
+    pub service_id: ServiceId,
+    /// What openers connect to.
+    pub address: InnerAddress,
+}
+
+/// The outside endpoint that serves a range of inner addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutsideRoute {
+    /// The inner addresses.
+    pub prefix: IpNet,
+    /// The endpoint's socket.
+    pub underlay: SocketAddr,
+}
+
+/// Why [`Settings`] or a [`GatewayConfig`] cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum SettingsError {
+    #[error("sealing key id {0} is not among the sealing keys")]
+    MissingSealingKey(KeyId),
+    #[error("public_ports must be a non-empty range above 0")]
+    InvalidPorts,
+    #[error("service address {0} is listed twice")]
+    DuplicateService(InnerAddress),
+    #[error("route prefix {0} is listed twice")]
+    DuplicateRoute(IpNet),
+    #[error("public address {0} is listed twice")]
+    DuplicatePublicAddress(IpAddr),
+    #[error("public_addresses has no address of the IP version of {0}")]
+    MissingPublicAddress(IpAddr),
+    #[error("the cluster secret cannot change while a gateway runs")]
+    ChangedClusterSecret,
+    #[error("{0} must be at least {1}")]
+    BelowMinimum(&'static str, usize),
+}
+
+impl Settings {
+    /// Settings with no service, public address or route, and all unprivileged ports.
+    pub fn new(keys: ClusterKeys) -> Self {
+        Self {
+            keys,
+            services: Vec::new(),
+            public_addresses: Vec::new(),
+            public_ports: 1024..=u16::MAX,
+            routes: Vec::new(),
+            revoked_endpoints: BTreeSet::new(),
+        }
+    }
+
+    /// Checks that the values are consistent.
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        let sealing_key_id = self.keys.sealing_key_id;
+        if !self.keys.sealing_keys.contains_key(&sealing_key_id) {
+            return Err(SettingsError::MissingSealingKey(sealing_key_id));
+        }
+        if self.public_ports.is_empty() || self.public_ports.contains(&0) {
+            return Err(SettingsError::InvalidPorts);
+        }
+        let services = self.services.iter().map(|service| service.address);
+        let prefixes = self.routes.iter().map(|route| route.prefix.trunc());
+        let public_addresses = self.public_addresses.iter().copied();
+        check_unique(services.clone()).map_err(SettingsError::DuplicateService)?;
+        check_unique(prefixes.clone()).map_err(SettingsError::DuplicateRoute)?;
+        check_unique(public_addresses.clone()).map_err(SettingsError::DuplicatePublicAddress)?;
+        services
+            .map(|address| address.ip)
+            .chain(prefixes.map(|prefix| prefix.addr()))
+            .find(|ip| !(public_addresses.clone()).any(|public| public.is_ipv4() == ip.is_ipv4()))
+            .map_or(Ok(()), |ip| Err(SettingsError::MissingPublicAddress(ip)))
+    }
+}
+
+fn check_unique<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Result<(), T> {
+    let mut seen_items = BTreeSet::new();
+    items
+        .find(|&item| !seen_items.insert(item))
+        .map_or(Ok(()), Err)
+}
+
+/// The addresses and limits of one gateway process. Workers share each limit equally.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GatewayConfig {
+    /// The address of the workers' sockets, as endpoints reach it.
+    pub data_address: SocketAddr,
+    /// The address of the controller's socket, as endpoints and peers reach it.
+    pub control_address: SocketAddr,
+    /// The number of workers.
+    pub worker_count: u8,
+    /// The smallest MTU of any underlay path.
+    pub path_mtu: u16,
+    /// The least time between an endpoint's heartbeats. It grows with the endpoint count.
+    pub heartbeat_period: Duration,
+    /// The most cached flows. Beyond it, a new entry replaces one that was not used recently.
+    pub cache_capacity: usize,
+    /// How long an unused entry stays in the cache.
+    pub cache_idle_timeout: Duration,
+    /// The most sessions in recovery. Near it new connections are refused, and at it misses are
+    /// dropped.
+    pub max_recovery_count: usize,
+    /// The most memory for held packets. At it, a miss is still recovered but its packet is dropped.
+    pub max_held_bytes: usize,
+    /// The most directory entries. At it, departed and lapsed entries make room, and if there are
+    /// none, heartbeats of new identifiers are dropped.
+    pub max_endpoint_count: usize,
+    /// The longest that a starting gateway waits for its peers' directory and those endpoints.
+    pub catch_up_timeout: Duration,
+    /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
+    pub expects_peers: bool,
+}
+
+impl GatewayConfig {
+    /// One worker and the default limits.
+    pub fn new(data_address: SocketAddr, control_address: SocketAddr) -> Self {
+        Self {
+            data_address,
+            control_address,
+            worker_count: 1,
+            path_mtu: DEFAULT_PATH_MTU,
+            heartbeat_period: Duration::from_secs(1),
+            cache_capacity: 4_000_000,
+            cache_idle_timeout: Duration::from_secs(300),
+            max_recovery_count: 1 << 20,
+            max_held_bytes: 256 << 20,
+            max_endpoint_count: 100_000,
+            catch_up_timeout: Duration::from_secs(2),
+            expects_peers: false,
+        }
+    }
+
+    /// Checks the lower bound of each value.
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        let period_millis = self.heartbeat_period.as_millis() as usize;
+        [
+            ("worker_count", self.worker_count.into(), 1),
+            ("path_mtu", self.path_mtu.into(), DEFAULT_PATH_MTU.into()),
+            ("heartbeat_period, in milliseconds,", period_millis, 10),
+            ("cache_capacity", self.cache_capacity, 1),
+            ("max_recovery_count", self.max_recovery_count, 1),
+            ("max_endpoint_count", self.max_endpoint_count, 1),
+        ]
+        .into_iter()
+        .find(|(_, value, minimum)| value < minimum)
+        .map_or(Ok(()), |(name, _, minimum)| {
+            Err(SettingsError::BelowMinimum(name, minimum))
+        })
+    }
+}
