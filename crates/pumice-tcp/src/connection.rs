@@ -227,6 +227,13 @@ impl Connection {
         }
     }
 
+    /// Closes the connection as a RST would, on evidence from below TCP. Unread data stays readable.
+    pub fn handle_external_reset(&mut self) {
+        if !self.has_ended() {
+            self.close_by_reset();
+        }
+    }
+
     fn has_ended(&self) -> bool {
         matches!(self.state, State::TimeWait | State::Closed)
     }

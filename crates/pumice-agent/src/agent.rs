@@ -1,0 +1,375 @@
+//! The agent's fields, and the calls of the transport above it.
+
+mod acceptor;
+mod backups;
+mod cluster;
+mod input;
+mod opener;
+mod output;
+mod path;
+mod timers;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::{
+    DEFAULT_PATH_MTU, DatagramHeader, EndpointId, Incarnation, Instant, Origin, SegmentHeader,
+    SessionId, Signer, Tuple,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::backup_store::KeyUsages;
+use crate::flow::{Flow, Phase};
+use crate::flow_table::FlowTable;
+use crate::link::{Link, Target};
+use crate::listeners::Listeners;
+use crate::registration::Registration;
+use crate::steering::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, View};
+use crate::timer_queue::TimerQueue;
+use crate::tombstones::Tombstones;
+use crate::{
+    AgentConfig, AgentState, Counters, Ending, FlowError, FlowId, FlowInfo, Status, Transmit,
+};
+
+/// How long an ended flow keeps its tuple and backup, so that its last segments can be recovered.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// A segment for the transport.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery<'a> {
+    /// The flow.
+    pub flow: FlowId,
+    /// The application's token for the flow.
+    pub token: u64,
+    /// From the remote end to the local one.
+    pub tuple: Tuple,
+    /// The TCP header.
+    pub header: &'a SegmentHeader,
+    /// The TCP payload.
+    pub payload: &'a [u8],
+    /// Whether this is the SYN that created the flow.
+    pub is_new: bool,
+    /// The opener, on a SYN for an inside acceptor.
+    pub origin: Option<&'a Origin>,
+}
+
+/// Something that the transport must act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// The flow. It may have been removed since.
+    pub flow: FlowId,
+    /// What happened.
+    pub kind: NoticeKind,
+}
+
+/// The kinds of [`Notice`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoticeKind {
+    /// The path may have lost everything in flight. Send one unacknowledged segment again.
+    Resend,
+    /// The flow has failed. Reset the connection, and call [`Agent::end_flow`] when it is gone.
+    Failed(FlowError),
+    /// The linger has passed and the tuple is free. Call [`Agent::remove_flow`].
+    Expired,
+}
+
+/// The origin of the datagram that is being handled.
+#[derive(Clone, Copy, Debug)]
+struct Arrival {
+    now: Instant,
+    /// The worker that sent it.
+    sender: Target,
+    key: GatewayKey,
+    header: DatagramHeader,
+}
+
+/// One endpoint of the Pumice protocol, below a TCP.
+///
+/// # Calling contract
+///
+/// - Pass received datagrams to [`handle_datagram`](Self::handle_datagram), and the transport's
+///   segments to [`send_segment`](Self::send_segment).
+/// - Call [`handle_timeout`](Self::handle_timeout) at [`get_deadline`](Self::get_deadline), after
+///   reading the socket. An early call is harmless.
+/// - Then take every [`poll_notice`](Self::poll_notice), and [`flush`](Self::flush).
+/// - A flow starts with [`open_flow`](Self::open_flow) or with a new [`Delivery`]. When its
+///   connection is gone, call [`end_flow`](Self::end_flow).
+#[derive(Debug)]
+pub struct Agent {
+    config: AgentConfig,
+    endpoint_id: EndpointId,
+    incarnation: Incarnation,
+    /// Present once the agent is fenced, revoked or departed.
+    final_state: Option<AgentState>,
+    rng: ChaCha8Rng,
+    counters: Counters,
+
+    flows: FlowTable,
+    listeners: Listeners,
+    tombstones: Tombstones,
+    key_usages: KeyUsages,
+    reseal: backups::Reseal,
+    timers: TimerQueue,
+    keepalive: timers::Scan,
+    notices: VecDeque<Notice>,
+
+    io: Io,
+    view: View,
+    /// The worker count behind the anycast address, as last seen.
+    anycast_lane_count: u8,
+    /// Flows on a suspected gateway that wait for their turn to move.
+    move_queue: VecDeque<FlowId>,
+    next_move_time: Instant,
+    registration: Option<Registration>,
+    discovery: cluster::Discovery,
+}
+
+/// The part of the agent that sends, apart so that it can be borrowed beside a flow and a view.
+#[derive(Debug)]
+struct Io {
+    link: Link,
+    seeds: Arc<GatewayList>,
+    codec: TokenCodec,
+    handshake_packet: Vec<u8>,
+}
+
+impl Io {
+    fn get_prober(&mut self, now: Instant, device: Option<(u32, u64)>) -> Prober<'_> {
+        Prober {
+            now,
+            link: &mut self.link,
+            seeds: &self.seeds,
+            codec: self.codec,
+            device,
+        }
+    }
+
+    /// The view of the flow at `index`, which is its own or `shared_view`, and that view's prober.
+    #[inline]
+    fn get_view<'a>(
+        &'a mut self,
+        now: Instant,
+        shared_view: &'a mut View,
+        flow: &'a mut Flow,
+        index: u32,
+    ) -> (&'a mut View, Prober<'a>) {
+        match &mut flow.view {
+            Some(view) => (view, self.get_prober(now, Some((index, flow.token)))),
+            None => (shared_view, self.get_prober(now, None)),
+        }
+    }
+}
+
+fn build_seed_list(seeds: &[SocketAddr]) -> Arc<GatewayList> {
+    Arc::new(seeds.iter().copied().map(Gateway::from_seed).collect())
+}
+
+impl Agent {
+    /// Starts an agent with a new incarnation. `random_seed` must be secret and never reused.
+    pub fn new(
+        mut config: AgentConfig,
+        random_seed: [u8; 32],
+        wall_clock_millis: u64,
+        now: Instant,
+    ) -> Self {
+        config.path_mtu = config.path_mtu.max(DEFAULT_PATH_MTU);
+        config.is_device_per_flow &= config.credential.is_none();
+        let mut rng = ChaCha8Rng::from_seed(random_seed);
+        let incarnation = Incarnation(rng.random());
+        let credential = config.credential.as_ref();
+        let signer = credential.map(|credential| Signer {
+            endpoint_id: credential.claims.endpoint_id,
+            incarnation,
+            key: credential.endpoint_key,
+        });
+        let seeds = build_seed_list(&config.seeds);
+        let mut agent = Self {
+            endpoint_id: signer.map_or(EndpointId::OUTSIDE, |signer| signer.endpoint_id),
+            incarnation,
+            final_state: None,
+            counters: Counters::default(),
+            flows: FlowTable::new(rng.random()),
+            listeners: Listeners::default(),
+            tombstones: Tombstones::new(config.user_timeout, rng.random()),
+            key_usages: KeyUsages::default(),
+            reseal: backups::Reseal::default(),
+            timers: TimerQueue::default(),
+            keepalive: timers::Scan::default(),
+            notices: VecDeque::new(),
+            // An inside endpoint uses only the gateways that have accepted it.
+            view: View::new_shared(credential.map_or_else(|| seeds.clone(), |_| Arc::default())),
+            io: Io {
+                link: Link::new(&config, signer),
+                seeds,
+                codec: TokenCodec(rng.random()),
+                handshake_packet: Vec::new(),
+            },
+            anycast_lane_count: 0,
+            move_queue: VecDeque::new(),
+            next_move_time: now,
+            registration: credential.map(|credential| {
+                Registration::new(now, credential.claims.clone(), wall_clock_millis)
+            }),
+            discovery: cluster::Discovery::default(),
+            rng,
+            config,
+        };
+        agent.restart_discovery(now);
+        agent
+    }
+
+    /// An independent generator for the transport.
+    pub(crate) fn fork_rng(&mut self) -> ChaCha8Rng {
+        ChaCha8Rng::from_rng(&mut self.rng)
+    }
+
+    /// The settings in force.
+    pub fn get_config(&self) -> &AgentConfig {
+        &self.config
+    }
+
+    /// The random value that tells this process from others with the same credential.
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// The state, gauges and counters.
+    pub fn get_status(&self) -> Status {
+        let listed_count = self.view.get_list().len();
+        let (gateway_count, accepted_gateway_count) = match &self.registration {
+            Some(registration) => (registration.get_gateway_count(), listed_count),
+            None => (listed_count, 0),
+        };
+        let is_joining = self.registration.is_some() && accepted_gateway_count == 0;
+        Status {
+            state: self.final_state.unwrap_or(if is_joining {
+                AgentState::Joining
+            } else {
+                AgentState::Ready
+            }),
+            flow_count: self.flows.len(),
+            active_flow_count: self.flows.active_count,
+            handshake_count: self.flows.handshake_count,
+            tombstone_count: self.tombstones.len(),
+            gateway_count,
+            accepted_gateway_count,
+            counters: self.counters,
+        }
+    }
+
+    /// The next notice.
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    /// Passes the pending datagrams to `send`, unless there are none.
+    pub fn flush(&mut self, send: impl FnOnce(&mut dyn Iterator<Item = Transmit<'_>>)) {
+        self.io.link.flush(send);
+    }
+
+    /// Every flow that has not been removed.
+    pub fn iter_flows(&self) -> impl Iterator<Item = FlowId> {
+        self.flows.iter_ids()
+    }
+
+    /// The flow with this session id or, while it is opening, this nonce.
+    pub fn find_flow(&self, session_id: SessionId) -> Option<FlowId> {
+        let index = self.flows.find_by_session(session_id)?;
+        Some(self.flows[index].get_id(index))
+    }
+
+    /// The flow that holds `tuple`, whose source is the local end.
+    pub fn find_flow_by_tuple(&self, tuple: &Tuple) -> Option<FlowId> {
+        let index = self.flows.find_by_tuple(tuple)?;
+        Some(self.flows[index].get_id(index))
+    }
+
+    /// The addresses and identifiers of a flow.
+    pub fn get_flow_info(&self, id: FlowId) -> Option<FlowInfo> {
+        let flow = self.flows.get_by_id(id)?;
+        let view = flow.view.as_ref().unwrap_or(&self.view);
+        let gateway = view.get_list().find(flow.gateway);
+        Some(FlowInfo {
+            tuple: flow.tuple,
+            session_id: flow.has_session.then_some(flow.session_id),
+            peer_id: flow.peer_id,
+            gateway: self
+                .config
+                .anycast
+                .or(gateway.map(|gateway| gateway.address)),
+        })
+    }
+
+    /// The application's token for a flow.
+    #[inline]
+    pub fn get_token(&self, id: FlowId) -> Option<u64> {
+        self.flows.get_by_id(id).map(|flow| flow.token)
+    }
+
+    /// Sets the value that the flow's events and traces carry.
+    pub fn set_token(&mut self, id: FlowId, token: u64) {
+        if self.flows.get_by_id(id).is_some() {
+            self.flows[id.index].token = token;
+        }
+    }
+
+    /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
+    pub fn end_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
+        let ending = match self.flows.get_by_id(id).map(|flow| &flow.phase) {
+            None | Some(Phase::Expired) => return,
+            Some(Phase::Ended { ending, .. }) => *ending,
+            Some(_) => ending,
+        };
+        let deadline = now + LINGER;
+        self.flows
+            .set_phase(id.index, Phase::Ended { ending, deadline });
+        self.schedule_flow(id.index);
+    }
+
+    /// Drops a flow in any phase, with its tuple and backup, and sends nothing.
+    pub fn remove_flow(&mut self, id: FlowId) {
+        if self.flows.get_by_id(id).is_some() {
+            self.expire_flow(id.index);
+            self.flows.remove(id.index);
+        }
+    }
+
+    fn insert_flow(&mut self, now: Instant, flow: Flow) -> FlowId {
+        self.start_keepalive_scan(now);
+        self.flows.insert(flow)
+    }
+
+    fn expire_flow(&mut self, index: u32) {
+        if !matches!(self.flows[index].phase, Phase::Expired) {
+            self.key_usages.delete(&mut self.flows[index].backup);
+            self.flows.set_phase(index, Phase::Expired);
+        }
+    }
+
+    /// Fails an active flow. It keeps its tuple until the transport ends it.
+    fn fail_flow(&mut self, index: u32, error: FlowError) {
+        if self.flows[index].is_active() {
+            let phase = Phase::Ended {
+                ending: Ending::Aborted,
+                deadline: Instant::MAX,
+            };
+            self.flows.set_phase(index, phase);
+            self.notify(index, NoticeKind::Failed(error));
+        }
+    }
+
+    fn notify(&mut self, index: u32, kind: NoticeKind) {
+        let flow = self.flows[index].get_id(index);
+        self.notices.push_back(Notice { flow, kind });
+    }
+
+    #[inline]
+    fn schedule_flow(&mut self, index: u32) {
+        let flow = &mut self.flows[index];
+        let deadline = flow.get_deadline(self.config.user_timeout);
+        self.timers.schedule(&mut flow.timer, index, deadline);
+    }
+}

@@ -1,0 +1,156 @@
+//! The acceptor's side of the handshake, where public tuples are arbitrated.
+
+use pumice_wire::{Frame, InnerAddress, Instant, RejectReason, TcpFlags, Tuple};
+
+use super::input::{Deliver, DropReason, Segment};
+use super::{Agent, Arrival};
+use crate::backup_store::check_backup;
+use crate::flow::{Flow, Phase};
+use crate::{ListenError, Listener};
+
+/// Beyond this many handshakes from unvalidated addresses, openers must answer a cookie first.
+/// It is 50,000 new flows a second at a 20 ms round trip, and crossing it costs one round trip.
+const MAX_UNVALIDATED_HANDSHAKES: usize = 1024;
+/// About 64 MB. Beyond it SYNs are rejected: a handshake is never evicted, because its opener may
+/// be established.
+const MAX_HANDSHAKES: usize = 1 << 17;
+
+impl Agent {
+    /// Accepts flows on `listener.address`, and offers its service to the gateways.
+    pub fn listen(&mut self, now: Instant, listener: Listener) -> Result<(), ListenError> {
+        let claims = self
+            .config
+            .credential
+            .as_ref()
+            .map(|credential| &credential.claims);
+        self.listeners.insert(listener, claims)?;
+        self.announce_offers(now);
+        Ok(())
+    }
+
+    /// Changes a listener's share of new flows. At 0 it takes none, and keeps its old ones.
+    pub fn set_weight(&mut self, now: Instant, address: InnerAddress, weight: u16) {
+        self.listeners.set_weight(address, weight);
+        self.announce_offers(now);
+    }
+
+    /// Removes a listener. Its flows continue, and its pending handshakes may still complete.
+    pub fn stop_listening(&mut self, now: Instant, address: InnerAddress) {
+        self.listeners.remove(address);
+        self.announce_offers(now);
+    }
+
+    fn announce_offers(&mut self, now: Instant) {
+        if let Some(registration) = &mut self.registration {
+            registration.hasten_all_heartbeats(now);
+        }
+    }
+
+    pub(super) fn handle_syn(
+        &mut self,
+        arrival: &Arrival,
+        frame: &Frame<'_>,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let &Frame::Syn {
+            attempt,
+            is_validated,
+            port_range,
+            ref origin,
+            backup,
+            packet,
+        } = frame
+        else {
+            return Err(DropReason::Unexpected);
+        };
+        let segment = Segment::parse(packet, true)?;
+        let session_id = segment.session.session_id;
+        let key_id = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
+        if segment
+            .header
+            .flags
+            .intersects(TcpFlags::ACK | TcpFlags::RST | TcpFlags::FIN)
+        {
+            return Err(DropReason::Malformed);
+        }
+        if let Some(index) = self.find_segment_flow(&segment) {
+            if !matches!(self.flows[index].phase, Phase::Accepting { .. }) {
+                return Err(DropReason::Unexpected);
+            }
+            self.flows[index].liveness.restart_wait(arrival.now);
+            self.deliver_segment(arrival, index, &segment, None, deliver);
+            return Ok(());
+        }
+        if self.tombstones.contains(session_id) {
+            return Err(DropReason::Unexpected);
+        }
+
+        let tuple = segment.packet.tuple.reverse();
+        if let Some(reason) = self.check_admission(&segment, is_validated) {
+            let mut free_port = None;
+            if reason == RejectReason::Conflict {
+                self.counters.conflict_count += 1;
+                let make_tuple = |port| Tuple {
+                    destination: InnerAddress {
+                        port,
+                        ..tuple.destination
+                    },
+                    ..tuple
+                };
+                let ports = port_range.0.max(1)..=port_range.1;
+                free_port = self.flows.find_free_port(&mut self.rng, ports, make_tuple);
+            } else {
+                self.counters.rejection_count += 1;
+            }
+            let free_port = free_port.unwrap_or(0);
+            let rejection = Frame::Reject {
+                reason,
+                attempt,
+                is_validated,
+                free_port,
+                backup,
+                packet,
+            };
+            self.io.link.push_frame(arrival.sender, &rejection);
+            return Ok(());
+        }
+
+        let phase = Phase::Accepting {
+            is_validated,
+            reply_target: None,
+        };
+        let mut flow = Flow::new(arrival.now, phase, tuple, session_id);
+        flow.peer_id = segment.session.endpoint_id;
+        flow.flow_key = segment.header.sequence.0;
+        // Makes this SYN new data, whatever its sequence number.
+        flow.liveness
+            .set_last_acknowledgment(segment.header.sequence);
+        self.key_usages
+            .store(&mut flow.backup, backup, Some(key_id));
+        let index = self.insert_flow(arrival.now, flow).index;
+        // Anyone can send a SYN to an outside acceptor, so its origin would prove nothing.
+        let origin = origin.as_ref().filter(|_| self.endpoint_id.is_inside());
+        self.deliver_segment(arrival, index, &segment, Some(origin), deliver);
+        Ok(())
+    }
+
+    fn check_admission(&self, syn: &Segment<'_>, is_validated: bool) -> Option<RejectReason> {
+        let flows = &self.flows;
+        if self.final_state.is_some() || !self.listeners.is_accepting(syn.packet.tuple.destination)
+        {
+            Some(RejectReason::NotListening)
+        } else if flows.len() >= self.config.max_flow_count
+            || flows.handshake_count >= MAX_HANDSHAKES
+        {
+            Some(RejectReason::Overloaded)
+        } else if !is_validated && flows.unvalidated_count >= MAX_UNVALIDATED_HANDSHAKES {
+            Some(RejectReason::CookieRequired)
+        } else if flows.find_by_tuple(&syn.packet.tuple.reverse()).is_some()
+            || flows.find_by_session(syn.session.session_id).is_some()
+        {
+            Some(RejectReason::Conflict)
+        } else {
+            None
+        }
+    }
+}

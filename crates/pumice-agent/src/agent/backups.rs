@@ -1,0 +1,133 @@
+//! Answering queries, and replacing backups after a repair or a key rotation.
+
+use std::time::Duration;
+
+use pumice_wire::{
+    Backup, DenyReason, EndpointId, Frame, GatewayInfo, HeartbeatAck, Instant, KeyId, SessionId,
+};
+
+use super::input::DropReason;
+use super::timers::Scan;
+use super::{Agent, Arrival};
+use crate::FlowId;
+use crate::backup_store::check_backup;
+use crate::link::Target;
+
+/// With the interval below, an endpoint reseals 25,600 backups a second.
+const RESEAL_BATCH_LENGTH: u32 = 256;
+const RESEAL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// One pass over all flows that sends old backups to one gateway. The next heartbeat answer starts
+/// another pass if any remain, which covers lost frames and a dead gateway.
+#[derive(Debug, Default)]
+pub(super) struct Reseal {
+    pub scan: Scan,
+    sealer: Option<(KeyId, GatewayInfo)>,
+}
+
+impl Agent {
+    /// The stored bytes of a flow's backup, which are empty if it has none.
+    pub fn get_backup(&self, id: FlowId) -> &[u8] {
+        self.flows
+            .get_by_id(id)
+            .map_or(&[], |flow| flow.backup.as_backup().0)
+    }
+
+    /// Overwrites a flow's backup without any check. Fault tests use it.
+    pub fn set_backup(&mut self, id: FlowId, bytes: &[u8]) {
+        if self.flows.get_by_id(id).is_some() {
+            let stored = &mut self.flows[id.index].backup;
+            self.key_usages.store(stored, Backup(bytes), stored.key_id);
+        }
+    }
+
+    pub(super) fn handle_query(
+        &mut self,
+        arrival: &Arrival,
+        session_id: SessionId,
+    ) -> Result<(), DropReason> {
+        let index = self
+            .flows
+            .find_by_session(session_id)
+            .filter(|index| self.flows[*index].has_session);
+        let reason = match index {
+            Some(index) => {
+                self.note_gateway_heard(arrival, Some(index));
+                let flow = &self.flows[index];
+                if let Some(backup) = flow.backup.get_intact(session_id) {
+                    self.counters.answer_count += 1;
+                    self.io
+                        .link
+                        .push_frame(arrival.sender, &Frame::Backup { backup });
+                    self.io.link.add_trace(flow.token, false);
+                    return Ok(());
+                }
+                DenyReason::Damaged
+            }
+            // A denial is longer than the query, and anyone can query an outside endpoint.
+            None if !self.endpoint_id.is_inside() => return Err(DropReason::Unexpected),
+            None => self.get_deny_reason(session_id),
+        };
+        self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);
+        if let Some(index) = index {
+            self.io.link.add_trace(self.flows[index].token, false);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_repair(&mut self, backup: Backup<'_>) -> Result<(), DropReason> {
+        let contents = backup.parse()?;
+        let index = self
+            .flows
+            .find_by_session(contents.session_id)
+            .filter(|index| self.endpoint_id.is_inside() && self.flows[*index].has_session)
+            .ok_or(DropReason::Unexpected)?;
+        let stored = &mut self.flows[index].backup;
+        // A delayed frame must not bring back a key that has been reported as unused.
+        if check_backup(stored.as_backup(), contents.session_id) > Some(contents.key_id) {
+            return Err(DropReason::Unexpected);
+        }
+        self.key_usages.store(stored, backup, Some(contents.key_id));
+        Ok(())
+    }
+
+    pub(super) fn start_reseal(&mut self, now: Instant, ack: &HeartbeatAck) {
+        if self.reseal.scan.deadline.is_none() && self.key_usages.has_key_below(ack.sealing_key_id)
+        {
+            self.reseal.sealer = Some((ack.sealing_key_id, ack.gateway));
+            self.reseal.scan.deadline = Some(now);
+        }
+    }
+
+    pub(super) fn reseal_backups(&mut self, now: Instant) {
+        let Some((sealing_key_id, gateway)) = self.reseal.sealer else {
+            return;
+        };
+        let (indexes, is_last) = self
+            .reseal
+            .scan
+            .take_batch(RESEAL_BATCH_LENGTH, self.flows.index_limit);
+        self.reseal.scan.deadline = (!is_last).then(|| now + RESEAL_INTERVAL);
+        let target = Target {
+            address: gateway.data_address,
+            lane: (indexes.start / RESEAL_BATCH_LENGTH) as u8,
+        };
+        for index in indexes {
+            let Some(flow) = self.flows.get_mut(index) else {
+                continue;
+            };
+            if flow
+                .backup
+                .key_id
+                .is_none_or(|key_id| key_id >= sealing_key_id)
+            {
+                continue;
+            }
+            match flow.backup.get_intact(flow.session_id) {
+                Some(backup) => self.io.link.push_frame(target, &Frame::Reseal { backup }),
+                // A damaged copy needs no key, so it must not block the key's retirement.
+                None => self.key_usages.delete(&mut flow.backup),
+            }
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! Finding gateways, registering with them and leaving them.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::codec::Field;
+use pumice_wire::{DatagramFlags, Frame, Heartbeat, HeartbeatAck, Instant, Verdict};
+
+use super::input::DropReason;
+use super::{Agent, Arrival, build_seed_list};
+use crate::steering::{Gateway, ListPage, Prober, SHARED_VIEW, View};
+use crate::{AgentState, FlowId};
+
+/// An inside endpoint probes the seeds that have not accepted it at intervals that double from
+/// the first of these to the second or, once a gateway is usable, to the third.
+const FIRST_DISCOVERY_INTERVAL: Duration = Duration::from_millis(25);
+const URGENT_DISCOVERY_INTERVAL: Duration = Duration::from_millis(400);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+/// Lets the resets of a leaving endpoint's flows pass before its goodbye stops their recovery.
+const GOODBYE_DELAY: Duration = Duration::from_millis(30);
+
+#[derive(Debug, Default)]
+pub(super) struct Discovery {
+    pub deadline: Option<Instant>,
+    interval: Duration,
+}
+
+impl Agent {
+    /// Replaces the seed addresses, for example after resolving their names again.
+    pub fn set_seeds(&mut self, now: Instant, seeds: &[SocketAddr]) {
+        let list = build_seed_list(seeds);
+        if list != self.io.seeds {
+            self.config.seeds = seeds.to_vec();
+            self.io.seeds = list;
+            self.restart_discovery(now);
+        }
+    }
+
+    /// Fails every active flow and says goodbye. The transport sends its resets before this call.
+    pub fn leave(&mut self, now: Instant) {
+        if self.final_state.is_some() {
+            return;
+        }
+        let delay = if self.flows.len() > 0 {
+            GOODBYE_DELAY
+        } else {
+            Duration::ZERO
+        };
+        if let Some(registration) = &mut self.registration {
+            registration.start_leaving(now + delay);
+        }
+        self.stop_agent(AgentState::Departed);
+    }
+
+    /// Whether another process, or none, speaks for this identity.
+    #[inline]
+    pub(super) fn is_silenced(&self) -> bool {
+        matches!(
+            self.final_state,
+            Some(AgentState::Fenced | AgentState::Revoked)
+        )
+    }
+
+    fn stop_agent(&mut self, state: AgentState) {
+        self.final_state = Some(state);
+        self.discovery.deadline = None;
+        let ids: Vec<FlowId> = self.flows.iter_ids().collect();
+        if let Some(error) = state.get_error() {
+            ids.into_iter()
+                .for_each(|id| self.fail_flow(id.index, error));
+        }
+    }
+
+    pub(super) fn restart_discovery(&mut self, now: Instant) {
+        let is_steering = self.config.anycast.is_none() && !self.config.is_device_per_flow;
+        if self.final_state.is_none() && (self.registration.is_some() || is_steering) {
+            self.discovery = Discovery {
+                deadline: Some(now),
+                interval: FIRST_DISCOVERY_INTERVAL,
+            };
+        }
+    }
+
+    pub(super) fn discover_gateways(&mut self, now: Instant) {
+        let mut prober = self.io.get_prober(now, None);
+        if self.registration.is_none() {
+            // An idle outside endpoint sends nothing. Its flows start later sweeps.
+            self.discovery.deadline = None;
+            self.view.probe_seeds(&mut prober);
+            return self
+                .view
+                .sweep_gateways(&mut prober, Duration::from_millis(250));
+        }
+        self.view.probe_seeds(&mut prober);
+        let limit = if self.view.has_usable_gateway() {
+            DISCOVERY_INTERVAL
+        } else {
+            URGENT_DISCOVERY_INTERVAL
+        };
+        self.discovery.interval = (self.discovery.interval * 2).min(limit);
+        self.discovery.deadline = Some(now + self.discovery.interval);
+    }
+
+    /// Handles an answer to a request of the view that `token` names.
+    fn handle_view_answer(
+        &mut self,
+        arrival: &Arrival,
+        token: u64,
+        handle: impl FnOnce(&mut View, &mut Prober<'_>, Duration) -> bool,
+    ) -> Result<(), DropReason> {
+        let now = arrival.now;
+        let (owner, age) = self
+            .io
+            .codec
+            .decode(now, token)
+            .ok_or(DropReason::Unauthenticated)?;
+        let (view, mut prober) = if owner == SHARED_VIEW {
+            (&mut self.view, self.io.get_prober(now, None))
+        } else {
+            let flow = self.flows.get_mut(owner).filter(|flow| flow.view.is_some());
+            self.io.get_view(
+                now,
+                &mut self.view,
+                flow.ok_or(DropReason::Unauthenticated)?,
+                owner,
+            )
+        };
+        let was_suspected = view.is_suspected(arrival.key);
+        let has_new_list = handle(view, &mut prober, age);
+        view.handle_heard(now, arrival.key, arrival.header);
+        if owner != SHARED_VIEW {
+            self.rescue_flow(now, owner);
+        } else if has_new_list || was_suspected {
+            self.queue_stranded_flows(now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_probe_reply(
+        &mut self,
+        arrival: &Arrival,
+        token: u64,
+        list_version: u64,
+    ) -> Result<(), DropReason> {
+        let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
+        let is_inside = self.registration.is_some();
+        self.handle_view_answer(arrival, token, |view, prober, round_trip| {
+            view.add_round_trip_sample(round_trip);
+            // A starting gateway's list is incomplete, which is harmless only where lists add up.
+            if is_inside || is_ready || !view.has_usable_gateway() {
+                view.handle_list_version(prober, arrival.sender.address, list_version);
+            }
+            false
+        })?;
+        if let Some(registration) = &mut self.registration
+            && self.view.get_list().find(arrival.key).is_none()
+        {
+            registration.hasten_heartbeat(arrival.now, arrival.key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_list_page(
+        &mut self,
+        arrival: &Arrival,
+        token: u64,
+        page: ListPage<'_>,
+    ) -> Result<(), DropReason> {
+        let is_outside = self.registration.is_none();
+        let mut complete_list = None;
+        self.handle_view_answer(arrival, token, |view, prober, _| {
+            complete_list = view.handle_list_page(prober, arrival.sender.address, page);
+            let gateways = complete_list.as_ref().filter(|_| is_outside);
+            gateways
+                .map(|gateways| {
+                    view.merge_list(arrival.now, gateways.iter().map(Gateway::from_info))
+                })
+                .is_some()
+        })?;
+        if let (Some(registration), Some(gateways), None) =
+            (&mut self.registration, complete_list, self.final_state)
+        {
+            registration.set_listed_gateways(arrival.now, &gateways);
+        }
+        Ok(())
+    }
+
+    /// Tells a gateway that addresses an earlier incarnation about this one.
+    pub(super) fn handle_stale_frame(
+        &mut self,
+        arrival: &Arrival,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        if let (Some(registration), None) = (&mut self.registration, self.final_state) {
+            match *frame {
+                Frame::HeartbeatAck { mut body } => {
+                    registration.add_gateway(arrival.now, HeartbeatAck::read(&mut body)?.gateway)
+                }
+                _ => registration.hasten_heartbeat(arrival.now, arrival.key),
+            }
+        }
+        Err(DropReason::Unexpected)
+    }
+
+    pub(super) fn handle_heartbeat_ack(
+        &mut self,
+        arrival: &Arrival,
+        mut body: &[u8],
+    ) -> Result<(), DropReason> {
+        let now = arrival.now;
+        let ack = HeartbeatAck::read(&mut body)?;
+        let is_silenced = self.is_silenced();
+        let registration = self
+            .registration
+            .as_mut()
+            .filter(|_| !is_silenced)
+            .ok_or(DropReason::Unexpected)?;
+        if let Some(round_trip) = registration.get_round_trip_time(now, &ack) {
+            self.view
+                .add_round_trip_sample(round_trip.min(URGENT_DISCOVERY_INTERVAL));
+        }
+        if let Some(state) = registration.handle_ack(now, &mut self.rng, &ack) {
+            self.stop_agent(state);
+        } else if ack.verdict == Verdict::Accepted && self.final_state.is_none() {
+            let mut prober = self.io.get_prober(now, None);
+            self.view
+                .handle_list_version(&mut prober, ack.gateway.data_address, ack.list_version);
+            self.start_reseal(now, &ack);
+        }
+        self.update_inside_list(now);
+        Ok(())
+    }
+
+    pub(super) fn send_heartbeats(&mut self, now: Instant) {
+        let Some(registration) = &mut self.registration else {
+            return;
+        };
+        let heartbeat = Heartbeat {
+            flow_count: self.flows.active_count as u32,
+            offers: self.listeners.get_offers(),
+            key_usages: self.key_usages.get_report(),
+            ..registration.build_heartbeat(now)
+        };
+        registration.send_heartbeats(now, &mut self.io.link, heartbeat);
+        self.update_inside_list(now);
+    }
+
+    fn update_inside_list(&mut self, now: Instant) {
+        if let Some(registration) = self
+            .registration
+            .as_mut()
+            .filter(|state| state.is_list_stale)
+        {
+            self.view.set_list(registration.build_list());
+            self.queue_stranded_flows(now);
+            self.hasten_discovery(now);
+        }
+    }
+
+    /// Looks for other gateways at once if an inside endpoint has no usable one.
+    pub(super) fn hasten_discovery(&mut self, now: Instant) {
+        if self.discovery.interval > URGENT_DISCOVERY_INTERVAL && !self.view.has_usable_gateway() {
+            self.restart_discovery(now);
+        }
+    }
+}

@@ -1,0 +1,327 @@
+//! Received datagrams: authentication, dispatch, segments and resets.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{
+    Datagram, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError, ResetCause,
+    SegmentHeader, SessionId, SessionOption, TcpFlags,
+};
+
+use super::{Agent, Arrival, Delivery};
+use crate::flow::Phase;
+use crate::link::Target;
+use crate::steering::{GatewayKey, ListPage};
+use crate::{Ending, FlowError};
+
+/// Why a frame was dropped.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum DropReason {
+    Malformed,
+    Unauthenticated,
+    Unexpected,
+}
+
+impl From<ParseError> for DropReason {
+    fn from(_: ParseError) -> Self {
+        Self::Malformed
+    }
+}
+
+/// An inner packet whose checksums and options are valid.
+pub(super) struct Segment<'a> {
+    pub packet: Packet<'a>,
+    pub session: SessionOption,
+    pub header: SegmentHeader,
+}
+
+impl<'a> Segment<'a> {
+    /// Parses `bytes`, whose SYN bit must equal `is_syn`.
+    #[inline]
+    pub fn parse(bytes: &'a [u8], is_syn: bool) -> Result<Self, DropReason> {
+        let packet = Packet::parse(bytes)?;
+        packet.verify_checksums()?;
+        if packet.get_flags().contains(TcpFlags::SYN) != is_syn {
+            return Err(DropReason::Malformed);
+        }
+        Ok(Self {
+            packet,
+            session: packet.get_session_option()?,
+            header: packet.parse_header()?,
+        })
+    }
+}
+
+/// Receives the segments for the transport.
+pub(super) type Deliver<'d> = dyn FnMut(Delivery<'_>) + 'd;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    /// The tag is valid, or this is an outside endpoint and expects none.
+    Full,
+    /// The tag is valid, but the gateway addresses another incarnation of this identity.
+    OtherIncarnation,
+    None,
+}
+
+impl Agent {
+    /// Handles one UDP payload, and passes the segments in it to `deliver`.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        bytes: &[u8],
+        deliver: &mut dyn FnMut(Delivery<'_>),
+    ) {
+        let Ok(datagram) = Datagram::parse(bytes) else {
+            return self.count_drop(DropReason::Malformed);
+        };
+        let arrival = Arrival {
+            now,
+            sender: Target {
+                address: source,
+                lane: datagram.header.lane,
+            },
+            key: GatewayKey::from_address(source),
+            header: datagram.header,
+        };
+        let trust = self.authenticate_datagram(&datagram);
+        for frame in datagram.iter_frames() {
+            let result = match frame {
+                Ok(frame) if trust == Trust::Full || !frame.requires_authentication() => {
+                    self.handle_frame(&arrival, frame, deliver)
+                }
+                Ok(frame) if trust == Trust::OtherIncarnation => {
+                    self.handle_stale_frame(&arrival, &frame)
+                }
+                Ok(_) => Err(DropReason::Unauthenticated),
+                Err(error) => Err(error.into()),
+            };
+            if let Err(reason) = result {
+                self.count_drop(reason);
+            }
+        }
+    }
+
+    fn count_drop(&mut self, reason: DropReason) {
+        *match reason {
+            DropReason::Malformed => &mut self.counters.malformed_count,
+            DropReason::Unauthenticated => &mut self.counters.unauthenticated_count,
+            DropReason::Unexpected => &mut self.counters.unexpected_count,
+        } += 1;
+    }
+
+    fn authenticate_datagram(&self, datagram: &Datagram<'_>) -> Trust {
+        let Some(credential) = &self.config.credential else {
+            return Trust::Full;
+        };
+        match datagram.trailer {
+            Some(trailer) if credential.gateway_key.verify(datagram) => {
+                if trailer.incarnation == self.incarnation {
+                    Trust::Full
+                } else {
+                    Trust::OtherIncarnation
+                }
+            }
+            _ => Trust::None,
+        }
+    }
+
+    fn handle_frame(
+        &mut self,
+        arrival: &Arrival,
+        frame: Frame<'_>,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        match frame {
+            Frame::HeartbeatAck { body } => self.handle_heartbeat_ack(arrival, body),
+            // A fenced process must not deny the sessions of its successor.
+            _ if self.is_silenced() => Err(DropReason::Unexpected),
+            Frame::Packet { packet } => self.handle_packet(arrival, packet, deliver),
+            Frame::Syn { .. } => self.handle_syn(arrival, &frame, deliver),
+            Frame::Accept {
+                nonce,
+                backup,
+                packet,
+            } => self.handle_accept(arrival, nonce, backup, packet, deliver),
+            Frame::Refuse { nonce, reason } => {
+                let index = self.find_opening_flow(nonce)?;
+                self.fail_flow(index, FlowError::Refused(reason));
+                Ok(())
+            }
+            Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
+            Frame::Query { session_id } => self.handle_query(arrival, session_id),
+            Frame::Repair { backup } => self.handle_repair(backup),
+            Frame::Reset { session_id, cause } => self.handle_reset(session_id, cause, deliver),
+            Frame::Unreachable { session_id } => self.handle_unreachable(arrival, session_id),
+            Frame::ProbeReply {
+                token,
+                list_version,
+            } => self.handle_probe_reply(arrival, token, list_version),
+            Frame::List {
+                token,
+                list_version,
+                total_count,
+                offset,
+                entries,
+            } => {
+                let page = ListPage {
+                    version: list_version,
+                    total_count,
+                    offset,
+                    entries,
+                };
+                self.handle_list_page(arrival, token, page)
+            }
+            _ => Err(DropReason::Unexpected),
+        }
+    }
+
+    /// The flow of `segment`. Both its session id and its tuple must match.
+    #[inline]
+    pub(super) fn find_segment_flow(&self, segment: &Segment<'_>) -> Option<u32> {
+        let index = self.flows.find_by_session(segment.session.session_id)?;
+        let flow = &self.flows[index];
+        (flow.tuple == segment.packet.tuple.reverse() && flow.has_session).then_some(index)
+    }
+
+    #[inline]
+    fn handle_packet(
+        &mut self,
+        arrival: &Arrival,
+        bytes: &[u8],
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let segment = Segment::parse(bytes, false)?;
+        let Some(index) = self.find_segment_flow(&segment) else {
+            return self.deny_segment(arrival, &segment);
+        };
+        let flow = &mut self.flows[index];
+        match flow.phase {
+            Phase::Ended {
+                ending: Ending::Aborted,
+                ..
+            } => return self.deny_segment(arrival, &segment),
+            Phase::Accepting { .. } if flow.liveness.is_fully_acknowledged_by(&segment.header) => {
+                self.flows.set_phase(index, Phase::Established);
+            }
+            _ => flow.is_unconfirmed = false,
+        }
+        self.deliver_segment(arrival, index, &segment, None, deliver);
+        Ok(())
+    }
+
+    /// Passes a segment of the flow at `index` on. `origin` is `Some` for the SYN that created it.
+    #[inline]
+    pub(super) fn deliver_segment(
+        &mut self,
+        arrival: &Arrival,
+        index: u32,
+        segment: &Segment<'_>,
+        origin: Option<Option<&Origin>>,
+        deliver: &mut Deliver<'_>,
+    ) {
+        let flow = &mut self.flows[index];
+        let payload = segment.packet.payload;
+        let observation =
+            flow.liveness
+                .handle_received(arrival.now, &segment.header, payload.len());
+        deliver(Delivery {
+            flow: flow.get_id(index),
+            token: flow.token,
+            tuple: segment.packet.tuple,
+            header: &segment.header,
+            payload,
+            is_new: origin.is_some(),
+            origin: origin.flatten(),
+        });
+        self.follow_arrival(arrival, index, observation);
+        self.schedule_flow(index);
+    }
+
+    pub(super) fn deny_segment(
+        &mut self,
+        arrival: &Arrival,
+        segment: &Segment<'_>,
+    ) -> Result<(), DropReason> {
+        let SessionOption {
+            endpoint_id,
+            session_id,
+        } = segment.session;
+        let is_other_tuple = |index| self.flows[index].is_active();
+        // A denial names only the session id, so it could end a live flow that has the same one.
+        if segment.header.flags.contains(TcpFlags::RST)
+            || self
+                .flows
+                .find_by_session(session_id)
+                .is_some_and(is_other_tuple)
+        {
+            return Err(DropReason::Unexpected);
+        }
+        self.deny_session(
+            arrival,
+            session_id,
+            endpoint_id,
+            self.get_deny_reason(session_id),
+        );
+        Ok(())
+    }
+
+    pub(super) fn get_deny_reason(&self, session_id: SessionId) -> DenyReason {
+        if self.tombstones.contains(session_id) {
+            DenyReason::Closed
+        } else {
+            DenyReason::Unknown
+        }
+    }
+
+    pub(super) fn deny_session(
+        &mut self,
+        arrival: &Arrival,
+        session_id: SessionId,
+        peer_id: EndpointId,
+        reason: DenyReason,
+    ) {
+        let registration = self.registration.as_ref();
+        if reason == DenyReason::Unknown
+            && registration.is_some_and(|state| state.is_contested(arrival.now))
+        {
+            return;
+        }
+        self.counters.denial_count += 1;
+        self.io.link.push_frame(
+            arrival.sender,
+            &Frame::Deny {
+                session_id,
+                peer_id,
+                reason,
+            },
+        );
+    }
+
+    fn handle_reset(
+        &mut self,
+        session_id: SessionId,
+        cause: ResetCause,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let index = self
+            .flows
+            .find_by_session(session_id)
+            .filter(|index| self.flows[*index].is_active() && !self.flows[*index].is_opening())
+            .ok_or(DropReason::Unexpected)?;
+        let flow = &self.flows[index];
+        match flow.liveness.build_last_ack_of_peer() {
+            Some(header) if cause == ResetCause::Closed => deliver(Delivery {
+                flow: flow.get_id(index),
+                token: flow.token,
+                tuple: flow.tuple.reverse(),
+                header: &header,
+                payload: &[],
+                is_new: false,
+                origin: None,
+            }),
+            _ => self.fail_flow(index, FlowError::Reset(cause)),
+        }
+        Ok(())
+    }
+}

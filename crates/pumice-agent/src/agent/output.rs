@@ -1,0 +1,131 @@
+//! Turning the transport's segments into frames.
+
+use pumice_wire::codec::Padding;
+use pumice_wire::{
+    Frame, Instant, MIN_OUTSIDE_OPEN_LENGTH, Nonce, PacketBuilder, SegmentHeader, SessionOption,
+    TcpFlags, get_max_segment_size,
+};
+
+use super::Agent;
+use crate::FlowId;
+use crate::flow::Phase;
+use crate::link::Target;
+
+impl Agent {
+    /// Sends a segment of the flow `id`. The payload is the two slices in order, and fits the MSS.
+    /// A segment that does not fit the flow's phase is dropped.
+    #[inline]
+    pub fn send_segment(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        header: &SegmentHeader,
+        payload: [&[u8]; 2],
+    ) {
+        let Some(flow) = self.flows.get_by_id(id).filter(|_| !self.is_silenced()) else {
+            return;
+        };
+        let is_syn = header.flags.contains(TcpFlags::SYN);
+        match flow.phase {
+            Phase::Opening { .. } | Phase::Accepting { .. } if is_syn => {
+                self.send_syn(now, id.index, header)
+            }
+            Phase::Opening { .. } | Phase::Expired => {}
+            Phase::Ended { .. } if !flow.has_session => {}
+            _ if !is_syn => self.send_packet(now, id.index, header, payload),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    pub(super) fn send_packet(
+        &mut self,
+        now: Instant,
+        index: u32,
+        header: &SegmentHeader,
+        payload: [&[u8]; 2],
+    ) {
+        let flow = &mut self.flows[index];
+        let expects_reply =
+            flow.liveness
+                .handle_sent(now, header, payload[0].len() + payload[1].len());
+        let Some(target) = self.route_segment(now, index, expects_reply) else {
+            return;
+        };
+        let flow = &self.flows[index];
+        let packet = PacketBuilder {
+            tuple: flow.tuple,
+            session: Some(SessionOption {
+                endpoint_id: flow.peer_id,
+                session_id: flow.session_id,
+            }),
+            header,
+            payload,
+        };
+        self.io.link.push_packet(target, &packet);
+        self.io.link.add_trace(flow.token, expects_reply);
+    }
+
+    /// Sends a SYN or a SYN-ACK, with its MSS clamped to the path.
+    fn send_syn(&mut self, now: Instant, index: u32, header: &SegmentHeader) {
+        let flow = &mut self.flows[index];
+        if !flow.liveness.is_waiting() {
+            flow.liveness.set_initial_sequence(header.sequence);
+            if flow.is_opener {
+                flow.flow_key = header.sequence.0;
+            }
+        }
+        flow.liveness.handle_sent(now, header, 0);
+        let Some(target) = self.route_segment(now, index, true) else {
+            return;
+        };
+        let limit = get_max_segment_size(
+            self.config.path_mtu,
+            self.flows[index].tuple.source.ip.is_ipv4(),
+        );
+        let header = SegmentHeader {
+            max_segment_size: header.max_segment_size.map(|size| size.min(limit)),
+            ..header.clone()
+        };
+        self.push_handshake_frame(index, target, &header);
+    }
+
+    fn push_handshake_frame(&mut self, index: u32, target: Target, header: &SegmentHeader) {
+        let flow = &mut self.flows[index];
+        let builder = PacketBuilder {
+            tuple: flow.tuple,
+            session: Some(SessionOption {
+                endpoint_id: self.endpoint_id,
+                session_id: flow.session_id,
+            }),
+            header,
+            payload: [&[], &[]],
+        };
+        let packet = &mut self.io.handshake_packet;
+        packet.resize(builder.get_length(), 0);
+        builder.write(packet);
+        let frame = if let Phase::Opening { cookie, syn_count } = &mut flow.phase {
+            let min_length = if self.endpoint_id.is_inside() {
+                0
+            } else {
+                MIN_OUTSIDE_OPEN_LENGTH
+            };
+            let retransmission_count = *syn_count;
+            *syn_count = syn_count.saturating_add(1);
+            Frame::Open {
+                retransmission_count,
+                cookie: *cookie,
+                padding: Padding(min_length.saturating_sub(packet.len()) as u16),
+                packet,
+            }
+        } else {
+            Frame::Accept {
+                nonce: Nonce(0),
+                backup: flow.backup.as_backup(),
+                packet,
+            }
+        };
+        self.io.link.push_frame(target, &frame);
+        self.io.link.add_trace(flow.token, true);
+    }
+}

@@ -1,0 +1,291 @@
+//! When a flow changes its gateway.
+
+use std::time::Duration;
+
+use pumice_wire::{DatagramFlags, Instant, SessionId};
+
+use super::input::DropReason;
+use super::{Agent, Arrival, NoticeKind};
+use crate::flow::Phase;
+use crate::link::Target;
+use crate::liveness::Observation;
+use crate::steering::{Candidates, get_lane};
+
+/// From this resend on, every second one may try a suspected or draining gateway.
+const UNRESTRICTED_RESEND_COUNT: u8 = 5;
+/// After this many resends, `Unreachable` no longer hastens the next one.
+const MAX_HASTENED_RESEND_COUNT: u8 = 8;
+/// The flows of a dead gateway move in batches of this size, one a millisecond.
+const MOVE_BATCH_LENGTH: usize = 256;
+const MOVE_INTERVAL: Duration = Duration::from_millis(1);
+/// Every flow that waits for an answer has a timer within this time.
+const MAX_RESEND_DELAY: Duration = Duration::from_millis(2100);
+
+impl Agent {
+    /// Chooses the worker for the next segment of the flow at `index`, and starts its timers.
+    #[inline]
+    pub(super) fn route_segment(
+        &mut self,
+        now: Instant,
+        index: u32,
+        expects_reply: bool,
+    ) -> Option<Target> {
+        let target = match (self.config.anycast, &self.flows[index].phase) {
+            (Some(address), _) => Some(Target {
+                address,
+                lane: get_lane(self.flows[index].flow_key, self.anycast_lane_count),
+            }),
+            (
+                None,
+                Phase::Accepting {
+                    reply_target: Some(target),
+                    ..
+                },
+            ) => Some(**target),
+            (None, _) => self.steer_segment(now, index, expects_reply),
+        };
+        if expects_reply {
+            self.schedule_flow(index);
+        }
+        self.counters.unroutable_count += u64::from(target.is_none());
+        target
+    }
+
+    #[inline]
+    fn steer_segment(&mut self, now: Instant, index: u32, expects_reply: bool) -> Option<Target> {
+        let flow = &mut self.flows[index];
+        let view = flow.view.as_ref().unwrap_or(&self.view);
+        if flow.view_epoch != view.epoch {
+            flow.view_epoch = view.epoch;
+            // The opener rebalances and the acceptor follows it, so the directions meet. A flow
+            // that is searching for a path keeps its position in the search.
+            let is_rebalanced = flow.is_opener && flow.liveness.resend_count == 0;
+            if is_rebalanced || !view.is_usable(flow.gateway) {
+                flow.gateway = view.select_best(flow.flow_key);
+            }
+        }
+        let key = flow.gateway;
+        let target = view.get_target(key, flow.flow_key)?;
+        if expects_reply {
+            let (view, mut prober) = self.io.get_view(now, &mut self.view, flow, index);
+            view.handle_sent(&mut prober, key);
+        }
+        Some(target)
+    }
+
+    /// Credits a valid frame to its gateway, in the view of the flow at `index` or the shared one.
+    #[inline]
+    pub(super) fn note_gateway_heard(&mut self, arrival: &Arrival, index: Option<u32>) {
+        self.anycast_lane_count = arrival.header.lane_count;
+        if self.config.anycast.is_none() {
+            let own_view = index.and_then(|index| self.flows[index].view.as_mut());
+            let view = own_view.unwrap_or(&mut self.view);
+            view.handle_heard(arrival.now, arrival.key, arrival.header);
+        }
+    }
+
+    /// Decides whether the flow at `index` answers through the gateway that delivered a segment.
+    #[inline]
+    pub(super) fn follow_arrival(
+        &mut self,
+        arrival: &Arrival,
+        index: u32,
+        observation: Observation,
+    ) {
+        self.note_gateway_heard(arrival, Some(index));
+        let flow = &mut self.flows[index];
+        flow.has_moved &= !observation.has_progress;
+        let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
+        let is_settled = flow.gateway == arrival.key && is_ready && !observation.is_duplicate;
+        if is_settled || self.config.anycast.is_some() {
+            return;
+        }
+
+        let view = flow.view.as_ref().unwrap_or(&self.view);
+        let is_listed = view.get_list().find(arrival.key).is_some();
+        let duplicate_count = flow.liveness.duplicate_count;
+        // Repeated duplicates show that answers through their gateway are lost, so every second
+        // answer tries another one.
+        let is_alternating = duplicate_count >= 2 && duplicate_count.is_multiple_of(2);
+        // Two ends that both followed each segment would swap gateways forever.
+        let is_invited = !flow.is_opener || observation.follows_silence;
+        let is_searching = flow.liveness.resend_count > 0 && flow.can_resend();
+        if let Phase::Accepting { reply_target, .. } = &mut flow.phase {
+            *reply_target = (!is_listed && !is_alternating).then(|| Box::new(arrival.sender));
+        }
+        let is_followed = is_listed && (observation.is_duplicate || (is_ready && is_invited));
+        if !is_searching && (is_alternating || is_followed) {
+            flow.view_epoch = view.epoch;
+            flow.gateway = if is_alternating {
+                let rank = usize::from(duplicate_count / 2 - 1);
+                view.select_other(flow.flow_key, arrival.key, rank, Candidates::All)
+            } else {
+                arrival.key
+            };
+        }
+
+        if !is_listed || (!is_ready && !view.has_usable_gateway()) {
+            if let Some(registration) = &mut self.registration {
+                registration.hasten_heartbeat(arrival.now, arrival.key);
+            } else {
+                // An unlisted sender is not trusted to be a gateway: the known ones are asked.
+                let round_trip = flow.liveness.get_round_trip_time();
+                let (view, mut prober) = self.io.get_view(arrival.now, &mut self.view, flow, index);
+                view.sweep_gateways(&mut prober, round_trip);
+            }
+        }
+    }
+
+    /// Handles a flow whose answer is overdue. Its first two resends include one move: a slow
+    /// recovery must not cause further misses.
+    pub(super) fn handle_silence(&mut self, now: Instant, index: u32) {
+        if self.config.anycast.is_some() {
+            return self.resend_segment(now, index);
+        }
+        let flow = &mut self.flows[index];
+        let (key, has_moved) = (flow.gateway, flow.has_moved);
+        let resend_count = flow.liveness.resend_count;
+        let round_trip = flow.liveness.get_round_trip_time();
+        let recent = flow.liveness.get_silence_timeout() / 2;
+        let is_sole_flow = flow.view.is_some() || self.flows.active_count == 1;
+        let (view, mut prober) =
+            self.io
+                .get_view(now, &mut self.view, &mut self.flows[index], index);
+
+        let is_gateway_silent = !view.was_heard_within(now, key, recent);
+        match resend_count {
+            _ if !is_gateway_silent => {}
+            0 if is_sole_flow => view.suspect_gateway(now, key),
+            0 => view.start_probing(now, key),
+            _ => view.sweep_gateways(&mut prober, round_trip),
+        }
+        let should_move = match resend_count {
+            0 => is_gateway_silent,
+            1 => !has_moved,
+            _ => true,
+        };
+        if should_move {
+            self.move_flow(index);
+        }
+        self.resend_segment(now, index);
+    }
+
+    fn move_flow(&mut self, index: u32) {
+        let flow = &mut self.flows[index];
+        let view = flow.view.as_ref().unwrap_or(&self.view);
+        let resend_count = flow.liveness.resend_count;
+        let (rank, candidates) = match resend_count.checked_sub(UNRESTRICTED_RESEND_COUNT) {
+            None => (resend_count, Candidates::Preferred),
+            Some(excess) if excess.is_multiple_of(2) => (excess / 2, Candidates::All),
+            Some(excess) => (
+                UNRESTRICTED_RESEND_COUNT + excess / 2,
+                Candidates::Preferred,
+            ),
+        };
+        flow.gateway = view.select_other(flow.flow_key, flow.gateway, rank.into(), candidates);
+        flow.view_epoch = view.epoch;
+        flow.has_moved = true;
+        self.counters.move_count += 1;
+    }
+
+    /// Makes the peer of the flow at `index` answer.
+    fn resend_segment(&mut self, now: Instant, index: u32) {
+        self.counters.resend_count += 1;
+        let flow = &mut self.flows[index];
+        flow.liveness.handle_resend(now);
+        if flow.liveness.has_unacknowledged_content() {
+            self.notify(index, NoticeKind::Resend);
+        } else {
+            let (ack, probe) = (flow.liveness.build_ack(), flow.liveness.build_probe());
+            // Linux completes a handshake only on the exact ACK, and answers only the probe.
+            if flow.is_unconfirmed {
+                self.send_packet(now, index, &ack, [&[], &[]]);
+            }
+            self.send_packet(now, index, &probe, [&[], &[]]);
+        }
+        self.schedule_flow(index);
+    }
+
+    pub(super) fn handle_unreachable(
+        &mut self,
+        arrival: &Arrival,
+        session_id: SessionId,
+    ) -> Result<(), DropReason> {
+        let index = self
+            .flows
+            .find_by_session(session_id)
+            .ok_or(DropReason::Unexpected)?;
+        self.note_gateway_heard(arrival, Some(index));
+        if let Some(registration) = &mut self.registration {
+            // The gateway may have restarted, and not know this endpoint.
+            registration.hasten_heartbeat(arrival.now, arrival.key);
+        }
+        let flow = &self.flows[index];
+        if flow.gateway != arrival.key || self.config.anycast.is_some() {
+            return Ok(());
+        }
+        if !flow.can_resend() {
+            self.move_flow(index);
+        } else if flow.liveness.resend_count < MAX_HASTENED_RESEND_COUNT {
+            self.move_flow(index);
+            if self.flows[index].gateway != arrival.key {
+                self.resend_segment(arrival.now, index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues the waiting flows of the shared view whose gateway is suspected or unlisted.
+    pub(super) fn queue_stranded_flows(&mut self, now: Instant) {
+        self.move_queue.clear();
+        for (entry, index) in self.timers.iter_until(now + MAX_RESEND_DELAY) {
+            let is_live =
+                |flow: &&mut crate::flow::Flow| flow.timer == entry && flow.view.is_none();
+            if let Some(id) = self
+                .flows
+                .get_mut(index)
+                .filter(is_live)
+                .map(|flow| flow.get_id(index))
+                && self.is_stranded(index)
+            {
+                self.move_queue.push_back(id);
+            }
+        }
+    }
+
+    /// Whether the flow at `index` waits on a lost gateway although a better one is known.
+    fn is_stranded(&self, index: u32) -> bool {
+        let flow = &self.flows[index];
+        let view = flow.view.as_ref().unwrap_or(&self.view);
+        let is_lost = |key| view.is_suspected(key) || view.get_list().find(key).is_none();
+        flow.can_resend()
+            && self.config.anycast.is_none()
+            && is_lost(flow.gateway)
+            && !is_lost(view.select_best(flow.flow_key))
+    }
+
+    /// Moves the flow at `index` to the best gateway and resends, if it is stranded.
+    pub(super) fn rescue_flow(&mut self, now: Instant, index: u32) {
+        if self.is_stranded(index) {
+            let flow = &mut self.flows[index];
+            let view = flow.view.as_ref().unwrap_or(&self.view);
+            flow.gateway = view.select_best(flow.flow_key);
+            flow.view_epoch = view.epoch;
+            flow.has_moved = true;
+            self.counters.move_count += 1;
+            self.resend_segment(now, index);
+        }
+    }
+
+    pub(super) fn move_queued_flows(&mut self, now: Instant) {
+        self.next_move_time = now + MOVE_INTERVAL;
+        for _ in 0..MOVE_BATCH_LENGTH {
+            let Some(id) = self.move_queue.pop_front() else {
+                return;
+            };
+            if self.flows.get_by_id(id).is_some() {
+                self.rescue_flow(now, id.index);
+            }
+        }
+    }
+}

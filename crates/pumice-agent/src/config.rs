@@ -1,0 +1,46 @@
+//! The settings of an agent.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::{Credential, DEFAULT_PATH_MTU};
+
+/// The settings of an [`Agent`](crate::Agent).
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    /// The identity of an inside endpoint. An outside endpoint has none.
+    pub credential: Option<Credential>,
+    /// Data addresses of gateways, from which the agent learns the others.
+    pub seeds: Vec<SocketAddr>,
+    /// If set, all flows go to this address and routers choose the gateway.
+    pub anycast: Option<SocketAddr>,
+    /// Whether each opened flow acts as a separate outside device, with its own datagrams and its
+    /// own knowledge of gateways. Load generators use it.
+    pub is_device_per_flow: bool,
+    /// Whether each [`Transmit`](crate::Transmit) names its flows.
+    pub is_tracing: bool,
+    /// How long a flow's segments may go unanswered before it fails.
+    pub user_timeout: Duration,
+    /// How long a flow may be silent before the agent probes its peer.
+    pub keepalive_interval: Duration,
+    /// The underlay's MTU. Values below 1,280 count as 1,280.
+    pub path_mtu: u16,
+    /// At this many flows, `connect` fails and SYNs are rejected.
+    pub max_flow_count: usize,
+}
+
+impl Default for AgentConfig {
+    fn default() -> Self {
+        Self {
+            credential: None,
+            seeds: Vec::new(),
+            anycast: None,
+            is_device_per_flow: false,
+            is_tracing: false,
+            user_timeout: Duration::from_secs(120),
+            keepalive_interval: Duration::from_secs(2 * 3600),
+            path_mtu: DEFAULT_PATH_MTU,
+            max_flow_count: 16 << 20,
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The flows of an agent, indexed by session id and by tuple.
+
+use std::hash::{BuildHasher, Hash};
+use std::ops::{Index, IndexMut, RangeInclusive};
+
+use foldhash::quality::FixedState;
+use hashbrown::HashTable;
+use pumice_wire::{SessionId, Tuple};
+use rand::Rng;
+use slab::Slab;
+
+use crate::flow::{Flow, FlowId, Phase};
+
+/// The indexes of flows, by the key that `get_key` takes from a flow.
+#[derive(Debug)]
+struct HashIndex<K> {
+    indexes: HashTable<u32>,
+    hasher: FixedState,
+    get_key: fn(&Flow) -> &K,
+}
+
+impl<K: Hash + Eq> HashIndex<K> {
+    fn new(hash_seed: u64, get_key: fn(&Flow) -> &K) -> Self {
+        Self {
+            indexes: HashTable::new(),
+            hasher: FixedState::with_seed(hash_seed),
+            get_key,
+        }
+    }
+
+    #[inline]
+    fn find(&self, flows: &Slab<Flow>, key: &K) -> Option<u32> {
+        let is_match = |index: &u32| (self.get_key)(&flows[*index as usize]) == key;
+        self.indexes
+            .find(self.hasher.hash_one(key), is_match)
+            .copied()
+    }
+
+    fn insert(&mut self, flows: &Slab<Flow>, index: u32) {
+        let hash = |index: &u32| {
+            self.hasher
+                .hash_one((self.get_key)(&flows[*index as usize]))
+        };
+        self.indexes.insert_unique(hash(&index), index, hash);
+    }
+
+    fn remove(&mut self, flows: &Slab<Flow>, index: u32) {
+        let hash = self.hasher.hash_one((self.get_key)(&flows[index as usize]));
+        if let Ok(entry) = self.indexes.find_entry(hash, |other| *other == index) {
+            entry.remove();
+        }
+    }
+}
+
+/// No two indexed flows share a session id or a tuple: callers look up before they insert.
+#[derive(Debug)]
+pub(crate) struct FlowTable {
+    flows: Slab<Flow>,
+    by_session: HashIndex<SessionId>,
+    by_tuple: HashIndex<Tuple>,
+    next_serial: u32,
+    /// One more than the highest index ever used.
+    pub index_limit: u32,
+    pub active_count: usize,
+    pub handshake_count: usize,
+    pub unvalidated_count: usize,
+    /// Recent searches that found no free port, by their tuple with the lowest port. Freeing any
+    /// tuple clears it, so a full pool costs one scan for each freed tuple, not for each SYN.
+    exhausted_searches: Vec<Tuple>,
+}
+
+/// More searches than this evict each other, which costs only their repetition.
+const MAX_EXHAUSTED_SEARCHES: usize = 256;
+
+impl FlowTable {
+    pub fn new(hash_seed: u64) -> Self {
+        Self {
+            flows: Slab::new(),
+            by_session: HashIndex::new(hash_seed, |flow| &flow.session_id),
+            by_tuple: HashIndex::new(hash_seed, |flow| &flow.tuple),
+            next_serial: 0,
+            index_limit: 0,
+            active_count: 0,
+            handshake_count: 0,
+            unvalidated_count: 0,
+            exhausted_searches: Vec::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.flows.len()
+    }
+
+    pub fn get_mut(&mut self, index: u32) -> Option<&mut Flow> {
+        self.flows.get_mut(index as usize)
+    }
+
+    #[inline]
+    pub fn get_by_id(&self, id: FlowId) -> Option<&Flow> {
+        self.flows
+            .get(id.get_index())
+            .filter(|flow| flow.serial == id.serial)
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = FlowId> {
+        self.flows
+            .iter()
+            .map(|(index, flow)| flow.get_id(index as u32))
+    }
+
+    /// The flow with this session id or, while it is opening, this nonce.
+    #[inline]
+    pub fn find_by_session(&self, session_id: SessionId) -> Option<u32> {
+        self.by_session.find(&self.flows, &session_id)
+    }
+
+    pub fn find_by_tuple(&self, tuple: &Tuple) -> Option<u32> {
+        self.by_tuple.find(&self.flows, tuple)
+    }
+
+    pub fn insert(&mut self, mut flow: Flow) -> FlowId {
+        let index = self.flows.vacant_key() as u32;
+        self.next_serial = self.next_serial.wrapping_add(1);
+        flow.serial = self.next_serial;
+        self.index_limit = self.index_limit.max(index + 1);
+        self.count_phase(&flow.phase, 1);
+        let id = flow.get_id(index);
+        self.flows.insert(flow);
+        self.by_session.insert(&self.flows, index);
+        self.by_tuple.insert(&self.flows, index);
+        id
+    }
+
+    pub fn set_session_id(&mut self, index: u32, session_id: SessionId) {
+        self.by_session.remove(&self.flows, index);
+        self[index].session_id = session_id;
+        self.by_session.insert(&self.flows, index);
+    }
+
+    /// Changes the phase. [`Phase::Expired`] frees the session id and the tuple.
+    pub fn set_phase(&mut self, index: u32, phase: Phase) {
+        if matches!(phase, Phase::Expired) {
+            self.by_session.remove(&self.flows, index);
+            self.free_tuple(index);
+        }
+        self.count_phase(&phase, 1);
+        let old_phase = std::mem::replace(&mut self[index].phase, phase);
+        self.count_phase(&old_phase, -1);
+    }
+
+    pub fn free_tuple(&mut self, index: u32) {
+        self.by_tuple.remove(&self.flows, index);
+        self.exhausted_searches.clear();
+    }
+
+    /// Removes an expired flow.
+    pub fn remove(&mut self, index: u32) {
+        self.flows.remove(index as usize);
+    }
+
+    fn count_phase(&mut self, phase: &Phase, change: isize) {
+        let add = |count: &mut usize| *count = count.wrapping_add_signed(change);
+        match phase {
+            Phase::Ended { .. } | Phase::Expired => return,
+            Phase::Accepting { is_validated, .. } => {
+                add(&mut self.handshake_count);
+                if !is_validated {
+                    add(&mut self.unvalidated_count);
+                }
+            }
+            Phase::Opening { .. } | Phase::Established => {}
+        }
+        add(&mut self.active_count);
+    }
+
+    /// A port of `ports` for which `make_tuple` gives a free tuple. The order of the search is
+    /// random, so that simultaneous conflicts get different suggestions from a nearly full pool.
+    pub fn find_free_port(
+        &mut self,
+        rng: &mut impl Rng,
+        ports: RangeInclusive<u16>,
+        make_tuple: impl Fn(u16) -> Tuple,
+    ) -> Option<u16> {
+        let search = make_tuple(*ports.start());
+        if self.exhausted_searches.contains(&search) {
+            return None;
+        }
+        // An odd stride visits every residue of a power of two.
+        let mask = (ports.len().next_power_of_two() - 1) as u16;
+        let (start, stride) = (rng.random::<u16>(), rng.random::<u16>() | 1);
+        let port = (0..=mask)
+            .map(|step| start.wrapping_add(step.wrapping_mul(stride)) & mask)
+            .filter_map(|offset| ports.start().checked_add(offset))
+            .find(|port| ports.contains(port) && self.find_by_tuple(&make_tuple(*port)).is_none());
+        if port.is_none() {
+            self.exhausted_searches.truncate(MAX_EXHAUSTED_SEARCHES - 1);
+            self.exhausted_searches.insert(0, search);
+        }
+        port
+    }
+}
+
+impl Index<u32> for FlowTable {
+    type Output = Flow;
+
+    #[inline]
+    fn index(&self, index: u32) -> &Flow {
+        &self.flows[index as usize]
+    }
+}
+
+impl IndexMut<u32> for FlowTable {
+    #[inline]
+    fn index_mut(&mut self, index: u32) -> &mut Flow {
+        &mut self.flows[index as usize]
+    }
+}

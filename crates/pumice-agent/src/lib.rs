@@ -1,0 +1,30 @@
+//! The endpoint side of the Pumice protocol, without I/O, clock or ambient randomness.
+//!
+//! [`Agent`] works on TCP segments: it adds the session option, holds backups, arbitrates tuples,
+//! answers queries, sends heartbeats and steers flows. Any TCP can run above it. [`Stack`] is the
+//! agent with the built-in TCP.
+
+mod agent;
+mod backup_store;
+mod config;
+mod error;
+mod flow;
+mod flow_table;
+mod link;
+mod listeners;
+mod liveness;
+mod registration;
+mod stack;
+mod status;
+mod steering;
+mod timer_queue;
+mod tombstones;
+
+pub use agent::{Agent, Delivery, Notice, NoticeKind};
+pub use config::AgentConfig;
+pub use error::{ConnectError, FlowError, ListenError};
+pub use flow::{Ending, FlowId, FlowInfo};
+pub use link::{Trace, Transmit};
+pub use listeners::Listener;
+pub use stack::{Event, EventKind, Stack};
+pub use status::{AgentState, Counters, Status};

@@ -1,0 +1,134 @@
+//! The agent's output: datagram headers, signing and flow traces.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{DatagramFlags, DatagramHeader, Frame, Outbox, PacketBuilder, Route, Signer};
+
+/// A flow that has a segment or a probe in a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trace {
+    /// The application's token for the flow.
+    pub token: u64,
+    /// Whether the peer must answer the segment.
+    pub expects_reply: bool,
+}
+
+/// A datagram to send.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmit<'a> {
+    /// The underlay destination.
+    pub destination: SocketAddr,
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+    /// Whether several flows may share the datagram, and segmentation offload may be used.
+    pub is_bundled: bool,
+    /// The flows in the datagram, if [`AgentConfig::is_tracing`](crate::AgentConfig) is set.
+    pub traces: &'a [Trace],
+}
+
+/// A gateway's worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Target {
+    pub address: SocketAddr,
+    pub lane: u8,
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    outbox: Outbox,
+    signer: Option<Signer>,
+    anycast: Option<SocketAddr>,
+    flags: DatagramFlags,
+    is_tracing: bool,
+    /// Each trace with the index of its datagram.
+    indexed_traces: Vec<(usize, Trace)>,
+    sorted_traces: Vec<Trace>,
+}
+
+impl Link {
+    pub fn new(config: &crate::AgentConfig, signer: Option<Signer>) -> Self {
+        let mut flags = DatagramFlags::empty();
+        flags.set(DatagramFlags::PRIORITY, signer.is_some());
+        flags.set(DatagramFlags::UNBUNDLED, config.is_device_per_flow);
+        Self {
+            outbox: Outbox::new(pumice_wire::get_datagram_limit(config.path_mtu)),
+            signer,
+            anycast: config.anycast,
+            flags,
+            is_tracing: config.is_tracing,
+            indexed_traces: Vec::new(),
+            sorted_traces: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn get_route(&self, target: Target) -> Route<'static> {
+        let mut flags = self.flags;
+        flags.set(DatagramFlags::ANYCAST, self.anycast == Some(target.address));
+        Route {
+            address: target.address,
+            header: DatagramHeader {
+                flags,
+                lane: target.lane,
+                lane_count: 0,
+            },
+            is_bundled: !flags.contains(DatagramFlags::UNBUNDLED),
+            signer: None,
+        }
+    }
+
+    pub fn push_frame(&mut self, target: Target, frame: &Frame<'_>) {
+        let route = Route {
+            signer: self.signer.as_ref(),
+            ..self.get_route(target)
+        };
+        self.outbox.push_frame(&route, frame);
+    }
+
+    #[inline]
+    pub fn push_packet(&mut self, target: Target, packet: &PacketBuilder<'_>) {
+        let route = self.get_route(target);
+        packet.write(self.outbox.allocate_packet(&route, packet.get_length()));
+    }
+
+    /// Attributes the latest frame to a flow.
+    #[inline]
+    pub fn add_trace(&mut self, token: u64, expects_reply: bool) {
+        if self.is_tracing {
+            let trace = Trace {
+                token,
+                expects_reply,
+            };
+            self.indexed_traces
+                .push((self.outbox.get_last_index(), trace));
+        }
+    }
+
+    pub fn flush(&mut self, send: impl FnOnce(&mut dyn Iterator<Item = Transmit<'_>>)) {
+        if self.outbox.is_empty() {
+            return;
+        }
+        self.indexed_traces.sort_by_key(|(index, _)| *index);
+        self.sorted_traces.clear();
+        self.sorted_traces
+            .extend(self.indexed_traces.iter().map(|(_, trace)| *trace));
+        let mut end = 0;
+        send(
+            &mut self.outbox.finish().enumerate().map(|(index, datagram)| {
+                let start = end;
+                end += self.indexed_traces[start..]
+                    .iter()
+                    .take_while(|(trace_index, _)| *trace_index == index)
+                    .count();
+                Transmit {
+                    destination: datagram.destination,
+                    bytes: datagram.bytes,
+                    is_bundled: datagram.is_bundled,
+                    traces: &self.sorted_traces[start..end],
+                }
+            }),
+        );
+        self.outbox.clear();
+        self.indexed_traces.clear();
+    }
+}

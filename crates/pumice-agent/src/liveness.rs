@@ -1,0 +1,292 @@
+//! Detects a silent path from the segments of a flow alone, so it works under any TCP.
+
+use std::time::Duration;
+
+use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
+
+/// The silence allowed before the first round-trip sample.
+const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The peer's ACK delay of 20 ms, and 15 ms for scheduling.
+const SILENCE_MARGIN: Duration = Duration::from_millis(35);
+/// The second resend waits at least this long, so that a slow recovery causes no further load.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// Resends continue at this interval whatever TCP's backoff, so a returning path is found at once.
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many resends the outage is a long one, and the interval grows to the one below.
+const LONG_OUTAGE_RESEND_COUNT: u8 = 48;
+const LONG_OUTAGE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a received segment says about the path.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Observation {
+    /// It answers something that was sent.
+    pub has_progress: bool,
+    /// The peer repeats itself, so its last answer may have been lost.
+    pub is_duplicate: bool,
+    /// Nothing had arrived for a silence timeout.
+    pub follows_silence: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Liveness {
+    /// The last progress, or the transmission that began the wait.
+    waiting_since: Instant,
+    last_receive_time: Instant,
+    /// The next resend, as an offset from `waiting_since`.
+    resend_offset_millis: u32,
+    round_trip_micros: u32,
+    send_unacknowledged: SequenceNumber,
+    send_next: SequenceNumber,
+    last_acknowledgment: SequenceNumber,
+    last_window: u16,
+    /// The resends since `waiting_since`. It wraps within the long-outage range.
+    pub resend_count: u8,
+    /// The duplicates received in a row, modulo 256.
+    pub duplicate_count: u8,
+    /// A window probe, a keepalive or the final ACK of the handshake is unanswered.
+    pub is_probing: bool,
+    /// Whether the next progress measures one round trip.
+    is_sample_valid: bool,
+    is_round_trip_measured: bool,
+    has_sent_fin: bool,
+    has_received_fin: bool,
+}
+
+impl Liveness {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            waiting_since: now,
+            last_receive_time: now,
+            resend_offset_millis: 0,
+            round_trip_micros: 0,
+            send_unacknowledged: SequenceNumber(0),
+            send_next: SequenceNumber(0),
+            last_acknowledgment: SequenceNumber(0),
+            last_window: 0,
+            resend_count: 0,
+            duplicate_count: 0,
+            is_probing: false,
+            is_sample_valid: false,
+            is_round_trip_measured: false,
+            has_sent_fin: false,
+            has_received_fin: false,
+        }
+    }
+
+    pub fn set_initial_sequence(&mut self, sequence: SequenceNumber) {
+        self.send_unacknowledged = sequence;
+        self.send_next = sequence;
+    }
+
+    pub fn set_last_acknowledgment(&mut self, acknowledgment: SequenceNumber) {
+        self.last_acknowledgment = acknowledgment;
+    }
+
+    pub fn has_unacknowledged_content(&self) -> bool {
+        self.send_unacknowledged != self.send_next
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_probing || self.has_unacknowledged_content()
+    }
+
+    /// Whether `header` acknowledges everything sent.
+    pub fn is_fully_acknowledged_by(&self, header: &SegmentHeader) -> bool {
+        header.flags & (TcpFlags::ACK | TcpFlags::RST) == TcpFlags::ACK
+            && header.acknowledgment == self.send_next
+    }
+
+    pub fn get_round_trip_time(&self) -> Duration {
+        Duration::from_micros(self.round_trip_micros.into())
+    }
+
+    pub fn get_idle_time(&self, now: Instant) -> Duration {
+        now - self.last_receive_time
+    }
+
+    /// How long an answer may take before the path counts as silent.
+    pub fn get_silence_timeout(&self) -> Duration {
+        match u64::from(self.round_trip_micros) {
+            0 => INITIAL_SILENCE_TIMEOUT,
+            micros => Duration::from_micros(micros + micros / 2) + SILENCE_MARGIN,
+        }
+    }
+
+    pub fn get_resend_deadline(&self) -> Instant {
+        self.get_deadline_after(Duration::from_millis(self.resend_offset_millis.into()))
+    }
+
+    /// When the current wait will have lasted for `duration`.
+    pub fn get_deadline_after(&self, duration: Duration) -> Instant {
+        if self.is_waiting() {
+            self.waiting_since + duration
+        } else {
+            Instant::MAX
+        }
+    }
+
+    /// Records a transmission, and returns whether the peer must answer it.
+    #[inline]
+    pub fn handle_sent(&mut self, now: Instant, header: &SegmentHeader, length: usize) -> bool {
+        if header.flags.contains(TcpFlags::RST) {
+            return false;
+        }
+        self.last_acknowledgment = header.acknowledgment;
+        self.last_window = header.window;
+        self.has_sent_fin |= header.flags.contains(TcpFlags::FIN);
+        let was_waiting = self.is_waiting();
+        let end = header.get_end_sequence(length);
+        if end.is_after(self.send_next) {
+            self.send_next = end;
+        } else if !end.is_after(self.send_unacknowledged)
+            && header.sequence.is_before(self.send_unacknowledged)
+        {
+            self.is_probing = true;
+        } else if end == header.sequence {
+            return false;
+        } else {
+            self.is_sample_valid = false;
+        }
+        if !was_waiting {
+            self.restart_wait(now);
+            self.is_sample_valid = true;
+        }
+        true
+    }
+
+    /// Starts to wait for any segment without SYN.
+    pub fn expect_confirmation(&mut self, now: Instant, syn_ack: &SegmentHeader) {
+        self.last_acknowledgment = syn_ack.sequence + 1;
+        self.is_probing = true;
+        self.restart_wait(now);
+        self.is_sample_valid = true;
+    }
+
+    #[inline]
+    pub fn handle_received(
+        &mut self,
+        now: Instant,
+        header: &SegmentHeader,
+        length: usize,
+    ) -> Observation {
+        let is_syn = header.flags.contains(TcpFlags::SYN);
+        let has_acknowledgment = header.flags & (TcpFlags::ACK | TcpFlags::RST) == TcpFlags::ACK;
+        let acknowledged_count = header.acknowledgment - self.send_unacknowledged;
+        let is_current =
+            has_acknowledgment && acknowledged_count <= self.send_next - self.send_unacknowledged;
+        let has_progress = is_current
+            && self.is_waiting()
+            && (acknowledged_count > 0
+                || !is_syn && (header.window == 0 || !self.has_unacknowledged_content()));
+        let is_duplicate = header.sequence.is_before(self.last_acknowledgment)
+            && !header
+                .get_end_sequence(length)
+                .is_after(self.last_acknowledgment);
+        let observation = Observation {
+            has_progress,
+            is_duplicate,
+            follows_silence: self.get_idle_time(now) >= self.get_silence_timeout(),
+        };
+
+        self.last_receive_time = now;
+        self.has_received_fin |= header.flags.contains(TcpFlags::FIN);
+        self.duplicate_count = if is_duplicate {
+            self.duplicate_count.wrapping_add(1)
+        } else {
+            0
+        };
+        if has_progress {
+            self.update_round_trip_time(now - self.waiting_since);
+            self.send_unacknowledged = header.acknowledgment;
+            self.is_probing = false;
+            self.restart_wait(now);
+            if acknowledged_count == 0 && self.has_unacknowledged_content() {
+                // A closed window: the peer answers, so only TCP's own probes need to continue.
+                self.postpone_resend(now, MAX_REPEAT_INTERVAL);
+            }
+        }
+        observation
+    }
+
+    /// The estimate rises fast and falls slowly, because an underestimate causes false alarms.
+    fn update_round_trip_time(&mut self, elapsed: Duration) {
+        let sample = elapsed.as_micros().clamp(1, u128::from(u32::MAX / 4)) as u32;
+        let estimate = self.round_trip_micros;
+        if self.is_sample_valid {
+            self.round_trip_micros = match sample.checked_sub(estimate) {
+                _ if !self.is_round_trip_measured => sample,
+                Some(excess) => estimate + excess / 2,
+                None => estimate - (estimate - sample) / 4,
+            };
+            self.is_round_trip_measured = true;
+        } else if self.resend_count > 0 {
+            // Either transmission may have been answered. Without this growth, a path whose delay
+            // has risen above the timeout would never give a valid sample again.
+            let limit = 2 * estimate + SILENCE_MARGIN.as_micros() as u32;
+            self.round_trip_micros = if estimate == 0 {
+                sample
+            } else {
+                sample.min(limit)
+            };
+            self.is_round_trip_measured = false;
+        }
+    }
+
+    pub fn restart_wait(&mut self, now: Instant) {
+        self.waiting_since = now;
+        self.resend_count = 0;
+        self.is_sample_valid = false;
+        self.postpone_resend(now, self.get_silence_timeout());
+    }
+
+    fn postpone_resend(&mut self, now: Instant, delay: Duration) {
+        let offset = (now + delay) - self.waiting_since;
+        self.resend_offset_millis = u32::try_from(offset.as_millis()).unwrap_or(u32::MAX);
+    }
+
+    /// Counts a resend and schedules the next one.
+    pub fn handle_resend(&mut self, now: Instant) {
+        self.is_sample_valid = false;
+        let silence_timeout = self.get_silence_timeout();
+        let interval = if self.resend_count < LONG_OUTAGE_RESEND_COUNT {
+            let factor = 1 << self.resend_count.min(4);
+            (silence_timeout.max(MIN_REPEAT_INTERVAL) * factor).min(MAX_REPEAT_INTERVAL)
+        } else {
+            LONG_OUTAGE_INTERVAL
+        };
+        self.resend_count = self
+            .resend_count
+            .checked_add(1)
+            .unwrap_or(LONG_OUTAGE_RESEND_COUNT);
+        self.postpone_resend(now, interval.max(silence_timeout.min(MAX_REPEAT_INTERVAL)));
+    }
+
+    /// A repetition of the last ACK.
+    pub fn build_ack(&self) -> SegmentHeader {
+        SegmentHeader {
+            sequence: self.send_next,
+            acknowledgment: self.last_acknowledgment,
+            flags: TcpFlags::ACK,
+            window: self.last_window,
+            ..SegmentHeader::default()
+        }
+    }
+
+    /// An empty old segment, which every TCP answers (RFC 9293, 3.8.4).
+    pub fn build_probe(&self) -> SegmentHeader {
+        SegmentHeader {
+            sequence: self.send_unacknowledged - 1,
+            ..self.build_ack()
+        }
+    }
+
+    /// The ACK with which the peer would complete the close, if only that is missing.
+    pub fn build_last_ack_of_peer(&self) -> Option<SegmentHeader> {
+        (self.has_sent_fin && self.has_received_fin).then(|| SegmentHeader {
+            sequence: self.last_acknowledgment,
+            acknowledgment: self.send_next,
+            flags: TcpFlags::ACK,
+            ..SegmentHeader::default()
+        })
+    }
+}

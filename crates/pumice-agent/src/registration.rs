@@ -1,0 +1,312 @@
+//! An inside endpoint's heartbeats to every gateway.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pumice_wire::codec::encode;
+use pumice_wire::{
+    Claims, Frame, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, LeaseNonce, Verdict,
+};
+use rand::Rng;
+
+use crate::AgentState;
+use crate::link::{Link, Target};
+use crate::steering::{Gateway, GatewayKey, GatewayList};
+
+const DEFAULT_PERIOD: Duration = Duration::from_secs(1);
+const MAX_PERIOD: Duration = Duration::from_secs(60);
+const LEASE_PERIOD_COUNT: u32 = 3;
+/// A dead rival that seems younger loses its lease before this many periods of `Fenced` have passed.
+const FENCE_PERIOD_COUNT: u32 = 4;
+/// A silent gateway that no list names is forgotten after this many periods.
+const RETENTION_PERIOD_COUNT: u32 = 10;
+/// The least time between two heartbeats to one gateway, whatever provokes them.
+const MIN_INTERVAL: Duration = Duration::from_millis(2);
+/// The wait for an answer. It doubles up to half a period.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval while a gateway is starting, so that flows use it soon after it is ready.
+const STARTING_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_GOODBYE_COUNT: u8 = 4;
+
+#[derive(Debug)]
+struct Lease {
+    info: GatewayInfo,
+    is_listed: bool,
+    nonce: LeaseNonce,
+    period: Duration,
+    next_heartbeat: Instant,
+    last_sent: Instant,
+    last_heard: Instant,
+    last_echoed_uptime_millis: u64,
+    unanswered_count: u8,
+    accepted_until: Option<Instant>,
+    fenced_since: Option<Instant>,
+}
+
+impl Lease {
+    fn new(now: Instant, info: GatewayInfo) -> Self {
+        Self {
+            info,
+            is_listed: false,
+            nonce: LeaseNonce::default(),
+            period: DEFAULT_PERIOD,
+            next_heartbeat: now,
+            last_sent: Instant::ZERO,
+            last_heard: now,
+            last_echoed_uptime_millis: 0,
+            unanswered_count: 0,
+            accepted_until: None,
+            fenced_since: None,
+        }
+    }
+
+    fn hasten_heartbeat(&mut self, now: Instant) {
+        self.next_heartbeat = self
+            .next_heartbeat
+            .min(now.max(self.last_sent + MIN_INTERVAL));
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Registration {
+    claims: Claims,
+    counter: u64,
+    start_time: Instant,
+    leases: BTreeMap<GatewayKey, Lease>,
+    /// No heartbeat is due earlier.
+    pub deadline: Instant,
+    /// Whether the result of [`Self::build_list`] may have changed.
+    pub is_list_stale: bool,
+    is_leaving: bool,
+    contested_until: Instant,
+}
+
+impl Registration {
+    pub fn new(now: Instant, claims: Claims, wall_clock_millis: u64) -> Self {
+        Self {
+            claims,
+            counter: wall_clock_millis,
+            start_time: now,
+            leases: BTreeMap::new(),
+            deadline: Instant::MAX,
+            is_list_stale: false,
+            is_leaving: false,
+            contested_until: Instant::ZERO,
+        }
+    }
+
+    /// Never 0, which marks an unsolicited answer.
+    fn get_uptime_millis(&self, now: Instant) -> u64 {
+        (now - self.start_time).as_millis() as u64 + 1
+    }
+
+    /// Whether a gateway has recently reported a younger process with this identity. This one must
+    /// then neither outrank it nor deny its sessions.
+    pub fn is_contested(&self, now: Instant) -> bool {
+        now < self.contested_until
+    }
+
+    pub fn get_gateway_count(&self) -> usize {
+        self.leases.len()
+    }
+
+    /// The gateways that have accepted this endpoint within a lease.
+    pub fn build_list(&mut self) -> GatewayList {
+        self.is_list_stale = false;
+        self.leases
+            .values()
+            .filter(|lease| lease.accepted_until.is_some())
+            .map(|lease| Gateway::from_info(&lease.info))
+            .collect()
+    }
+
+    /// Starts heartbeats to a gateway that may not know this incarnation.
+    pub fn add_gateway(&mut self, now: Instant, info: GatewayInfo) {
+        let key = GatewayKey::from_address(info.data_address);
+        self.leases.entry(key).or_insert(Lease::new(now, info));
+        self.hasten_heartbeat(now, key);
+    }
+
+    pub fn set_listed_gateways(&mut self, now: Instant, gateways: &[GatewayInfo]) {
+        self.leases
+            .values_mut()
+            .for_each(|lease| lease.is_listed = false);
+        for info in gateways {
+            let key = GatewayKey::from_address(info.data_address);
+            let lease = self.leases.entry(key).or_insert(Lease::new(now, *info));
+            lease.is_listed = true;
+            if lease.unanswered_count > 1 {
+                // It may have restarted with another control address.
+                lease.info.control_address = info.control_address;
+            }
+        }
+        self.deadline = now;
+    }
+
+    pub fn hasten_heartbeat(&mut self, now: Instant, key: GatewayKey) {
+        if let Some(lease) = self.leases.get_mut(&key) {
+            lease.hasten_heartbeat(now);
+            self.deadline = self.deadline.min(lease.next_heartbeat);
+        }
+    }
+
+    pub fn hasten_all_heartbeats(&mut self, now: Instant) {
+        self.leases
+            .values_mut()
+            .for_each(|lease| lease.hasten_heartbeat(now));
+        self.deadline = now;
+    }
+
+    /// Replaces heartbeats with goodbyes, from `time` on.
+    pub fn start_leaving(&mut self, time: Instant) {
+        self.is_leaving = true;
+        self.deadline = time;
+        for lease in self.leases.values_mut() {
+            lease.next_heartbeat = time;
+            lease.unanswered_count = 0;
+        }
+    }
+
+    /// The round trip of the heartbeat that `ack` answers.
+    pub fn get_round_trip_time(&self, now: Instant, ack: &HeartbeatAck) -> Option<Duration> {
+        let millis = self
+            .get_uptime_millis(now)
+            .checked_sub(ack.echoed_uptime_millis)?;
+        (ack.echoed_uptime_millis != 0).then(|| Duration::from_millis(millis))
+    }
+
+    /// Takes an authenticated answer, and returns the final state that it proves, if any.
+    pub fn handle_ack(
+        &mut self,
+        now: Instant,
+        rng: &mut impl Rng,
+        ack: &HeartbeatAck,
+    ) -> Option<AgentState> {
+        let key = GatewayKey::from_address(ack.gateway.data_address);
+        if self.is_leaving && !self.leases.contains_key(&key) {
+            return None;
+        }
+        let lease = self
+            .leases
+            .entry(key)
+            .or_insert(Lease::new(now, ack.gateway));
+        if ack.echoed_uptime_millis != 0 {
+            // A reordered or replayed answer says nothing about the present.
+            if ack.echoed_uptime_millis <= lease.last_echoed_uptime_millis {
+                return None;
+            }
+            lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
+        }
+        self.is_list_stale |= lease.info != ack.gateway;
+        lease.info = ack.gateway;
+        lease.nonce = ack.nonce;
+        lease.period =
+            Duration::from_millis(ack.period_millis.into()).clamp(STARTING_INTERVAL, MAX_PERIOD);
+        lease.last_heard = now;
+        if self.is_leaving {
+            if ack.verdict == Verdict::Challenge {
+                self.hasten_heartbeat(now, key);
+            } else if lease.unanswered_count > 0
+                && ack.echoed_uptime_millis > (lease.last_sent - self.start_time).as_millis() as u64
+            {
+                self.leases.remove(&key);
+            }
+            return None;
+        }
+
+        lease.unanswered_count = 0;
+        // The jitter keeps endpoints that started together from sending together.
+        let interval = match ack.gateway.state {
+            GatewayState::Starting => STARTING_INTERVAL,
+            _ => lease.period.mul_f32(rng.random_range(0.85..1.0)),
+        };
+        lease.next_heartbeat = lease.last_sent + interval;
+        match ack.verdict {
+            Verdict::Accepted => {
+                self.is_list_stale |= lease.accepted_until.is_none();
+                lease.accepted_until = Some(now + lease.period * LEASE_PERIOD_COUNT);
+                lease.fenced_since = None;
+            }
+            Verdict::Challenge => lease.hasten_heartbeat(now),
+            Verdict::RaiseCounter => {
+                lease.fenced_since = None;
+                if now >= self.contested_until {
+                    lease.hasten_heartbeat(now);
+                }
+            }
+            Verdict::Fenced => {
+                self.contested_until = now + lease.period * 2;
+                let fenced_since = *lease.fenced_since.get_or_insert(now);
+                if now - fenced_since > lease.period * FENCE_PERIOD_COUNT {
+                    return Some(AgentState::Fenced);
+                }
+            }
+            Verdict::Revoked => return Some(AgentState::Revoked),
+        }
+        self.deadline = self.deadline.min(lease.next_heartbeat);
+        if ack.verdict == Verdict::RaiseCounter
+            && ack.rival_counter >= self.counter
+            && !self.is_contested(now)
+        {
+            self.counter = ack.rival_counter.saturating_add(1);
+            self.hasten_all_heartbeats(now);
+        }
+        None
+    }
+
+    /// A heartbeat without a nonce, flows, offers and key usages.
+    pub fn build_heartbeat(&self, now: Instant) -> Heartbeat {
+        Heartbeat {
+            claims: self.claims.clone(),
+            counter: self.counter,
+            uptime_millis: self.get_uptime_millis(now),
+            nonce: LeaseNonce::default(),
+            is_goodbye: self.is_leaving,
+            flow_count: 0,
+            offers: Default::default(),
+            key_usages: Default::default(),
+        }
+    }
+
+    /// Sends `heartbeat` to each gateway where one is due, and drops the gateways that are gone.
+    pub fn send_heartbeats(&mut self, now: Instant, link: &mut Link, mut heartbeat: Heartbeat) {
+        self.deadline = Instant::MAX;
+        self.leases.retain(|_, lease| {
+            if lease.next_heartbeat <= now {
+                // Unanswered heartbeats are the evidence: this process may itself have been paused.
+                let is_silent = lease.unanswered_count > 1;
+                let is_gone = if self.is_leaving {
+                    lease.unanswered_count >= MAX_GOODBYE_COUNT
+                } else {
+                    is_silent
+                        && !lease.is_listed
+                        && now - lease.last_heard > lease.period * RETENTION_PERIOD_COUNT
+                };
+                let has_lapsed = |until: &mut Instant| {
+                    is_gone || (*until <= now && (is_silent || lease.fenced_since.is_some()))
+                };
+                self.is_list_stale |= lease.accepted_until.take_if(has_lapsed).is_some();
+                if is_gone {
+                    return false;
+                }
+                heartbeat.nonce = lease.nonce;
+                let target = Target {
+                    address: lease.info.control_address,
+                    lane: 0,
+                };
+                link.push_frame(
+                    target,
+                    &Frame::Heartbeat {
+                        body: &encode(&heartbeat),
+                    },
+                );
+                let retry_interval = FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
+                lease.last_sent = now;
+                lease.next_heartbeat = now + retry_interval.min(lease.period / 2);
+                lease.unanswered_count = lease.unanswered_count.saturating_add(1);
+            }
+            self.deadline = self.deadline.min(lease.next_heartbeat);
+            true
+        });
+    }
+}

@@ -1,0 +1,219 @@
+//! The agent with the built-in TCP above it.
+
+mod application;
+mod sockets;
+
+use std::net::SocketAddr;
+
+use pumice_tcp::State;
+use pumice_wire::{Incarnation, InnerAddress, Instant, Origin, SessionId};
+
+use self::sockets::Sockets;
+use crate::{
+    Agent, AgentConfig, Ending, FlowError, FlowId, FlowInfo, ListenError, Listener, NoticeKind,
+    Status, Transmit,
+};
+
+/// Something that happened to a flow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// The flow.
+    pub flow: FlowId,
+    /// The application's token for the flow. It is 0 for an accepted flow until it is set.
+    pub token: u64,
+    /// What happened.
+    pub kind: EventKind,
+}
+
+/// The kinds of [`Event`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EventKind {
+    /// A flow from [`Stack::connect`] is established.
+    Connected,
+    /// A listener has a new established flow. An inside acceptor learns its origin.
+    Accepted(Option<Origin>),
+    /// Data or the end of the stream has arrived.
+    Readable,
+    /// A write that found the send buffer full may now continue.
+    Writable,
+    /// The peer has acknowledged every byte written so far.
+    Acknowledged,
+    /// Both directions are closed. Unread data stays readable.
+    Closed,
+    /// The flow has failed. Data that arrived in order stays readable, and then reads fail.
+    Failed(FlowError),
+}
+
+/// An endpoint with its own TCP: one UDP socket's worth of flows, without the socket.
+///
+/// # Calling contract
+///
+/// Each turn of the event loop does these steps in order:
+///
+/// 1. [`handle_datagram`](Self::handle_datagram) for a bounded batch of received datagrams.
+/// 2. [`handle_timeout`](Self::handle_timeout), which is cheap when nothing is due.
+/// 3. [`poll_event`](Self::poll_event) until it returns `None`, with any calls on flows.
+/// 4. [`flush`](Self::flush), and then wait until [`get_deadline`](Self::get_deadline).
+///
+/// The application releases every flow with [`close`](Self::close) or [`abort`](Self::abort),
+/// after `Closed` and `Failed` too.
+#[derive(Debug)]
+pub struct Stack {
+    agent: Agent,
+    sockets: Sockets,
+}
+
+impl Stack {
+    /// Starts an endpoint. `random_seed` must be secret and never reused. The MSS of `tcp_config`
+    /// is replaced with the one that fits `config.path_mtu`.
+    pub fn new(
+        config: AgentConfig,
+        tcp_config: pumice_tcp::Config,
+        random_seed: [u8; 32],
+        wall_clock_millis: u64,
+        now: Instant,
+    ) -> Self {
+        let mut agent = Agent::new(config, random_seed, wall_clock_millis, now);
+        let sockets = Sockets::new(tcp_config, agent.get_config().path_mtu, agent.fork_rng());
+        Self { agent, sockets }
+    }
+
+    /// Handles one UDP payload.
+    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
+        let sockets = &mut self.sockets;
+        self.agent
+            .handle_datagram(now, source, bytes, &mut |delivery| {
+                sockets.handle_delivery(now, &delivery);
+            });
+        // Ends first: a flow that has closed must not fail on a later frame of the same datagram.
+        while let Some((id, ending)) = self.sockets.endings.pop() {
+            self.agent.end_flow(now, id, ending);
+        }
+        self.handle_notices(now);
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is due. Valid after [`flush`](Self::flush).
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadline = self.sockets.timers.get_deadline();
+        let tcp_deadline = (deadline != Instant::MAX).then_some(deadline);
+        self.agent
+            .get_deadline()
+            .into_iter()
+            .chain(tcp_deadline)
+            .min()
+    }
+
+    /// Runs the timers that have expired at `now`.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.agent.handle_timeout(now);
+        self.handle_notices(now);
+        self.sockets.handle_timeout(now);
+    }
+
+    /// The next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let (flow, kind) = self.sockets.poll_event()?;
+        let token = self.agent.get_token(flow)?;
+        Some(Event { flow, token, kind })
+    }
+
+    /// Passes the datagrams that are ready to `send`, unless there are none.
+    pub fn flush(
+        &mut self,
+        now: Instant,
+        send: impl FnOnce(&mut dyn Iterator<Item = Transmit<'_>>),
+    ) {
+        self.sockets.send_segments(now, &mut self.agent);
+        self.agent.flush(send);
+    }
+
+    fn handle_notices(&mut self, now: Instant) {
+        while let Some(notice) = self.agent.poll_notice() {
+            let id = notice.flow;
+            let Some(socket) = self.sockets.get_mut(id) else {
+                continue;
+            };
+            match notice.kind {
+                NoticeKind::Resend => {
+                    socket.connection.resend(now);
+                    self.sockets.mark_dirty(id);
+                }
+                NoticeKind::Failed(error) => {
+                    if !matches!(
+                        socket.connection.get_state(),
+                        State::TimeWait | State::Closed
+                    ) {
+                        self.sockets.fail_socket(id, error);
+                    }
+                    self.agent.end_flow(now, id, Ending::Aborted);
+                }
+                NoticeKind::Expired if socket.is_released || !socket.is_announced => {
+                    self.forget(id)
+                }
+                NoticeKind::Expired => socket.is_expired = true,
+            }
+        }
+    }
+
+    /// See [`Agent::listen`].
+    pub fn listen(&mut self, now: Instant, listener: Listener) -> Result<(), ListenError> {
+        self.agent.listen(now, listener)
+    }
+
+    /// See [`Agent::set_weight`].
+    pub fn set_weight(&mut self, now: Instant, address: InnerAddress, weight: u16) {
+        self.agent.set_weight(now, address, weight);
+    }
+
+    /// See [`Agent::stop_listening`].
+    pub fn stop_listening(&mut self, now: Instant, address: InnerAddress) {
+        self.agent.stop_listening(now, address);
+    }
+
+    /// See [`Agent::set_seeds`].
+    pub fn set_seeds(&mut self, now: Instant, seeds: &[SocketAddr]) {
+        self.agent.set_seeds(now, seeds);
+    }
+
+    /// Resets every flow and says goodbye. Keep driving the stack for about 100 ms afterwards.
+    pub fn leave(&mut self, now: Instant) {
+        self.agent.leave(now);
+        self.handle_notices(now);
+    }
+
+    /// See [`Agent::get_status`].
+    pub fn get_status(&self) -> Status {
+        self.agent.get_status()
+    }
+
+    /// See [`Agent::get_incarnation`].
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.agent.get_incarnation()
+    }
+
+    /// See [`Agent::get_flow_info`].
+    pub fn get_flow_info(&self, id: FlowId) -> Option<FlowInfo> {
+        self.agent.get_flow_info(id)
+    }
+
+    /// The flow with this session id or nonce, and its token.
+    pub fn find_flow(&self, session_id: SessionId) -> Option<(FlowId, u64)> {
+        let id = self.agent.find_flow(session_id)?;
+        Some((id, self.agent.get_token(id)?))
+    }
+
+    /// See [`Agent::set_token`]. Events that are already queued get the new token too.
+    pub fn set_token(&mut self, id: FlowId, token: u64) {
+        self.agent.set_token(id, token);
+    }
+
+    /// See [`Agent::get_backup`].
+    pub fn get_backup(&self, id: FlowId) -> &[u8] {
+        self.agent.get_backup(id)
+    }
+
+    /// See [`Agent::set_backup`].
+    pub fn set_backup(&mut self, id: FlowId, bytes: &[u8]) {
+        self.agent.set_backup(id, bytes);
+    }
+}

@@ -1,0 +1,288 @@
+//! The TCP connections of a stack, in an array parallel to the agent's flows.
+
+use std::collections::VecDeque;
+
+use pumice_tcp::{Config, Connection, Events, State};
+use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, get_max_segment_size};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::EventKind;
+use crate::flow::Flow;
+use crate::timer_queue::{Timer, TimerQueue};
+use crate::{Agent, Delivery, Ending, FlowError, FlowId};
+
+#[derive(Debug)]
+pub(super) struct Socket {
+    pub connection: Connection,
+    timer: Timer,
+    serial: u32,
+    pub error: Option<FlowError>,
+    pub is_ipv6: bool,
+    /// Whether the application has, or is about to get, the handle.
+    pub is_announced: bool,
+    pub is_released: bool,
+    pub is_expired: bool,
+    pub is_write_blocked: bool,
+    is_dirty: bool,
+    has_readable_event: bool,
+}
+
+// An idle flow costs at most 512 bytes. Each of its two index entries takes up to 12.
+const _: () = assert!(size_of::<Option<Socket>>() + size_of::<Flow>() + 2 * 12 <= 512);
+
+/// An [`EventKind`] without its large payload.
+#[derive(Clone, Copy, Debug)]
+enum PendingEvent {
+    Connected,
+    Accepted,
+    Readable,
+    Writable,
+    Acknowledged,
+    Closed,
+    Failed(FlowError),
+}
+
+#[derive(Debug)]
+pub(super) struct Sockets {
+    sockets: Vec<Option<Socket>>,
+    /// For inner IPv4 and IPv6, which differ in their MSS.
+    configs: [Config; 2],
+    rng: ChaCha8Rng,
+    pub timers: TimerQueue,
+    /// The sockets that may have a segment to send.
+    dirty_ids: Vec<FlowId>,
+    events: VecDeque<(FlowId, PendingEvent)>,
+    /// Kept from the SYN until the `Accepted` event.
+    origins: hashbrown::HashMap<FlowId, Origin>,
+    /// Connections that have ended during the current datagram.
+    pub endings: Vec<(FlowId, Ending)>,
+}
+
+impl Sockets {
+    pub fn new(config: Config, path_mtu: u16, rng: ChaCha8Rng) -> Self {
+        Self {
+            sockets: Vec::new(),
+            configs: [true, false].map(|is_ipv4| Config {
+                max_segment_size: get_max_segment_size(path_mtu, is_ipv4),
+                ..config.clone()
+            }),
+            rng,
+            timers: TimerQueue::default(),
+            dirty_ids: Vec::new(),
+            events: VecDeque::new(),
+            origins: hashbrown::HashMap::new(),
+            endings: Vec::new(),
+        }
+    }
+
+    pub fn get(&self, id: FlowId) -> Option<&Socket> {
+        let socket = self.sockets.get(id.get_index())?.as_ref();
+        socket.filter(|socket| socket.serial == id.serial)
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, id: FlowId) -> Option<&mut Socket> {
+        self.get_with_config(id).map(|(socket, _)| socket)
+    }
+
+    #[inline]
+    pub fn get_with_config(&mut self, id: FlowId) -> Option<(&mut Socket, &Config)> {
+        let socket = self.sockets.get_mut(id.get_index())?.as_mut();
+        let socket = socket.filter(|socket| socket.serial == id.serial)?;
+        let config = &self.configs[usize::from(socket.is_ipv6)];
+        Some((socket, config))
+    }
+
+    /// Creates the connection of a new flow: a passive one for `syn`, else an active one.
+    pub fn insert(
+        &mut self,
+        id: FlowId,
+        is_ipv6: bool,
+        syn: Option<&SegmentHeader>,
+        origin: Option<&Origin>,
+    ) {
+        let config = &self.configs[usize::from(is_ipv6)];
+        let initial_sequence = SequenceNumber(self.rng.random());
+        let socket = Socket {
+            connection: match syn {
+                Some(syn) => Connection::accept(config, initial_sequence, syn),
+                None => Connection::connect(config, initial_sequence),
+            },
+            timer: Timer::STOPPED,
+            serial: id.serial,
+            error: None,
+            is_ipv6,
+            is_announced: syn.is_none(),
+            is_released: false,
+            is_expired: false,
+            is_write_blocked: false,
+            is_dirty: false,
+            has_readable_event: false,
+        };
+        if self.sockets.len() <= id.get_index() {
+            self.sockets.resize_with(id.get_index() + 1, || None);
+        }
+        self.sockets[id.get_index()] = Some(socket);
+        self.origins.extend(origin.map(|origin| (id, *origin)));
+        self.mark_dirty(id);
+    }
+
+    pub fn remove(&mut self, id: FlowId) {
+        if self.get_mut(id).is_some() {
+            self.sockets[id.get_index()] = None;
+            self.origins.remove(&id);
+        }
+    }
+
+    #[inline]
+    pub fn mark_dirty(&mut self, id: FlowId) {
+        if let Some(socket) = self.get_mut(id)
+            && !std::mem::replace(&mut socket.is_dirty, true)
+        {
+            self.dirty_ids.push(id);
+        }
+    }
+
+    /// Resets a connection that has not ended, and tells the application why.
+    pub fn fail_socket(&mut self, id: FlowId, error: FlowError) {
+        let Some(socket) = self.get_mut(id) else {
+            return;
+        };
+        socket.error = Some(error);
+        // Only the peer of a local failure does not know of it yet.
+        if matches!(error, FlowError::TimedOut | FlowError::Aborted) {
+            socket.connection.abort();
+        } else {
+            socket.connection.handle_external_reset();
+        }
+        self.events.push_back((id, PendingEvent::Failed(error)));
+        self.mark_dirty(id);
+    }
+
+    #[inline]
+    pub fn handle_delivery(&mut self, now: Instant, delivery: &Delivery<'_>) {
+        let id = delivery.flow;
+        if delivery.is_new {
+            let is_ipv6 = delivery.tuple.source.ip.is_ipv6();
+            return self.insert(id, is_ipv6, Some(delivery.header), delivery.origin);
+        }
+        let Some((socket, config)) = self.get_with_config(id) else {
+            return;
+        };
+        let changes =
+            socket
+                .connection
+                .handle_segment(config, now, delivery.header, delivery.payload);
+        self.mark_dirty(id);
+        if !changes.is_empty() {
+            self.queue_events(id, changes);
+        }
+    }
+
+    fn queue_events(&mut self, id: FlowId, changes: Events) {
+        let Some(socket) = &mut self.sockets[id.get_index()] else {
+            return;
+        };
+        let mut queue = |event| self.events.push_back((id, event));
+        if changes.contains(Events::ESTABLISHED) {
+            let is_opener = std::mem::replace(&mut socket.is_announced, true);
+            queue(if is_opener {
+                PendingEvent::Connected
+            } else {
+                PendingEvent::Accepted
+            });
+        }
+        if changes.contains(Events::ACKNOWLEDGED) {
+            queue(PendingEvent::Acknowledged);
+        }
+        if changes.contains(Events::WRITABLE) && std::mem::take(&mut socket.is_write_blocked) {
+            queue(PendingEvent::Writable);
+        }
+        if changes.contains(Events::READABLE)
+            && !std::mem::replace(&mut socket.has_readable_event, true)
+        {
+            queue(PendingEvent::Readable);
+        }
+        if socket.is_released && socket.connection.get_readable_length() > 0 {
+            // Nothing will read this data, and the peer must not take it as received (RFC 2525, 2.17).
+            socket.connection.abort();
+            self.endings.push((id, Ending::Aborted));
+        } else if changes.contains(Events::RESET) {
+            socket.error = Some(FlowError::ResetByPeer);
+            queue(PendingEvent::Failed(FlowError::ResetByPeer));
+            self.endings.push((id, Ending::Aborted));
+        } else if changes.contains(Events::CLOSED) {
+            queue(PendingEvent::Closed);
+            let is_time_wait = socket.connection.get_state() == State::TimeWait;
+            self.endings.push((
+                id,
+                if is_time_wait {
+                    Ending::TimeWait
+                } else {
+                    Ending::Closed
+                },
+            ));
+        }
+    }
+
+    /// The next event of a flow whose handle the application holds.
+    pub fn poll_event(&mut self) -> Option<(FlowId, EventKind)> {
+        loop {
+            let (id, event) = self.events.pop_front()?;
+            let Some(socket) = self
+                .get_mut(id)
+                .filter(|socket| socket.is_announced && !socket.is_released)
+            else {
+                continue;
+            };
+            let kind = match event {
+                PendingEvent::Connected => EventKind::Connected,
+                PendingEvent::Accepted => EventKind::Accepted(self.origins.remove(&id)),
+                PendingEvent::Readable => {
+                    socket.has_readable_event = false;
+                    EventKind::Readable
+                }
+                PendingEvent::Writable => EventKind::Writable,
+                PendingEvent::Acknowledged => EventKind::Acknowledged,
+                PendingEvent::Closed => EventKind::Closed,
+                PendingEvent::Failed(error) => EventKind::Failed(error),
+            };
+            return Some((id, kind));
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some((entry, indexes)) = self.timers.pop_due(now) {
+            for index in indexes {
+                if let Some(socket) = &mut self.sockets[index as usize]
+                    && socket.timer.take_if_live(entry)
+                {
+                    socket
+                        .connection
+                        .handle_timeout(&self.configs[usize::from(socket.is_ipv6)], now);
+                    let serial = socket.serial;
+                    self.mark_dirty(FlowId { index, serial });
+                }
+            }
+        }
+    }
+
+    /// Passes every pending segment to `agent`, and restarts the senders' timers.
+    pub fn send_segments(&mut self, now: Instant, agent: &mut Agent) {
+        for id in self.dirty_ids.drain(..) {
+            let socket = self.sockets[id.get_index()].as_mut();
+            let Some(socket) = socket.filter(|socket| socket.serial == id.serial) else {
+                continue;
+            };
+            socket.is_dirty = false;
+            let config = &self.configs[usize::from(socket.is_ipv6)];
+            while let Some(segment) = socket.connection.poll_segment(config, now) {
+                agent.send_segment(now, id, &segment.header, segment.payload);
+            }
+            if let Some(deadline) = socket.connection.get_deadline() {
+                self.timers.schedule(&mut socket.timer, id.index, deadline);
+            }
+        }
+    }
+}

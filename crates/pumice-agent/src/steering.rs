@@ -1,0 +1,263 @@
+//! One host's knowledge of the gateways, and the choice of a gateway for a flow.
+
+mod gateway_list;
+mod list_fetch;
+mod probing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use gateway_list::{Gateway, GatewayKey, GatewayList};
+use list_fetch::ListFetch;
+pub(crate) use list_fetch::ListPage;
+pub(crate) use probing::{Prober, SHARED_VIEW, TokenCodec};
+use pumice_wire::{DatagramFlags, DatagramHeader, Instant};
+
+use crate::link::Target;
+
+/// A gateway that the newest list omits stays in the view if it was heard this recently. The list
+/// may have come from a gateway that is partitioned from the others.
+const UNLISTED_RETENTION: Duration = Duration::from_secs(5);
+
+/// What this host has observed of one gateway.
+#[derive(Clone, Copy, Debug)]
+struct Health {
+    key: GatewayKey,
+    last_heard: Option<Instant>,
+    /// The next probe, or the verdict when `remaining_probe_count` is 0.
+    probe_deadline: Instant,
+    /// When the oldest of the `unanswered_count` segments was sent.
+    first_unanswered: Instant,
+    unanswered_count: u8,
+    remaining_probe_count: u8,
+    lane_count: u8,
+    is_suspected: bool,
+    /// From the gateway's latest datagram, which is fresher than the list.
+    is_ready: Option<bool>,
+}
+
+/// The part of a view that a device allocates only once something has gone wrong.
+#[derive(Debug, Default)]
+struct Observations {
+    /// Sorted by key. Only listed gateways have an entry.
+    health: Vec<Health>,
+    /// No `probe_deadline` is earlier.
+    deadline: Option<Instant>,
+    probe_round_trip: Duration,
+    next_sweep: Instant,
+    sweep_offset: usize,
+    next_recheck: Instant,
+    recheck_interval: Duration,
+    fetch: ListFetch,
+}
+
+impl Observations {
+    fn get_health(&self, key: GatewayKey) -> Option<&Health> {
+        let index = self.health.binary_search_by_key(&key, |health| health.key);
+        index.ok().map(|index| &self.health[index])
+    }
+
+    fn get_or_insert_health(&mut self, key: GatewayKey) -> &mut Health {
+        let index = self.health.binary_search_by_key(&key, |health| health.key);
+        let index = index.unwrap_or_else(|index| {
+            let health = Health {
+                key,
+                last_heard: None,
+                probe_deadline: Instant::MAX,
+                first_unanswered: Instant::ZERO,
+                unanswered_count: 0,
+                remaining_probe_count: 0,
+                lane_count: 0,
+                is_suspected: false,
+                is_ready: None,
+            };
+            self.health.insert(index, health);
+            index
+        });
+        &mut self.health[index]
+    }
+}
+
+/// Which gateways a choice may fall on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Candidates {
+    /// The best non-empty class: ready and responsive, then responsive, then any.
+    Preferred,
+    /// Every listed gateway. A one-way partition can leave a suspected one as the only path.
+    All,
+}
+
+#[derive(Debug)]
+pub(crate) struct View {
+    list: Arc<GatewayList>,
+    observations: Option<Box<Observations>>,
+    /// Changes whenever the preferred gateways do, so that flows choose again. Never 0.
+    pub epoch: u32,
+}
+
+impl View {
+    /// The view of a host with many flows, which tracks every gateway from the start.
+    pub fn new_shared(list: Arc<GatewayList>) -> Self {
+        Self {
+            observations: Some(Box::default()),
+            ..Self::new_device(list)
+        }
+    }
+
+    pub fn new_device(list: Arc<GatewayList>) -> Self {
+        Self {
+            list,
+            observations: None,
+            epoch: 1,
+        }
+    }
+
+    pub fn get_list(&self) -> &GatewayList {
+        &self.list
+    }
+
+    fn advance_epoch(&mut self) {
+        self.epoch = self.epoch.wrapping_add(1).max(1);
+    }
+
+    fn get_health(&self, key: GatewayKey) -> Option<&Health> {
+        self.observations.as_ref()?.get_health(key)
+    }
+
+    /// 0 if the gateway is ready and responsive, 1 if it is only responsive, else 2.
+    fn get_class(&self, gateway: &Gateway) -> u8 {
+        let health = self.get_health(gateway.key);
+        if health.is_some_and(|health| health.is_suspected) {
+            return 2;
+        }
+        let is_ready = health.and_then(|health| health.is_ready);
+        u8::from(!is_ready.unwrap_or(gateway.is_ready))
+    }
+
+    pub fn is_usable(&self, key: GatewayKey) -> bool {
+        self.list
+            .find(key)
+            .is_some_and(|gateway| self.get_class(gateway) == 0)
+    }
+
+    pub fn has_usable_gateway(&self) -> bool {
+        self.list.iter().any(|gateway| self.get_class(gateway) == 0)
+    }
+
+    pub fn is_suspected(&self, key: GatewayKey) -> bool {
+        self.get_health(key)
+            .is_some_and(|health| health.is_suspected)
+    }
+
+    pub fn was_heard_within(&self, now: Instant, key: GatewayKey, duration: Duration) -> bool {
+        self.get_health(key)
+            .and_then(|health| health.last_heard)
+            .is_some_and(|last_heard| now - last_heard < duration)
+    }
+
+    /// The gateway with the highest rendezvous score for `flow_key` among the preferred ones.
+    pub fn select_best(&self, flow_key: u32) -> GatewayKey {
+        self.list
+            .iter()
+            .min_by_key(|gateway| (self.get_class(gateway), !gateway.key.get_score(flow_key)))
+            .map_or(GatewayKey::NONE, |gateway| gateway.key)
+    }
+
+    /// The gateway at `rank` in rendezvous order, wrapping, or the next one if that is `current`.
+    pub fn select_other(
+        &self,
+        flow_key: u32,
+        current: GatewayKey,
+        rank: usize,
+        candidates: Candidates,
+    ) -> GatewayKey {
+        let others = self.list.iter().filter(|gateway| gateway.key != current);
+        let max_class = match candidates {
+            Candidates::Preferred => others.map(|gateway| self.get_class(gateway)).min(),
+            Candidates::All => Some(u8::MAX),
+        };
+        let mut keys: Vec<_> = self
+            .list
+            .iter()
+            .filter(|gateway| Some(self.get_class(gateway)) <= max_class)
+            .map(|gateway| gateway.key)
+            .collect();
+        keys.sort_unstable_by_key(|key| !key.get_score(flow_key));
+        let rotation = keys.iter().cycle().skip(rank).take(2);
+        rotation
+            .copied()
+            .find(|key| *key != current)
+            .unwrap_or(current)
+    }
+
+    #[inline]
+    pub fn get_target(&self, key: GatewayKey, flow_key: u32) -> Option<Target> {
+        let gateway = self.list.find(key)?;
+        let lane_count = match self.get_health(key) {
+            Some(health) if health.lane_count > 0 => health.lane_count,
+            _ => gateway.lane_count,
+        };
+        Some(Target {
+            address: gateway.address,
+            lane: get_lane(flow_key, lane_count),
+        })
+    }
+
+    /// Records a valid datagram from the gateway `key`.
+    #[inline]
+    pub fn handle_heard(&mut self, now: Instant, key: GatewayKey, header: DatagramHeader) {
+        let is_ready = !header.flags.contains(DatagramFlags::NOT_READY);
+        if is_ready && self.observations.is_none() {
+            return;
+        }
+        let Some(gateway) = self.list.find(key).copied() else {
+            return;
+        };
+        let old_class = self.get_class(&gateway);
+        let health = self
+            .observations
+            .get_or_insert_default()
+            .get_or_insert_health(key);
+        health.last_heard = Some(now);
+        health.probe_deadline = Instant::MAX;
+        health.unanswered_count = 0;
+        health.lane_count = header.lane_count;
+        health.is_suspected = false;
+        health.is_ready = Some(is_ready);
+        if old_class != u8::from(!is_ready) {
+            self.advance_epoch();
+        }
+    }
+
+    /// Replaces the list. The new one's readiness supersedes what datagrams have said.
+    pub fn set_list(&mut self, list: GatewayList) {
+        if let Some(observations) = &mut self.observations {
+            observations.health.retain_mut(|health| {
+                health.is_ready = None;
+                list.find(health.key).is_some()
+            });
+        }
+        self.list = Arc::new(list);
+        self.advance_epoch();
+    }
+
+    /// Replaces the list with `gateways` and the recently heard ones that it omits.
+    pub fn merge_list(&mut self, now: Instant, gateways: impl Iterator<Item = Gateway>) {
+        let recent = self
+            .list
+            .iter()
+            .filter(|gateway| self.was_heard_within(now, gateway.key, UNLISTED_RETENTION))
+            .map(|gateway| Gateway {
+                is_ready: self.get_class(gateway) == 0,
+                ..*gateway
+            });
+        self.set_list(gateways.chain(recent).collect());
+    }
+}
+
+/// The lane of a flow. Reducing it lets the flows of one worker share datagrams.
+#[inline]
+pub(crate) fn get_lane(flow_key: u32, lane_count: u8) -> u8 {
+    let lane = flow_key as u8;
+    lane.checked_rem(lane_count).unwrap_or(lane)
+}
