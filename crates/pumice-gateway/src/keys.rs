@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use pumice_wire::codec::encode;
-use pumice_wire::{Claims, Credential, KeyId, MacKey};
+use pumice_wire::codec::{Field, encode};
+use pumice_wire::{Claims, Credential, KeyId, MAX_BACKUP_LENGTH, MacKey};
+use siphasher::sip::SipHasher24;
 
 /// 256 random bits.
 #[derive(Clone, PartialEq, Eq)]
@@ -54,6 +55,29 @@ impl Secret {
     /// An independent secret for the purpose that `context` names.
     pub(crate) fn derive_secret(&self, context: &str) -> Self {
         Self(blake3::derive_key(context, &self.0))
+    }
+
+    /// A 128-bit key for the purpose that `context` names.
+    pub(crate) fn derive_key(&self, context: &str) -> [u8; 16] {
+        self.derive_secret(context).0.as_chunks().0[0]
+    }
+
+    /// A keyed hash function for the purpose that `context` names.
+    pub(crate) fn derive_hasher(&self, context: &str) -> KeyedHasher {
+        KeyedHasher(SipHasher24::new_with_key(&self.derive_key(context)))
+    }
+}
+
+/// SipHash-2-4 of wire encodings, so that every gateway computes the same value.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyedHasher(SipHasher24);
+
+impl KeyedHasher {
+    /// Hashes `value`, whose encoding is at most as long as a backup.
+    pub fn hash<'a>(&self, value: &impl Field<'a>) -> u64 {
+        let mut buffer = [0; MAX_BACKUP_LENGTH];
+        value.write(&mut buffer.as_mut_slice());
+        self.0.hash(&buffer[..value.get_length()])
     }
 }
 

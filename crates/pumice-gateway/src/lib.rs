@@ -1,7 +1,28 @@
-//! The sans-I/O Pumice gateway.
+//! The sans-I/O Pumice gateway, which follows `docs/protocol.md`.
+//!
+//! A gateway is one [`Controller`], on the control socket, and one [`Worker`] for each thread on
+//! the data address. The controller keeps the directory and publishes it as an immutable snapshot.
+//! Workers read that snapshot without locks and share no session state. Given the same seed and
+//! the same calls, both produce the same datagrams.
 
+mod balancer;
+mod controller;
+mod counters;
+mod directory;
+mod gateway_list;
 mod keys;
+mod policy;
+mod record;
+mod recovery;
+mod sealer;
+mod session_cache;
 mod settings;
+mod snapshot;
+mod worker;
 
+pub use controller::{Controller, ControllerStatus, EndpointState, EndpointStatus};
+pub use counters::{Counters, DropReason, Event};
 pub use keys::{ClusterKeys, Secret, issue_credential};
+pub use record::{Locator, Session};
 pub use settings::{GatewayConfig, OutsideRoute, Service, Settings, SettingsError};
+pub use worker::{Worker, WorkerGauges};

@@ -161,6 +161,11 @@ impl GatewayConfig {
         }
     }
 
+    /// One worker's part of `limit`, at least 1.
+    pub(crate) fn get_worker_share(&self, limit: usize) -> usize {
+        (limit / usize::from(self.worker_count)).max(1)
+    }
+
     /// Checks the lower bound of each value.
     pub fn validate(&self) -> Result<(), SettingsError> {
         let period_millis = self.heartbeat_period.as_millis() as usize;

@@ -4,7 +4,7 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use arrayvec::ArrayVec;
 
-use crate::{EndpointId, KeyId, ServiceId, wire_enum, wire_struct};
+use crate::{EndpointId, Incarnation, KeyId, ServiceId, wire_enum, wire_struct};
 
 /// The most services of one credential. It keeps a heartbeat within one datagram.
 pub const MAX_SERVICES: usize = 16;
@@ -160,5 +160,18 @@ wire_struct! {
         pub list_version: u64,
         /// The sender.
         pub gateway: GatewayInfo,
+    }
+}
+
+wire_struct! {
+    /// What a starting gateway needs to challenge an endpoint. It registers nothing.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct EndpointHint {
+        /// The endpoint's claims, from which the key derives.
+        pub claims: Claims,
+        /// The endpoint's incarnation.
+        pub incarnation: Incarnation,
+        /// The endpoint's underlay address.
+        pub address: SocketAddr,
     }
 }

@@ -4,7 +4,8 @@ use core::net::SocketAddr;
 
 use crate::codec::{Field, Padding};
 use crate::{
-    Backup, EndpointId, InnerAddress, Nonce, ParseError, SessionId, wire_enum, wire_struct,
+    Backup, EndpointId, GatewayInfo, InnerAddress, Nonce, ParseError, SessionId, wire_enum,
+    wire_struct,
 };
 
 /// The type byte of [`Frame::Packet`], whose body is just the inner packet.
@@ -227,6 +228,21 @@ frames! {
     Gossip = 21 { message: &'a [u8] }
     /// Between data addresses: handle `datagram` as if it came from `source`, and do not relay it.
     Relay = 22 { source: SocketAddr, datagram: &'a [u8] }
+    /// Between control addresses: the sender's state, and how many endpoints hold its lease.
+    PeerStatus = 23 { gateway: GatewayInfo, leased_endpoint_count: u32 }
+    /// Between control addresses: send your leased endpoints from `first_id` on to `requester`.
+    DirectoryRequest = 24 { token: u64, requester: SocketAddr, first_id: EndpointId }
+    /// One of the answers to a [`Frame::DirectoryRequest`].
+    DirectoryPage = 25 {
+        token: u64,
+        first_id: EndpointId,
+        /// The `first_id` of the next page, or 0 after the last one.
+        next_id: EndpointId,
+        /// Whether the next page follows without another request.
+        is_continued: bool,
+        /// Consecutive [`EndpointHint`](crate::EndpointHint) values.
+        entries: &'a [u8],
+    }
 }
 
 impl Frame<'_> {

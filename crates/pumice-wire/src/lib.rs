@@ -25,7 +25,7 @@ mod time;
 pub use authentication::{Credential, MacKey, Signer};
 pub use backup::{BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH};
 pub use control::{
-    Claims, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce,
+    Claims, EndpointHint, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce,
     MAX_KEY_USAGES, MAX_SERVICES, ServiceOffer, Verdict,
 };
 pub use datagram::{

@@ -1,0 +1,174 @@
+//! Weighted consistent hashing by descent through a binary trie of backend identifiers.
+//!
+//! Each branch splits its backends on one bit of their mixed identifiers. A flow goes left if its
+//! hash for that bit is below the left side's share of the weight. So shares are exact, a pick
+//! takes O(log n), and a change shifts only the thresholds on one path.
+
+use pumice_wire::EndpointId;
+
+/// Independent picks before a scan. With half of the backends unusable, 0.4% of flows scan.
+const PICK_COUNT: u64 = 8;
+/// Bounds the cost of a SYN while nearly every backend is unusable.
+const MAX_SCAN_LENGTH: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Backend {
+    pub endpoint_id: EndpointId,
+    pub port: u16,
+    /// Above 0.
+    pub weight: u16,
+}
+
+/// The branch between two neighbouring backends.
+#[derive(Clone, Copy, Default)]
+struct Branch {
+    bit_index: u32,
+    left_share: u32,
+    children: [Node; 2],
+}
+
+#[derive(Clone, Copy)]
+enum Node {
+    Leaf(u32),
+    Branch(u32),
+}
+
+impl Default for Node {
+    fn default() -> Self {
+        Self::Leaf(0)
+    }
+}
+
+/// The backends of one service and IP version.
+pub(crate) struct Balancer {
+    /// Sorted by [`get_trie_key`].
+    backends: Vec<Backend>,
+    branches: Vec<Branch>,
+    root: Node,
+}
+
+impl Balancer {
+    /// `backends` have distinct identifiers.
+    pub fn new(mut backends: Vec<Backend>) -> Self {
+        backends.sort_unstable_by_key(get_trie_key);
+        let mut branches = Vec::with_capacity(backends.len());
+        let (root, _) = build_node(&backends, 0, &mut branches);
+        Self {
+            backends,
+            branches,
+            root,
+        }
+    }
+
+    /// The first backend, in an order that depends on `flow_hash`, that `select` accepts.
+    pub fn pick<T>(&self, flow_hash: u64, select: impl FnMut(&Backend) -> Option<T>) -> Option<T> {
+        let picks = (0..PICK_COUNT).filter_map(|index| self.descend(mix_bits(flow_hash ^ index)));
+        let scan_start = (flow_hash as usize).checked_rem(self.backends.len())?;
+        let (head, tail) = self.backends.split_at(scan_start);
+        picks
+            .chain(tail.iter().chain(head).take(MAX_SCAN_LENGTH))
+            .find_map(select)
+    }
+
+    fn descend(&self, flow_hash: u64) -> Option<&Backend> {
+        let mut node = self.root;
+        loop {
+            match node {
+                Node::Leaf(index) => return self.backends.get(index as usize),
+                Node::Branch(index) => {
+                    let branch = self.branches.get(index as usize)?;
+                    let draw = mix_bits(flow_hash ^ u64::from(branch.bit_index)) as u32;
+                    node = branch.children[usize::from(draw >= branch.left_share)];
+                }
+            }
+        }
+    }
+}
+
+/// Builds the subtree of `backends`, which start at `offset`, and returns it with its weight.
+fn build_node(backends: &[Backend], offset: usize, branches: &mut Vec<Branch>) -> (Node, u64) {
+    let [first, .., last] = backends else {
+        let weight = backends.first().map_or(0, |backend| backend.weight);
+        return (Node::Leaf(offset as u32), weight.into());
+    };
+    let bit_index = (get_trie_key(first) ^ get_trie_key(last)).ilog2();
+    let left_count =
+        backends.partition_point(|backend| get_trie_key(backend) >> bit_index & 1 == 0);
+    let (left, left_weight) = build_node(&backends[..left_count], offset, branches);
+    let (right, right_weight) = build_node(&backends[left_count..], offset + left_count, branches);
+    let weight = left_weight + right_weight;
+    branches.push(Branch {
+        bit_index,
+        left_share: ((u128::from(left_weight) << 32) / u128::from(weight)) as u32,
+        children: [left, right],
+    });
+    (Node::Branch(branches.len() as u32 - 1), weight)
+}
+
+/// A bijection of the identifier that spreads consecutive ones evenly, so the trie is shallow.
+fn get_trie_key(backend: &Backend) -> u32 {
+    backend.endpoint_id.0.wrapping_mul(0x9e37_79b9)
+}
+
+/// The SplitMix64 finalizer. Unlike a hash map's hasher, it is the same in every release.
+fn mix_bits(mut bits: u64) -> u64 {
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLOW_COUNT: u64 = 200_000;
+
+    fn create_balancer(ids: impl Iterator<Item = u32>, get_weight: fn(u32) -> u16) -> Balancer {
+        let create_backend = |id| Backend {
+            endpoint_id: EndpointId(id),
+            port: 80,
+            weight: get_weight(id),
+        };
+        Balancer::new(ids.map(create_backend).collect())
+    }
+
+    fn pick_all(balancer: &Balancer, is_usable: fn(u32) -> bool) -> Vec<u32> {
+        let select = |backend: &Backend| Some(backend.endpoint_id.0).filter(|&id| is_usable(id));
+        (0..FLOW_COUNT)
+            .map(|flow| balancer.pick(mix_bits(flow), select).unwrap())
+            .collect()
+    }
+
+    #[test]
+    fn shares_follow_weights() {
+        let picks = pick_all(&create_balancer(1..=10, |id| id as u16), |_| true);
+        for id in 1..=10 {
+            let count = picks.iter().filter(|&&pick| pick == id).count() as f64;
+            let expected = FLOW_COUNT as f64 * f64::from(id) / 55.0;
+            assert!((count / expected - 1.0).abs() < 0.05, "{id}: {count}");
+        }
+    }
+
+    #[test]
+    fn removing_one_of_200_backends_moves_few_flows() {
+        let before = pick_all(&create_balancer(1..=200, |_| 1), |_| true);
+        let after = pick_all(&create_balancer(2..=200, |_| 1), |_| true);
+        let moved_count = before.iter().zip(&after).filter(|(a, b)| a != b).count();
+        println!("moved {moved_count} of {FLOW_COUNT} flows");
+        assert!(moved_count < FLOW_COUNT as usize * 3 / 100);
+    }
+
+    #[test]
+    fn skipping_a_backend_moves_only_its_flows() {
+        let balancer = create_balancer(1..=20, |_| 1);
+        let before = pick_all(&balancer, |_| true);
+        let after = pick_all(&balancer, |id| id != 7);
+        assert!(
+            before
+                .iter()
+                .zip(&after)
+                .all(|(&a, &b)| (a == 7) == (a != b))
+        );
+        assert!(pick_all(&balancer, |id| id == 7).iter().all(|&id| id == 7));
+    }
+}

@@ -1,0 +1,364 @@
+//! The control socket's side of a gateway.
+
+mod catch_up;
+mod heartbeat;
+mod leases;
+mod peers;
+mod registry;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::{
+    Datagram, Frame, GatewayInfo, GatewayState, Instant, KeyId, Outbox, get_datagram_limit,
+};
+
+use self::catch_up::CatchUp;
+use self::peers::Peers;
+use self::registry::Registry;
+pub use self::registry::{EndpointState, EndpointStatus};
+use crate::gateway_list::GatewayList;
+use crate::keys::KeyedHasher;
+use crate::policy::Policy;
+use crate::snapshot::{Publisher, Snapshot, Subscriber};
+use crate::{Counters, DropReason, GatewayConfig, Secret, Settings, SettingsError, Worker};
+
+const LEASE_PERIOD_COUNT: u32 = 3;
+/// The passes over the directory in each configured heartbeat period.
+const LEASE_CHECKS_PER_PERIOD: u32 = 4;
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(20);
+/// The gossip that waits for the runtime. Beyond it messages are dropped, which SWIM tolerates.
+const MAX_GOSSIP_COUNT: usize = 4096;
+
+/// Keeps the directory, the gateway list and the settings, and publishes them to the [`Worker`]s.
+///
+/// In each turn, pass a bounded batch of datagrams to [`Self::handle_datagram`], call
+/// [`Self::handle_timeout`] if [`Self::get_deadline`] is due, empty [`Self::poll_gossip`], and
+/// then send what [`Self::flush`] returns from the control address. `now` never decreases.
+pub struct Controller {
+    config: GatewayConfig,
+    policy: Arc<Policy>,
+    registry: Registry,
+    peers: Peers,
+    catch_up: CatchUp,
+    gateway_list: Arc<GatewayList>,
+    publisher: Arc<Publisher>,
+    is_snapshot_stale: bool,
+    state: GatewayState,
+    is_isolated: bool,
+    first_lease_end: Instant,
+    heartbeat_period: Duration,
+    /// As of the latest pass over the directory.
+    leased_count: u32,
+    next_lease_check_at: Instant,
+    next_status_at: Instant,
+    next_catch_up_at: Instant,
+    nonce_hasher: KeyedHasher,
+    seed_hasher: KeyedHasher,
+    gossip: VecDeque<(SocketAddr, Vec<u8>)>,
+    outbox: Outbox,
+    counters: Counters,
+}
+
+/// The current state of a [`Controller`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ControllerStatus {
+    /// Whether the gateway takes flows.
+    pub state: GatewayState,
+    /// The directory entries in any state.
+    pub endpoint_count: usize,
+    /// Those in lease.
+    pub leased_endpoint_count: usize,
+    /// Those that have departed.
+    pub departed_endpoint_count: usize,
+    /// The live gateways, this one included.
+    pub gateway_count: usize,
+    /// The period that endpoints are told. A lease is three periods.
+    pub heartbeat_period: Duration,
+}
+
+impl Controller {
+    /// A gateway with an empty directory. `random_seed` is secret and new for each process.
+    pub fn new(
+        config: GatewayConfig,
+        settings: Settings,
+        random_seed: [u8; 32],
+        now: Instant,
+    ) -> Result<Self, SettingsError> {
+        config.validate()?;
+        let policy = Arc::new(Policy::new(settings)?);
+        let seed_hasher = Secret(random_seed).derive_hasher("pumice v1 process seed");
+        let wait_deadline = config.expects_peers.then(|| now + config.catch_up_timeout);
+        let state = if config.expects_peers {
+            GatewayState::Starting
+        } else {
+            GatewayState::Ready
+        };
+        let first_lease_end = now + config.heartbeat_period * LEASE_PERIOD_COUNT;
+        let mut controller = Self {
+            publisher: Arc::new(Publisher::new(Snapshot {
+                directory: Default::default(),
+                balancers: Arc::default(),
+                policy: Arc::clone(&policy),
+                gateway_list: Arc::default(),
+                state,
+                first_lease_end,
+            })),
+            policy,
+            registry: Registry::default(),
+            peers: Peers::default(),
+            catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
+            gateway_list: Arc::default(),
+            is_snapshot_stale: false,
+            state,
+            is_isolated: false,
+            first_lease_end,
+            heartbeat_period: config.heartbeat_period,
+            leased_count: 0,
+            next_lease_check_at: now,
+            next_status_at: now,
+            next_catch_up_at: now,
+            nonce_hasher: Secret(random_seed).derive_hasher("pumice v1 lease nonce"),
+            seed_hasher,
+            gossip: VecDeque::new(),
+            outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
+            counters: Counters::default(),
+            config,
+        };
+        controller.rebuild_gateway_list();
+        controller.flush(now);
+        Ok(controller)
+    }
+
+    /// The worker for the datagrams whose `lane % worker_count` is `index`.
+    pub fn create_worker(&self, index: u8, _now: Instant) -> Worker {
+        let subscriber = Subscriber::new(Arc::clone(&self.publisher));
+        Worker::new(
+            &self.config,
+            index,
+            subscriber,
+            self.seed_hasher.hash(&index),
+        )
+    }
+
+    /// Handles one UDP payload that reached the control address. Any `bytes` are safe.
+    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
+        let datagram = match Datagram::parse(bytes) {
+            Ok(datagram) => datagram,
+            Err(error) => return self.counters.count_drop(error.into()),
+        };
+        let is_from_peer = datagram
+            .trailer
+            .is_some_and(|trailer| !trailer.endpoint_id.is_inside())
+            && self.policy.peer_signer.key.verify(&datagram);
+        for frame in datagram.iter_frames() {
+            let result = match frame {
+                Ok(Frame::Heartbeat { body }) => {
+                    self.handle_heartbeat(now, source, &datagram, body)
+                }
+                Ok(frame) if is_from_peer => self.handle_peer_frame(now, source, &frame),
+                Ok(_) => Err(DropReason::Unauthenticated),
+                Err(error) => Err(error.into()),
+            };
+            if let Err(reason) = result {
+                self.counters.count_drop(reason);
+                // Each further heartbeat would hash the whole datagram again.
+                if reason == DropReason::Unauthenticated {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn handle_peer_frame(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        match *frame {
+            Frame::Gossip { .. } if self.gossip.len() >= MAX_GOSSIP_COUNT => {
+                return Err(DropReason::GossipFull);
+            }
+            Frame::Gossip { message } => self.gossip.push_back((source, message.to_vec())),
+            Frame::PeerStatus {
+                gateway,
+                leased_endpoint_count,
+            } => self.handle_peer_status(now, gateway, leased_endpoint_count),
+            Frame::DirectoryRequest {
+                token,
+                requester,
+                first_id,
+            } => self.handle_directory_request(now, token, requester, first_id),
+            _ => return self.handle_directory_page(now, frame),
+        }
+        Ok(())
+    }
+
+    /// Does the work that is due: challenges, the catch-up, and reports to peers.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if now < self.get_deadline() {
+            return;
+        }
+        if self.next_lease_check_at <= now {
+            self.next_lease_check_at = now + self.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
+            if self.peers.expire_reports(now) {
+                self.rebuild_gateway_list();
+            }
+            self.check_leases(now);
+        }
+        self.next_catch_up_at = now + CATCH_UP_INTERVAL;
+        self.advance_catch_up(now);
+        if self.next_status_at <= now {
+            self.broadcast_status(now);
+        }
+    }
+
+    /// When [`Self::handle_timeout`] next has work. It may be in the past.
+    pub fn get_deadline(&self) -> Instant {
+        match self.catch_up.is_active() {
+            true => self.next_lease_check_at.min(self.next_catch_up_at),
+            false => self.next_lease_check_at,
+        }
+    }
+
+    /// Publishes this turn's changes, so that workers know an endpoint before it learns that it
+    /// is accepted. The caller finishes, sends and clears the returned outbox.
+    pub fn flush(&mut self, _now: Instant) -> &mut Outbox {
+        if self.registry.apply_changes() | std::mem::take(&mut self.is_snapshot_stale) {
+            self.publisher.publish(Snapshot {
+                directory: self.registry.directory.clone(),
+                balancers: Arc::clone(&self.registry.balancers),
+                policy: Arc::clone(&self.policy),
+                gateway_list: Arc::clone(&self.gateway_list),
+                state: self.state,
+                first_lease_end: self.first_lease_end,
+            });
+        }
+        &mut self.outbox
+    }
+
+    /// Takes an authenticated membership message, with the control address that sent it.
+    pub fn poll_gossip(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
+        self.gossip.pop_front()
+    }
+
+    /// Sends a membership message to a peer's control address.
+    pub fn send_gossip(&mut self, destination: SocketAddr, message: &[u8]) {
+        self.send_to_peer(destination, &Frame::Gossip { message });
+    }
+
+    /// Tells endpoints and peers to move flows away, for good. Workers keep forwarding.
+    pub fn start_drain(&mut self, now: Instant) {
+        self.set_state(now, GatewayState::Draining);
+    }
+
+    /// Replaces the settings at the next [`Self::flush`]. An error changes nothing.
+    pub fn replace_settings(
+        &mut self,
+        _now: Instant,
+        settings: Settings,
+    ) -> Result<(), SettingsError> {
+        if settings.keys.cluster_secret != self.policy.settings.keys.cluster_secret {
+            return Err(SettingsError::ChangedClusterSecret);
+        }
+        self.policy = Arc::new(Policy::new(settings)?);
+        for &endpoint_id in &self.policy.settings.revoked_endpoints {
+            self.registry.remove(endpoint_id);
+        }
+        self.is_snapshot_stale = true;
+        Ok(())
+    }
+
+    /// The settings in force.
+    pub fn get_settings(&self) -> &Settings {
+        &self.policy.settings
+    }
+
+    /// This gateway's entry in the gateway list.
+    pub fn get_info(&self) -> GatewayInfo {
+        GatewayInfo {
+            data_address: self.config.data_address,
+            control_address: self.config.control_address,
+            lane_count: self.config.worker_count,
+            state: self.state,
+        }
+    }
+
+    /// Whether the gateway takes flows. One that has lost most of its endpoints is *starting*.
+    pub fn get_state(&self) -> GatewayState {
+        self.state
+    }
+
+    /// The live gateways, this one included, sorted by data address.
+    pub fn get_gateways(&self) -> &[GatewayInfo] {
+        &self.gateway_list.gateways
+    }
+
+    /// The totals since the controller was created.
+    pub fn get_counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// The current state. It takes time linear in the directory's size.
+    pub fn get_status(&self, now: Instant) -> ControllerStatus {
+        let entries = self.registry.entries.values();
+        let count_state = |state| {
+            entries
+                .clone()
+                .filter(|entry| entry.get_state(now) == state)
+                .count()
+        };
+        ControllerStatus {
+            state: self.state,
+            endpoint_count: entries.len(),
+            leased_endpoint_count: count_state(EndpointState::Leased),
+            departed_endpoint_count: count_state(EndpointState::Departed),
+            gateway_count: self.gateway_list.gateways.len(),
+            heartbeat_period: self.heartbeat_period,
+        }
+    }
+
+    /// The backups under each key, as last reported by every endpoint that has not departed.
+    pub fn get_key_usage(&self) -> BTreeMap<KeyId, u64> {
+        let mut totals = BTreeMap::new();
+        for usage in self
+            .registry
+            .entries
+            .values()
+            .flat_map(|entry| &entry.report.key_usages)
+        {
+            *totals.entry(usage.key_id).or_default() += u64::from(usage.backup_count);
+        }
+        totals
+    }
+
+    /// The directory, in identifier order.
+    pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
+        self.registry
+            .entries
+            .values()
+            .map(move |entry| entry.get_status(now))
+    }
+
+    fn get_lease_duration(&self) -> Duration {
+        self.heartbeat_period * LEASE_PERIOD_COUNT
+    }
+
+    fn update_state(&mut self, now: Instant) {
+        match self.catch_up.is_waiting() || self.is_isolated {
+            true => self.set_state(now, GatewayState::Starting),
+            false => self.set_state(now, GatewayState::Ready),
+        }
+    }
+
+    fn set_state(&mut self, now: Instant, state: GatewayState) {
+        if self.state != state && self.state != GatewayState::Draining {
+            self.state = state;
+            self.rebuild_gateway_list();
+            self.broadcast_status(now);
+        }
+    }
+}

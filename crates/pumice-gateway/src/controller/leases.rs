@@ -1,0 +1,69 @@
+//! The periodic pass over the directory: challenges, lapsed backends, the period and readiness.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::{Instant, Verdict};
+
+use super::heartbeat::must_raise_counter;
+use super::{Controller, EndpointState, LEASE_PERIOD_COUNT};
+
+/// The heartbeats a second that the period allows, which is about 5% of a core.
+const MAX_HEARTBEAT_RATE: u32 = 3200;
+/// The challenges to an endpoint that does not answer, one a pass. It then has to speak first.
+const MAX_CHALLENGE_COUNT: u8 = 8;
+/// Fewer lapsed endpoints than this say more about them than about the gateway.
+const MIN_LOST_COUNT: u32 = 3;
+/// Without news from peers, an endpoint counts as lost for this many leases, and then as dead.
+const LOST_LEASE_COUNT: u32 = 10;
+
+impl Controller {
+    pub(super) fn check_leases(&mut self, now: Instant) {
+        let (mut leased_count, mut lapsed_count, mut recently_lapsed_count) = (0, 0, 0);
+        let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
+        for (&endpoint_id, entry) in &mut self.registry.entries {
+            let (period, lease_end) = (entry.report.period, entry.endpoint.lease_end.load());
+            match entry.get_state(now) {
+                EndpointState::Departed => continue,
+                EndpointState::Leased => leased_count += 1,
+                EndpointState::Lapsed => {
+                    lapsed_count += 1;
+                    let is_recent =
+                        now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
+                    recently_lapsed_count += u32::from(is_recent);
+                    // The count, unlike the time, does not run out while this gateway is paused.
+                    if entry.challenge_count == MAX_CHALLENGE_COUNT && entry.has_offers() {
+                        withdrawn_ids.push(endpoint_id);
+                    }
+                }
+            }
+            // A punctual heartbeat arrives with one period of the lease left.
+            let is_late = lease_end - now < period * 3 / 4;
+            let must_raise = must_raise_counter(&entry.endpoint);
+            if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
+                entry.challenge_count += 1;
+                let verdict = if must_raise {
+                    Verdict::RaiseCounter
+                } else {
+                    Verdict::Challenge
+                };
+                reminders.push((Arc::clone(&entry.endpoint), verdict));
+            }
+        }
+        for (endpoint, verdict) in reminders {
+            self.send_ack(now, endpoint.address, &endpoint.signer, verdict, 0);
+        }
+        for endpoint_id in withdrawn_ids {
+            self.registry.set_offers(endpoint_id, &[]);
+        }
+        let period_millis = u64::from(leased_count) * 1000 / u64::from(MAX_HEARTBEAT_RATE);
+        self.heartbeat_period =
+            Duration::from_millis(period_millis).max(self.config.heartbeat_period);
+        self.leased_count = leased_count;
+        let has_lost_most = |lost_count| lost_count >= MIN_LOST_COUNT && lost_count > leased_count;
+        self.is_isolated = match self.peers.get_highest_leased_count() {
+            Some(peer_count) => has_lost_most(lapsed_count) && peer_count / 2 > leased_count,
+            None => has_lost_most(recently_lapsed_count) && self.peers.has_had_members(),
+        };
+    }
+}

@@ -1,0 +1,252 @@
+//! The controller's side of the directory: entries, their offers, and the balancers built of those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use pumice_wire::{EndpointId, Incarnation, Instant, KeyUsage, ServiceOffer};
+
+use crate::balancer::{Backend, Balancer};
+use crate::directory::{Directory, Endpoint};
+use crate::snapshot::BalancerKey;
+
+/// A full directory frees this fraction of its entries at once, so that the scan is amortized.
+const EVICTION_DIVISOR: usize = 16;
+
+/// Whether an endpoint's address is served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndpointState {
+    /// It is.
+    Leased,
+    /// The lease has ended, but the endpoint may return.
+    Lapsed,
+    /// The incarnation said goodbye or lost its address, and never returns.
+    Departed,
+}
+
+/// One directory entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EndpointStatus {
+    /// The identifier.
+    pub endpoint_id: EndpointId,
+    /// Its newest known incarnation.
+    pub incarnation: Incarnation,
+    /// That incarnation's counter.
+    pub counter: u64,
+    /// Its underlay address.
+    pub address: SocketAddr,
+    /// Whether that address is served.
+    pub state: EndpointState,
+    /// The flows in its latest heartbeat.
+    pub flow_count: u32,
+    /// The services for which it takes new flows.
+    pub offers: Vec<ServiceOffer>,
+    /// The sealing keys in its latest heartbeat.
+    pub key_usages: Vec<KeyUsage>,
+}
+
+/// What only the controller needs of the latest accepted heartbeats.
+#[derive(Clone)]
+pub(super) struct Report {
+    /// The latest time at which the endpoint proved that it held its address.
+    pub proven_at: Instant,
+    /// When the process started, in microseconds on this gateway's clock.
+    pub start_bounds: RangeInclusive<i128>,
+    pub uptime_millis: u64,
+    /// The period that the endpoint was last told.
+    pub period: Duration,
+    pub flow_count: u32,
+    pub key_usages: Vec<KeyUsage>,
+}
+
+pub(super) struct Entry {
+    pub endpoint: Arc<Endpoint>,
+    pub report: Report,
+    /// The unsolicited challenges since the latest heartbeat.
+    pub challenge_count: u8,
+    /// What the balancers have of this endpoint.
+    offers: Vec<ServiceOffer>,
+}
+
+impl Entry {
+    pub fn get_state(&self, now: Instant) -> EndpointState {
+        match (self.endpoint.is_departed, self.endpoint.is_leased(now)) {
+            (true, _) => EndpointState::Departed,
+            (false, true) => EndpointState::Leased,
+            (false, false) => EndpointState::Lapsed,
+        }
+    }
+
+    pub fn get_status(&self, now: Instant) -> EndpointStatus {
+        EndpointStatus {
+            endpoint_id: self.endpoint.get_id(),
+            incarnation: self.endpoint.get_incarnation(),
+            counter: self.endpoint.counter,
+            address: self.endpoint.address,
+            state: self.get_state(now),
+            flow_count: self.report.flow_count,
+            offers: self.offers.clone(),
+            key_usages: self.report.key_usages.clone(),
+        }
+    }
+
+    pub fn has_offers(&self) -> bool {
+        !self.offers.is_empty()
+    }
+
+    fn iter_backends(&self) -> impl Iterator<Item = (BalancerKey, Backend)> {
+        let claims = &self.endpoint.credential.claims;
+        let families = [claims.ipv4.map(|_| true), claims.ipv6.map(|_| false)];
+        self.offers.iter().flat_map(move |offer| {
+            let (service_id, endpoint_id) = (offer.service_id, claims.endpoint_id);
+            let backend = Backend {
+                endpoint_id,
+                port: offer.port,
+                weight: offer.weight,
+            };
+            (families.into_iter().flatten()).map(move |is_ipv4| {
+                (
+                    BalancerKey {
+                        service_id,
+                        is_ipv4,
+                    },
+                    backend,
+                )
+            })
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Registry {
+    /// Departed and lapsed entries stay until room is needed: they are the evidence for resetting
+    /// a flow that has been silent for hours.
+    pub entries: BTreeMap<EndpointId, Entry>,
+    pub directory: Directory,
+    pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
+    backends: BTreeMap<BalancerKey, BTreeMap<EndpointId, Backend>>,
+    changed_balancers: BTreeSet<BalancerKey>,
+    is_directory_changed: bool,
+}
+
+impl Registry {
+    /// Replaces the entry of `endpoint`'s identifier with one that has no offers.
+    pub fn insert(&mut self, endpoint: Endpoint, report: Report) {
+        let endpoint_id = endpoint.get_id();
+        self.set_offers(endpoint_id, &[]);
+        let endpoint = Arc::new(endpoint);
+        self.directory.insert(Arc::clone(&endpoint));
+        let entry = Entry {
+            endpoint,
+            report,
+            challenge_count: 0,
+            offers: Vec::new(),
+        };
+        self.entries.insert(endpoint_id, entry);
+        self.is_directory_changed = true;
+    }
+
+    pub fn remove(&mut self, endpoint_id: EndpointId) {
+        self.set_offers(endpoint_id, &[]);
+        if self.entries.remove(&endpoint_id).is_some() {
+            self.directory.remove(endpoint_id);
+            self.is_directory_changed = true;
+        }
+    }
+
+    /// Marks the registered incarnation as departed. Returns whether it was not already.
+    pub fn mark_departed(&mut self, endpoint_id: EndpointId) -> bool {
+        let Some(entry) = self
+            .entries
+            .get(&endpoint_id)
+            .filter(|entry| !entry.endpoint.is_departed)
+        else {
+            return false;
+        };
+        let old = &entry.endpoint;
+        let mut endpoint = Endpoint::new(
+            old.credential.clone(),
+            old.get_incarnation(),
+            old.counter,
+            old.address,
+        );
+        endpoint.is_departed = true;
+        let report = Report {
+            flow_count: 0,
+            key_usages: Vec::new(),
+            ..entry.report.clone()
+        };
+        self.insert(endpoint, report);
+        true
+    }
+
+    /// Makes the balancers use those of `offers` that have a weight and that the claims allow.
+    pub fn set_offers(&mut self, endpoint_id: EndpointId, offers: &[ServiceOffer]) {
+        let Some(entry) = self.entries.get_mut(&endpoint_id) else {
+            return;
+        };
+        let services = &entry.endpoint.credential.claims.services;
+        let offers = (offers.iter())
+            .filter(|offer| offer.weight > 0 && services.contains(&offer.service_id));
+        if offers.clone().eq(&entry.offers) {
+            return;
+        }
+        for (key, _) in entry.iter_backends() {
+            self.backends.entry(key).or_default().remove(&endpoint_id);
+            self.changed_balancers.insert(key);
+        }
+        entry.offers = offers.copied().collect();
+        for (key, backend) in entry.iter_backends() {
+            self.backends
+                .entry(key)
+                .or_default()
+                .insert(endpoint_id, backend);
+            self.changed_balancers.insert(key);
+        }
+    }
+
+    /// Returns whether there is room for another identifier, after removing the entries out of
+    /// lease that were heard from least recently.
+    pub fn make_room(&mut self, now: Instant, max_count: usize) -> bool {
+        if self.entries.len() >= max_count {
+            let mut candidates: Vec<_> = (self.entries.iter())
+                .filter(|(_, entry)| !entry.endpoint.is_leased(now))
+                .map(|(&endpoint_id, entry)| (entry.report.proven_at, endpoint_id))
+                .collect();
+            candidates.sort_unstable();
+            for &(_, endpoint_id) in candidates.iter().take(max_count.div_ceil(EVICTION_DIVISOR)) {
+                self.remove(endpoint_id);
+            }
+        }
+        self.entries.len() < max_count
+    }
+
+    /// Rebuilds the changed balancers. Returns whether anything changed since the last call.
+    pub fn apply_changes(&mut self) -> bool {
+        let is_changed =
+            std::mem::take(&mut self.is_directory_changed) || !self.changed_balancers.is_empty();
+        for key in std::mem::take(&mut self.changed_balancers) {
+            let balancers = Arc::make_mut(&mut self.balancers);
+            match self
+                .backends
+                .get(&key)
+                .filter(|backends| !backends.is_empty())
+            {
+                Some(backends) => {
+                    balancers.insert(
+                        key,
+                        Arc::new(Balancer::new(backends.values().copied().collect())),
+                    );
+                }
+                None => {
+                    balancers.remove(&key);
+                    self.backends.remove(&key);
+                }
+            }
+        }
+        is_changed
+    }
+}

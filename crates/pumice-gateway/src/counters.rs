@@ -1,0 +1,274 @@
+//! What a gateway counts: events, drops, resets and refusals.
+
+use std::ops::AddAssign;
+
+use pumice_wire::{ParseError, RefuseReason, ResetCause};
+
+macro_rules! labelled_enum {
+    ($(#[$meta:meta])* $name:ident { $($(#[$variant_meta:meta])* $variant:ident = $label:literal,)* }) => {
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum $name {
+            $($(#[$variant_meta])* $variant,)*
+        }
+
+        impl $name {
+            /// Every variant.
+            pub const ALL: [Self; [$($label),*].len()] = [$(Self::$variant),*];
+
+            /// The variant's metric label.
+            pub const fn get_name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $label,)*
+                }
+            }
+        }
+    };
+}
+
+labelled_enum! {
+    /// Something that a gateway did, other than a drop.
+    Event {
+        /// A packet was translated and sent on.
+        PacketForwarded = "packet_forwarded",
+        /// A packet could not be forwarded at once.
+        CacheMiss = "cache_miss",
+        /// A query was sent, for the first time or again.
+        QuerySent = "query_sent",
+        /// A query was sent again.
+        QueryRetried = "query_retried",
+        /// A query waited because its holder's window was full.
+        QueryQueued = "query_queued",
+        /// A SYN was offered to an acceptor.
+        SynForwarded = "syn_forwarded",
+        /// A SYN-ACK was sent to its opener.
+        AcceptForwarded = "accept_forwarded",
+        /// A SYN was offered again with another public tuple.
+        ConflictRetried = "conflict_retried",
+        /// A SYN was offered again to another backend.
+        BackendRetried = "backend_retried",
+        /// An outside opener was asked for a cookie.
+        CookieSent = "cookie_sent",
+        /// An opener was told to try another gateway.
+        OpenRedirected = "open_redirected",
+        /// A backup was sealed under the current key for its holder.
+        BackupResealed = "backup_resealed",
+        /// A cache entry made room for another.
+        CapacityEviction = "capacity_eviction",
+        /// An idle or closed cache entry was removed.
+        IdleEviction = "idle_eviction",
+        /// A verified backup ended a recovery.
+        SessionRecovered = "session_recovered",
+        /// The holder had closed the session.
+        SessionClosed = "session_closed",
+        /// The sender's copy replaced the holder's damaged one.
+        BackupRepaired = "backup_repaired",
+        /// No reachable copy verified.
+        BackupLost = "backup_lost",
+        /// The incarnation in the record did not have the session.
+        SessionDenied = "session_denied",
+        /// An end denied a segment, so the other end was reset.
+        SegmentDenied = "segment_denied",
+        /// A cached record named another incarnation than the directory.
+        StaleIncarnation = "stale_incarnation",
+        /// The incarnation in the record had departed or had a successor.
+        PeerDeparted = "peer_departed",
+        /// The sender's copy named a later incarnation than the directory.
+        DirectoryBehind = "directory_behind",
+        /// A query got no answer in time.
+        QueryTimedOut = "query_timed_out",
+        /// An end of the flow was not in the directory.
+        EndpointUnknown = "endpoint_unknown",
+        /// The holder's lease had ended.
+        LeaseLapsed = "lease_lapsed",
+        /// The backup's key or version was newer than any on this gateway.
+        KeyNotKnownYet = "key_not_known_yet",
+        /// A datagram was passed to another gateway.
+        DatagramRelayed = "datagram_relayed",
+        /// A heartbeat registered an endpoint or renewed its lease.
+        HeartbeatAccepted = "heartbeat_accepted",
+        /// An endpoint was challenged, with or without a heartbeat of its own.
+        ChallengeSent = "challenge_sent",
+        /// An endpoint was told to raise its counter.
+        CounterRaised = "counter_raised",
+        /// An incarnation was told that it is fenced.
+        EndpointFenced = "endpoint_fenced",
+        /// A revoked credential was presented.
+        EndpointRevoked = "endpoint_revoked",
+        /// An incarnation entered the directory.
+        EndpointRegistered = "endpoint_registered",
+        /// An incarnation said goodbye.
+        Goodbye = "goodbye",
+        /// An incarnation departed because another proved that it holds the address.
+        AddressTakeover = "address_takeover",
+    }
+}
+
+impl Event {
+    /// One event for each row of the recovery outcome table.
+    pub const OUTCOMES: [Self; 14] = [
+        Self::SessionRecovered,
+        Self::SessionClosed,
+        Self::BackupRepaired,
+        Self::BackupLost,
+        Self::SessionDenied,
+        Self::SegmentDenied,
+        Self::StaleIncarnation,
+        Self::PeerDeparted,
+        Self::DirectoryBehind,
+        Self::QueryTimedOut,
+        Self::EndpointUnknown,
+        Self::LeaseLapsed,
+        Self::KeyNotKnownYet,
+        Self::DatagramRelayed,
+    ];
+}
+
+labelled_enum! {
+    /// Why a datagram, frame or packet was dropped.
+    DropReason {
+        /// It does not parse.
+        Malformed = "malformed",
+        /// Its protocol version is unknown.
+        UnsupportedVersion = "unsupported_version",
+        /// Its inner packet is not plain TCP.
+        UnsupportedPacket = "unsupported_packet",
+        /// Its inner packet has no session option.
+        MissingOption = "missing_option",
+        /// A checksum of a SYN or SYN-ACK is wrong.
+        BadChecksum = "bad_checksum",
+        /// Its frame type is unknown, or does not belong on this socket.
+        UnexpectedFrame = "unexpected_frame",
+        /// Its TCP flags do not belong in its frame type.
+        UnexpectedFlags = "unexpected_flags",
+        /// It lacks a valid tag from a registered sender.
+        Unauthenticated = "unauthenticated",
+        /// It is shorter than the reply that it asks for.
+        InsufficientPadding = "insufficient_padding",
+        /// No gateway issued its session id.
+        InvalidSessionId = "invalid_session_id",
+        /// Its source, tuple or identifier is not the record's.
+        RecordMismatch = "record_mismatch",
+        /// Its backup does not verify.
+        InvalidBackup = "invalid_backup",
+        /// Its backup is under a key or version that this gateway does not have yet.
+        UnknownKey = "unknown_key",
+        /// The receiver is not in the directory or not in lease.
+        ReceiverUnreachable = "receiver_unreachable",
+        /// The recovery table, or the share of this holder, source or session, is full.
+        RecoveryFull = "recovery_full",
+        /// The memory for held packets, or the share of this holder, source or session, is full.
+        HoldFull = "hold_full",
+        /// It was held, and its recovery did not succeed.
+        RecoveryFailed = "recovery_failed",
+        /// It is an answer that nothing waits for.
+        StaleAnswer = "stale_answer",
+        /// The directory is full of endpoints in lease.
+        DirectoryFull = "directory_full",
+        /// The runtime has not taken the earlier gossip.
+        GossipFull = "gossip_full",
+    }
+}
+
+impl From<ParseError> for DropReason {
+    fn from(error: ParseError) -> Self {
+        match error {
+            ParseError::UnsupportedVersion => Self::UnsupportedVersion,
+            ParseError::UnknownFrame => Self::UnexpectedFrame,
+            ParseError::UnsupportedPacket => Self::UnsupportedPacket,
+            ParseError::MissingSessionOption => Self::MissingOption,
+            ParseError::BadChecksum => Self::BadChecksum,
+            _ => Self::Malformed,
+        }
+    }
+}
+
+/// Indexed by [`ResetCause`].
+const RESET_LABELS: [&str; 4] = ["denied", "closed", "peer_departed", "backup_lost"];
+/// Indexed by [`RefuseReason`].
+const REFUSAL_LABELS: [&str; 7] = [
+    "missing_option",
+    "no_route",
+    "no_backend",
+    "ports_exhausted",
+    "not_listening",
+    "overloaded",
+    "forbidden",
+];
+const DROP_OFFSET: usize = Event::ALL.len();
+const RESET_OFFSET: usize = DROP_OFFSET + DropReason::ALL.len();
+const REFUSAL_OFFSET: usize = RESET_OFFSET + RESET_LABELS.len();
+const COUNTER_COUNT: usize = REFUSAL_OFFSET + REFUSAL_LABELS.len();
+
+/// The totals of one worker or controller since it was created.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Counters([u64; COUNTER_COUNT]);
+
+impl Counters {
+    /// How often `event` happened.
+    pub fn get_event(&self, event: Event) -> u64 {
+        self.0[event as usize]
+    }
+
+    /// The number of drops for `reason`.
+    pub fn get_drop(&self, reason: DropReason) -> u64 {
+        self.0[DROP_OFFSET + reason as usize]
+    }
+
+    /// The number of `Reset` frames sent with `cause`.
+    pub fn get_reset(&self, cause: ResetCause) -> u64 {
+        self.0[RESET_OFFSET + cause as usize]
+    }
+
+    /// The number of `Refuse` frames sent with `reason`.
+    pub fn get_refusal(&self, reason: RefuseReason) -> u64 {
+        self.0[REFUSAL_OFFSET + reason as usize]
+    }
+
+    /// Every counter as family, label and count. The families are `event`, `drop`, `reset` and
+    /// `refusal`.
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
+        (Event::ALL
+            .map(|event| ("event", event.get_name()))
+            .into_iter())
+        .chain(DropReason::ALL.map(|reason| ("drop", reason.get_name())))
+        .chain(RESET_LABELS.map(|label| ("reset", label)))
+        .chain(REFUSAL_LABELS.map(|label| ("refusal", label)))
+        .zip(&self.0)
+        .map(|((family, label), &count)| (family, label, count))
+    }
+
+    pub(crate) fn count_event(&mut self, event: Event) {
+        self.add_events(event, 1);
+    }
+
+    pub(crate) fn add_events(&mut self, event: Event, count: usize) {
+        self.0[event as usize] += count as u64;
+    }
+
+    pub(crate) fn count_drop(&mut self, reason: DropReason) {
+        self.0[DROP_OFFSET + reason as usize] += 1;
+    }
+
+    pub(crate) fn count_reset(&mut self, cause: ResetCause) {
+        self.0[RESET_OFFSET + cause as usize] += 1;
+    }
+
+    pub(crate) fn count_refusal(&mut self, reason: RefuseReason) {
+        self.0[REFUSAL_OFFSET + reason as usize] += 1;
+    }
+}
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self([0; COUNTER_COUNT])
+    }
+}
+
+impl AddAssign<&Self> for Counters {
+    fn add_assign(&mut self, other: &Self) {
+        for (total, count) in self.0.iter_mut().zip(other.0) {
+            *total += count;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The directory as workers read it. Renewals write atomics, and other changes copy one shard.
+
+use std::hash::{BuildHasher, Hash};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use pumice_wire::{Credential, EndpointId, Incarnation, Instant, Signer};
+
+use crate::Locator;
+
+/// A change copies 1/128 of the directory, and a snapshot copies 128 pointers for each map.
+const SHARD_COUNT: usize = 128;
+
+/// An [`Instant`] that the controller and the workers share.
+#[derive(Default)]
+pub(crate) struct AtomicInstant(AtomicU64);
+
+impl AtomicInstant {
+    #[inline]
+    pub fn load(&self) -> Instant {
+        Instant::from_micros(self.0.load(Ordering::Acquire))
+    }
+
+    /// Moves the value forward to `instant`, and never back.
+    pub fn advance(&self, instant: Instant) {
+        self.0.fetch_max(instant.as_micros(), Ordering::AcqRel);
+    }
+}
+
+/// The newest known incarnation of one identifier.
+pub(crate) struct Endpoint {
+    pub credential: Credential,
+    /// Signs datagrams to this incarnation.
+    pub signer: Signer,
+    pub counter: u64,
+    pub address: SocketAddr,
+    pub is_departed: bool,
+    /// Zero once departed.
+    pub lease_end: AtomicInstant,
+    /// From then on, new flows prefer other backends.
+    pub overdue_at: AtomicInstant,
+    /// Written by workers: until then, an outside opener needs a cookie.
+    pub cookie_required_until: AtomicInstant,
+    /// Written by workers: 1 above the highest counter seen in another incarnation's record.
+    pub required_counter: AtomicU64,
+}
+
+impl Endpoint {
+    /// An entry without a lease.
+    pub fn new(
+        credential: Credential,
+        incarnation: Incarnation,
+        counter: u64,
+        address: SocketAddr,
+    ) -> Self {
+        Self {
+            signer: create_signer(&credential, incarnation),
+            credential,
+            counter,
+            address,
+            is_departed: false,
+            lease_end: AtomicInstant::default(),
+            overdue_at: AtomicInstant::default(),
+            cookie_required_until: AtomicInstant::default(),
+            required_counter: AtomicU64::new(0),
+        }
+    }
+
+    pub fn get_id(&self) -> EndpointId {
+        self.signer.endpoint_id
+    }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.signer.incarnation
+    }
+
+    pub fn get_locator(&self) -> Locator {
+        Locator::Inside {
+            endpoint_id: self.get_id(),
+            incarnation: self.get_incarnation(),
+        }
+    }
+
+    #[inline]
+    pub fn is_leased(&self, now: Instant) -> bool {
+        now < self.lease_end.load()
+    }
+}
+
+/// The signer of datagrams from a gateway to one incarnation of `credential`.
+pub(crate) fn create_signer(credential: &Credential, incarnation: Incarnation) -> Signer {
+    Signer {
+        endpoint_id: credential.claims.endpoint_id,
+        incarnation,
+        key: credential.gateway_key,
+    }
+}
+
+/// The endpoints by identifier and by underlay address. Clones share unchanged shards.
+#[derive(Clone, Default)]
+pub(crate) struct Directory {
+    endpoints: ShardedMap<EndpointId, Arc<Endpoint>>,
+    addresses: ShardedMap<SocketAddr, EndpointId>,
+}
+
+impl Directory {
+    #[inline]
+    pub fn get(&self, endpoint_id: EndpointId) -> Option<&Endpoint> {
+        self.endpoints.get(&endpoint_id).map(Arc::as_ref)
+    }
+
+    pub fn get_leased(&self, now: Instant, endpoint_id: EndpointId) -> Option<&Endpoint> {
+        self.get(endpoint_id)
+            .filter(|endpoint| endpoint.is_leased(now))
+    }
+
+    /// The endpoint that last proved that it holds `address`. It may have departed since.
+    pub fn find_by_address(&self, address: SocketAddr) -> Option<&Endpoint> {
+        self.get(*self.addresses.get(&address)?)
+    }
+
+    pub fn find_leased_by_address(&self, now: Instant, address: SocketAddr) -> Option<&Endpoint> {
+        self.find_by_address(address)
+            .filter(|endpoint| endpoint.is_leased(now))
+    }
+
+    /// Replaces the entry of `endpoint`'s identifier, and makes it the holder of its address.
+    pub fn insert(&mut self, endpoint: Arc<Endpoint>) {
+        let (endpoint_id, address) = (endpoint.get_id(), endpoint.address);
+        self.remove(endpoint_id);
+        self.addresses
+            .get_shard_mut(&address)
+            .insert(address, endpoint_id);
+        self.endpoints
+            .get_shard_mut(&endpoint_id)
+            .insert(endpoint_id, endpoint);
+    }
+
+    pub fn remove(&mut self, endpoint_id: EndpointId) {
+        if let Some(endpoint) = self
+            .endpoints
+            .get_shard_mut(&endpoint_id)
+            .remove(&endpoint_id)
+            && self.addresses.get(&endpoint.address) == Some(&endpoint_id)
+        {
+            self.addresses
+                .get_shard_mut(&endpoint.address)
+                .remove(&endpoint.address);
+        }
+    }
+}
+
+/// A copy-on-write hash map. Only authenticated endpoints add keys, so the seeds are fixed.
+#[derive(Clone)]
+struct ShardedMap<K, V>([Arc<HashMap<K, V, FixedState>>; SHARD_COUNT]);
+
+impl<K, V> Default for ShardedMap<K, V> {
+    fn default() -> Self {
+        let empty_shard = Arc::new(HashMap::default());
+        Self(std::array::from_fn(|_| Arc::clone(&empty_shard)))
+    }
+}
+
+impl<K: Clone + Eq + Hash, V: Clone> ShardedMap<K, V> {
+    #[inline]
+    fn get_shard_index(key: &K) -> usize {
+        // The table in the shard uses the lowest and the highest bits.
+        (FixedState::default().hash_one(key) >> 32) as usize % SHARD_COUNT
+    }
+
+    #[inline]
+    fn get(&self, key: &K) -> Option<&V> {
+        self.0[Self::get_shard_index(key)].get(key)
+    }
+
+    fn get_shard_mut(&mut self, key: &K) -> &mut HashMap<K, V, FixedState> {
+        Arc::make_mut(&mut self.0[Self::get_shard_index(key)])
+    }
+}

@@ -1,0 +1,45 @@
+//! The list of gateways that endpoints fetch.
+
+use pumice_wire::GatewayInfo;
+use pumice_wire::codec::{Field, encode};
+use siphasher::sip::SipHasher24;
+
+/// The live gateways, this one included, sorted by data address.
+#[derive(Default)]
+pub(crate) struct GatewayList {
+    pub gateways: Vec<GatewayInfo>,
+    /// The hash of the encoded list, so gateways that agree on it have the same version.
+    pub version: u64,
+    encoding: Vec<u8>,
+    /// Where each gateway starts in `encoding`, then its length.
+    offsets: Vec<usize>,
+}
+
+impl GatewayList {
+    pub fn new(mut gateways: Vec<GatewayInfo>) -> Self {
+        gateways.sort_by_key(|gateway| gateway.data_address);
+        gateways.truncate(u16::MAX.into());
+        let mut offsets = vec![0];
+        for gateway in &gateways {
+            offsets.push(offsets[offsets.len() - 1] + gateway.get_length());
+        }
+        let encoding: Vec<u8> = gateways.iter().flat_map(encode).collect();
+        Self {
+            version: SipHasher24::new().hash(&encoding),
+            gateways,
+            encoding,
+            offsets,
+        }
+    }
+
+    /// The encoding of as many gateways from `first_index` on as fit in `max_length` bytes.
+    pub fn get_page(&self, first_index: usize, max_length: usize) -> &[u8] {
+        let Some(&start) = self.offsets.get(first_index) else {
+            return &[];
+        };
+        let end_index = self
+            .offsets
+            .partition_point(|&end| end <= start + max_length);
+        &self.encoding[start..self.offsets[end_index - 1]]
+    }
+}

@@ -1,0 +1,198 @@
+//! The immutable description of a flow.
+
+use std::net::SocketAddr;
+
+use pumice_wire::codec::Field;
+use pumice_wire::{EndpointId, Incarnation, Nonce, ParseError, SessionId, Tuple};
+
+/// How to reach one end of a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Locator {
+    /// Through the directory, which has the address.
+    Inside {
+        /// The endpoint.
+        endpoint_id: EndpointId,
+        /// The incarnation that has the connection.
+        incarnation: Incarnation,
+    },
+    /// At a fixed underlay address.
+    Outside(SocketAddr),
+}
+
+impl Locator {
+    /// The end's identifier, which is 0 outside.
+    pub fn get_endpoint_id(&self) -> EndpointId {
+        match *self {
+            Self::Inside { endpoint_id, .. } => endpoint_id,
+            Self::Outside(_) => EndpointId::OUTSIDE,
+        }
+    }
+}
+
+/// The part of a session record that forwarding needs, and that the cache keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session {
+    /// The keyed hash of the record.
+    pub session_id: SessionId,
+    /// The opener's address and the one it connected to.
+    pub opener_tuple: Tuple,
+    /// The public address and the acceptor's.
+    pub public_tuple: Tuple,
+    /// The end that sent the SYN.
+    pub opener: Locator,
+    /// The end that answered it.
+    pub acceptor: Locator,
+    /// Whether the opener gets one packet a datagram.
+    pub is_unbundled: bool,
+}
+
+/// One of the two ends of a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Opener,
+    Acceptor,
+}
+
+impl Side {
+    pub fn get_opposite(self) -> Self {
+        match self {
+            Self::Opener => Self::Acceptor,
+            Self::Acceptor => Self::Opener,
+        }
+    }
+}
+
+/// What a packet says about its flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PacketKey {
+    pub session_id: SessionId,
+    pub tuple: Tuple,
+    /// The receiver, as the session option names it.
+    pub peer_id: EndpointId,
+}
+
+impl Session {
+    pub(crate) fn get_locator(&self, side: Side) -> Locator {
+        match side {
+            Side::Opener => self.opener,
+            Side::Acceptor => self.acceptor,
+        }
+    }
+
+    /// The tuple of the packets that `side` sends.
+    pub(crate) fn get_sent_tuple(&self, side: Side) -> Tuple {
+        match side {
+            Side::Opener => self.opener_tuple,
+            Side::Acceptor => self.public_tuple.reverse(),
+        }
+    }
+
+    /// The end that sends packets with the tuple and the peer of `key`.
+    #[inline]
+    pub(crate) fn find_sender(&self, key: &PacketKey) -> Option<Side> {
+        [Side::Opener, Side::Acceptor].into_iter().find(|&side| {
+            self.get_locator(side.get_opposite()).get_endpoint_id() == key.peer_id
+                && self.get_sent_tuple(side) == key.tuple
+        })
+    }
+
+    /// The end that `locator` names.
+    pub(crate) fn find_side(&self, locator: Locator) -> Option<Side> {
+        [Side::Opener, Side::Acceptor]
+            .into_iter()
+            .find(|&side| self.get_locator(side) == locator)
+    }
+}
+
+/// The plaintext of a backup. The session id is not encoded, since it is a hash of the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Record {
+    pub session: Session,
+    pub nonce: Nonce,
+    /// The counter of each inside end when the flow opened, indexed by [`Side`].
+    pub counters: [u64; 2],
+}
+
+/// A locator and its counter: an identifier, then an address if that is 0, else the incarnation
+/// and the counter.
+struct End(Locator, u64);
+
+impl Field<'_> for End {
+    fn get_length(&self) -> usize {
+        match self.0 {
+            Locator::Inside { .. } => 4 + 4 + 8,
+            Locator::Outside(address) => 4 + address.get_length(),
+        }
+    }
+
+    fn write(&self, output: &mut &mut [u8]) {
+        self.0.get_endpoint_id().write(output);
+        match self.0 {
+            Locator::Inside { incarnation, .. } => (incarnation, self.1).write(output),
+            Locator::Outside(address) => address.write(output),
+        }
+    }
+
+    fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
+        let endpoint_id = EndpointId::read(input)?;
+        if !endpoint_id.is_inside() {
+            return Ok(Self(Locator::Outside(Field::read(input)?), 0));
+        }
+        let (incarnation, counter) = Field::read(input)?;
+        let locator = Locator::Inside {
+            endpoint_id,
+            incarnation,
+        };
+        Ok(Self(locator, counter))
+    }
+}
+
+type RecordFields = ((Nonce, bool), ((Tuple, Tuple), (End, End)));
+
+impl Record {
+    fn get_fields(&self) -> RecordFields {
+        let session = &self.session;
+        let opener = End(session.opener, self.counters[0]);
+        let acceptor = End(session.acceptor, self.counters[1]);
+        let tuples = (session.opener_tuple, session.public_tuple);
+        (
+            (self.nonce, session.is_unbundled),
+            (tuples, (opener, acceptor)),
+        )
+    }
+}
+
+impl Field<'_> for Record {
+    fn get_length(&self) -> usize {
+        self.get_fields().get_length()
+    }
+
+    fn write(&self, output: &mut &mut [u8]) {
+        self.get_fields().write(output);
+    }
+
+    fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
+        let ((nonce, is_unbundled), ((opener_tuple, public_tuple), (opener, acceptor))) =
+            RecordFields::read(input)?;
+        // Translation relies on one IP version.
+        let is_ipv4 = opener_tuple.source.ip.is_ipv4();
+        if !opener_tuple.has_one_family()
+            || !public_tuple.has_one_family()
+            || public_tuple.source.ip.is_ipv4() != is_ipv4
+        {
+            return Err(ParseError::InvalidField);
+        }
+        Ok(Self {
+            session: Session {
+                session_id: SessionId::default(),
+                opener_tuple,
+                public_tuple,
+                opener: opener.0,
+                acceptor: acceptor.0,
+                is_unbundled,
+            },
+            nonce,
+            counters: [opener.1, acceptor.1],
+        })
+    }
+}

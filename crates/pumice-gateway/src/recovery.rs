@@ -1,0 +1,327 @@
+//! One worker's recoveries in progress: their limits, held packets, query windows and timers.
+
+mod held_packets;
+mod query_window;
+mod quota;
+mod state;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use foldhash::fast::FixedState;
+use hashbrown::{HashMap, HashTable};
+use pumice_wire::{EndpointId, Instant, SessionId};
+use slab::Slab;
+
+use self::held_packets::{BLOCK_SIZE, HeldPackets, PacketQueue};
+use self::query_window::QueryWindow;
+use self::quota::{Accounts, Quota};
+pub(crate) use self::state::{
+    Generation, HolderAnswer, Phase, Purpose, Recovery, SenderCopy, Source,
+};
+use crate::DropReason;
+
+/// Two directions and a denial of each. More come only from a sender that lies, and are dropped.
+const MAX_RECOVERIES_PER_SESSION: usize = 4;
+/// About 190 full segments. TCP retransmits what a session sends beyond it.
+const MAX_BLOCKS_PER_RECOVERY: u32 = 2048;
+/// New connections are refused from this fill level on. One holder alone stays below it.
+const SHEDDING_PERCENT: usize = 90;
+/// The memory of a storm is released once no recovery has started for this long.
+const RELEASE_DELAY: Duration = Duration::from_secs(10);
+/// Bounds the windows of identifiers that have left the directory.
+const MAX_WINDOW_COUNT: usize = 1 << 17;
+
+/// Names a recovery, and nothing once that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RecoveryId {
+    index: u32,
+    serial: u32,
+}
+
+/// What grows in a storm and is released after it.
+#[derive(Default)]
+struct Storage {
+    recoveries: Slab<Recovery>,
+    index: HashTable<(SessionId, RecoveryId)>,
+    /// An item is stale unless it has its recovery's `deadline`.
+    timers: BinaryHeap<Reverse<(Instant, RecoveryId)>>,
+    windows: HashMap<EndpointId, QueryWindow>,
+    /// The holders whose window has opened while queries were queued.
+    scheduled_holders: Vec<EndpointId>,
+    held_packets: HeldPackets,
+    release_at: Option<Instant>,
+}
+
+pub(crate) struct RecoveryTable {
+    storage: Storage,
+    recovery_quota: Quota,
+    block_quota: Quota,
+    hasher: FixedState,
+    next_serial: u32,
+}
+
+impl RecoveryTable {
+    pub fn new(max_recovery_count: usize, max_held_bytes: usize, seed: u64) -> Self {
+        Self {
+            storage: Storage::default(),
+            recovery_quota: Quota::new(max_recovery_count),
+            block_quota: Quota::new(max_held_bytes / BLOCK_SIZE),
+            hasher: FixedState::with_seed(seed),
+            next_serial: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.storage.recoveries.len()
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        self.len() * 100 >= self.recovery_quota.limit * SHEDDING_PERCENT
+    }
+
+    pub fn get_held_packets(&self) -> &HeldPackets {
+        &self.storage.held_packets
+    }
+
+    pub fn get_mut(&mut self, id: RecoveryId) -> Option<&mut Recovery> {
+        get_recovery(&mut self.storage.recoveries, id)
+    }
+
+    /// The recoveries of `session_id`, in an order that depends only on earlier calls.
+    pub fn find(&self, session_id: SessionId) -> ArrayVec<RecoveryId, MAX_RECOVERIES_PER_SESSION> {
+        (self
+            .storage
+            .index
+            .iter_hash(self.hasher.hash_one(session_id)))
+        .filter(|(other, _)| *other == session_id)
+        .map(|&(_, id)| id)
+        .take(MAX_RECOVERIES_PER_SESSION)
+        .collect()
+    }
+
+    /// Starts a recovery without a timer. `holder_id` is 0 for every holder outside the directory.
+    pub fn insert(
+        &mut self,
+        now: Instant,
+        purpose: Purpose,
+        source: Source,
+        holder_id: EndpointId,
+    ) -> Result<RecoveryId, DropReason> {
+        let session_id = purpose.get_session_id();
+        let hasher = &self.hasher;
+        let accounts = Accounts::new(hasher.hash_one(holder_id), hasher.hash_one(source.address));
+        if self.find(session_id).is_full()
+            || !self
+                .recovery_quota
+                .try_charge(accounts, 1, self.storage.recoveries.len())
+        {
+            return Err(DropReason::RecoveryFull);
+        }
+        let serial = self.next_serial;
+        self.next_serial = serial.wrapping_add(1);
+        let index = self.storage.recoveries.insert(Recovery {
+            purpose,
+            source,
+            started_at: now,
+            holder_answer: None,
+            sender_copy: None,
+            is_key_unknown: false,
+            expects_answer: false,
+            reply_budget: 0,
+            packets: PacketQueue::default(),
+            phase: Phase::New,
+            phase_started_at: now,
+            query_count: 0,
+            deadline: Instant::MAX,
+            serial,
+            accounts,
+        }) as u32;
+        let id = RecoveryId { index, serial };
+        let rehash = |(session_id, _): &_| hasher.hash_one(session_id);
+        (self.storage.index).insert_unique(hasher.hash_one(session_id), (session_id, id), rehash);
+        self.storage.release_at = Some(now + RELEASE_DELAY);
+        Ok(id)
+    }
+
+    /// Ends a recovery. The caller empties its `packets` with [`Self::pop_packet`].
+    pub fn remove(&mut self, now: Instant, id: RecoveryId) -> Option<Recovery> {
+        self.set_phase(now, id, Phase::New)?;
+        let recovery = self.storage.recoveries.remove(id.index as usize);
+        let hash = self.hasher.hash_one(recovery.purpose.get_session_id());
+        if let Ok(entry) = self
+            .storage
+            .index
+            .find_entry(hash, |&(_, other)| other == id)
+        {
+            entry.remove();
+        }
+        self.recovery_quota.refund(recovery.accounts, 1);
+        self.block_quota
+            .refund(recovery.accounts, recovery.packets.block_count);
+        Some(recovery)
+    }
+
+    pub fn hold_packet(&mut self, id: RecoveryId, packet: &[u8]) -> Result<(), DropReason> {
+        let Storage {
+            recoveries,
+            held_packets,
+            ..
+        } = &mut self.storage;
+        let recovery = get_recovery(recoveries, id).ok_or(DropReason::RecoveryFailed)?;
+        let block_count = HeldPackets::count_blocks(packet);
+        if recovery.packets.block_count + block_count > MAX_BLOCKS_PER_RECOVERY
+            || !self.block_quota.try_charge(
+                recovery.accounts,
+                block_count,
+                held_packets.get_block_count(),
+            )
+        {
+            return Err(DropReason::HoldFull);
+        }
+        held_packets.push(&mut recovery.packets, packet);
+        Ok(())
+    }
+
+    /// Appends the oldest packet of a removed recovery to `output`. Returns whether there was one.
+    pub fn pop_packet(&mut self, recovery: &mut Recovery, output: &mut Vec<u8>) -> bool {
+        self.storage.held_packets.pop(&mut recovery.packets, output)
+    }
+
+    /// Enters `phase` unless the recovery is in it, and keeps the windows in step.
+    pub fn set_phase(
+        &mut self,
+        now: Instant,
+        id: RecoveryId,
+        phase: Phase,
+    ) -> Option<&mut Recovery> {
+        let Storage {
+            recoveries,
+            windows,
+            scheduled_holders,
+            ..
+        } = &mut self.storage;
+        let recovery = get_recovery(recoveries, id)?;
+        if recovery.phase == phase {
+            return Some(recovery);
+        }
+        if let Phase::AskingHolder(holder_id) = recovery.phase
+            && let Some(window) = windows.get_mut(&holder_id)
+        {
+            window.in_flight_count -= 1;
+            if !window.queue.is_empty() && !std::mem::replace(&mut window.is_scheduled, true) {
+                scheduled_holders.push(holder_id);
+            }
+        }
+        match phase {
+            Phase::AskingHolder(holder_id) => {
+                windows.entry(holder_id).or_default().in_flight_count += 1
+            }
+            Phase::Queued(holder_id) => windows.entry(holder_id).or_default().queue.push_back(id),
+            _ => {}
+        }
+        recovery.phase = phase;
+        recovery.phase_started_at = now;
+        recovery.query_count = 0;
+        Some(recovery)
+    }
+
+    pub fn get_window(&mut self, holder_id: EndpointId) -> &QueryWindow {
+        if self.storage.windows.len() > MAX_WINDOW_COUNT {
+            (self.storage.windows)
+                .retain(|_, window| window.in_flight_count + window.queue.len() > 0);
+        }
+        self.storage.windows.entry(holder_id).or_default()
+    }
+
+    /// Whether a new query to `holder_id` may go out without waiting in its queue.
+    pub fn can_query(&mut self, holder_id: EndpointId) -> bool {
+        let window = self.get_window(holder_id);
+        window.has_room() && window.queue.is_empty()
+    }
+
+    /// Takes a round-trip sample if the recovery was waiting for its holder.
+    pub fn record_answer(&mut self, now: Instant, id: RecoveryId) {
+        if let Some(recovery) = get_recovery(&mut self.storage.recoveries, id)
+            && let Phase::AskingHolder(holder_id) = recovery.phase
+            && let Some(window) = self.storage.windows.get_mut(&holder_id)
+        {
+            window.record_answer(now, recovery.phase_started_at);
+        }
+    }
+
+    /// Moves one queued recovery whose window has room to [`Phase::AskingHolder`].
+    pub fn poll_queued(&mut self, now: Instant) -> Option<RecoveryId> {
+        loop {
+            let holder_id = *self.storage.scheduled_holders.last()?;
+            let window = self.storage.windows.entry(holder_id).or_default();
+            let Some(id) = window
+                .has_room()
+                .then(|| window.queue.pop_front())
+                .flatten()
+            else {
+                window.is_scheduled = false;
+                self.storage.scheduled_holders.pop();
+                continue;
+            };
+            if self
+                .get_mut(id)
+                .is_some_and(|recovery| recovery.phase == Phase::Queued(holder_id))
+            {
+                self.set_phase(now, id, Phase::AskingHolder(holder_id));
+                return Some(id);
+            }
+        }
+    }
+
+    pub fn set_timer(&mut self, id: RecoveryId, deadline: Instant) {
+        if let Some(recovery) = self.get_mut(id) {
+            recovery.deadline = deadline;
+            self.storage.timers.push(Reverse((deadline, id)));
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        match self.storage.timers.peek() {
+            Some(&Reverse((deadline, _))) if self.len() > 0 => Some(deadline),
+            _ => self.storage.release_at,
+        }
+    }
+
+    /// Takes one recovery whose timer is due.
+    pub fn poll_expired(&mut self, now: Instant) -> Option<RecoveryId> {
+        self.discard_stale_timers();
+        if self.len() == 0
+            && self
+                .storage
+                .release_at
+                .is_some_and(|instant| instant <= now)
+        {
+            self.storage = Storage::default();
+        }
+        let &Reverse((deadline, id)) = self.storage.timers.peek()?;
+        (deadline <= now).then(|| self.storage.timers.pop())?;
+        Some(id)
+    }
+
+    /// Makes [`Self::get_deadline`] exact, so that answered queries cause no wake-ups.
+    pub fn discard_stale_timers(&mut self) {
+        if self.len() == 0 {
+            self.storage.timers.clear();
+        }
+        while let Some(&Reverse((deadline, id))) = self.storage.timers.peek()
+            && self
+                .get_mut(id)
+                .is_none_or(|recovery| recovery.deadline != deadline)
+        {
+            self.storage.timers.pop();
+        }
+    }
+}
+
+fn get_recovery(recoveries: &mut Slab<Recovery>, id: RecoveryId) -> Option<&mut Recovery> {
+    (recoveries.get_mut(id.index as usize)).filter(|recovery| recovery.serial == id.serial)
+}

@@ -1,0 +1,113 @@
+//! What one recovery knows. The decisions are in `worker::outcomes`.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{EndpointId, Incarnation, Instant, ResetCause, SessionId};
+
+use super::held_packets::PacketQueue;
+use super::quota::Accounts;
+use crate::Locator;
+use crate::record::PacketKey;
+
+/// Where a datagram came from, and how to answer it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Source {
+    pub address: SocketAddr,
+    pub lane: u8,
+    pub is_unbundled: bool,
+    /// Whether the sender cannot choose its gateway, and no gateway has relayed the datagram yet.
+    pub is_relayable: bool,
+}
+
+/// Why a record is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// To forward the source's packets.
+    Forward(PacketKey),
+    /// To check that the source, which denied a segment, is the holder's peer.
+    ResetHolder {
+        session_id: SessionId,
+        holder_id: EndpointId,
+        denier: Locator,
+        cause: ResetCause,
+    },
+}
+
+impl Purpose {
+    pub fn get_session_id(&self) -> SessionId {
+        match *self {
+            Self::Forward(key) => key.session_id,
+            Self::ResetHolder { session_id, .. } => session_id,
+        }
+    }
+
+    /// The endpoint that the frame names as the holder, or 0 if the source is the holder.
+    pub fn get_peer_id(&self) -> EndpointId {
+        match *self {
+            Self::Forward(key) => key.peer_id,
+            Self::ResetHolder { holder_id, .. } => holder_id,
+        }
+    }
+}
+
+/// One process of an identifier, with the counter that orders it among the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Generation {
+    pub incarnation: Incarnation,
+    pub counter: u64,
+}
+
+/// What the holder has answered, other than a record or *closed*.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HolderAnswer {
+    /// This process does not have the session.
+    Unknown(Generation),
+    /// This incarnation has the session, but its copy does not verify.
+    Damaged(Incarnation),
+}
+
+/// What the sender's copy of the backup has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SenderCopy {
+    /// The record names this process as the holder.
+    Verified(Generation),
+    Unverifiable,
+}
+
+/// What a recovery waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// The answer to another recovery's query for the same session, or nothing yet.
+    New,
+    /// Room in this holder's window.
+    Queued(EndpointId),
+    /// This holder's answer. The query counts against its window.
+    AskingHolder(EndpointId),
+    AskingSender,
+    /// A change of the directory or of the keys.
+    Blocked,
+}
+
+/// The state for one session, source and purpose.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Recovery {
+    pub purpose: Purpose,
+    pub source: Source,
+    pub started_at: Instant,
+    pub holder_answer: Option<HolderAnswer>,
+    pub sender_copy: Option<SenderCopy>,
+    pub is_key_unknown: bool,
+    /// False while the source has sent only RSTs, which are never answered.
+    pub expects_answer: bool,
+    /// The bytes received from the source and not yet spent on queries to it.
+    pub reply_budget: u32,
+    pub packets: PacketQueue,
+    pub phase: Phase,
+    pub phase_started_at: Instant,
+    /// The queries sent in this phase.
+    pub query_count: u8,
+    /// When the timer fires.
+    pub deadline: Instant,
+    pub(super) serial: u32,
+    pub(super) accounts: Accounts,
+}

@@ -1,0 +1,125 @@
+//! One worker's cache of verified sessions. Losing any entry is safe and costs one recovery.
+
+mod chunked_vec;
+mod packing;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use pumice_wire::{Instant, SessionId};
+
+use self::packing::Ipv4Session;
+use self::table::Table;
+use crate::Session;
+
+/// A position in a table is 31 bits.
+const MAX_CAPACITY: usize = 1 << 30;
+
+/// What a use of a session says about its future.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Usage {
+    Open,
+    /// A FIN, an RST or a reset: from now on the entry has the short timeout.
+    Closing,
+}
+
+/// Sessions by id. Two may share an id, so each lookup has a `select` function that decides.
+pub(crate) struct SessionCache {
+    ipv4_table: Table<Ipv4Session>,
+    ipv6_table: Table<Session>,
+    capacity: usize,
+    idle_timeout: Duration,
+    seed: u64,
+}
+
+impl SessionCache {
+    pub fn new(capacity: usize, idle_timeout: Duration, seed: u64) -> Self {
+        let capacity = capacity.min(MAX_CAPACITY);
+        Self {
+            ipv4_table: Table::new(capacity, idle_timeout, seed),
+            ipv6_table: Table::new(capacity, idle_timeout, seed),
+            capacity,
+            idle_timeout,
+            seed,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.capacity, self.idle_timeout, self.seed);
+    }
+
+    pub fn len(&self) -> usize {
+        self.ipv4_table.len() + self.ipv6_table.len()
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.ipv4_table.get_allocated_bytes() + self.ipv6_table.get_allocated_bytes()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Session> {
+        self.ipv4_table.iter().chain(self.ipv6_table.iter())
+    }
+
+    /// The first result of `select` among the sessions with `session_id`.
+    pub fn find<T>(
+        &self,
+        session_id: SessionId,
+        select: impl Fn(Session) -> Option<T>,
+    ) -> Option<T> {
+        (self.ipv4_table.find(session_id, &select))
+            .or_else(|| self.ipv6_table.find(session_id, &select))
+    }
+
+    /// Like [`Self::find`], and restarts that session's timeout.
+    #[inline]
+    pub fn touch<T>(
+        &mut self,
+        now: Instant,
+        session_id: SessionId,
+        usage: Usage,
+        select: impl Fn(Session) -> Option<T>,
+    ) -> Option<T> {
+        (self.ipv4_table.touch(now, session_id, usage, &select))
+            .or_else(|| self.ipv6_table.touch(now, session_id, usage, &select))
+    }
+
+    /// Adds `session` unless it is cached. Returns whether another one was evicted for it.
+    pub fn insert(&mut self, now: Instant, session: &Session) -> bool {
+        let select_equal = |cached| (cached == *session).then_some(());
+        if self
+            .touch(now, session.session_id, Usage::Open, select_equal)
+            .is_some()
+        {
+            return false;
+        }
+        let is_full = self.len() >= self.capacity;
+        if is_full && self.ipv4_table.len() >= self.ipv6_table.len() {
+            self.ipv4_table.evict(now);
+        } else if is_full {
+            self.ipv6_table.evict(now);
+        }
+        match Ipv4Session::pack(session) {
+            Some(packed) => self.ipv4_table.insert(now, session.session_id, packed),
+            None => self.ipv6_table.insert(now, session.session_id, *session),
+        }
+        is_full
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [
+            self.ipv4_table.get_deadline(),
+            self.ipv6_table.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Removes a bounded number of expired entries, and returns that number.
+    pub fn sweep(&mut self, now: Instant) -> usize {
+        let old_length = self.len();
+        self.ipv4_table.sweep(now);
+        self.ipv6_table.sweep(now);
+        old_length - self.len()
+    }
+}

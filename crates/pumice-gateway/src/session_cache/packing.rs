@@ -1,0 +1,95 @@
+//! The two layouts of a cache entry.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use pumice_wire::{EndpointId, Incarnation, InnerAddress, SessionId, Tuple};
+
+use crate::{Locator, Session};
+
+/// A session without its id, as a table stores it.
+pub(super) trait Layout: Copy {
+    fn unpack(&self, session_id: SessionId) -> Session;
+}
+
+/// The layout of any session.
+impl Layout for Session {
+    fn unpack(&self, _: SessionId) -> Session {
+        *self
+    }
+}
+
+/// The layout of a session whose inner and underlay addresses are all IPv4.
+#[derive(Clone, Copy)]
+pub(super) struct Ipv4Session {
+    /// The opener's tuple, then the public one.
+    ips: [Ipv4Addr; 4],
+    ports: [u16; 4],
+    /// For each end, identifier and incarnation, or underlay IP address and port.
+    ends: [[u32; 2]; 2],
+    is_inside: [bool; 2],
+    is_unbundled: bool,
+}
+
+impl Ipv4Session {
+    pub fn pack(session: &Session) -> Option<Self> {
+        let (opener, public) = (session.opener_tuple, session.public_tuple);
+        let addresses = [
+            opener.source,
+            opener.destination,
+            public.source,
+            public.destination,
+        ];
+        let [IpAddr::V4(a), IpAddr::V4(b), IpAddr::V4(c), IpAddr::V4(d)] =
+            addresses.map(|address| address.ip)
+        else {
+            return None;
+        };
+        let pack_end = |locator| match locator {
+            Locator::Inside {
+                endpoint_id,
+                incarnation,
+            } => Some([endpoint_id.0, incarnation.0]),
+            Locator::Outside(SocketAddr::V4(address)) => {
+                Some([address.ip().to_bits(), address.port().into()])
+            }
+            Locator::Outside(SocketAddr::V6(_)) => None,
+        };
+        Some(Self {
+            ips: [a, b, c, d],
+            ports: addresses.map(|address| address.port),
+            ends: [pack_end(session.opener)?, pack_end(session.acceptor)?],
+            is_inside: [session.opener, session.acceptor]
+                .map(|locator| locator.get_endpoint_id().is_inside()),
+            is_unbundled: session.is_unbundled,
+        })
+    }
+}
+
+impl Layout for Ipv4Session {
+    #[inline]
+    fn unpack(&self, session_id: SessionId) -> Session {
+        let unpack_address = |index: usize| InnerAddress {
+            ip: self.ips[index].into(),
+            port: self.ports[index],
+        };
+        let unpack_tuple = |index| Tuple {
+            source: unpack_address(index),
+            destination: unpack_address(index + 1),
+        };
+        let unpack_end = |index: usize| match (self.is_inside[index], self.ends[index]) {
+            (true, [id, incarnation]) => Locator::Inside {
+                endpoint_id: EndpointId(id),
+                incarnation: Incarnation(incarnation),
+            },
+            (false, [ip, port]) => Locator::Outside((Ipv4Addr::from_bits(ip), port as u16).into()),
+        };
+        Session {
+            session_id,
+            opener_tuple: unpack_tuple(0),
+            public_tuple: unpack_tuple(2),
+            opener: unpack_end(0),
+            acceptor: unpack_end(1),
+            is_unbundled: self.is_unbundled,
+        }
+    }
+}

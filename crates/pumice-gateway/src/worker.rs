@@ -1,0 +1,202 @@
+//! The data path of one thread.
+
+mod answers;
+mod dispatch;
+mod forwarding;
+mod handshake;
+mod outcomes;
+mod output;
+mod placement;
+mod queries;
+mod steering;
+
+use std::net::SocketAddr;
+
+use hdrhistogram::Histogram;
+use pumice_wire::{EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
+
+use crate::recovery::RecoveryTable;
+use crate::session_cache::SessionCache;
+use crate::snapshot::{Snapshot, Subscriber};
+use crate::{Counters, Event, GatewayConfig, Session};
+
+/// The most recovery timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
+const MAX_TIMERS_PER_TURN: usize = 1024;
+const MAX_LATENCY_MICROS: u64 = 10_000_000;
+
+/// Forwards, opens and recovers flows. [`Controller::create_worker`](crate::Controller::create_worker) makes one.
+///
+/// In each turn, pass a bounded batch of datagrams to [`Self::handle_datagram`], call
+/// [`Self::handle_timeout`] if [`Self::get_deadline`] is due, and then send what [`Self::flush`]
+/// returns from the data address. `now` is on the controller's clock and never decreases.
+pub struct Worker {
+    subscriber: Subscriber,
+    state: WorkerState,
+}
+
+/// The current size of a worker's tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WorkerGauges {
+    /// The cached sessions.
+    pub cached_flow_count: usize,
+    /// The heap memory of the cache.
+    pub cache_bytes: usize,
+    /// The recoveries in progress.
+    pub recovery_count: usize,
+    /// The packets that wait for them.
+    pub held_packet_count: usize,
+    /// The memory of those packets.
+    pub held_bytes: usize,
+}
+
+struct WorkerState {
+    config: GatewayConfig,
+    lane: u8,
+    cache: SessionCache,
+    recoveries: RecoveryTable,
+    outbox: Outbox,
+    /// Reused for a packet on its way out of a recovery.
+    packet_buffer: Vec<u8>,
+    counters: Counters,
+    recovery_latency: Histogram<u64>,
+    is_overloaded: bool,
+}
+
+/// One call into a worker, with one reading of the clock and one snapshot.
+struct Turn<'a> {
+    now: Instant,
+    snapshot: &'a Snapshot,
+    state: &'a mut WorkerState,
+}
+
+impl Worker {
+    pub(crate) fn new(config: &GatewayConfig, lane: u8, subscriber: Subscriber, seed: u64) -> Self {
+        let cache_capacity = config.get_worker_share(config.cache_capacity);
+        let state = WorkerState {
+            config: config.clone(),
+            lane,
+            cache: SessionCache::new(cache_capacity, config.cache_idle_timeout, seed),
+            recoveries: RecoveryTable::new(
+                config.get_worker_share(config.max_recovery_count),
+                config.get_worker_share(config.max_held_bytes),
+                seed,
+            ),
+            outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
+            packet_buffer: Vec::new(),
+            counters: Counters::default(),
+            recovery_latency: Histogram::new_with_max(MAX_LATENCY_MICROS, 2)
+                .expect("the bounds are valid constants"),
+            is_overloaded: false,
+        };
+        Self { subscriber, state }
+    }
+
+    #[inline]
+    fn start_turn(&mut self, now: Instant) -> Turn<'_> {
+        Turn {
+            now,
+            snapshot: self.subscriber.load(),
+            state: &mut self.state,
+        }
+    }
+
+    /// Handles one UDP payload that reached the data address. Any `bytes` are safe.
+    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
+        self.start_turn(now).handle_datagram(source, bytes, false);
+    }
+
+    /// Does a bounded amount of the work that is due: retries, timeouts and idle eviction.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let mut turn = self.start_turn(now);
+        for _ in 0..MAX_TIMERS_PER_TURN {
+            let Some(id) = turn.state.recoveries.poll_expired(now) else {
+                break;
+            };
+            turn.advance_recovery(id);
+        }
+        let evicted_count = self.state.cache.sweep(now);
+        self.state
+            .counters
+            .add_events(Event::IdleEviction, evicted_count);
+    }
+
+    /// When [`Self::handle_timeout`] next has work. It may be in the past.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [
+            self.state.recoveries.get_deadline(),
+            self.state.cache.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Adds the queued queries that now fit their windows. The caller finishes, sends and clears
+    /// the returned outbox.
+    pub fn flush(&mut self, now: Instant) -> &mut Outbox {
+        let mut turn = self.start_turn(now);
+        while let Some(id) = turn.state.recoveries.poll_queued(now) {
+            turn.advance_recovery(id);
+        }
+        self.state.recoveries.discard_stale_timers();
+        &mut self.state.outbox
+    }
+
+    /// While `is_overloaded`, new connections are refused so that established flows keep up.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.state.is_overloaded = is_overloaded;
+    }
+
+    /// The totals since the worker was created.
+    pub fn get_counters(&self) -> &Counters {
+        &self.state.counters
+    }
+
+    /// The current size of the tables. It takes time linear in the cache's shard count.
+    pub fn get_gauges(&self) -> WorkerGauges {
+        let held_packets = self.state.recoveries.get_held_packets();
+        WorkerGauges {
+            cached_flow_count: self.state.cache.len(),
+            cache_bytes: self.state.cache.get_allocated_bytes(),
+            recovery_count: self.state.recoveries.len(),
+            held_packet_count: held_packets.get_packet_count(),
+            held_bytes: held_packets.get_used_bytes(),
+        }
+    }
+
+    /// Microseconds from a miss to the forwarding of its packet.
+    pub fn get_recovery_latency(&self) -> &Histogram<u64> {
+        &self.state.recovery_latency
+    }
+
+    /// The address to which this worker would now forward packets for `endpoint_id`.
+    pub fn lookup_endpoint(&self, now: Instant, endpoint_id: EndpointId) -> Option<SocketAddr> {
+        let snapshot = self.subscriber.load_shared();
+        Some(snapshot.directory.get_leased(now, endpoint_id)?.address)
+    }
+
+    /// The cached sessions.
+    pub fn iter_sessions(&self) -> impl Iterator<Item = Session> {
+        self.state.cache.iter()
+    }
+
+    /// A cached session with `session_id`.
+    pub fn find_session(&self, session_id: SessionId) -> Option<Session> {
+        self.state.cache.find(session_id, Some)
+    }
+
+    /// Empties the cache, which is always safe.
+    pub fn clear_cache(&mut self) {
+        self.state.cache.clear();
+    }
+}
+
+impl Turn<'_> {
+    fn count_event(&mut self, event: Event) {
+        self.state.counters.count_event(event);
+    }
+
+    fn cache_session(&mut self, session: &Session) {
+        if self.state.cache.insert(self.now, session) {
+            self.count_event(Event::CapacityEviction);
+        }
+    }
+}

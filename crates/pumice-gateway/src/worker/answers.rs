@@ -1,0 +1,299 @@
+//! Handles what endpoints say about a session: `Backup`, `Deny` and `Reseal`.
+
+use pumice_wire::{
+    Backup, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
+};
+
+use super::Turn;
+use super::dispatch::{Input, Sender};
+use crate::directory::Endpoint;
+use crate::record::{Record, Side};
+use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
+use crate::sealer::OpenError;
+use crate::session_cache::Usage;
+use crate::{DropReason, Event, Locator, Session};
+
+/// What an endpoint has of a session.
+#[derive(Clone, Copy)]
+enum Answer<'r> {
+    /// A verified record that names this endpoint.
+    Record(&'r Record),
+    /// The session, but no copy that verifies.
+    Damaged,
+    KeyNotKnownYet,
+    Unknown,
+    Closed,
+}
+
+impl<'a> Turn<'a> {
+    pub(super) fn handle_backup(
+        &mut self,
+        input: &Input<'a>,
+        backup: Backup<'_>,
+    ) -> Result<(), DropReason> {
+        let locator = input.get_locator()?;
+        // Without a valid checksum the session is unknown. Endpoints deny such a copy as damaged.
+        let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
+        let session_id = contents.session_id;
+        if self.state.recoveries.find(session_id).is_empty()
+            && self
+                .state
+                .cache
+                .find(session_id, |session| session.find_side(locator))
+                .is_some()
+        {
+            return Err(DropReason::StaleAnswer);
+        }
+        let (answer, reason) = match self.snapshot.policy.sealer.open(&contents) {
+            Ok(record) if record.session.find_side(locator).is_some() => {
+                self.cache_session(&record.session);
+                self.apply_answer(input, session_id, Answer::Record(&record));
+                return Ok(());
+            }
+            Ok(_) => return Err(DropReason::RecordMismatch),
+            Err(error @ OpenError::Unverifiable) => (Answer::Damaged, error),
+            Err(error @ OpenError::NotKnownYet) => (Answer::KeyNotKnownYet, error),
+        };
+        self.apply_answer(input, session_id, answer);
+        Err(reason.into())
+    }
+
+    pub(super) fn handle_deny(
+        &mut self,
+        input: &Input<'a>,
+        session_id: SessionId,
+        peer_id: EndpointId,
+        reason: DenyReason,
+    ) -> Result<(), DropReason> {
+        let locator = input.get_locator()?;
+        let (answer, cause) = match reason {
+            DenyReason::Unknown => (Answer::Unknown, Some(ResetCause::Denied)),
+            DenyReason::Closed => (Answer::Closed, Some(ResetCause::Closed)),
+            DenyReason::Damaged => (Answer::Damaged, None),
+        };
+        if self.apply_answer(input, session_id, answer) {
+            return Ok(());
+        }
+        let cause = cause.ok_or(DropReason::StaleAnswer)?;
+        if self.reset_peer(session_id, locator, cause) {
+            return Ok(());
+        }
+        if !peer_id.is_inside() {
+            return Err(DropReason::StaleAnswer);
+        }
+        if !self.snapshot.policy.sealer.is_plausible(session_id) {
+            return Err(DropReason::InvalidSessionId);
+        }
+        let purpose = Purpose::ResetHolder {
+            session_id,
+            holder_id: peer_id,
+            denier: locator,
+            cause,
+        };
+        self.start_recovery(purpose, &input.source, None)
+    }
+
+    pub(super) fn handle_reseal(
+        &mut self,
+        input: &Input<'a>,
+        backup: Backup<'_>,
+    ) -> Result<(), DropReason> {
+        let Sender::Inside(endpoint) = input.sender else {
+            return Err(DropReason::Unauthenticated);
+        };
+        let sealer = &self.snapshot.policy.sealer;
+        let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
+        // A gateway that is behind in a rotation must not move a backup to an older key.
+        if contents.key_id > sealer.sealing_key_id {
+            return Err(DropReason::UnknownKey);
+        }
+        let record = sealer.open(&contents)?;
+        record
+            .session
+            .find_side(endpoint.get_locator())
+            .ok_or(DropReason::RecordMismatch)?;
+        self.send_repair(endpoint, &record, Event::BackupResealed);
+        Ok(())
+    }
+
+    fn send_repair(&mut self, holder: &'a Endpoint, record: &Record, event: Event) {
+        let mut buffer = [0; MAX_BACKUP_LENGTH];
+        let backup = self.snapshot.policy.sealer.seal(record, &mut buffer);
+        self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
+        self.count_event(event);
+    }
+
+    /// Resets the other end of a cached session that `denier` is an end of. Returns whether
+    /// there is such a session.
+    fn reset_peer(&mut self, session_id: SessionId, denier: Locator, cause: ResetCause) -> bool {
+        let select = |session: Session| Some((session, session.find_side(denier)?));
+        let Some((session, side)) =
+            self.state
+                .cache
+                .touch(self.now, session_id, Usage::Closing, select)
+        else {
+            return false;
+        };
+        if let Some(route) = self.find_route(&session, side.get_opposite()) {
+            self.send_reset(&route, session_id, cause);
+            self.count_event(Event::SegmentDenied);
+        }
+        true
+    }
+
+    /// Gives `answer` to the recoveries whose holder or sender it comes from. Returns whether the
+    /// sender of `input` was the holder of a packet's recovery, which has then dealt with it.
+    fn apply_answer(
+        &mut self,
+        input: &Input<'a>,
+        session_id: SessionId,
+        answer: Answer<'_>,
+    ) -> bool {
+        let mut is_consumed = false;
+        for id in self.state.recoveries.find(session_id) {
+            let Some(&mut recovery) = self.state.recoveries.get_mut(id) else {
+                continue;
+            };
+            let holder = self.find_holder(&recovery.purpose, &recovery.source);
+            match (input.sender, holder) {
+                (Sender::Inside(sender), Some(holder)) if sender.get_id() == holder.get_id() => {
+                    is_consumed |= recovery.purpose.get_peer_id().is_inside()
+                        || matches!(answer, Answer::Damaged);
+                    self.state.recoveries.record_answer(self.now, id);
+                    self.apply_holder_answer(id, &recovery, holder, answer);
+                }
+                _ if self.is_from_source(input, &recovery) => {
+                    is_consumed |= matches!(answer, Answer::Damaged);
+                    self.apply_sender_answer(id, &recovery, holder, answer);
+                }
+                _ => {}
+            }
+        }
+        is_consumed
+    }
+
+    /// Whether `input` comes from the source of `recovery`, with a tag if that is inside.
+    fn is_from_source(&self, input: &Input<'_>, recovery: &Recovery) -> bool {
+        input.source.address == recovery.source.address
+            && (matches!(input.sender, Sender::Inside(_))
+                || self.get_source_route(&input.source).signer.is_none())
+    }
+
+    fn apply_holder_answer(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        holder: &Endpoint,
+        answer: Answer<'_>,
+    ) {
+        let key = match recovery.purpose {
+            Purpose::Forward(key) => key,
+            Purpose::ResetHolder {
+                session_id,
+                denier,
+                cause,
+                ..
+            } => {
+                if matches!(answer, Answer::Record(_)) {
+                    self.reset_peer(session_id, denier, cause);
+                }
+                return self.abandon_recovery(id, DropReason::RecoveryFailed);
+            }
+        };
+        let incarnation = holder.get_incarnation();
+        match answer {
+            Answer::Record(record) => {
+                let sender = record.session.find_sender(&key);
+                let receiver = sender.map(|side| record.session.get_locator(side.get_opposite()));
+                if receiver.is_none_or(|receiver| self.is_stale(receiver)) {
+                    return self.abandon_recovery(id, DropReason::RecordMismatch);
+                }
+                self.advance_recovery(id);
+            }
+            Answer::Closed => self.reset_sender(id, Event::SessionClosed, ResetCause::Closed),
+            // The sender is the holder, and has nothing to reset.
+            Answer::Unknown if !key.peer_id.is_inside() => {
+                self.abandon_recovery(id, DropReason::RecoveryFailed)
+            }
+            Answer::Unknown => {
+                let answer = HolderAnswer::Unknown(Generation {
+                    incarnation,
+                    counter: holder.counter,
+                });
+                self.update_recovery(id, |recovery| {
+                    replace_value(&mut recovery.holder_answer, Some(answer))
+                });
+            }
+            Answer::Damaged => {
+                let answer = HolderAnswer::Damaged(incarnation);
+                self.update_recovery(id, |recovery| {
+                    replace_value(&mut recovery.holder_answer, Some(answer))
+                });
+            }
+            Answer::KeyNotKnownYet => {
+                self.update_recovery(id, |recovery| {
+                    replace_value(&mut recovery.is_key_unknown, true)
+                });
+            }
+        }
+    }
+
+    fn apply_sender_answer(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        holder: Option<&'a Endpoint>,
+        answer: Answer<'_>,
+    ) {
+        let Purpose::Forward(key) = recovery.purpose else {
+            return;
+        };
+        let copy = match answer {
+            Answer::Record(record) => {
+                let Some(receiver) = record.session.find_sender(&key).map(Side::get_opposite)
+                else {
+                    return self.abandon_recovery(id, DropReason::RecordMismatch);
+                };
+                let Locator::Inside { incarnation, .. } = record.session.get_locator(receiver)
+                else {
+                    return self.advance_recovery(id);
+                };
+                if recovery.holder_answer == Some(HolderAnswer::Damaged(incarnation))
+                    && let Some(holder) = holder.filter(|holder| holder.is_leased(self.now))
+                {
+                    self.send_repair(holder, record, Event::BackupRepaired);
+                }
+                SenderCopy::Verified(Generation {
+                    incarnation,
+                    counter: record.counters[receiver as usize],
+                })
+            }
+            Answer::Damaged => SenderCopy::Unverifiable,
+            // Unless it was asked, the holder's copy may still be under a known key.
+            Answer::KeyNotKnownYet if recovery.phase == Phase::AskingSender => {
+                return self.update_recovery(id, |recovery| {
+                    replace_value(&mut recovery.is_key_unknown, true)
+                });
+            }
+            Answer::Unknown | Answer::Closed if recovery.phase == Phase::AskingSender => {
+                return self.abandon_recovery(id, DropReason::RecoveryFailed);
+            }
+            _ => return,
+        };
+        self.update_recovery(id, |recovery| {
+            replace_value(&mut recovery.sender_copy, Some(copy))
+        });
+    }
+
+    /// Advances the recovery if `update` says that it changed, so a duplicate causes no query.
+    fn update_recovery(&mut self, id: RecoveryId, update: impl FnOnce(&mut Recovery) -> bool) {
+        if self.state.recoveries.get_mut(id).is_some_and(update) {
+            self.advance_recovery(id);
+        }
+    }
+}
+
+/// Stores `value` in `target`, and returns whether that changed it.
+fn replace_value<T: PartialEq + Copy>(target: &mut T, value: T) -> bool {
+    std::mem::replace(target, value) != value
+}

@@ -1,0 +1,151 @@
+//! Authenticates a datagram and passes each frame to its handler.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{Datagram, DatagramFlags, Frame, HEADER_LENGTH};
+
+use super::Turn;
+use super::handshake::Rejection;
+use crate::directory::Endpoint;
+use crate::recovery::Source;
+use crate::{DropReason, Locator};
+
+/// What a datagram's trailer proves.
+#[derive(Clone, Copy)]
+pub(super) enum Sender<'a> {
+    /// There is no trailer: an outside endpoint, or an inside one that sends only packets.
+    Anonymous,
+    /// A registered incarnation, at its registered address.
+    Inside(&'a Endpoint),
+    Gateway,
+    /// The trailer is forged, or names an incarnation that is not in the directory.
+    Unverified,
+}
+
+/// The datagram that is being handled.
+pub(super) struct Input<'a> {
+    pub source: Source,
+    pub sender: Sender<'a>,
+    /// The bytes that answers to probes and list requests may still take.
+    pub reply_budget: usize,
+    /// Set by a handler that another gateway could serve better, if the source is relayable.
+    pub needs_relay: bool,
+}
+
+impl Input<'_> {
+    /// The sender as a record would name it.
+    pub fn get_locator(&self) -> Result<Locator, DropReason> {
+        match self.sender {
+            Sender::Anonymous => Ok(Locator::Outside(self.source.address)),
+            Sender::Inside(endpoint) => Ok(endpoint.get_locator()),
+            Sender::Gateway | Sender::Unverified => Err(DropReason::Unauthenticated),
+        }
+    }
+}
+
+impl<'a> Turn<'a> {
+    pub(super) fn handle_datagram(&mut self, address: SocketAddr, bytes: &[u8], is_relayed: bool) {
+        let datagram = match Datagram::parse(bytes) {
+            Ok(datagram) => datagram,
+            Err(error) => return self.state.counters.count_drop(error.into()),
+        };
+        let flags = datagram.header.flags;
+        let mut input = Input {
+            source: Source {
+                address,
+                lane: datagram.header.lane,
+                is_unbundled: flags.contains(DatagramFlags::UNBUNDLED),
+                is_relayable: flags.contains(DatagramFlags::ANYCAST) && !is_relayed,
+            },
+            sender: self.authenticate(address, &datagram),
+            reply_budget: bytes.len() - HEADER_LENGTH,
+            needs_relay: false,
+        };
+        let is_unverified = matches!(input.sender, Sender::Unverified);
+        if is_unverified && self.relay_datagram(&input.source, bytes) {
+            return;
+        }
+        for frame in datagram.iter_frames() {
+            let result = match frame {
+                Ok(Frame::Relay { .. }) if is_relayed => Err(DropReason::UnexpectedFrame),
+                Ok(frame) => self.handle_frame(&mut input, frame),
+                Err(error) => Err(error.into()),
+            };
+            if let Err(reason) = result {
+                self.state.counters.count_drop(reason);
+            }
+        }
+        // The tag covers the whole datagram, so its other frames are handled twice, as if duplicated.
+        if input.needs_relay {
+            self.relay_datagram(&input.source, bytes);
+        }
+    }
+
+    #[inline]
+    fn authenticate(&self, address: SocketAddr, datagram: &Datagram<'_>) -> Sender<'a> {
+        let Some(trailer) = datagram.trailer else {
+            return Sender::Anonymous;
+        };
+        let snapshot = self.snapshot;
+        if !trailer.endpoint_id.is_inside() && snapshot.policy.peer_signer.key.verify(datagram) {
+            return Sender::Gateway;
+        }
+        (snapshot.directory.get(trailer.endpoint_id))
+            .filter(|endpoint| {
+                endpoint.get_incarnation() == trailer.incarnation
+                    && endpoint.address == address
+                    && !endpoint.is_departed
+                    && endpoint.credential.endpoint_key.verify(datagram)
+            })
+            .map_or(Sender::Unverified, Sender::Inside)
+    }
+
+    #[inline]
+    fn handle_frame(&mut self, input: &mut Input<'a>, frame: Frame<'_>) -> Result<(), DropReason> {
+        match frame {
+            Frame::Packet { packet } => self.handle_packet(&input.source, packet),
+            Frame::Open {
+                retransmission_count,
+                cookie,
+                padding,
+                packet,
+            } => self.handle_open(input, retransmission_count, cookie, padding, packet),
+            Frame::Accept { backup, packet, .. } => self.handle_accept(input, backup, packet),
+            Frame::Reject {
+                reason,
+                attempt,
+                is_validated,
+                free_port,
+                backup,
+                packet,
+            } => {
+                let rejection = Rejection {
+                    reason,
+                    attempt,
+                    is_validated,
+                    free_port,
+                };
+                self.handle_reject(input, rejection, backup, packet)
+            }
+            Frame::Backup { backup } => self.handle_backup(input, backup),
+            Frame::Deny {
+                session_id,
+                peer_id,
+                reason,
+            } => self.handle_deny(input, session_id, peer_id, reason),
+            Frame::Reseal { backup } => self.handle_reseal(input, backup),
+            Frame::Probe { token, .. } => self.handle_probe(input, token),
+            Frame::ListRequest { token, offset, .. } => {
+                self.handle_list_request(input, token, offset)
+            }
+            Frame::Relay { source, datagram } => match input.sender {
+                Sender::Gateway => {
+                    self.handle_datagram(source, datagram, true);
+                    Ok(())
+                }
+                _ => Err(DropReason::Unauthenticated),
+            },
+            _ => Err(DropReason::UnexpectedFrame),
+        }
+    }
+}

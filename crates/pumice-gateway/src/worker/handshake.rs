@@ -1,0 +1,384 @@
+//! Opens flows without keeping state: each step carries the sealed record.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::codec::Padding;
+use pumice_wire::{
+    Backup, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet,
+    PacketBuilder, RefuseReason, RejectReason, Route, SegmentHeader, SessionId, SessionOption,
+    TcpFlags, Tuple, get_max_segment_size,
+};
+
+use super::Turn;
+use super::dispatch::{Input, Sender};
+use super::placement::Failure;
+use crate::record::{Record, Side};
+use crate::{DropReason, Event, Locator, Session};
+
+/// From this retransmission on, a SYN gets an independent choice of backend.
+const REPICK_RETRANSMISSION_COUNT: u8 = 2;
+/// The retries after conflicts, beside one for each public address.
+const MAX_CONFLICT_RETRIES: usize = 16;
+/// No other backend is tried after this many rejections.
+const MAX_BACKEND_RETRIES: u8 = 8;
+/// How long a backend's request for cookies holds without being repeated.
+const COOKIE_DURATION: Duration = Duration::from_secs(1);
+/// An IPv6 SYN with every supported option.
+const MAX_SYN_LENGTH: usize = 88;
+
+/// The fields of a `Reject` frame.
+pub(super) struct Rejection {
+    pub reason: RejectReason,
+    pub attempt: u8,
+    pub is_validated: bool,
+    pub free_port: u16,
+}
+
+/// A SYN on its way to an acceptor.
+struct Offer<'a> {
+    /// Its session id is not set yet.
+    record: Record,
+    header: SegmentHeader,
+    opener_route: Route<'a>,
+    attempt: u8,
+    is_validated: bool,
+}
+
+impl<'a> Turn<'a> {
+    pub(super) fn handle_open(
+        &mut self,
+        input: &mut Input<'a>,
+        retransmission_count: u8,
+        cookie: u64,
+        padding: Padding,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
+        let (opener_route, opener_counter) = match input.sender {
+            Sender::Inside(endpoint) => (self.get_inside_route(endpoint), endpoint.counter),
+            _ => (
+                self.get_outside_route(input.source.address, input.source.is_unbundled),
+                0,
+            ),
+        };
+        let Ok(option) = packet.get_session_option() else {
+            self.send_refusal(&opener_route, Nonce(0), RefuseReason::MissingOption);
+            return Ok(());
+        };
+        let is_inside = opener_route.signer.is_some();
+        if matches!(input.sender, Sender::Anonymous)
+            && bytes.len() + usize::from(padding.0) < MIN_OUTSIDE_OPEN_LENGTH
+        {
+            return Err(DropReason::InsufficientPadding);
+        }
+        let nonce = Nonce(option.session_id.0);
+        let salt = match retransmission_count {
+            0..REPICK_RETRANSMISSION_COUNT => 0,
+            count => count.into(),
+        };
+        let result = self
+            .admit_opener(input, packet.tuple, option)
+            .and_then(|opener| {
+                let placement = self.place_flow(packet.tuple, opener, salt, None)?;
+                let is_validated = is_inside
+                    || cookie != 0 && cookie == self.compute_cookie(input.source.address, nonce);
+                let needs_cookie = !is_validated
+                    && (placement.backend)
+                        .is_some_and(|backend| self.now < backend.cookie_required_until.load());
+                if needs_cookie {
+                    self.send_cookie(&opener_route, nonce);
+                    return Ok(());
+                }
+                let policy = &self.snapshot.policy;
+                let hash = policy.placement_hasher.hash(&(packet.tuple, nonce));
+                let public_address = (policy.pick_public_address(packet.tuple.source.ip, hash))
+                    .ok_or(Failure::Refused(RefuseReason::PortsExhausted))?;
+                let session = Session {
+                    session_id: SessionId::default(),
+                    opener_tuple: packet.tuple,
+                    public_tuple: Tuple {
+                        source: public_address,
+                        destination: placement.address,
+                    },
+                    opener,
+                    acceptor: placement.locator,
+                    is_unbundled: !opener_route.is_bundled,
+                };
+                let counters = [
+                    opener_counter,
+                    placement.backend.map_or(0, |backend| backend.counter),
+                ];
+                let record = Record {
+                    session,
+                    nonce,
+                    counters,
+                };
+                self.send_offer(Offer {
+                    record,
+                    header,
+                    opener_route,
+                    attempt: 0,
+                    is_validated,
+                })
+            });
+        if let Err(failure) = result {
+            self.report_failure(input, &opener_route, nonce, failure);
+        }
+        Ok(())
+    }
+
+    /// The locator of the sender of a SYN, if it may open a flow with `tuple` now.
+    fn admit_opener(
+        &self,
+        input: &Input<'_>,
+        tuple: Tuple,
+        option: SessionOption,
+    ) -> Result<Locator, Failure> {
+        let opener = input.get_locator().or(Err(Failure::Unreachable))?;
+        let mut is_permitted = option.endpoint_id == opener.get_endpoint_id();
+        if let Sender::Inside(endpoint) = input.sender {
+            if !endpoint.is_leased(self.now) {
+                return Err(Failure::Unreachable);
+            }
+            let own_address = endpoint.credential.claims.get_address_for(tuple.source.ip);
+            is_permitted &= own_address == Some(tuple.source.ip);
+        }
+        if !is_permitted {
+            return Err(Failure::Refused(RefuseReason::Forbidden));
+        }
+        if self.state.is_overloaded || self.state.recoveries.is_nearly_full() {
+            return Err(Failure::Refused(RefuseReason::Overloaded));
+        }
+        Ok(opener)
+    }
+
+    pub(super) fn handle_accept(
+        &mut self,
+        input: &mut Input<'a>,
+        backup: Backup<'_>,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN | TcpFlags::ACK)?;
+        let (record, opener_route) = self.verify_answer(input, backup, packet.tuple.reverse())?;
+        let session = &record.session;
+        let option = create_option(session, Side::Acceptor);
+        if packet.get_session_option()? != option {
+            return Err(DropReason::RecordMismatch);
+        }
+        self.cache_session(session);
+        let mut buffer = [0; MAX_SYN_LENGTH];
+        let packet = write_syn(&mut buffer, session.opener_tuple.reverse(), option, &header);
+        self.send_frame(
+            &opener_route,
+            &Frame::Accept {
+                nonce: record.nonce,
+                backup,
+                packet,
+            },
+        );
+        self.count_event(Event::AcceptForwarded);
+        Ok(())
+    }
+
+    pub(super) fn handle_reject(
+        &mut self,
+        input: &mut Input<'a>,
+        rejection: Rejection,
+        backup: Backup<'_>,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
+        let (mut record, opener_route) = self.verify_answer(input, backup, packet.tuple)?;
+        if let (RejectReason::CookieRequired, Sender::Inside(backend), Locator::Outside(_)) =
+            (rejection.reason, input.sender, record.session.opener)
+        {
+            backend
+                .cookie_required_until
+                .advance(self.now + COOKIE_DURATION);
+            self.send_cookie(&opener_route, record.nonce);
+            return Ok(());
+        }
+        let result = self.revise_record(&mut record, &rejection).and_then(|()| {
+            let (attempt, is_validated) = (rejection.attempt + 1, rejection.is_validated);
+            self.send_offer(Offer {
+                record,
+                header,
+                opener_route,
+                attempt,
+                is_validated,
+            })
+        });
+        if let Err(failure) = result {
+            self.report_failure(input, &opener_route, record.nonce, failure);
+        }
+        Ok(())
+    }
+
+    /// Changes the public address or the backend of a rejected `record`, unless the attempts are
+    /// used up. Success implies that `rejection.attempt` is below 255.
+    fn revise_record(&mut self, record: &mut Record, rejection: &Rejection) -> Result<(), Failure> {
+        let session = &mut record.session;
+        if rejection.reason == RejectReason::Conflict {
+            let taken = session.public_tuple.source;
+            let address_count = self.snapshot.policy.get_public_addresses(taken.ip).len();
+            let retry_limit = (MAX_CONFLICT_RETRIES + address_count).min(u8::MAX.into());
+            session.public_tuple.source = (self
+                .find_next_public_address(taken, rejection.free_port))
+            .filter(|_| usize::from(rejection.attempt) < retry_limit)
+            .ok_or(Failure::Refused(RefuseReason::PortsExhausted))?;
+            self.count_event(Event::ConflictRetried);
+            return Ok(());
+        }
+        let refusal = Failure::Refused(match rejection.reason {
+            RejectReason::NotListening => RefuseReason::NotListening,
+            _ => RefuseReason::Overloaded,
+        });
+        // Distinct from the salts of retransmissions.
+        let salt = 0x100 + u16::from(rejection.attempt);
+        let rejecting_id = Some(session.acceptor.get_endpoint_id());
+        let placement = (self
+            .place_flow(session.opener_tuple, session.opener, salt, rejecting_id)
+            .ok())
+        .filter(|_| rejection.attempt < MAX_BACKEND_RETRIES)
+        .ok_or(refusal)?;
+        record.counters[Side::Acceptor as usize] = placement.backend.ok_or(refusal)?.counter;
+        session.acceptor = placement.locator;
+        session.public_tuple.destination = placement.address;
+        self.count_event(Event::BackendRetried);
+        Ok(())
+    }
+
+    /// Opens the backup that an acceptor returned about `public_tuple`, and finds the opener.
+    fn verify_answer(
+        &self,
+        input: &mut Input<'a>,
+        backup: Backup<'_>,
+        public_tuple: Tuple,
+    ) -> Result<(Record, Route<'a>), DropReason> {
+        let sender = input.get_locator()?;
+        let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
+        let record = self.snapshot.policy.sealer.open(&contents)?;
+        if record.session.acceptor != sender || record.session.public_tuple != public_tuple {
+            return Err(DropReason::RecordMismatch);
+        }
+        let opener_route = self.find_route(&record.session, Side::Opener);
+        input.needs_relay |= opener_route.is_none();
+        Ok((record, opener_route.ok_or(DropReason::ReceiverUnreachable)?))
+    }
+
+    fn send_offer(&mut self, mut offer: Offer<'_>) -> Result<(), Failure> {
+        let policy = &self.snapshot.policy;
+        offer.record.session.session_id = policy.sealer.compute_session_id(&offer.record);
+        let session = &offer.record.session;
+        let route = self
+            .find_route(session, Side::Acceptor)
+            .ok_or(Failure::Unreachable)?;
+        let (mut backup_buffer, mut packet_buffer) = ([0; MAX_BACKUP_LENGTH], [0; MAX_SYN_LENGTH]);
+        let option = create_option(session, Side::Opener);
+        let frame = Frame::Syn {
+            attempt: offer.attempt,
+            is_validated: offer.is_validated,
+            port_range: policy.settings.public_ports.clone().into_inner(),
+            origin: route.signer.map(|_| Origin {
+                client: session.opener_tuple.source,
+                service: session.opener_tuple.destination,
+                underlay: offer.opener_route.address,
+            }),
+            backup: policy.sealer.seal(&offer.record, &mut backup_buffer),
+            packet: write_syn(
+                &mut packet_buffer,
+                session.public_tuple,
+                option,
+                &offer.header,
+            ),
+        };
+        self.send_frame(&route, &frame);
+        self.count_event(Event::SynForwarded);
+        Ok(())
+    }
+
+    fn report_failure(
+        &mut self,
+        input: &mut Input<'_>,
+        route: &Route<'_>,
+        nonce: Nonce,
+        failure: Failure,
+    ) {
+        match failure {
+            Failure::Refused(reason) => self.send_refusal(route, nonce, reason),
+            Failure::Unreachable if self.find_relay(&input.source).is_some() => {
+                input.needs_relay = true
+            }
+            Failure::Unreachable => {
+                self.count_event(Event::OpenRedirected);
+                self.send_frame(
+                    route,
+                    &Frame::Unreachable {
+                        session_id: SessionId(nonce.0),
+                    },
+                );
+            }
+        }
+    }
+
+    fn send_refusal(&mut self, route: &Route<'_>, nonce: Nonce, reason: RefuseReason) {
+        self.state.counters.count_refusal(reason);
+        self.send_frame(route, &Frame::Refuse { nonce, reason });
+    }
+
+    /// Never 0. It has no time in it, so it is valid on every gateway, but only for one SYN.
+    fn compute_cookie(&self, address: SocketAddr, nonce: Nonce) -> u64 {
+        self.snapshot.policy.cookie_hasher.hash(&(address, nonce)) | 1
+    }
+
+    fn send_cookie(&mut self, route: &Route<'_>, nonce: Nonce) {
+        let cookie = self.compute_cookie(route.address, nonce);
+        self.send_frame(route, &Frame::Cookie { nonce, cookie });
+        self.count_event(Event::CookieSent);
+    }
+
+    /// Parses a SYN or SYN-ACK and clamps its MSS. The checksums are verified because the packet
+    /// is written anew.
+    fn parse_syn<'p>(
+        &self,
+        bytes: &'p [u8],
+        expected_flags: TcpFlags,
+    ) -> Result<(Packet<'p>, SegmentHeader), DropReason> {
+        let packet = Packet::parse(bytes)?;
+        packet.verify_checksums()?;
+        let mut header = packet.parse_header()?;
+        if header.flags.difference(TcpFlags::PSH) != expected_flags {
+            return Err(DropReason::UnexpectedFlags);
+        }
+        let limit =
+            get_max_segment_size(self.state.config.path_mtu, packet.tuple.source.ip.is_ipv4());
+        header.max_segment_size = header.max_segment_size.map(|size| size.min(limit));
+        Ok((packet, header))
+    }
+}
+
+fn create_option(session: &Session, sender: Side) -> SessionOption {
+    SessionOption {
+        endpoint_id: session.get_locator(sender).get_endpoint_id(),
+        session_id: session.session_id,
+    }
+}
+
+/// Writes a SYN or SYN-ACK without payload, which keeps every reply shorter than an `Open`.
+fn write_syn<'b>(
+    buffer: &'b mut [u8; MAX_SYN_LENGTH],
+    tuple: Tuple,
+    option: SessionOption,
+    header: &SegmentHeader,
+) -> &'b [u8] {
+    let builder = PacketBuilder {
+        tuple,
+        session: Some(option),
+        header,
+        payload: [&[], &[]],
+    };
+    let packet = &mut buffer[..builder.get_length()];
+    builder.write(packet);
+    packet
+}

@@ -1,0 +1,248 @@
+//! The recovery outcome table: what follows from the cache, the directory and the answers so far.
+
+use std::sync::atomic::Ordering;
+
+use pumice_wire::codec::Field;
+use pumice_wire::{
+    DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, PACKET_FRAME_TYPE,
+    Packet, ResetCause,
+};
+
+use super::Turn;
+use super::forwarding::{Obstacle, Translation, get_usage};
+use crate::directory::Endpoint;
+use crate::record::PacketKey;
+use crate::recovery::{Generation, HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy};
+use crate::session_cache::Usage;
+use crate::{DropReason, Event, Locator};
+
+impl<'a> Turn<'a> {
+    /// Takes the next step of a recovery, which then has ended or has a timer. It runs when the
+    /// recovery starts, learns something, leaves a queue or times out.
+    pub(super) fn advance_recovery(&mut self, id: RecoveryId) {
+        let Some(&mut recovery) = self.state.recoveries.get_mut(id) else {
+            return;
+        };
+        let holder = self.find_holder(&recovery.purpose, &recovery.source);
+        let Purpose::Forward(key) = recovery.purpose else {
+            return self.wait_for_holder(id, &recovery, holder);
+        };
+        if self.snapshot.policy.is_revoked(key.peer_id) {
+            return self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
+        }
+        let cached = self.touch_session(&key, Usage::Open);
+        let cached_receiver =
+            cached.map(|(session, side)| session.get_locator(side.get_opposite()));
+        let departed_holder = holder.filter(|holder| holder.is_departed && key.peer_id.is_inside());
+        match (recovery.holder_answer, departed_holder) {
+            (Some(HolderAnswer::Unknown(denier)), _) => {
+                return self.weigh_evidence(
+                    id,
+                    &recovery,
+                    cached_receiver,
+                    denier,
+                    ResetCause::Denied,
+                );
+            }
+            (_, Some(holder)) => {
+                let departed = Generation {
+                    incarnation: holder.get_incarnation(),
+                    counter: holder.counter,
+                };
+                return self.weigh_evidence(
+                    id,
+                    &recovery,
+                    cached_receiver,
+                    departed,
+                    ResetCause::PeerDeparted,
+                );
+            }
+            _ => {}
+        }
+        if let Some((session, sender)) = cached {
+            return match self.find_translation(&session, sender, recovery.source.address) {
+                Ok(translation) => self.release_packets(id, &key, &translation),
+                Err(Obstacle::WrongSource) => self.abandon_recovery(id, DropReason::RecordMismatch),
+                Err(Obstacle::UnknownSender) => self.wait_briefly(id, Event::EndpointUnknown),
+                Err(Obstacle::UnreachableReceiver) => self.wait_for_holder(id, &recovery, holder),
+            };
+        }
+        // The answer of a process that has since been replaced says nothing about its successor.
+        let damaged_holder = holder.filter(|holder| {
+            recovery.holder_answer == Some(HolderAnswer::Damaged(holder.get_incarnation()))
+        });
+        match damaged_holder {
+            Some(_) if !key.peer_id.is_inside() => {
+                self.reset_sender(id, Event::BackupLost, ResetCause::BackupLost)
+            }
+            Some(holder) if recovery.sender_copy == Some(SenderCopy::Unverifiable) => {
+                self.send_reset(
+                    &self.get_inside_route(holder),
+                    key.session_id,
+                    ResetCause::BackupLost,
+                );
+                self.reset_sender(id, Event::BackupLost, ResetCause::BackupLost);
+            }
+            Some(_) => self.wait_for_sender(id, &recovery),
+            None => self.wait_for_holder(id, &recovery, holder),
+        }
+    }
+
+    /// `absent` is a process of the holder that does not have the session, for `cause`. That is
+    /// evidence against a record that names it. Only a process that answered, and so is running,
+    /// is also evidence against the other ones: a departed one may have a successor that this
+    /// gateway has not seen, with any counter.
+    fn weigh_evidence(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        cached_receiver: Option<Locator>,
+        absent: Generation,
+        cause: ResetCause,
+    ) {
+        let holder_id = recovery.purpose.get_peer_id();
+        let absent_locator = Locator::Inside {
+            endpoint_id: holder_id,
+            incarnation: absent.incarnation,
+        };
+        let is_named = cached_receiver == Some(absent_locator)
+            || matches!(recovery.sender_copy, Some(SenderCopy::Verified(named)) if named.incarnation == absent.incarnation);
+        match recovery.sender_copy {
+            _ if is_named && cause == ResetCause::Denied => {
+                self.reset_sender(id, Event::SessionDenied, cause)
+            }
+            None if !is_named => self.wait_for_sender(id, recovery),
+            _ if !is_named && cause == ResetCause::PeerDeparted => {
+                self.give_up(id, Event::DirectoryBehind)
+            }
+            Some(SenderCopy::Verified(named)) if !is_named && named.counter >= absent.counter => {
+                if let Some(holder) = self.snapshot.directory.get(holder_id)
+                    && holder.get_locator() == absent_locator
+                {
+                    holder
+                        .required_counter
+                        .fetch_max(named.counter.saturating_add(1), Ordering::Relaxed);
+                }
+                self.give_up(id, Event::DirectoryBehind);
+            }
+            _ => self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted),
+        }
+    }
+
+    fn wait_for_holder(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        holder: Option<&'a Endpoint>,
+    ) {
+        match holder {
+            _ if recovery.is_key_unknown => self.wait_briefly(id, Event::KeyNotKnownYet),
+            Some(holder) if holder.is_leased(self.now) => self.ask_holder(id, recovery, holder),
+            Some(_) => self.wait_briefly(id, Event::LeaseLapsed),
+            None => self.wait_briefly(id, Event::EndpointUnknown),
+        }
+    }
+
+    fn wait_for_sender(&mut self, id: RecoveryId, recovery: &Recovery) {
+        if recovery.is_key_unknown {
+            self.wait_briefly(id, Event::KeyNotKnownYet);
+        } else {
+            self.ask_sender(id, recovery);
+        }
+    }
+
+    /// Ends a recovery and passes each held packet, after `prefix_length` spare bytes, to `handle`.
+    fn finish_recovery(
+        &mut self,
+        id: RecoveryId,
+        prefix_length: usize,
+        mut handle: impl FnMut(&mut Self, &Recovery, &mut [u8]),
+    ) -> Option<Recovery> {
+        let mut recovery = self.state.recoveries.remove(self.now, id)?;
+        let mut buffer = std::mem::take(&mut self.state.packet_buffer);
+        buffer.resize(prefix_length, 0);
+        while self.state.recoveries.pop_packet(&mut recovery, &mut buffer) {
+            handle(self, &recovery, &mut buffer);
+            buffer.truncate(prefix_length);
+        }
+        self.state.packet_buffer = buffer;
+        Some(recovery)
+    }
+
+    fn release_packets(&mut self, id: RecoveryId, key: &PacketKey, translation: &Translation<'_>) {
+        let recovery = self.finish_recovery(id, 0, |turn, _, bytes| {
+            turn.forward_packet(translation, bytes);
+            if Packet::parse(bytes)
+                .is_ok_and(|packet| get_usage(packet.get_flags()) == Usage::Closing)
+            {
+                turn.touch_session(key, Usage::Closing);
+            }
+        });
+        if let Some(recovery) = recovery {
+            self.count_event(Event::SessionRecovered);
+            let latency = self.now - recovery.started_at;
+            self.state
+                .recovery_latency
+                .saturating_record(latency.as_micros() as u64);
+        }
+    }
+
+    fn drop_packets(&mut self, id: RecoveryId, reason: DropReason) -> Option<Recovery> {
+        self.finish_recovery(id, 0, |turn, _, _| turn.state.counters.count_drop(reason))
+    }
+
+    /// Ends a recovery without an answer to its source.
+    pub(super) fn abandon_recovery(&mut self, id: RecoveryId, reason: DropReason) {
+        self.drop_packets(id, reason);
+    }
+
+    pub(super) fn reset_sender(&mut self, id: RecoveryId, event: Event, cause: ResetCause) {
+        let Some(recovery) = self.drop_packets(id, DropReason::RecoveryFailed) else {
+            return;
+        };
+        self.count_event(event);
+        if let Purpose::Forward(key) = recovery.purpose {
+            self.touch_session(&key, Usage::Closing);
+            if recovery.expects_answer {
+                self.send_reset(
+                    &self.get_source_route(&recovery.source),
+                    key.session_id,
+                    cause,
+                );
+            }
+        }
+    }
+
+    /// Ends a recovery without evidence: relays its packets, or tells the sender to go elsewhere.
+    pub(super) fn give_up(&mut self, id: RecoveryId, event: Event) {
+        let mut is_relayed = false;
+        let prefix_length = HEADER_LENGTH + FRAME_HEADER_LENGTH;
+        let recovery = self.finish_recovery(id, prefix_length, |turn, recovery, datagram| {
+            let source = &recovery.source;
+            let mut flags = DatagramFlags::ANYCAST;
+            flags.set(DatagramFlags::UNBUNDLED, source.is_unbundled);
+            let header = DatagramHeader {
+                flags,
+                lane: source.lane,
+                lane_count: 0,
+            };
+            let frame_header = (PACKET_FRAME_TYPE, (datagram.len() - prefix_length) as u16);
+            (header.to_bytes(), frame_header).write(&mut &mut *datagram);
+            is_relayed = turn.relay_datagram(source, datagram);
+            if !is_relayed {
+                turn.state.counters.count_drop(DropReason::RecoveryFailed);
+            }
+        });
+        let Some(recovery) = recovery else { return };
+        self.count_event(event);
+        if recovery.expects_answer && !is_relayed {
+            let route = self.get_source_route(&recovery.source);
+            self.send_frame(
+                &route,
+                &Frame::Unreachable {
+                    session_id: recovery.purpose.get_session_id(),
+                },
+            );
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Picks the acceptor and the public address of a new flow, as a function of its SYN.
+
+use pumice_wire::{EndpointId, GatewayState, InnerAddress, RefuseReason, Tuple};
+
+use super::Turn;
+use crate::Locator;
+use crate::balancer::Backend;
+use crate::directory::Endpoint;
+use crate::snapshot::BalancerKey;
+
+/// The acceptor of a new flow.
+pub(super) struct Placement<'a> {
+    pub locator: Locator,
+    pub address: InnerAddress,
+    /// Absent for an outside acceptor.
+    pub backend: Option<&'a Endpoint>,
+}
+
+/// Why a SYN goes to no acceptor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// Every gateway would say the same.
+    Refused(RefuseReason),
+    /// Another gateway may know more.
+    Unreachable,
+}
+
+impl<'a> Turn<'a> {
+    /// Picks the acceptor for `opener_tuple`. Another `salt` gives an independent choice.
+    pub(super) fn place_flow(
+        &self,
+        opener_tuple: Tuple,
+        opener: Locator,
+        salt: u16,
+        excluded_id: Option<EndpointId>,
+    ) -> Result<Placement<'a>, Failure> {
+        let (snapshot, destination) = (self.snapshot, opener_tuple.destination);
+        let Some(service_id) = snapshot.policy.find_service(destination) else {
+            let underlay = (snapshot.policy.find_route(destination.ip))
+                .filter(|_| opener.get_endpoint_id().is_inside())
+                .ok_or(Failure::Refused(RefuseReason::NoRoute))?;
+            return Ok(Placement {
+                locator: Locator::Outside(underlay),
+                address: destination,
+                backend: None,
+            });
+        };
+        let is_ipv4 = destination.ip.is_ipv4();
+        let Some(balancer) = snapshot.balancers.get(&BalancerKey {
+            service_id,
+            is_ipv4,
+        }) else {
+            let is_directory_complete =
+                snapshot.state == GatewayState::Ready && self.now >= snapshot.first_lease_end;
+            return Err(match is_directory_complete {
+                true => Failure::Refused(RefuseReason::NoBackend),
+                false => Failure::Unreachable,
+            });
+        };
+        let flow_hash = snapshot.policy.placement_hasher.hash(&(opener_tuple, salt));
+        let pick_backend = |allows_overdue: bool| {
+            balancer.pick(flow_hash, |backend: &Backend| {
+                let endpoint = snapshot
+                    .directory
+                    .get_leased(self.now, backend.endpoint_id)?;
+                let is_usable = excluded_id != Some(backend.endpoint_id)
+                    && (allows_overdue || self.now < endpoint.overdue_at.load());
+                let ip = endpoint.credential.claims.get_address_for(destination.ip)?;
+                is_usable.then_some(Placement {
+                    locator: endpoint.get_locator(),
+                    address: InnerAddress {
+                        ip,
+                        port: backend.port,
+                    },
+                    backend: Some(endpoint),
+                })
+            })
+        };
+        pick_backend(false)
+            .or_else(|| pick_backend(true))
+            .ok_or(Failure::Unreachable)
+    }
+
+    /// The public address to try after `taken` conflicted, given the acceptor's `free_port`.
+    pub(super) fn find_next_public_address(
+        &self,
+        taken: InnerAddress,
+        free_port: u16,
+    ) -> Option<InnerAddress> {
+        let policy = &self.snapshot.policy;
+        if policy.settings.public_ports.contains(&free_port) {
+            return Some(InnerAddress {
+                port: free_port,
+                ..taken
+            });
+        }
+        let addresses = policy.get_public_addresses(taken.ip);
+        let next_index = addresses.partition_point(|&ip| ip <= taken.ip);
+        let ip = *addresses.get(next_index).or(addresses.first())?;
+        (ip != taken.ip).then_some(InnerAddress { ip, ..taken })
+    }
+}

@@ -1,0 +1,116 @@
+//! Helps senders to find a gateway: probes, the gateway list and relaying.
+
+use pumice_wire::{
+    DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, GatewayState, HEADER_LENGTH, Route,
+    get_datagram_limit,
+};
+
+use super::Turn;
+use super::dispatch::Input;
+use crate::recovery::Source;
+use crate::{DropReason, Event};
+
+/// A `List` frame without entries.
+const EMPTY_LIST_LENGTH: usize = FRAME_HEADER_LENGTH + 8 + 8 + 2 + 2;
+/// Leaves room for the relay's own header in the largest UDP payload.
+const MAX_RELAYED_LENGTH: usize = 65_000;
+
+impl<'a> Turn<'a> {
+    pub(super) fn handle_probe(
+        &mut self,
+        input: &mut Input<'_>,
+        token: u64,
+    ) -> Result<(), DropReason> {
+        let list_version = self.snapshot.gateway_list.version;
+        self.send_bounded_reply(
+            input,
+            &Frame::ProbeReply {
+                token,
+                list_version,
+            },
+        )
+    }
+
+    pub(super) fn handle_list_request(
+        &mut self,
+        input: &mut Input<'_>,
+        token: u64,
+        offset: u16,
+    ) -> Result<(), DropReason> {
+        let list = &self.snapshot.gateway_list;
+        let frame_limit = get_datagram_limit(self.state.config.path_mtu) - HEADER_LENGTH;
+        let max_length = input
+            .reply_budget
+            .min(frame_limit)
+            .saturating_sub(EMPTY_LIST_LENGTH);
+        let frame = Frame::List {
+            token,
+            list_version: list.version,
+            total_count: list.gateways.len() as u16,
+            offset,
+            entries: list.get_page(offset.into(), max_length),
+        };
+        self.send_bounded_reply(input, &frame)
+    }
+
+    /// Sends `frame` if the replies to this datagram stay no longer than it.
+    fn send_bounded_reply(
+        &mut self,
+        input: &mut Input<'_>,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        let remainder = (input.reply_budget)
+            .checked_sub(FRAME_HEADER_LENGTH + frame.get_body_length())
+            .ok_or(DropReason::InsufficientPadding)?;
+        let route = self.get_outside_route(input.source.address, input.source.is_unbundled);
+        // A further reply may need a datagram header of its own.
+        input.reply_budget = remainder.saturating_sub(HEADER_LENGTH);
+        self.send_frame(&route, frame);
+        Ok(())
+    }
+
+    /// The route to a ready peer, if `source` cannot choose another gateway itself. The choice
+    /// changes with time, so that a retransmission may avoid a peer that cannot help either.
+    pub(super) fn find_relay(&self, source: &Source) -> Option<Route<'a>> {
+        if !source.is_relayable {
+            return None;
+        }
+        let (snapshot, own_address) = (self.snapshot, self.state.config.data_address);
+        let mut peers = (snapshot.gateway_list.gateways.iter())
+            .filter(|peer| peer.state == GatewayState::Ready && peer.data_address != own_address);
+        let hash = snapshot
+            .policy
+            .placement_hasher
+            .hash(&(source.address, self.now.as_millis() / 64));
+        let index = (hash as usize).checked_rem(peers.clone().count())?;
+        Some(Route {
+            address: peers.nth(index)?.data_address,
+            header: DatagramHeader {
+                flags: DatagramFlags::PRIORITY,
+                lane: source.lane,
+                lane_count: 0,
+            },
+            is_bundled: true,
+            signer: Some(&snapshot.policy.peer_signer),
+        })
+    }
+
+    /// Passes `datagram` to a peer if [`Self::find_relay`] finds one. Returns whether it did.
+    pub(super) fn relay_datagram(&mut self, source: &Source, datagram: &[u8]) -> bool {
+        let Some(route) = self
+            .find_relay(source)
+            .filter(|_| datagram.len() <= MAX_RELAYED_LENGTH)
+        else {
+            return false;
+        };
+        self.send_frame(
+            &route,
+            &Frame::Relay {
+                source: source.address,
+                datagram,
+            },
+        );
+        self.count_event(Event::DatagramRelayed);
+        true
+    }
+}
