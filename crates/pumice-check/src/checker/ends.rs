@@ -97,6 +97,7 @@ impl Checker<'_> {
             self.count_reset(end);
         } else if loss.kind == LossKind::Damage
             && record.sweep == Sweep::NotSwept
+            && record.completed_exchanges > 0
             && self.is_sweep_missing(end)
             && !self.has_long_outage(end)
         {
@@ -170,6 +171,9 @@ impl Checker<'_> {
     /// An opener names its flow as soon as it is established. So a connection that stayed anonymous
     /// is a second session of some flow, unless a fault silenced an opener or stopped the acceptor.
     pub(super) fn check_unidentified_end(&mut self, record: &EndRecord) {
+        if record.mismatch_count > 0 {
+            return self.report_unknown_flow(record);
+        }
         let window = record.opened_at.saturating_sub(self.user_timeout)..record.ended_at + SECOND;
         let has_cause = record.outcome == Outcome::Provisional
             || self

@@ -1,11 +1,13 @@
 //! How much of the scheduled load was offered and accepted, which decides `valid`.
 
+use std::collections::BTreeSet;
+
 use super::Checker;
 use super::faults::FaultIndex;
 use super::losses::JudgedEnd;
 use crate::{
-    Burst, Direction, ExchangeKind, ExchangeRecord, FlowId, Micros, NEVER, Operation, Outcome,
-    Role, SECOND, Schedule, Summary,
+    Action, Burst, Direction, ExchangeKind, ExchangeRecord, FlowId, Micros, NEVER, Operation,
+    Outcome, Role, RunLog, SECOND, Schedule, Summary,
 };
 
 /// A killed process loses the records of its last second, and its flows need time to connect.
@@ -69,6 +71,7 @@ impl Checker<'_> {
         let mut scheduled_count = (self.bursts.iter())
             .filter(|UnconditionalBurst { at, burst }| {
                 burst.flows.contains(flow)
+                    && !self.schedule.get_class(flow).is_short()
                     && burst.initiator.get_side(flow) == record.side
                     && established_at < *at
                     && at + burst.over < live_limit
@@ -140,7 +143,36 @@ pub(crate) fn list_shortfalls(schedule: &Schedule, summary: &Summary) -> Vec<Str
             ));
         }
     }
+    shortfalls.extend(list_skipped_faults(schedule, &summary.log));
     shortfalls
+}
+
+/// A run that skipped a fault tested less than its scenario says. Actions that may have nothing to
+/// change, such as a second `kill` or a `resume`, need not be logged.
+fn list_skipped_faults(schedule: &Schedule, log: &RunLog) -> impl Iterator<Item = String> {
+    let get_required = |operation: &Operation| match *operation {
+        Operation::Process {
+            action:
+                action @ (Action::Kill | Action::Restart | Action::Move | Action::Replace | Action::Add),
+            target,
+        } => Some((action, target)),
+        _ => None,
+    };
+    let mut skipped: BTreeSet<_> = schedule
+        .events()
+        .iter()
+        .filter_map(|event| get_required(&event.operation))
+        .collect();
+    for logged in log
+        .faults
+        .iter()
+        .filter_map(|fault| get_required(&fault.operation))
+    {
+        skipped.remove(&logged);
+    }
+    (skipped.into_iter()).map(|(action, target)| {
+        format!("`{action}` of {target} is scheduled but not in the fault log")
+    })
 }
 
 /// Counts the flows of `class` whose opener was running.

@@ -260,8 +260,6 @@ fn validate_event(table: &Table, event: &Event, scenario: &Scenario) -> Validati
         format_args!("no class is named {name:?}"),
     )?;
     let flow_count = class.and_then(|class| class.count);
-    let cause = "a `rate` flow closes after one exchange, so it cannot burst";
-    table.require(flow_count.is_some() || !is_burst, "flows", cause)?;
     let flow_count = flow_count.unwrap_or(MAX_FLOWS_PER_CLASS);
     table.require_range("offset", event.offset, 0..=flow_count)?;
     // A burst that cannot find its count makes the run invalid; the scenario itself is accepted.

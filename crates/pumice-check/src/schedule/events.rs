@@ -170,28 +170,54 @@ impl Topology {
         let mut targets: Vec<_> = (patterns.iter())
             .filter_map(|pattern| Some(Target::new(pattern.role, pattern.index?)))
             .collect();
-        for &TargetPattern { role, .. } in patterns.iter().filter(|p| p.index.is_none()) {
-            let peers = self
-                .states
-                .range(Target::new(role, 0)..=Target::new(role, u32::MAX));
-            if action == Action::Add {
-                let taken = peers.map(|(target, _)| target).chain(&targets);
-                let last = taken.filter(|target| target.role == role).max();
-                targets.push(Target::new(
-                    role,
-                    last.map_or(0, |last| last.index.saturating_add(1)),
-                ));
-                continue;
-            }
-            let mut candidates = peers
-                .filter(|(target, state)| state.is_eligible(action) && !targets.contains(target));
-            let bits = draw_bits(self.seed, Purpose::AnyTarget, self.draw_count);
-            self.draw_count += 1;
-            let rank = scale_bits(bits, candidates.clone().count() as u64);
-            let drawn = candidates.nth(rank as usize).map(|(&target, _)| target);
-            targets.extend(drawn);
+        for pattern in patterns.iter().filter(|pattern| pattern.index.is_none()) {
+            targets.extend(self.draw_target(pattern.role, action, &targets));
         }
         targets
+    }
+
+    /// Draws uniformly among the targets of `role` that are eligible and not `taken`.
+    fn draw_target(&mut self, role: Role, action: Action, taken: &[Target]) -> Option<Target> {
+        let peers = self
+            .states
+            .range(Target::new(role, 0)..=Target::new(role, u32::MAX));
+        let last = peers.clone().next_back().map(|(target, _)| target);
+        let indices = last
+            .into_iter()
+            .chain(taken)
+            .filter(|target| target.role == role);
+        let index_limit = indices
+            .map(|target| target.index.saturating_add(1))
+            .max()
+            .unwrap_or(0);
+        if action == Action::Add {
+            return Some(Target::new(role, index_limit));
+        }
+        let mut draw_below = |bound: u64| {
+            self.draw_count += 1;
+            scale_bits(
+                draw_bits(self.seed, Purpose::AnyTarget, self.draw_count),
+                bound,
+            )
+        };
+        let is_candidate = |target: &Target| {
+            self.states
+                .get(target)
+                .is_some_and(|state| state.is_eligible(action))
+                && !taken.contains(target)
+        };
+        // Most targets are usually eligible, so a few direct draws avoid a scan of them all.
+        let mut attempts =
+            (0..16).map(|_| Target::new(role, draw_below(index_limit.into()) as u32));
+        attempts.find(is_candidate).or_else(|| {
+            let candidates: Vec<_> = peers
+                .map(|(&target, _)| target)
+                .filter(is_candidate)
+                .collect();
+            candidates
+                .get(draw_below(candidates.len() as u64) as usize)
+                .copied()
+        })
     }
 
     /// Applies `action` to `target`, or returns why it cannot be applied.

@@ -50,6 +50,21 @@ fn p1_fails_for_duplicated_bytes() {
 }
 
 #[test]
+fn p1_fails_for_a_corrupt_flow_name_even_beside_a_fault() {
+    let mut run = Run::new();
+    run.add_fault(Action::Pause, BACKEND, 0);
+    run.add_fault(Action::Resume, BACKEND, SECOND);
+    let accepted = *run.get_end(FLOW, Acceptor);
+    run.0.ends.push(EndRecord {
+        flow: None,
+        session: 999,
+        mismatch_count: 1,
+        ..accepted
+    });
+    run.assert_violations(&[P1]);
+}
+
+#[test]
 fn p1_fails_for_an_unfinished_exchange_or_a_late_sweep() {
     for (completed_at, expected) in [
         (None, &[P1][..]),

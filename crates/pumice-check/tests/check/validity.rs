@@ -78,6 +78,15 @@ fn flows_of_a_killed_client_are_not_required() {
 }
 
 #[test]
+fn scheduled_fault_must_be_logged() {
+    let kill = "[[events]]\nat = '5s'\naction = 'kill'\ntargets = ['gateway:0']";
+    let mut run = Run::from_scenario(&format!("{SCENARIO}{kill}"));
+    assert_invalid(&run.check_alone(), "`kill` of gateway:0");
+    run.add_stall(0);
+    assert!(run.check_alone().valid);
+}
+
+#[test]
 fn burst_must_find_its_count() {
     let burst =
         "[[events]]\nat = '5s'\naction = 'burst'\nflows = 'device'\ncount = 2\nvia = ['gateway:0']";
