@@ -7,7 +7,9 @@
 //! | `/status` | a [`Status`] as JSON |
 
 mod client;
+mod server;
 mod status;
 
 pub use client::{AdminError, fetch_json, fetch_status};
+pub(crate) use server::AdminServer;
 pub use status::Status;

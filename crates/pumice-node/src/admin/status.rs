@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use pumice_gateway::{Counters, Event};
+use pumice_io::{get_resource_usage, read_clock};
 use serde::{Deserialize, Serialize};
 
 use pumice_wire::{GatewayInfo, GatewayState};
 
-/// The state of one gateway. Counters count from its start, and lag by at most 10 ms.
+use crate::runtime::{ControlLoop, Node, RequestError, SocketCounters, WorkerLoop};
+
+/// The state of one gateway. Counters count from its start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The version of the program.
@@ -30,6 +34,120 @@ pub struct Status {
     pub packets_forwarded: u64,
     /// Every gateway that is not down, this one included.
     pub members: Vec<GatewayInfo>,
-    /// Every counter and gauge by name, summed over all threads.
+    /// Counters named `FAMILY.LABEL`, such as `event.cache_miss`, summed over all threads.
     pub counters: BTreeMap<String, u64>,
+    /// Current sizes of tables and queues, named and summed in the same way.
+    pub gauges: BTreeMap<String, u64>,
+}
+
+/// A family, a label and a value.
+type Sample = (&'static str, &'static str, u64);
+
+/// The values of one thread.
+struct Samples {
+    counters: Counters,
+    runtime_counters: Vec<Sample>,
+    gauges: Vec<Sample>,
+}
+
+pub(super) async fn collect_status(node: &Node) -> Result<Status, RequestError> {
+    let read_control = |control: &mut ControlLoop| {
+        let members = control.controller.get_gateways().to_vec();
+        (
+            control.controller.get_info(),
+            members,
+            sample_control(control),
+        )
+    };
+    let (info, members, control_samples) = node.control.call(read_control).await?;
+    let mut threads = node.call_workers(|state| sample_worker(state)).await?;
+    threads.push(control_samples);
+    let usage = get_resource_usage();
+    Ok(Status {
+        version: env!("CARGO_PKG_VERSION").into(),
+        state: info.state,
+        data_address: info.data_address,
+        control_address: info.control_address,
+        worker_count: node.workers.len(),
+        uptime_s: (read_clock() - node.start_time).as_secs_f64(),
+        cpu_s: usage.cpu_time.as_secs_f64(),
+        peak_rss_bytes: usage.peak_resident_bytes,
+        packets_forwarded: threads
+            .iter()
+            .map(|thread| thread.counters.get_event(Event::PacketForwarded))
+            .sum(),
+        members,
+        counters: sum_samples(threads.iter().flat_map(|thread| {
+            thread
+                .counters
+                .iter()
+                .chain(thread.runtime_counters.iter().copied())
+        })),
+        gauges: sum_samples(
+            threads
+                .iter()
+                .flat_map(|thread| thread.gauges.iter().copied()),
+        ),
+    })
+}
+
+fn sample_control(control: &ControlLoop) -> Samples {
+    let status = control.controller.get_status(read_clock());
+    let mut runtime_counters = sample_sockets("control_socket", control.get_socket_counters());
+    runtime_counters.push((
+        "membership",
+        "refused_messages",
+        control.refused_gossip_count,
+    ));
+    Samples {
+        counters: control.controller.get_counters().clone(),
+        runtime_counters,
+        gauges: vec![
+            ("directory", "endpoints", status.endpoint_count as u64),
+            (
+                "directory",
+                "leased_endpoints",
+                status.leased_endpoint_count as u64,
+            ),
+            (
+                "directory",
+                "departed_endpoints",
+                status.departed_endpoint_count as u64,
+            ),
+            ("membership", "gateways", status.gateway_count as u64),
+        ],
+    }
+}
+
+fn sample_worker(state: &WorkerLoop) -> Samples {
+    let gauges = state.worker.get_gauges();
+    Samples {
+        counters: state.worker.get_counters().clone(),
+        runtime_counters: sample_sockets("data_socket", state.get_socket_counters()),
+        gauges: vec![
+            ("cache", "flows", gauges.cached_flow_count as u64),
+            ("cache", "bytes", gauges.cache_bytes as u64),
+            ("recovery", "sessions", gauges.recovery_count as u64),
+            ("recovery", "held_packets", gauges.held_packet_count as u64),
+            ("recovery", "held_bytes", gauges.held_bytes as u64),
+            ("workers", "overloaded", state.is_overloaded().into()),
+        ],
+    }
+}
+
+fn sample_sockets(family: &'static str, counters: SocketCounters) -> Vec<Sample> {
+    vec![
+        (family, "received", counters.received_count),
+        (family, "sent", counters.sent_count),
+        (family, "send_failures", counters.send_failure_count),
+        (family, "receive_overflows", counters.overflow_count),
+    ]
+}
+
+fn sum_samples(samples: impl Iterator<Item = Sample>) -> BTreeMap<String, u64> {
+    let mut sums = BTreeMap::new();
+    for (family, label, value) in samples {
+        *sums.entry(format!("{family}.{label}")).or_default() += value;
+    }
+    sums
 }

@@ -1,6 +1,7 @@
 //! The gateway's configuration file. `docs/configuration.md` describes each key.
 
 mod addresses;
+mod settings;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -13,6 +14,7 @@ use pumice_config::{ConfigDuration, ConfigError, PortRange, load_toml, resolve_p
 use serde::{Deserialize, Serialize};
 
 pub use addresses::{AdminAddress, Prefix};
+pub use validate::parse_service_name;
 
 /// The file that `pumice init` writes.
 pub const CONFIG_TEMPLATE: &str = include_str!("template.toml");
@@ -75,7 +77,7 @@ pub struct PublicPoolConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ServiceConfig {
-    /// The name that credentials and status output use.
+    /// The name that credentials use. Entries with one name share their backends.
     pub name: String,
     /// The inner address (VIP) and port that clients connect to.
     pub address: SocketAddr,

@@ -1,13 +1,21 @@
 //! Parsing and validation of configuration files.
 
-use pumice_config::parse_toml;
+use pumice_config::{ExistingFile, parse_toml};
 
 use super::*;
+use crate::keys::{generate_keys, save_keys};
 
 fn parse_config(text: &str) -> Result<NodeConfig, ConfigError> {
     let path = Path::new("gateway.toml");
     let config: NodeConfig = parse_toml(text, path)?;
-    config.validate(path).map(|()| config)
+    config.validate(path)?;
+    let key_file = tempfile::NamedTempFile::new().unwrap();
+    save_keys(key_file.path(), &generate_keys(), ExistingFile::Replace)?;
+    let config_with_keys = NodeConfig {
+        key_file: key_file.path().into(),
+        ..config.clone()
+    };
+    config_with_keys.load_settings(path).map(|_| config)
 }
 
 #[test]
@@ -65,7 +73,11 @@ fn each_invalid_value_names_its_key_and_cause() {
             "identifier 0",
         ),
         ("cache.idle_timeout = 0", "cache.idle_timeout", "1ms to"),
-        ("public.addresses = []", "public.addresses", "at least one"),
+        (
+            "services = [{name = 'a', address = '[2001:db8::1]:1'}]",
+            "public.addresses",
+            "IP version",
+        ),
         (
             "public.addresses = ['10.0.0.1/24']",
             "public.addresses[0]",
@@ -78,7 +90,7 @@ fn each_invalid_value_names_its_key_and_cause() {
         ),
         (
             "public.addresses = ['10.0.0.0/24', '10.0.0.9']",
-            "public.addresses[1]",
+            "public.addresses",
             "twice",
         ),
         (
@@ -87,14 +99,9 @@ fn each_invalid_value_names_its_key_and_cause() {
             "ASCII",
         ),
         (
-            "services = [{name = 'a', address = '10.0.0.1:1'}, {name = 'A', address = '10.0.0.1:2'}]",
-            "services[1].name",
-            "earlier",
-        ),
-        (
             "services = [{name = 'a', address = '10.0.0.1:1'}, {name = 'b', address = '10.0.0.1:1'}]",
-            "services[1].address",
-            "earlier",
+            "services",
+            "twice",
         ),
         (
             "routes = [{prefix = '0.0.0.0/0', via = '127.0.0.1:7400'}]",

@@ -1,6 +1,5 @@
 //! The rules that a parsed configuration must meet.
 
-use std::collections::HashSet;
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -30,7 +29,8 @@ fn refuse(key: impl Display, cause: impl Display) -> Check {
 }
 
 impl NodeConfig {
-    /// Checks every rule that needs no other file and no socket. `path` names the file in errors.
+    /// Checks each value. [`load_settings`](Self::load_settings) checks that the tables agree.
+    /// `path` names the file in errors.
     pub fn validate(&self, path: &Path) -> Result<(), ConfigError> {
         (self.check_limits())
             .and_then(|()| self.check_sockets())
@@ -116,21 +116,13 @@ impl NodeConfig {
     }
 
     fn check_public_pool(&self) -> Check {
-        if self.public.addresses.is_empty() {
-            return refuse(
-                "public.addresses",
-                "expected at least one address or prefix",
-            );
-        }
-        let mut addresses = HashSet::new();
+        let mut address_count = 0;
         for (index, prefix) in self.public.addresses.iter().enumerate() {
             let key = format!("public.addresses[{index}]");
             for address in prefix.iter_addresses() {
                 check_unicast(&key, address)?;
-                if !addresses.insert(address) {
-                    return refuse(key, format!("{address} is listed twice"));
-                }
-                if addresses.len() > MAX_PUBLIC_ADDRESS_COUNT {
+                address_count += 1;
+                if address_count > MAX_PUBLIC_ADDRESS_COUNT {
                     return refuse(
                         key,
                         format!("the pool exceeds {MAX_PUBLIC_ADDRESS_COUNT} addresses"),
@@ -142,45 +134,18 @@ impl NodeConfig {
     }
 
     fn check_services(&self) -> Check {
-        let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
         for (index, service) in self.services.iter().enumerate() {
-            let (key, name) = (format!("services[{index}].name"), &service.name);
-            let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-            if !(1..=MAX_SERVICE_NAME_BYTES).contains(&name.len())
-                || !name.bytes().all(is_name_byte)
-            {
-                return refuse(
-                    key,
-                    format!(
-                        "expected 1 to {MAX_SERVICE_NAME_BYTES} ASCII letters, digits, `-`, `_` or `.`, found {name:?}"
-                    ),
-                );
-            }
-            if !names.insert(name.to_ascii_lowercase()) {
-                return refuse(key, format!("an earlier service is also named {name:?}"));
-            }
+            parse_service_name(&service.name)
+                .map_err(|cause| (format!("services[{index}].name"), cause))?;
             let key = format!("services[{index}].address");
             check_unicast(&key, service.address.ip())?;
             check_port(&key, service.address)?;
-            if !addresses.insert(service.address) {
-                return refuse(
-                    key,
-                    format!("an earlier service also has {}", service.address),
-                );
-            }
         }
         Ok(())
     }
 
     fn check_routes(&self) -> Check {
-        let mut prefixes = HashSet::new();
         for (index, route) in self.routes.iter().enumerate() {
-            if !prefixes.insert(route.prefix) {
-                return refuse(
-                    format!("routes[{index}].prefix"),
-                    format!("an earlier route also has {}", route.prefix.0),
-                );
-            }
             let key = format!("routes[{index}].via");
             self.check_underlay(&key, route.via)?;
             check_port(&key, route.via)?;
@@ -207,6 +172,17 @@ impl NodeConfig {
         }
         check_unicast(key, address.ip())
     }
+}
+
+/// Checks the syntax of a service name, and returns it in lower case.
+pub fn parse_service_name(name: &str) -> Result<String, String> {
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if (1..=MAX_SERVICE_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_name_byte) {
+        return Ok(name.to_ascii_lowercase());
+    }
+    Err(format!(
+        "expected 1 to {MAX_SERVICE_NAME_BYTES} ASCII letters, digits, `-`, `_` or `.`, found {name:?}"
+    ))
 }
 
 fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Check {

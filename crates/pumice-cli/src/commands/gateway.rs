@@ -1,0 +1,21 @@
+//! `pumice gateway`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+SIGTERM or Ctrl-C drains the gateway, and a second signal stops it at once.
+
+Example:
+  pumice init cluster && pumice gateway --config cluster/gateway.toml")]
+pub struct Arguments {
+    /// The configuration file
+    #[arg(long, short, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    pumice_node::run_gateway(&arguments.config)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,223 @@
+//! The start, membership, sockets and drain of `pumice gateway`.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use pumice_io::{Signal, send_signal};
+use pumice_node::admin::{Status, fetch_status};
+use pumice_node::config::{AdminAddress, NodeConfig};
+use pumice_wire::codec::Padding;
+use pumice_wire::{Datagram, DatagramFlags, DatagramHeader, Frame, GatewayState, Outbox, Route};
+
+use crate::{build_command, create_cluster_directory, expect_exit};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const WORKER_COUNT: u8 = 3;
+
+struct Gateway {
+    child: Child,
+    admin_path: PathBuf,
+}
+
+impl Gateway {
+    /// Starts a gateway on free ports, unless `customize` names others.
+    fn start(directory: &Path, name: &str, customize: impl FnOnce(&mut NodeConfig)) -> Self {
+        let admin_path = directory.join(format!("{name}.sock"));
+        let mut config = NodeConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            admin: Some(AdminAddress::Unix(admin_path.clone())),
+            workers: WORKER_COUNT.into(),
+            ..NodeConfig::default()
+        };
+        customize(&mut config);
+        config
+            .save(&directory.join(format!("{name}.toml")))
+            .unwrap();
+        let arguments = format!("gateway --config {name}.toml");
+        let child = build_command(directory, &arguments).spawn().unwrap();
+        Self { child, admin_path }
+    }
+
+    #[track_caller]
+    fn wait_for_status(&self, condition: impl Fn(&Status) -> bool) -> Status {
+        let (address, start) = (AdminAddress::Unix(self.admin_path.clone()), Instant::now());
+        loop {
+            match fetch_status(&address, TIMEOUT) {
+                Ok(status) if condition(&status) => return status,
+                result => assert!(start.elapsed() < TIMEOUT, "{result:?}"),
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// Waits until this gateway lists exactly `member_count` gateways, all ready.
+    #[track_caller]
+    fn wait_for_members(&self, member_count: usize) -> Status {
+        self.wait_for_status(|status| {
+            let states = status.members.iter().map(|member| member.state);
+            states.eq(vec![GatewayState::Ready; member_count])
+        })
+    }
+
+    fn fetch_status_code(&self, path: &str) -> String {
+        let mut stream = UnixStream::connect(&self.admin_path).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response.split(' ').nth(1).unwrap().into()
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        send_signal(&mut self.child, Signal::KILL).unwrap();
+        self.child.wait().unwrap();
+    }
+}
+
+/// Returns the source and the lane of the reply.
+fn send_probe(address: SocketAddr, flags: DatagramFlags, lane: u8) -> (SocketAddr, u8) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let header = DatagramHeader {
+        flags,
+        lane,
+        lane_count: 0,
+    };
+    let route = Route {
+        address,
+        header,
+        is_bundled: false,
+        signer: None,
+    };
+    let mut outbox = Outbox::new(1232);
+    outbox.push_frame(
+        &route,
+        &Frame::Probe {
+            token: 42,
+            padding: Padding(32),
+        },
+    );
+    socket
+        .send_to(outbox.finish().next().unwrap().bytes, address)
+        .unwrap();
+    let mut buffer = [0; 1500];
+    let (length, source) = socket.recv_from(&mut buffer).unwrap();
+    let reply = Datagram::parse(&buffer[..length]).unwrap();
+    let frame = reply.iter_frames().next();
+    assert!(
+        matches!(frame, Some(Ok(Frame::ProbeReply { token: 42, .. }))),
+        "{frame:?}"
+    );
+    (source, reply.header.lane)
+}
+
+#[test]
+fn every_worker_answers_from_the_data_address_on_every_socket() {
+    let directory = create_cluster_directory();
+    let anycast = UdpSocket::bind("127.0.0.2:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    let gateway = Gateway::start(directory.path(), "a", |config| {
+        config.anycast = Some(anycast)
+    });
+    let data_address = gateway.wait_for_members(1).data_address;
+    for address in [data_address, anycast] {
+        for flags in [DatagramFlags::empty(), DatagramFlags::PRIORITY] {
+            for lane in 0..5 {
+                assert_eq!(
+                    send_probe(address, flags, lane),
+                    (data_address, lane % WORKER_COUNT)
+                );
+            }
+        }
+    }
+    let counters = gateway.wait_for_members(1).counters;
+    assert_eq!(
+        (
+            counters["data_socket.received"],
+            counters["data_socket.sent"]
+        ),
+        (20, 20)
+    );
+}
+
+#[test]
+fn second_process_on_the_data_address_fails() {
+    let directory = create_cluster_directory();
+    let gateway = Gateway::start(directory.path(), "a", |_| ());
+    let config = NodeConfig {
+        listen: gateway.wait_for_members(1).data_address,
+        ..NodeConfig::default()
+    };
+    config.save(&directory.path().join("b.toml")).unwrap();
+    expect_exit(
+        directory.path(),
+        "gateway --config b.toml",
+        1,
+        "(key `listen`): Address already in use",
+    );
+}
+
+#[test]
+fn cluster_follows_a_restart_a_drain_and_a_kill() {
+    let directory = create_cluster_directory();
+    // An address of their own keeps other tests from taking the ports during the restart.
+    let listen = ([127, 0, 0, 3], 0).into();
+    let start_gateway = |name, peers| {
+        Gateway::start(directory.path(), name, |config| {
+            (config.listen, config.peers) = (listen, peers)
+        })
+    };
+    let seed = start_gateway("a", Vec::new());
+    let seed_status = seed.wait_for_members(1);
+    let mut draining = start_gateway("b", vec![seed_status.control_address]);
+    let observer = start_gateway("c", vec![seed_status.control_address]);
+    observer.wait_for_members(3);
+
+    drop(seed);
+    let seed = Gateway::start(directory.path(), "a", |config| {
+        config.listen = seed_status.data_address;
+        config.control = Some(seed_status.control_address);
+    });
+    for gateway in [&seed, &draining, &observer] {
+        gateway.wait_for_members(3);
+    }
+
+    send_signal(&mut draining.child, Signal::TERM).unwrap();
+    assert_eq!(draining.child.wait().unwrap().code(), Some(0));
+    assert!(!draining.admin_path.exists());
+    observer.wait_for_members(2);
+    drop(seed);
+    observer.wait_for_members(1);
+}
+
+#[test]
+fn gateway_with_another_cluster_secret_is_not_a_member() {
+    let (directory, other_directory) = (create_cluster_directory(), create_cluster_directory());
+    let gateway = Gateway::start(directory.path(), "a", |_| ());
+    let peers = vec![gateway.wait_for_members(1).control_address];
+    let _outsider = Gateway::start(other_directory.path(), "b", |config| config.peers = peers);
+    let status = gateway.wait_for_status(|status| status.counters["control_socket.received"] >= 3);
+    assert_eq!(
+        (status.members.len(), status.counters["control_socket.sent"]),
+        (1, 0)
+    );
+}
+
+#[test]
+fn readiness_follows_the_state() {
+    let directory = create_cluster_directory();
+    let mut gateway = Gateway::start(directory.path(), "a", |_| ());
+    gateway.wait_for_members(1);
+    let codes = ["/live", "/ready", "/unknown"].map(|path| gateway.fetch_status_code(path));
+    assert_eq!(codes, ["200", "200", "404"]);
+    send_signal(&mut gateway.child, Signal::TERM).unwrap();
+    gateway.wait_for_status(|status| status.state == GatewayState::Draining);
+    assert_eq!(gateway.fetch_status_code("/ready"), "503");
+}

@@ -1,0 +1,76 @@
+//! The conversion of a configuration and its key file to the input of `pumice-gateway`.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use pumice_config::ConfigError;
+use pumice_gateway::{GatewayConfig, OutsideRoute, Service, Settings, SettingsError};
+use pumice_wire::{EndpointId, ServiceId};
+
+use super::{NodeConfig, Prefix};
+use crate::keys::load_keys;
+
+impl NodeConfig {
+    /// Reads the key file, and builds the settings that all gateways of a cluster share. `path`
+    /// names the configuration file in errors.
+    pub fn load_settings(&self, path: &Path) -> Result<Settings, ConfigError> {
+        let services = self.services.iter().map(|service| Service {
+            service_id: ServiceId::from_name(&service.name),
+            address: service.address.into(),
+        });
+        let routes = self.routes.iter().map(|route| OutsideRoute {
+            prefix: route.prefix.0,
+            underlay: route.via,
+        });
+        let settings = Settings {
+            keys: load_keys(&self.key_file)?,
+            services: services.collect(),
+            public_addresses: self
+                .public
+                .addresses
+                .iter()
+                .flat_map(Prefix::iter_addresses)
+                .collect(),
+            public_ports: self.public.ports.0.clone(),
+            routes: routes.collect(),
+            revoked_endpoints: self
+                .revoked_endpoints
+                .iter()
+                .copied()
+                .map(EndpointId)
+                .collect(),
+        };
+        settings
+            .validate()
+            .map_err(|error| convert_settings_error(path, error))?;
+        Ok(settings)
+    }
+
+    /// The parameters of a gateway whose sockets are bound to the two addresses.
+    pub(crate) fn build_gateway_config(
+        &self,
+        data_address: SocketAddr,
+        control_address: SocketAddr,
+    ) -> GatewayConfig {
+        GatewayConfig {
+            worker_count: self.workers as u8,
+            path_mtu: self.path_mtu,
+            cache_capacity: self.cache.capacity,
+            cache_idle_timeout: self.cache.idle_timeout.0,
+            expects_peers: self.peers.iter().any(|&peer| peer != control_address),
+            ..GatewayConfig::new(data_address, control_address)
+        }
+    }
+}
+
+fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {
+    let key = match error {
+        SettingsError::DuplicateService(_) => "services",
+        SettingsError::DuplicateRoute(_) => "routes",
+        SettingsError::DuplicatePublicAddress(_) | SettingsError::MissingPublicAddress(_) => {
+            "public.addresses"
+        }
+        _ => return ConfigError::for_file(path, error),
+    };
+    ConfigError::for_key(path, key, error)
+}

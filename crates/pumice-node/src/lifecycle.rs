@@ -1,0 +1,124 @@
+//! The life of a gateway process: start, serve, drain and exit.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_gateway::Event;
+use pumice_io::read_clock;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::NodeError;
+use crate::admin::AdminServer;
+use crate::config::NodeConfig;
+use crate::runtime::{ControlLoop, Node, RequestError};
+
+/// A drain ends after this long without flow traffic. It exceeds the usual heartbeat period, so
+/// that idle inside endpoints have also learnt of the drain.
+const DRAIN_QUIET_PERIOD: Duration = Duration::from_millis(1500);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The events that show that an endpoint still uses this gateway.
+const TRAFFIC_EVENTS: [Event; 4] = [
+    Event::PacketForwarded,
+    Event::CacheMiss,
+    Event::SynForwarded,
+    Event::AcceptForwarded,
+];
+
+/// Runs the gateway that the file at `config_path` describes.
+///
+/// SIGTERM or SIGINT starts a drain. The function returns `Ok` when traffic has moved away, when
+/// `drain_timeout` has passed, or at a second signal.
+pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
+    let config = NodeConfig::load(config_path)?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        let mut stop_signals = StopSignals::register()?;
+        let (exit_sender, mut exits) = mpsc::unbounded_channel();
+        let node = Arc::new(Node::start(&config, config_path, &exit_sender)?);
+        let _admin_server = match &config.admin {
+            Some(address) => Some(
+                AdminServer::start(address, node.clone())
+                    .await
+                    .map_err(NodeError::for_bind("admin", address))?,
+            ),
+            None => None,
+        };
+        tokio::select! {
+            Some(thread_name) = exits.recv() => Err(NodeError::ThreadFailed(thread_name)),
+            result = drain_on_signal(&node, &mut stop_signals, config.drain_timeout.0) => {
+                result.map_err(|error| NodeError::ThreadFailed(error.thread_name))
+            }
+        }
+    })
+}
+
+struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    fn register() -> io::Result<Self> {
+        Ok(Self {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+
+    async fn wait_for_signal(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
+async fn drain_on_signal(
+    node: &Node,
+    stop_signals: &mut StopSignals,
+    drain_timeout: Duration,
+) -> Result<(), RequestError> {
+    stop_signals.wait_for_signal().await;
+    tracing::info!(
+        ?drain_timeout,
+        "draining; a second signal stops the gateway at once"
+    );
+    node.control
+        .call(|control| control.controller.start_drain(read_clock()))
+        .await?;
+    let reason = tokio::select! {
+        result = timeout(drain_timeout, wait_until_quiet(node)) => match result {
+            Ok(result) => result.map(|()| "traffic has moved")?,
+            Err(_) => "drain_timeout has passed",
+        },
+        () = stop_signals.wait_for_signal() => "second signal",
+    };
+    node.control.call(ControlLoop::leave_cluster).await?;
+    tracing::info!(reason, "gateway stopped");
+    Ok(())
+}
+
+async fn wait_until_quiet(node: &Node) -> Result<(), RequestError> {
+    let (mut previous_counts, mut quiet_time) = (Vec::new(), Duration::ZERO);
+    while quiet_time < DRAIN_QUIET_PERIOD {
+        sleep(DRAIN_POLL_INTERVAL).await;
+        let counts = node
+            .call_workers(|state| {
+                TRAFFIC_EVENTS.map(|event| state.worker.get_counters().get_event(event))
+            })
+            .await?;
+        quiet_time = if counts == previous_counts {
+            quiet_time + DRAIN_POLL_INTERVAL
+        } else {
+            Duration::ZERO
+        };
+        previous_counts = counts;
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! The thread of the control socket: heartbeats, the directory and membership.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+
+use pumice_gateway::Controller;
+use pumice_io::{UdpSocket, Waker, read_clock, wait_readable};
+use pumice_wire::{GatewayState, Instant};
+
+use super::event_loop::EventLoop;
+use super::socket_io::{SocketCounters, SocketIo};
+use crate::membership::Membership;
+
+/// Small datagrams in one turn: about a millisecond of heartbeats between publications.
+const WORK_BUDGET: usize = 256;
+
+pub(crate) struct ControlLoop {
+    pub(crate) controller: Controller,
+    pub(crate) refused_gossip_count: u64,
+    /// Absent after leaving the cluster.
+    membership: Option<Membership>,
+    socket: UdpSocket,
+    io: SocketIo,
+    logged_state: (GatewayState, usize),
+}
+
+impl ControlLoop {
+    pub(super) fn new(
+        controller: Controller,
+        socket: UdpSocket,
+        peers: &[SocketAddr],
+        now: Instant,
+    ) -> Self {
+        Self {
+            membership: Some(Membership::new(
+                controller.get_info(),
+                peers,
+                rand::random(),
+                now,
+            )),
+            controller,
+            refused_gossip_count: 0,
+            socket,
+            io: SocketIo::new(),
+            logged_state: (GatewayState::Starting, 0),
+        }
+    }
+
+    pub(crate) fn get_socket_counters(&self) -> SocketCounters {
+        self.io.get_counters([&self.socket])
+    }
+
+    /// Tells the other gateways that this one is down. The messages are sent on return.
+    pub(crate) fn leave_cluster(&mut self) {
+        if let Some(mut membership) = self.membership.take() {
+            let now = read_clock();
+            membership.leave_cluster(now);
+            forward_gossip(&mut membership, &mut self.controller);
+            self.io.send(&self.socket, self.controller.flush(now), now);
+        }
+    }
+
+    fn run_membership(&mut self, now: Instant) {
+        while let Some((_, message)) = self.controller.poll_gossip() {
+            if let Some(membership) = &mut self.membership {
+                self.refused_gossip_count +=
+                    u64::from(membership.handle_message(&message, now).is_err());
+            }
+        }
+        let Some(membership) = &mut self.membership else {
+            return;
+        };
+        membership.handle_timeout(now);
+        if let Some(members) = membership.poll_members() {
+            self.controller.set_peers(now, members);
+        }
+        membership.set_state(self.controller.get_state(), now);
+        forward_gossip(membership, &mut self.controller);
+    }
+
+    fn log_state_change(&mut self) {
+        let (state, gateway_count) = (
+            self.controller.get_state(),
+            self.controller.get_gateways().len(),
+        );
+        if self.logged_state != (state, gateway_count) {
+            self.logged_state = (state, gateway_count);
+            tracing::info!(?state, gateway_count, "gateway state");
+        }
+    }
+}
+
+fn forward_gossip(membership: &mut Membership, controller: &mut Controller) {
+    while let Some((destination, message)) = membership.poll_message() {
+        controller.send_gossip(destination, &message);
+    }
+}
+
+impl EventLoop for ControlLoop {
+    fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
+        let swim_deadline = self
+            .membership
+            .as_ref()
+            .map_or(Instant::MAX, Membership::get_deadline);
+        let timeout = swim_deadline.min(self.controller.get_deadline()) - read_clock();
+        let [is_woken, is_readable] =
+            wait_readable([waker.as_fd(), self.socket.as_fd()], Some(timeout))?;
+        if is_woken {
+            waker.reset();
+        }
+        // Input comes before timers, so that answers that queued during a pause still count.
+        if is_readable {
+            self.io
+                .receive(&self.socket, WORK_BUDGET, |now, source, payload| {
+                    self.controller.handle_datagram(now, source, payload);
+                })?;
+        }
+        let now = read_clock();
+        if self.controller.get_deadline() <= now {
+            self.controller.handle_timeout(now);
+        }
+        self.run_membership(now);
+        self.io.send(&self.socket, self.controller.flush(now), now);
+        self.log_state_change();
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! The sockets and threads of a running gateway.
+
+mod control_loop;
+mod event_loop;
+mod overload;
+mod socket_io;
+mod worker_loop;
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use pumice_config::ConfigError;
+use pumice_gateway::Controller;
+use pumice_io::{SocketOptions, UdpSocket, WorkerSockets, bind_socket_group, read_clock};
+use pumice_wire::Instant;
+
+pub(crate) use control_loop::ControlLoop;
+pub(crate) use event_loop::{ExitSender, LoopHandle, RequestError};
+pub(crate) use socket_io::SocketCounters;
+pub(crate) use worker_loop::WorkerLoop;
+
+use crate::NodeError;
+use crate::config::NodeConfig;
+
+/// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
+const DATA_BUFFER_BYTES: usize = 64 << 20;
+/// A receive queue below this holds under 10,000 small datagrams, so a storm overflows it.
+const MIN_ADVISED_QUEUE_BYTES: u32 = 8 << 20;
+
+/// The threads of a gateway. They end when this is dropped.
+pub(crate) struct Node {
+    pub(crate) control: LoopHandle<ControlLoop>,
+    pub(crate) workers: Vec<LoopHandle<WorkerLoop>>,
+    pub(crate) start_time: Instant,
+}
+
+impl Node {
+    /// Binds the sockets and starts the threads. Each sends its name to `exit_sender` when it ends.
+    pub(crate) fn start(
+        config: &NodeConfig,
+        config_path: &Path,
+        exit_sender: &ExitSender,
+    ) -> Result<Self, NodeError> {
+        let settings = config.load_settings(config_path)?;
+        let bind_group = |key, address: SocketAddr| {
+            bind_socket_group(address, config.workers, DATA_BUFFER_BYTES)
+                .map_err(NodeError::for_bind(key, address))
+        };
+        let data_group = bind_group("listen", config.listen)?;
+        let anycast_group = config
+            .anycast
+            .map(|address| bind_group("anycast", address))
+            .transpose()?;
+        let control_socket =
+            UdpSocket::bind(config.get_control_address(), SocketOptions::default())
+                .map_err(NodeError::for_bind("control", config.get_control_address()))?;
+        warn_of_small_queue(&data_group[0]);
+
+        let (data_address, control_address) = (
+            data_group[0].outside.local_address(),
+            control_socket.local_address(),
+        );
+        let gateway_config = config.build_gateway_config(data_address, control_address);
+        let now = read_clock();
+        #[allow(unused_mut)]
+        let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
+            .map_err(|error| ConfigError::for_file(config_path, error))?;
+        tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
+
+        let mut anycast_sockets = anycast_group.into_iter().flatten();
+        let mut workers = Vec::new();
+        for (data_sockets, index) in data_group.into_iter().zip(0..=u8::MAX) {
+            let worker = controller.create_worker(index, now);
+            let worker_loop = WorkerLoop::new(worker, data_sockets, anycast_sockets.next());
+            workers.push(LoopHandle::spawn(
+                format!("worker-{index}"),
+                worker_loop,
+                exit_sender,
+            )?);
+        }
+        let control_loop = ControlLoop::new(controller, control_socket, &config.peers, now);
+        Ok(Self {
+            control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
+            workers,
+            start_time: now,
+        })
+    }
+
+    /// Runs `request` on every worker's thread, one worker after another.
+    pub(crate) async fn call_workers<R: Send + 'static>(
+        &self,
+        request: impl FnOnce(&mut WorkerLoop) -> R + Clone + Send + 'static,
+    ) -> Result<Vec<R>, RequestError> {
+        let mut results = Vec::with_capacity(self.workers.len());
+        for worker in &self.workers {
+            results.push(worker.call(request.clone()).await?);
+        }
+        Ok(results)
+    }
+}
+
+fn warn_of_small_queue(sockets: &WorkerSockets) {
+    if let Ok(status) = sockets.outside.get_receive_queue_status()
+        && status.capacity_bytes < MIN_ADVISED_QUEUE_BYTES
+    {
+        tracing::warn!(
+            capacity_bytes = status.capacity_bytes,
+            "small receive queues drop packets in a failover; set net.core.rmem_max to {DATA_BUFFER_BYTES}"
+        );
+    }
+}

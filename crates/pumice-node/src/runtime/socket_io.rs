@@ -1,0 +1,104 @@
+//! Moves datagrams between sockets and a sans-I/O state machine.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
+use pumice_wire::{Instant, Outbox};
+
+/// Messages in one `recvmmsg`. The call's fixed cost is then under 2% of the datagrams' own.
+const RECEIVE_BATCH_SIZE: usize = 32;
+/// A datagram takes one unit of a work budget, and one more for each this many bytes, which is
+/// about one small inner packet.
+const BYTES_PER_WORK_UNIT: usize = 128;
+const SEND_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The datagrams of one thread.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SocketCounters {
+    pub(crate) received_count: u64,
+    pub(crate) sent_count: u64,
+    /// Refused by the kernel, or dropped for a full send buffer.
+    pub(crate) send_failure_count: u64,
+    /// Dropped by the kernel for a full receive queue.
+    pub(crate) overflow_count: u64,
+}
+
+pub(super) struct SocketIo {
+    receive_batch: ReceiveBatch,
+    send_batch: SendBatch,
+    counters: SocketCounters,
+    next_warning_time: Instant,
+}
+
+impl SocketIo {
+    pub(super) fn new() -> Self {
+        Self {
+            receive_batch: ReceiveBatch::for_gro(RECEIVE_BATCH_SIZE),
+            send_batch: SendBatch::new(),
+            counters: SocketCounters::default(),
+            next_warning_time: Instant::ZERO,
+        }
+    }
+
+    /// Passes datagrams to `handle_datagram` until `socket` is empty or `work_budget` is spent, and
+    /// returns whether more may be queued.
+    pub(super) fn receive(
+        &mut self,
+        socket: &UdpSocket,
+        mut work_budget: usize,
+        mut handle_datagram: impl FnMut(Instant, SocketAddr, &[u8]),
+    ) -> io::Result<bool> {
+        while work_budget > 0 {
+            // Messages count too, or a flood of empty ones would never end the turn.
+            let message_count = self.receive_batch.receive(socket)?;
+            work_budget = work_budget.saturating_sub(message_count);
+            // Read after the call, so that a pause of the process cannot leave a lease looking valid.
+            let now = read_clock();
+            for (source, payload) in self.receive_batch.iter() {
+                self.counters.received_count += 1;
+                work_budget = work_budget.saturating_sub(payload.len() / BYTES_PER_WORK_UNIT);
+                handle_datagram(now, source, payload);
+            }
+            if !self.receive_batch.is_full() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Sends the contents of `outbox` from `socket`, and clears it.
+    pub(super) fn send(&mut self, socket: &UdpSocket, outbox: &mut Outbox, now: Instant) {
+        let transmits = outbox.finish().map(|transmit| Transmit {
+            destination: transmit.destination,
+            payload: transmit.bytes,
+            is_coalescible: transmit.is_bundled,
+        });
+        let report = self.send_batch.send(socket, transmits);
+        outbox.clear();
+        self.counters.sent_count += report.sent_count as u64;
+        self.counters.send_failure_count += report.dropped_count as u64;
+        if let Some(error) = report.last_error
+            && now >= self.next_warning_time
+        {
+            self.next_warning_time = now + SEND_WARNING_INTERVAL;
+            let (source, total_count) = (socket.local_address(), self.counters.send_failure_count);
+            tracing::warn!(%source, total_count, %error, "cannot send some datagrams");
+        }
+    }
+
+    /// The counters, with the kernel's drops at `sockets`.
+    pub(super) fn get_counters<'a>(
+        &self,
+        sockets: impl IntoIterator<Item = &'a UdpSocket>,
+    ) -> SocketCounters {
+        let statuses = sockets
+            .into_iter()
+            .flat_map(UdpSocket::get_receive_queue_status);
+        SocketCounters {
+            overflow_count: statuses.map(|status| u64::from(status.dropped_count)).sum(),
+            ..self.counters
+        }
+    }
+}

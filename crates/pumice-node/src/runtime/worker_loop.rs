@@ -1,0 +1,140 @@
+//! The thread of one worker.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use pumice_gateway::Worker;
+use pumice_io::{UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
+
+use super::event_loop::EventLoop;
+use super::overload::OverloadDetector;
+use super::socket_io::{SocketCounters, SocketIo};
+
+/// The work of one turn on an outside socket, in small packets. A longer turn bundles more
+/// packets for each backend, and delays the first of them longer.
+const OUTSIDE_WORK_BUDGET: usize = 256;
+/// Each outside packet causes at most a few from inside, so with this ratio the priority queue
+/// empties first and a flood of either socket leaves the other a share.
+const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
+
+pub(crate) struct WorkerLoop {
+    pub(crate) worker: Worker,
+    sockets: Sockets,
+    io: SocketIo,
+    overload: OverloadDetector,
+}
+
+struct Sockets {
+    data: WorkerSockets,
+    /// Only receives: endpoints must see the data address as the source.
+    anycast: Option<WorkerSockets>,
+}
+
+impl Sockets {
+    /// The sockets in the order of service, each with its work budget.
+    fn get_service_order(&self) -> [(Option<&UdpSocket>, usize); 4] {
+        let anycast = self.anycast.as_ref();
+        [
+            (Some(&self.data.priority), PRIORITY_WORK_BUDGET),
+            (
+                anycast.map(|sockets| &sockets.priority),
+                PRIORITY_WORK_BUDGET,
+            ),
+            (Some(&self.data.outside), OUTSIDE_WORK_BUDGET),
+            (anycast.map(|sockets| &sockets.outside), OUTSIDE_WORK_BUDGET),
+        ]
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &UdpSocket> {
+        self.get_service_order()
+            .into_iter()
+            .flat_map(|(socket, _)| socket)
+    }
+
+    fn is_queue_half_full(&self) -> bool {
+        let mut statuses = self.iter().flat_map(UdpSocket::get_receive_queue_status);
+        statuses.any(|status| status.queued_bytes >= status.capacity_bytes / 2)
+    }
+}
+
+impl WorkerLoop {
+    pub(super) fn new(worker: Worker, data: WorkerSockets, anycast: Option<WorkerSockets>) -> Self {
+        Self {
+            worker,
+            sockets: Sockets { data, anycast },
+            io: SocketIo::new(),
+            overload: OverloadDetector::default(),
+        }
+    }
+
+    pub(crate) fn get_socket_counters(&self) -> SocketCounters {
+        self.io.get_counters(self.sockets.iter())
+    }
+
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.overload.is_overloaded()
+    }
+
+    /// Returns which sockets are readable, in the order of service.
+    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; 4]> {
+        let timeout = self
+            .worker
+            .get_deadline()
+            .map(|deadline| deadline - read_clock());
+        let (priority, outside) = (
+            self.sockets.data.priority.as_fd(),
+            self.sockets.data.outside.as_fd(),
+        );
+        let [is_woken, readable @ ..] = match &self.sockets.anycast {
+            Some(anycast) => {
+                let sources = [
+                    waker.as_fd(),
+                    priority,
+                    anycast.priority.as_fd(),
+                    outside,
+                    anycast.outside.as_fd(),
+                ];
+                wait_readable(sources, timeout)?
+            }
+            None => {
+                let [is_woken, priority, outside] =
+                    wait_readable([waker.as_fd(), priority, outside], timeout)?;
+                [is_woken, priority, false, outside, false]
+            }
+        };
+        if is_woken {
+            waker.reset();
+        }
+        Ok(readable)
+    }
+}
+
+impl EventLoop for WorkerLoop {
+    fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
+        let readable = self.wait_for_input(waker)?;
+        let mut has_backlog = false;
+        for (entry, is_readable) in self.sockets.get_service_order().into_iter().zip(readable) {
+            if let ((Some(socket), work_budget), true) = (entry, is_readable) {
+                has_backlog |= self
+                    .io
+                    .receive(socket, work_budget, |now, source, payload| {
+                        self.worker.handle_datagram(now, source, payload);
+                    })?;
+            }
+        }
+        let now = read_clock();
+        if self
+            .worker
+            .get_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
+            self.worker.handle_timeout(now);
+        }
+        self.io
+            .send(&self.sockets.data.priority, self.worker.flush(now), now);
+        self.overload
+            .record_turn(now, has_backlog, || self.sockets.is_queue_half_full());
+        self.worker.set_overloaded(self.overload.is_overloaded());
+        Ok(())
+    }
+}
