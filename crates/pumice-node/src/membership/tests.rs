@@ -186,10 +186,12 @@ fn measure_convergence() {
         let join = cluster.wait_until_converged();
         cluster.start_node(1, GatewayState::Starting);
         let restart = cluster.wait_until_converged();
+        cluster.set_state(3, GatewayState::Draining);
+        let drain = cluster.wait_until_converged();
         cluster.nodes.remove(&2);
         let kill = cluster.wait_until_converged();
         println!(
-            "{node_count} nodes: cold start {cold_start:?}, join {join:?}, restart {restart:?}, kill {kill:?}, idle {idle_rate} B/s a node"
+            "{node_count} nodes: cold start {cold_start:?}, join {join:?}, restart {restart:?}, drain {drain:?}, kill {kill:?}, idle {idle_rate} B/s a node"
         );
     }
 }
