@@ -9,6 +9,7 @@ use std::process::Command;
 fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_pumice"));
     command.current_dir(directory).args(arguments.split(' '));
+    command.env("PUMICE_LOG", "error");
     pumice_io::kill_on_parent_exit(&mut command);
     command
 }

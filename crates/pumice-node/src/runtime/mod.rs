@@ -62,8 +62,7 @@ impl Node {
         );
         let gateway_config = config.build_gateway_config(data_address, control_address);
         let now = read_clock();
-        #[allow(unused_mut)]
-        let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
+        let controller = Controller::new(gateway_config, settings, rand::random(), now)
             .map_err(|error| ConfigError::for_file(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
 
