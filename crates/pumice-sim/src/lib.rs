@@ -1,1 +1,14 @@
-//! Deterministic simulation of whole clusters.
+//! Deterministic simulation of whole clusters: the real gateway, agent and TCP on a virtual clock.
+//!
+//! - [`TestCluster`] lets a test script each step, and drop, hold or inject chosen datagrams.
+//!
+//! Both are built on [`Cluster`]. `docs/testing.md` describes their use.
+
+mod cluster;
+mod scripted;
+mod trace;
+
+pub use cluster::{Cluster, Datagram, Gateway, Network, Process, ProcessId, Program};
+pub use pumice_check::{Micros, SECOND};
+pub use scripted::*;
+pub use trace::describe_datagram;

@@ -1,0 +1,114 @@
+//! One gateway process: what the runtime does around the controller and the workers.
+
+use std::net::SocketAddr;
+
+use pumice_gateway::{Controller, Counters, GatewayConfig, Settings, SettingsError, Worker};
+use pumice_wire::{Instant, Outbox};
+
+use crate::{Datagram, Process};
+
+/// The real controller and workers of one gateway. Membership comes from
+/// [`Controller::set_peers`], which the caller drives in place of SWIM.
+pub struct Gateway {
+    /// Owns the directory and the control address.
+    pub controller: Controller,
+    /// Share the data address.
+    pub workers: Vec<Worker>,
+    data_address: SocketAddr,
+    control_address: SocketAddr,
+}
+
+impl Gateway {
+    /// Starts a gateway with empty state.
+    pub fn new(
+        config: GatewayConfig,
+        settings: Settings,
+        random_seed: [u8; 32],
+        now: Instant,
+    ) -> Result<Self, SettingsError> {
+        let (data_address, control_address) = (config.data_address, config.control_address);
+        let worker_count = config.worker_count;
+        let controller = Controller::new(config, settings, random_seed, now)?;
+        let workers = (0..worker_count)
+            .map(|index| controller.create_worker(index, now))
+            .collect();
+        Ok(Self {
+            controller,
+            workers,
+            data_address,
+            control_address,
+        })
+    }
+
+    /// The data address and the control address.
+    pub fn get_addresses(&self) -> [SocketAddr; 2] {
+        [self.data_address, self.control_address]
+    }
+
+    /// Sums the counters of the controller and the workers.
+    pub fn sum_counters(&self) -> Counters {
+        let mut counters = self.controller.get_counters().clone();
+        for worker in &self.workers {
+            counters += worker.get_counters();
+        }
+        counters
+    }
+
+    /// Counts the cached sessions of all workers.
+    pub fn count_cached_flows(&self) -> usize {
+        self.workers
+            .iter()
+            .map(|worker| worker.get_gauges().cached_flow_count)
+            .sum()
+    }
+}
+
+impl Process for Gateway {
+    fn run_turn(&mut self, now: Instant, inbox: &[Datagram], outbox: &mut Vec<Datagram>) {
+        let iter_inbox = |address| {
+            inbox
+                .iter()
+                .filter(move |datagram| datagram.destination == address)
+        };
+        for datagram in iter_inbox(self.control_address) {
+            self.controller
+                .handle_datagram(now, datagram.source, &datagram.bytes);
+        }
+        if self.controller.get_deadline() <= now {
+            self.controller.handle_timeout(now);
+        }
+        drain_outbox(self.controller.flush(now), self.control_address, outbox);
+
+        let worker_count = self.workers.len();
+        for (index, worker) in self.workers.iter_mut().enumerate() {
+            let mut is_due = worker
+                .get_deadline()
+                .is_some_and(|deadline| deadline <= now);
+            for datagram in iter_inbox(self.data_address) {
+                let lane = datagram.bytes.get(2).copied().unwrap_or(0);
+                if usize::from(lane) % worker_count == index {
+                    worker.handle_datagram(now, datagram.source, &datagram.bytes);
+                    is_due = true;
+                }
+            }
+            if is_due {
+                worker.handle_timeout(now);
+                drain_outbox(worker.flush(now), self.data_address, outbox);
+            }
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = self.workers.iter().filter_map(Worker::get_deadline);
+        deadlines.chain([self.controller.get_deadline()]).min()
+    }
+}
+
+fn drain_outbox(pending: &mut Outbox, source: SocketAddr, outbox: &mut Vec<Datagram>) {
+    outbox.extend(
+        pending
+            .finish()
+            .map(|transmit| Datagram::new(source, transmit.destination, transmit.bytes)),
+    );
+    pending.clear();
+}

@@ -1,0 +1,339 @@
+//! Gateways and endpoints on a virtual clock, connected by a [`Network`].
+
+mod gateway;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::SocketAddr;
+
+use hashbrown::HashMap;
+use pumice_check::Micros;
+use pumice_wire::Instant;
+use slab::Slab;
+
+pub use gateway::Gateway;
+
+use crate::trace::describe_datagram;
+
+/// A socket buffer. Like the kernel's, it drops what arrives while it is full.
+const INBOX_CAPACITY: usize = 1 << 16;
+/// A process that is still due after this many consecutive turns without input would spin a core.
+const MAX_IDLE_TURN_COUNT: u32 = 10_000;
+
+/// One UDP datagram.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Datagram {
+    /// The underlay source.
+    pub source: SocketAddr,
+    /// The underlay destination.
+    pub destination: SocketAddr,
+    /// The UDP payload.
+    pub bytes: Vec<u8>,
+}
+
+impl Datagram {
+    /// A datagram with a copy of `bytes`.
+    pub fn new(source: SocketAddr, destination: SocketAddr, bytes: &[u8]) -> Self {
+        Self {
+            source,
+            destination,
+            bytes: bytes.to_vec(),
+        }
+    }
+}
+
+/// Decides what happens to each datagram.
+pub trait Network {
+    /// Passes each copy of `datagram` that will arrive to `deliver`, with its delay.
+    fn route(&mut self, now: Micros, datagram: Datagram, deliver: impl FnMut(Micros, Datagram));
+
+    /// Observes a datagram that arrived at an address to which no process is bound.
+    fn handle_unbound(&mut self, _now: Micros, _datagram: Datagram) {}
+}
+
+/// The sans-I/O logic of one process.
+pub trait Process {
+    /// Handles `inbox` and the timers that are due, and appends what it sends to `outbox`.
+    fn run_turn(&mut self, now: Instant, inbox: &[Datagram], outbox: &mut Vec<Datagram>);
+
+    /// When the next turn is due without input.
+    fn get_deadline(&self) -> Option<Instant>;
+}
+
+/// Names a process for as long as it runs. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProcessId(usize);
+
+/// The kind of a process.
+pub enum Program<E> {
+    /// A controller and its workers.
+    Gateway(Box<Gateway>),
+    /// An inside or outside endpoint.
+    Endpoint(Box<E>),
+}
+
+struct Node<E> {
+    program: Option<Program<E>>,
+    /// The reading of the process's monotonic clock, less the cluster's time, modulo 2^64.
+    clock_offset: u64,
+    inbox: Vec<Datagram>,
+    wake_at: Micros,
+    idle_turn_count: u32,
+    is_paused: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Occurrence {
+    /// Sorts first, so that one turn sees all the datagrams of one instant.
+    Arrival {
+        sequence: u64,
+        key: usize,
+    },
+    Wake(ProcessId),
+}
+
+/// A deterministic event loop over processes whose endpoints are of type `E`.
+pub struct Cluster<E, N> {
+    /// Routes every datagram that a process sends.
+    pub network: N,
+    /// How long a datagram waits for its turn. Those that arrive meanwhile share the batch.
+    pub batch_delay: Micros,
+    /// Prints each datagram when it is sent and when it is dropped.
+    pub is_tracing: bool,
+    now: Micros,
+    nodes: Vec<Node<E>>,
+    bindings: HashMap<SocketAddr, ProcessId>,
+    queue: BinaryHeap<Reverse<(Micros, Occurrence)>>,
+    in_flight: Slab<Datagram>,
+    delivery_count: u64,
+    outbox: Vec<Datagram>,
+}
+
+impl<E: Process, N: Network> Cluster<E, N> {
+    /// A cluster without processes, at time 0.
+    pub fn new(network: N) -> Self {
+        Self {
+            network,
+            batch_delay: 0,
+            is_tracing: false,
+            now: 0,
+            nodes: Vec::new(),
+            bindings: HashMap::new(),
+            queue: BinaryHeap::new(),
+            in_flight: Slab::new(),
+            delivery_count: 0,
+            outbox: Vec::new(),
+        }
+    }
+
+    /// The virtual time.
+    pub fn now(&self) -> Micros {
+        self.now
+    }
+
+    /// Binds `program` to `addresses`. Its monotonic clock now reads `clock`.
+    pub fn spawn(
+        &mut self,
+        program: Program<E>,
+        addresses: &[SocketAddr],
+        clock: Instant,
+    ) -> ProcessId {
+        let id = ProcessId(self.nodes.len());
+        self.nodes.push(Node {
+            program: Some(program),
+            clock_offset: clock.as_micros().wrapping_sub(self.now),
+            inbox: Vec::new(),
+            wake_at: Micros::MAX,
+            idle_turn_count: 0,
+            is_paused: false,
+        });
+        self.bindings
+            .extend(addresses.iter().map(|&address| (address, id)));
+        self.schedule_turn(id, self.now);
+        id
+    }
+
+    /// Ends a process without a further turn, and returns its state if it was running.
+    pub fn kill(&mut self, id: ProcessId) -> Option<Program<E>> {
+        self.nodes[id.0].inbox = Vec::new();
+        self.nodes[id.0].program.take()
+    }
+
+    /// Stops or continues a process. Its clock runs and its inbox fills meanwhile.
+    pub fn set_paused(&mut self, id: ProcessId, is_paused: bool) {
+        self.nodes[id.0].is_paused = is_paused;
+        self.schedule_turn(id, self.now);
+    }
+
+    /// Whether the process is stopped by [`Self::set_paused`].
+    pub fn is_paused(&self, id: ProcessId) -> bool {
+        self.nodes[id.0].is_paused
+    }
+
+    /// Reads the monotonic clock of a process.
+    pub fn read_clock(&self, id: ProcessId) -> Instant {
+        Instant::from_micros(self.now.wrapping_add(self.nodes[id.0].clock_offset))
+    }
+
+    /// The process `id`, if it is a running gateway.
+    pub fn get_gateway(&self, id: ProcessId) -> Option<&Gateway> {
+        match &self.nodes[id.0].program {
+            Some(Program::Gateway(gateway)) => Some(gateway),
+            _ => None,
+        }
+    }
+
+    /// The process `id`, if it is a running endpoint.
+    pub fn get_endpoint(&self, id: ProcessId) -> Option<&E> {
+        match &self.nodes[id.0].program {
+            Some(Program::Endpoint(endpoint)) => Some(endpoint),
+            _ => None,
+        }
+    }
+
+    /// Calls `update` with a running gateway and its clock, and schedules a turn.
+    pub fn update_gateway<R>(
+        &mut self,
+        id: ProcessId,
+        update: impl FnOnce(&mut Gateway, Instant) -> R,
+    ) -> Option<R> {
+        let now = self.read_clock(id);
+        self.schedule_turn(id, self.now);
+        match &mut self.nodes[id.0].program {
+            Some(Program::Gateway(gateway)) => Some(update(gateway, now)),
+            _ => None,
+        }
+    }
+
+    /// Calls `update` with a running endpoint and its clock, and schedules a turn.
+    pub fn update_endpoint<R>(
+        &mut self,
+        id: ProcessId,
+        update: impl FnOnce(&mut E, Instant) -> R,
+    ) -> Option<R> {
+        let now = self.read_clock(id);
+        self.schedule_turn(id, self.now);
+        match &mut self.nodes[id.0].program {
+            Some(Program::Endpoint(endpoint)) => Some(update(endpoint, now)),
+            _ => None,
+        }
+    }
+
+    /// Delivers `datagram` after `delay`, whatever the network would do. Any source is allowed.
+    pub fn inject(&mut self, delay: Micros, datagram: Datagram) {
+        self.delivery_count += 1;
+        let arrival = Occurrence::Arrival {
+            sequence: self.delivery_count,
+            key: self.in_flight.insert(datagram),
+        };
+        self.queue.push(Reverse((self.now + delay, arrival)));
+    }
+
+    /// Runs everything that is due up to and including `time`, and moves the clock there.
+    pub fn run_to(&mut self, time: Micros) {
+        while self.run_step(time) {}
+    }
+
+    /// Runs the next arrival or turn. If none is due by `limit`, moves the clock there and returns
+    /// false.
+    pub fn run_step(&mut self, limit: Micros) -> bool {
+        let Some(&Reverse((time, occurrence))) = self.queue.peek().filter(|next| next.0.0 <= limit)
+        else {
+            self.now = self.now.max(limit);
+            return false;
+        };
+        self.queue.pop();
+        self.now = self.now.max(time);
+        match occurrence {
+            Occurrence::Arrival { key, .. } => self.handle_arrival(key),
+            Occurrence::Wake(id) if self.nodes[id.0].wake_at == time => self.run_turn(id),
+            Occurrence::Wake(_) => {}
+        }
+        true
+    }
+
+    /// Moves the clock to `time` and runs nothing, as if every process were paused until then.
+    pub fn skip_to(&mut self, time: Micros) {
+        self.now = self.now.max(time);
+    }
+
+    /// Prints `text` with the time, if tracing is on.
+    pub fn trace(&self, text: std::fmt::Arguments<'_>) {
+        if self.is_tracing {
+            println!("{:>11.6} {text}", self.now as f64 / 1e6);
+        }
+    }
+
+    fn schedule_turn(&mut self, id: ProcessId, time: Micros) {
+        let node = &mut self.nodes[id.0];
+        if time < node.wake_at {
+            node.wake_at = time;
+            self.queue.push(Reverse((time, Occurrence::Wake(id))));
+        }
+    }
+
+    fn handle_arrival(&mut self, key: usize) {
+        let datagram = self.in_flight.remove(key);
+        let binding = self.bindings.get(&datagram.destination).copied();
+        let Some(id) = binding.filter(|id| self.nodes[id.0].program.is_some()) else {
+            return self.network.handle_unbound(self.now, datagram);
+        };
+        let inbox = &mut self.nodes[id.0].inbox;
+        if inbox.len() < INBOX_CAPACITY {
+            inbox.push(datagram);
+        }
+        self.schedule_turn(id, self.now + self.batch_delay);
+    }
+
+    fn run_turn(&mut self, id: ProcessId) {
+        let now = self.read_clock(id);
+        let node = &mut self.nodes[id.0];
+        node.wake_at = Micros::MAX;
+        let process: &mut dyn Process = match &mut node.program {
+            Some(Program::Gateway(gateway)) if !node.is_paused => gateway.as_mut(),
+            Some(Program::Endpoint(endpoint)) if !node.is_paused => endpoint.as_mut(),
+            _ => return,
+        };
+        let mut outbox = std::mem::take(&mut self.outbox);
+        process.run_turn(now, &node.inbox, &mut outbox);
+        let deadline = process
+            .get_deadline()
+            .filter(|&deadline| deadline != Instant::MAX);
+        let is_idle = node.inbox.is_empty() && deadline.is_some_and(|deadline| deadline <= now);
+        node.idle_turn_count = if is_idle { node.idle_turn_count + 1 } else { 0 };
+        assert!(
+            node.idle_turn_count < MAX_IDLE_TURN_COUNT,
+            "{id:?} spins: its deadline {deadline:?} is not after {now:?}"
+        );
+        node.inbox.clear();
+        if let Some(deadline) = deadline {
+            let delay = deadline.as_micros().saturating_sub(now.as_micros());
+            self.schedule_turn(id, self.now.saturating_add(delay.max(1)));
+        }
+        for datagram in outbox.drain(..) {
+            self.send(datagram);
+        }
+        self.outbox = outbox;
+    }
+
+    fn send(&mut self, datagram: Datagram) {
+        let description = self.is_tracing.then(|| describe_datagram(&datagram));
+        let mut delays = Vec::new();
+        self.network.route(self.now, datagram, |delay, datagram| {
+            self.delivery_count += 1;
+            let arrival = Occurrence::Arrival {
+                sequence: self.delivery_count,
+                key: self.in_flight.insert(datagram),
+            };
+            self.queue.push(Reverse((self.now + delay, arrival)));
+            if self.is_tracing {
+                delays.push(delay);
+            }
+        });
+        match description {
+            Some(text) if delays.is_empty() => self.trace(format_args!("{text} DROPPED")),
+            Some(text) => self.trace(format_args!("{text} delay_us={delays:?}")),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,3 @@
+//! Tests of whole clusters on the virtual clock.
+
+mod harness;
