@@ -35,6 +35,10 @@ any fault names. Where both ends are on one host they are compared directly, wit
 Most promise tests run their history twice, whole and with openers and acceptors on different hosts,
 and require the same verdict.
 
+The tests passed on their first run, which proves little. So ten faults were planted in the checker, one at a time
+(among them: mismatches ignored, any earlier generation excuses a reset, the digest's hash zeroed, another
+session's drop exempts, the round trip subtracted twice). The tests caught all ten.
+
 ## Decisions in the rules
 
 - **A fault is an interval.** It may permit a reset from its start, and it starts a deadline only at its finish. A
