@@ -57,13 +57,30 @@ impl Stack {
     /// end of stream.
     pub fn read(&mut self, id: FlowId, buffer: &mut [u8]) -> Result<Option<usize>, FlowError> {
         let (socket, config) = self.get_socket(id)?;
-        if socket.connection.get_readable_length() > 0 {
-            return Ok(Some(socket.connection.read(config, buffer)));
+        let is_ready = socket.peek()?.is_some();
+        Ok(is_ready.then(|| socket.connection.read(config, buffer)))
+    }
+
+    /// Like [`read`](Self::read) without the copy: the first contiguous unread bytes, which are
+    /// empty at the end of the stream. They stay unread until [`consume`](Self::consume).
+    pub fn peek(&mut self, id: FlowId) -> Result<Option<&[u8]>, FlowError> {
+        self.get_socket(id)?.0.peek()
+    }
+
+    /// Discards the first `count` unread bytes.
+    pub fn consume(&mut self, id: FlowId, count: usize) {
+        if let Ok((socket, config)) = self.get_socket(id) {
+            socket.connection.consume(config, count);
         }
-        match socket.error {
-            Some(error) => Err(error),
-            None => Ok(socket.connection.is_at_end_of_stream().then_some(0)),
-        }
+    }
+
+    /// The free space of the send buffer. After 0, `Writable` follows.
+    pub fn poll_writable_length(&mut self, id: FlowId) -> usize {
+        self.get_socket(id).map_or(0, |(socket, config)| {
+            let length = socket.connection.get_writable_length(config);
+            socket.is_write_blocked |= length == 0;
+            length
+        })
     }
 
     /// The written bytes that the peer has not acknowledged, or `None` if the flow has failed.

@@ -28,6 +28,18 @@ pub(super) struct Socket {
     has_readable_event: bool,
 }
 
+impl Socket {
+    /// See [`Stack::peek`](super::Stack::peek).
+    #[inline]
+    pub fn peek(&self) -> Result<Option<&[u8]>, FlowError> {
+        match (self.connection.peek(), self.error) {
+            ([], Some(error)) => Err(error),
+            ([], None) if !self.connection.is_at_end_of_stream() => Ok(None),
+            (bytes, _) => Ok(Some(bytes)),
+        }
+    }
+}
+
 // An idle flow costs at most 512 bytes. Each of its two index entries takes up to 12.
 const _: () = assert!(size_of::<Option<Socket>>() + size_of::<Flow>() + 2 * 12 <= 512);
 
