@@ -26,6 +26,8 @@ mod clock;
 mod message;
 mod poll;
 mod process;
+#[cfg(feature = "tokio")]
+mod readiness;
 mod receive;
 mod send;
 mod socket;
@@ -37,6 +39,8 @@ pub use process::{
     ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,
     send_signal,
 };
+#[cfg(feature = "tokio")]
+pub use readiness::ReadReadiness;
 pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use send::{SendBatch, SendReport, Transmit};
 pub use socket::{ReceiveQueueStatus, SocketOptions, UdpSocket};

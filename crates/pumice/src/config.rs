@@ -1,0 +1,209 @@
+//! The configuration of an endpoint, as a TOML file and as a builder.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use pumice_agent::AgentConfig;
+use pumice_config::{ConfigDuration, ConfigError, load_toml, resolve_path};
+use serde::{Deserialize, Serialize};
+
+use crate::{Endpoint, HostAddress, StartError};
+
+/// The smallest MTU that IPv6 allows, up to a jumbo frame.
+const PATH_MTU_RANGE: std::ops::RangeInclusive<u16> = 1280..=9000;
+
+/// The configuration of an endpoint. `docs/endpoints.md` describes the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EndpointConfig {
+    /// Data addresses of gateways. One that is running is enough to find the others.
+    pub gateways: Vec<HostAddress>,
+    /// The credential file of an inside endpoint. Without it the endpoint is outside. In a file,
+    /// it is relative to that file's directory.
+    pub credential: Option<PathBuf>,
+    /// An address that routers spread over the gateways. Flows are then sent only there.
+    pub anycast: Option<SocketAddr>,
+    /// The UDP address to bind. The default is a free port, on loopback if the gateways are there.
+    pub bind: Option<SocketAddr>,
+    /// The inner source addresses of an outside endpoint, at most one for each IP version.
+    pub inner_addresses: Vec<IpAddr>,
+    /// How long a flow's segments may go unanswered before it fails.
+    pub user_timeout: ConfigDuration,
+    /// How long a flow may be silent before its peer is probed.
+    pub keepalive_interval: ConfigDuration,
+    /// The time between DNS lookups of the names in `gateways`.
+    pub resolve_interval: ConfigDuration,
+    /// The largest underlay IP packet that reaches every gateway unfragmented.
+    pub path_mtu: u16,
+    /// The most flows at one time. Further connections are refused.
+    pub max_flows: usize,
+}
+
+impl Default for EndpointConfig {
+    fn default() -> Self {
+        let agent = AgentConfig::default();
+        Self {
+            gateways: Vec::new(),
+            credential: None,
+            anycast: None,
+            bind: None,
+            inner_addresses: Vec::new(),
+            user_timeout: agent.user_timeout.into(),
+            keepalive_interval: agent.keepalive_interval.into(),
+            resolve_interval: Duration::from_secs(30).into(),
+            path_mtu: agent.path_mtu,
+            max_flows: agent.max_flow_count,
+        }
+    }
+}
+
+impl EndpointConfig {
+    /// Reads and validates the file at `path`, and resolves the credential's path.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load_toml(path)?;
+        if let Some((key, cause)) = config.find_invalid_key() {
+            return Err(ConfigError::for_key(path, key, cause));
+        }
+        config.credential = config.credential.map(|file| resolve_path(path, &file));
+        Ok(config)
+    }
+
+    /// Returns the first key whose value is invalid, and the cause.
+    pub(crate) fn find_invalid_key(&self) -> Option<(&'static str, String)> {
+        let is_outside_anycast = self.credential.is_none() && self.anycast.is_some();
+        if self.gateways.is_empty() && !is_outside_anycast {
+            return Some(("gateways", "expected at least one gateway address".into()));
+        }
+        if self.credential.is_some() && !self.inner_addresses.is_empty() {
+            let cause = "an inside endpoint takes its inner addresses from its credential";
+            return Some(("inner_addresses", cause.into()));
+        }
+        let ipv4_count = self
+            .inner_addresses
+            .iter()
+            .filter(|ip| ip.is_ipv4())
+            .count();
+        if ipv4_count > 1 || self.inner_addresses.len() - ipv4_count > 1 {
+            let cause = "expected at most one IPv4 address and one IPv6 address";
+            return Some(("inner_addresses", cause.into()));
+        }
+        if !PATH_MTU_RANGE.contains(&self.path_mtu) {
+            let (lowest, highest) = PATH_MTU_RANGE.into_inner();
+            let cause = format!("expected {lowest} to {highest}, found {}", self.path_mtu);
+            return Some(("path_mtu", cause));
+        }
+        [
+            ("user_timeout", self.user_timeout.0.is_zero()),
+            ("keepalive_interval", self.keepalive_interval.0.is_zero()),
+            ("resolve_interval", self.resolve_interval.0.is_zero()),
+            ("max_flows", self.max_flows == 0),
+        ]
+        .into_iter()
+        .find_map(|(key, is_zero)| is_zero.then(|| (key, "expected a value above 0".into())))
+    }
+}
+
+/// Builds an [`EndpointConfig`] and starts an [`Endpoint`] with it.
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct EndpointBuilder(EndpointConfig);
+
+impl EndpointBuilder {
+    /// Adds to [`EndpointConfig::gateways`].
+    pub fn gateway(mut self, address: HostAddress) -> Self {
+        self.0.gateways.push(address);
+        self
+    }
+
+    /// Sets [`EndpointConfig::credential`].
+    pub fn credential(mut self, path: impl Into<PathBuf>) -> Self {
+        self.0.credential = Some(path.into());
+        self
+    }
+
+    /// Sets [`EndpointConfig::anycast`].
+    pub fn anycast(mut self, address: SocketAddr) -> Self {
+        self.0.anycast = Some(address);
+        self
+    }
+
+    /// Sets [`EndpointConfig::bind`].
+    pub fn bind(mut self, address: SocketAddr) -> Self {
+        self.0.bind = Some(address);
+        self
+    }
+
+    /// Adds to [`EndpointConfig::inner_addresses`].
+    pub fn inner_address(mut self, address: IpAddr) -> Self {
+        self.0.inner_addresses.push(address);
+        self
+    }
+
+    /// Sets [`EndpointConfig::user_timeout`].
+    pub fn user_timeout(mut self, timeout: Duration) -> Self {
+        self.0.user_timeout = timeout.into();
+        self
+    }
+
+    /// Sets [`EndpointConfig::path_mtu`].
+    pub fn path_mtu(mut self, path_mtu: u16) -> Self {
+        self.0.path_mtu = path_mtu;
+        self
+    }
+
+    /// Calls [`Endpoint::start`].
+    pub async fn start(self) -> Result<Endpoint, StartError> {
+        Endpoint::start(self.0).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load_text(text: &str) -> Result<EndpointConfig, ConfigError> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("endpoint.toml");
+        std::fs::write(&path, text).unwrap();
+        EndpointConfig::load(&path)
+    }
+
+    #[test]
+    fn file_with_byte_order_mark_and_crlf_is_loaded() {
+        let config = load_text(
+            "\u{feff}gateways = [\"[::1]:7400\", \"Gateways.example:7400\"]\r\n\r\n\
+             credential = \"web.credential\"\r\nuser_timeout = \"2000MS\"\r\n",
+        )
+        .unwrap();
+        assert_eq!(config.gateways[1].to_string(), "gateways.example:7400");
+        assert_eq!(config.user_timeout.0, Duration::from_secs(2));
+        assert!(config.credential.unwrap().is_absolute());
+    }
+
+    #[test]
+    fn invalid_value_names_its_key() {
+        const GATEWAYS: &str = "gateways = ['127.0.0.1:7400']\n";
+        for (prefix, text, expected_key) in [
+            ("", "", "gateways"),
+            ("", "gateways = ['127.0.0.1']", "gateways[0]"),
+            ("", "anycast = '127.0.0.2:1'\ncredential = 'c'", "gateways"),
+            (GATEWAYS, "gateway = 1", "gateway"),
+            (GATEWAYS, "path_mtu = 500", "path_mtu"),
+            (GATEWAYS, "user_timeout = '0s'", "user_timeout"),
+            (
+                GATEWAYS,
+                "inner_addresses = ['::2', '::3']",
+                "inner_addresses",
+            ),
+            (
+                GATEWAYS,
+                "credential = 'c'\ninner_addresses = ['::2']",
+                "inner_addresses",
+            ),
+        ] {
+            let error = load_text(&format!("{prefix}{text}")).unwrap_err();
+            assert_eq!(error.key.as_deref(), Some(expected_key), "{text}");
+        }
+    }
+}

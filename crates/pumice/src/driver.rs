@@ -1,0 +1,224 @@
+//! The task that moves datagrams between the socket and the stack, and runs its timers.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pumice_agent::{AgentState, FlowError, Stack};
+use pumice_io::{ReadReadiness, ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
+use pumice_wire::Instant;
+use tokio::sync::watch;
+use tokio::time::Sleep;
+
+use crate::resolver::Resolver;
+use crate::state::State;
+
+/// Messages of one turn. With GRO each holds up to 64 KiB, so a turn handles at most 1 MiB.
+const RECEIVE_MESSAGE_COUNT: usize = 16;
+/// A closed flow lingers for 1 s, to answer a peer that has missed the last ACK.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(1100);
+/// How long the resets and the goodbye are repeated.
+const GOODBYE_DURATION: Duration = Duration::from_millis(100);
+/// The longest sleep, which also bounds how late a change of the agent's state is noticed.
+const MAX_SLEEP: Duration = Duration::from_secs(1);
+
+/// How far the close of an endpoint has come.
+#[derive(Clone, Copy)]
+enum ClosePhase {
+    Open,
+    Lingering { deadline: Instant },
+    Leaving { deadline: Instant },
+}
+
+pub(crate) struct Driver {
+    state: Arc<Mutex<State>>,
+    socket: UdpSocket,
+    readiness: ReadReadiness,
+    receive_batch: ReceiveBatch,
+    send_batch: SendBatch,
+    timer: Pin<Box<Sleep>>,
+    /// The value of `timer`, which is only moved earlier until it fires.
+    timer_deadline: Instant,
+    wakers: Vec<Waker>,
+    close_phase: ClosePhase,
+    /// Its receivers see the channel close when the driver has ended.
+    is_ready: watch::Sender<bool>,
+}
+
+impl Driver {
+    pub fn new(
+        state: Arc<Mutex<State>>,
+        socket: UdpSocket,
+        is_ready: watch::Sender<bool>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            state,
+            readiness: ReadReadiness::register(&socket)?,
+            socket,
+            receive_batch: ReceiveBatch::for_gro(RECEIVE_MESSAGE_COUNT),
+            send_batch: SendBatch::new(),
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            timer_deadline: Instant::ZERO,
+            wakers: Vec::new(),
+            close_phase: ClosePhase::Open,
+            is_ready,
+        })
+    }
+
+    /// Runs until the endpoint has closed, or the cluster has fenced or revoked it.
+    pub async fn run(mut self, mut resolver: Resolver) {
+        let state = self.state.clone();
+        let update_seeds = async {
+            loop {
+                let seeds = resolver.wait_for_change().await;
+                let mut state = state.lock();
+                state.stack.set_seeds(read_clock(), &seeds);
+                state.wake_driver();
+            }
+        };
+        let run_turns = async {
+            while poll_fn(|context| self.poll_turn(context)).await {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = run_turns => {}
+            () = update_seeds => {}
+        }
+    }
+
+    /// Runs one turn. Returns `true` if the next one is due at once, and `false` at the end.
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<bool> {
+        let Ok(has_datagrams) = self.receive_datagrams(context) else {
+            return Poll::Ready(false);
+        };
+        let shared_state = self.state.clone();
+        let mut state = shared_state.lock();
+        let now = read_clock();
+        state.driver_waker = None;
+        if has_datagrams {
+            for (source, datagram) in self.receive_batch.iter() {
+                state.stack.handle_datagram(now, source, datagram);
+            }
+        }
+        let is_timer_due = now >= self.timer_deadline;
+        if is_timer_due {
+            state.stack.handle_timeout(now);
+        }
+        state.dispatch_events(now, &mut self.wakers);
+        let must_check_status =
+            is_timer_due || state.close_deadline.is_some() || !*self.is_ready.borrow();
+        let close_deadline = match must_check_status {
+            true => self.advance_lifecycle(&mut state, now),
+            false => Some(Instant::MAX),
+        };
+        self.transmit(&mut state.stack, now);
+        state.dispatch_events(now, &mut self.wakers);
+        let stack_deadline = state.stack.get_deadline().unwrap_or(Instant::MAX);
+        state.driver_waker = Some(context.waker().clone());
+        drop(state);
+        self.wakers.drain(..).for_each(Waker::wake);
+
+        let Some(close_deadline) = close_deadline else {
+            return Poll::Ready(false);
+        };
+        let deadline = stack_deadline.min(close_deadline).min(now + MAX_SLEEP);
+        if is_timer_due || deadline < self.timer_deadline {
+            self.timer_deadline = deadline;
+            (self.timer.as_mut()).reset(tokio::time::Instant::now() + (deadline - now));
+        }
+        if deadline <= now || self.timer.as_mut().poll(context).is_ready() {
+            self.timer_deadline = Instant::ZERO;
+            return Poll::Ready(true);
+        }
+        self.readiness.poll_ready(context).map(|_| true)
+    }
+
+    /// Returns whether `receive_batch` was refilled. Fails if the runtime is shutting down.
+    fn receive_datagrams(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+        let Poll::Ready(mut readiness) = self.readiness.poll_ready(context)? else {
+            return Ok(false);
+        };
+        match self.receive_batch.receive(&self.socket) {
+            // A short batch has drained the queue, so the next datagram raises a new event.
+            Ok(_) if !self.receive_batch.is_full() => readiness.clear_ready(),
+            Ok(_) => {}
+            Err(error) => tracing::debug!(%error, "cannot receive from the UDP socket"),
+        }
+        Ok(true)
+    }
+
+    fn transmit(&mut self, stack: &mut Stack, now: Instant) {
+        stack.flush(now, |transmits| {
+            let transmits = transmits.map(|transmit| Transmit {
+                destination: transmit.destination,
+                payload: transmit.bytes,
+                is_coalescible: transmit.is_bundled,
+            });
+            let report = self.send_batch.send(&self.socket, transmits);
+            if let Some(error) = report.last_error {
+                tracing::debug!(report.dropped_count, %error, "cannot send to the UDP socket");
+            }
+        });
+    }
+
+    /// Follows the agent's state and a requested close. Returns when the close needs the next
+    /// turn, or `None` if the driver must end.
+    fn advance_lifecycle(&mut self, state: &mut State, now: Instant) -> Option<Instant> {
+        let status = state.stack.get_status();
+        match status.state {
+            AgentState::Ready if !*self.is_ready.borrow() => drop(self.is_ready.send(true)),
+            AgentState::Fenced => state.stop(FlowError::Fenced),
+            AgentState::Revoked => state.stop(FlowError::Revoked),
+            _ => {}
+        }
+        if state.stop_cause.is_some() {
+            return None;
+        }
+        let Some(close_deadline) = state.close_deadline else {
+            return Some(Instant::MAX);
+        };
+        loop {
+            self.close_phase = match self.close_phase {
+                ClosePhase::Open
+                    if status.active_flow_count > status.handshake_count
+                        && now < close_deadline =>
+                {
+                    return Some(close_deadline);
+                }
+                ClosePhase::Open => ClosePhase::Lingering {
+                    deadline: close_deadline.min(now + LINGER_TIMEOUT),
+                },
+                ClosePhase::Lingering { deadline } if status.flow_count > 0 && now < deadline => {
+                    return Some(deadline);
+                }
+                ClosePhase::Lingering { .. } => {
+                    state.stack.leave(now);
+                    ClosePhase::Leaving {
+                        deadline: now + GOODBYE_DURATION,
+                    }
+                }
+                ClosePhase::Leaving { deadline } => return (now < deadline).then_some(deadline),
+            };
+        }
+    }
+}
+
+impl Drop for Driver {
+    /// If the runtime shuts down under an open endpoint, each peer is sent one reset.
+    fn drop(&mut self) {
+        let shared_state = self.state.clone();
+        let mut state = shared_state.lock();
+        if state.stop_cause.is_none() && !matches!(self.close_phase, ClosePhase::Leaving { .. }) {
+            let now = read_clock();
+            state.stack.leave(now);
+            self.transmit(&mut state.stack, now);
+        }
+        state.stop(FlowError::Aborted);
+    }
+}

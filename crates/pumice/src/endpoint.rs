@@ -1,0 +1,196 @@
+//! The handle that opens streams and listeners.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pumice_agent::{Stack, Status};
+use pumice_io::read_clock;
+use pumice_wire::{Claims, ServiceId};
+use tokio::sync::watch;
+
+use crate::driver::Driver;
+use crate::state::{SharedState, State};
+use crate::underlay::{Underlay, read_wall_clock_millis};
+use crate::{EndpointBuilder, EndpointConfig, Listener, StartError, Stream};
+
+/// The inner sources of an outside endpoint that has none configured: the IPv4 dummy address
+/// (RFC 7600) and an address of the IPv6 discard prefix (RFC 6666). Gateways tell such endpoints
+/// apart by their underlay addresses.
+const DEFAULT_INNER_IPV4: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
+const DEFAULT_INNER_IPV6: Ipv6Addr = Ipv6Addr::new(0x100, 0, 0, 0, 0, 0, 0, 8);
+/// Service listeners take inner ports from here up. Gateways translate to them.
+const FIRST_SERVICE_PORT: u16 = 1;
+
+/// One UDP socket, with any number of streams and listeners. Clones share it.
+///
+/// The endpoint runs until [`close`](Self::close), or until it and all its streams and listeners
+/// are dropped. Written data is held by this process, not by the kernel, so call `close` before
+/// the process exits: a connection that is still open then is reset.
+#[derive(Clone)]
+pub struct Endpoint {
+    shared: Arc<SharedState>,
+    is_ready: watch::Receiver<bool>,
+    underlay_address: SocketAddr,
+    claims: Option<Arc<Claims>>,
+    inner_addresses: Arc<[IpAddr]>,
+}
+
+impl Endpoint {
+    /// Returns a builder with the default configuration.
+    pub fn builder() -> EndpointBuilder {
+        EndpointBuilder::default()
+    }
+
+    /// Binds the socket and spawns the endpoint's task on the current tokio runtime, which must
+    /// have I/O and time enabled. It does not wait for a gateway to answer.
+    pub async fn start(config: EndpointConfig) -> Result<Self, StartError> {
+        let underlay = Underlay::open(&config).await?;
+        let address = underlay.socket.local_address();
+        let credential = underlay.agent_config.credential.as_ref();
+        let claims = credential.map(|credential| Arc::new(credential.claims.clone()));
+        let stack = Stack::new(
+            underlay.agent_config,
+            pumice_tcp::Config::default(),
+            rand::random(),
+            read_wall_clock_millis(),
+            read_clock(),
+        );
+        let state = Arc::new(Mutex::new(State::new(stack)));
+        let (ready_sender, is_ready) = watch::channel(false);
+        let driver = Driver::new(state.clone(), underlay.socket, ready_sender)
+            .map_err(|source| StartError::Bind { address, source })?;
+        tokio::spawn(driver.run(underlay.resolver));
+        Ok(Self {
+            shared: Arc::new(SharedState {
+                state,
+                close_timeout: config.user_timeout.0,
+            }),
+            is_ready,
+            underlay_address: address,
+            claims,
+            inner_addresses: config.inner_addresses.into(),
+        })
+    }
+
+    /// The bound UDP address.
+    pub fn underlay_address(&self) -> SocketAddr {
+        self.underlay_address
+    }
+
+    /// The agent's state, gauges and counters.
+    pub fn get_status(&self) -> Status {
+        self.shared.state.lock().stack.get_status()
+    }
+
+    /// Waits until a gateway has accepted this inside endpoint. An outside one is ready at once.
+    pub async fn wait_ready(&self) -> io::Result<()> {
+        let _ = self.is_ready.clone().wait_for(|is_ready| *is_ready).await;
+        self.shared.state.lock().check_open()
+    }
+
+    /// Waits until the endpoint has stopped, and returns why: it was closed, another process took
+    /// over its credential, or the credential was revoked.
+    pub async fn wait_stopped(&self) -> io::Error {
+        let _ = self.is_ready.clone().wait_for(|_| false).await;
+        let result = self.shared.state.lock().check_open();
+        result.err().unwrap_or(ErrorKind::NotConnected.into())
+    }
+
+    /// Opens a connection to a service address or, from an inside endpoint, to an outside server.
+    /// Without an answer it fails after `user_timeout`. Dropping the future cancels it.
+    pub async fn connect(&self, destination: SocketAddr) -> io::Result<Stream> {
+        let source_ip = match self.get_configured_source(destination.ip())? {
+            Some(ip) => ip,
+            None if destination.is_ipv4() => DEFAULT_INNER_IPV4.into(),
+            None => DEFAULT_INNER_IPV6.into(),
+        };
+        self.connect_from((source_ip, 0).into(), destination).await
+    }
+
+    /// Like [`connect`](Self::connect), from the inner address `source`. Port 0 picks a free port.
+    /// An outside endpoint may use any IP address, an inside one only its credential's.
+    pub async fn connect_from(
+        &self,
+        source: SocketAddr,
+        destination: SocketAddr,
+    ) -> io::Result<Stream> {
+        Stream::connect(self.shared.clone(), source, destination).await
+    }
+
+    /// The inner address that the credential or the configuration gives for reaching `destination`.
+    pub(crate) fn get_configured_source(&self, destination: IpAddr) -> io::Result<Option<IpAddr>> {
+        let Some(claims) = &self.claims else {
+            let mut addresses = self.inner_addresses.iter().copied();
+            return Ok(addresses.find(|ip| ip.is_ipv4() == destination.is_ipv4()));
+        };
+        claims
+            .get_address_for(destination)
+            .map(Some)
+            .ok_or_else(|| {
+                let cause =
+                    format!("the credential has no inner address to reach {destination} from");
+                io::Error::new(ErrorKind::AddrNotAvailable, cause)
+            })
+    }
+
+    /// Makes this inside endpoint a backend of the service `name`, which its credential must
+    /// name. `weight` is its share of new connections.
+    pub fn listen_service(&self, name: &str, weight: u16) -> io::Result<Listener> {
+        let service = ServiceId::from_name(name);
+        if !self
+            .claims
+            .as_ref()
+            .is_some_and(|claims| claims.services.contains(&service))
+        {
+            let cause = format!("the endpoint has no credential that names the service {name:?}");
+            return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
+        }
+        let mut state = self.shared.state.lock();
+        let is_free = |port: &u16| {
+            state
+                .listeners
+                .iter()
+                .all(|(_, slot)| slot.address.port != *port)
+        };
+        let port = (FIRST_SERVICE_PORT..=u16::MAX)
+            .find(is_free)
+            .ok_or(ErrorKind::AddrInUse)?;
+        let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+        Listener::register(&self.shared, &mut state, address, Some(service), weight)
+    }
+
+    /// Accepts connections to the inner `address`, as an outside server. An unspecified IP address
+    /// matches any. The gateways need a route from `address` to this endpoint's `bind` address.
+    pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
+        let mut state = self.shared.state.lock();
+        Listener::register(
+            &self.shared,
+            &mut state,
+            address,
+            None,
+            crate::DEFAULT_WEIGHT,
+        )
+    }
+
+    /// Stops all listeners, waits up to `timeout` for the connections to finish closing, resets
+    /// the rest, and says goodbye to the gateways.
+    pub async fn close(&self, timeout: Duration) {
+        {
+            let mut state = self.shared.state.lock();
+            state.begin_close(timeout);
+            state.wake_driver();
+        }
+        self.wait_stopped().await;
+    }
+}
+
+impl std::fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (formatter.debug_struct("Endpoint"))
+            .field("underlay_address", &self.underlay_address)
+            .finish_non_exhaustive()
+    }
+}

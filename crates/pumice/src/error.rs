@@ -1,0 +1,56 @@
+//! Errors of starting an endpoint, and the conversion of flow errors to `io::Error`.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use pumice_agent::FlowError;
+use pumice_config::ConfigError;
+
+use crate::HostAddress;
+
+/// Why an endpoint did not start.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum StartError {
+    /// A field of the configuration is invalid.
+    #[error("setting `{key}`: {cause}")]
+    InvalidSetting {
+        /// The name of the field.
+        key: &'static str,
+        /// What is wrong with its value.
+        cause: String,
+    },
+    /// The credential file cannot be read or is invalid.
+    #[error("cannot load the credential")]
+    Credential(#[from] ConfigError),
+    /// No gateway name has an address. The value is the first of them.
+    #[error("cannot resolve {0} or any other gateway name")]
+    Unresolved(HostAddress),
+    /// The UDP socket cannot be opened.
+    #[error("cannot bind the UDP address {address}")]
+    Bind {
+        /// The configured or default address.
+        address: SocketAddr,
+        /// The kernel's error.
+        source: io::Error,
+    },
+}
+
+/// Returns the cause inside an error of [`connect`](crate::Endpoint::connect) or of a
+/// [`Stream`](crate::Stream).
+pub fn get_flow_error(error: &io::Error) -> Option<FlowError> {
+    error.get_ref()?.downcast_ref().copied()
+}
+
+pub(crate) fn convert_flow_error(error: FlowError) -> io::Error {
+    let kind = match error {
+        FlowError::Refused(_) => ErrorKind::ConnectionRefused,
+        FlowError::Reset(_) | FlowError::ResetByPeer => ErrorKind::ConnectionReset,
+        FlowError::TimedOut => ErrorKind::TimedOut,
+        FlowError::Shutdown => ErrorKind::BrokenPipe,
+        FlowError::Fenced | FlowError::Revoked | FlowError::Aborted | FlowError::UnknownFlow => {
+            ErrorKind::ConnectionAborted
+        }
+    };
+    io::Error::new(kind, error)
+}

@@ -1,0 +1,160 @@
+//! Health checks of the local server behind a backend.
+
+use std::io;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::watch;
+use tokio::time::MissedTickBehavior;
+
+use crate::HostAddress;
+
+/// The most bytes read while looking for the end of an HTTP status line.
+const MAX_STATUS_LINE_BYTES: u64 = 4096;
+
+/// A periodic check of one server.
+#[derive(Clone, Debug)]
+pub struct HealthCheck {
+    /// The server's TCP address.
+    pub address: HostAddress,
+    /// With a path, the server must answer an HTTP `GET` of it with a 2xx or 3xx status. Without,
+    /// it must accept a connection.
+    pub http_path: Option<HttpPath>,
+    /// Bytes sent first on each connection, such as a PROXY protocol header.
+    pub preamble: Vec<u8>,
+    /// The time between the starts of two checks.
+    pub interval: Duration,
+    /// A check that takes longer has failed.
+    pub timeout: Duration,
+    /// The consecutive passes that make an unhealthy server healthy.
+    pub rise_count: NonZeroU32,
+    /// The consecutive failures that make a healthy server unhealthy.
+    pub fall_count: NonZeroU32,
+}
+
+/// The target of an HTTP request: `/`, then visible ASCII.
+#[derive(Clone, Debug)]
+pub struct HttpPath(String);
+
+impl std::str::FromStr for HttpPath {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text.starts_with('/') && text.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Ok(Self(text.to_owned()));
+        }
+        Err(format!(
+            "expected a path that starts with / and has only visible ASCII, found {text:?}"
+        ))
+    }
+}
+
+impl HealthCheck {
+    /// Checks the server on a new task until every receiver is dropped, and publishes whether it
+    /// is healthy. The value starts as `false`, and the first check decides alone.
+    pub fn spawn(self) -> watch::Receiver<bool> {
+        let (sender, receiver) = watch::channel(false);
+        tokio::spawn(async move {
+            tokio::select! {
+                () = sender.closed() => {}
+                () = self.publish_health(&sender) => {}
+            }
+        });
+        receiver
+    }
+
+    async fn publish_health(&self, sender: &watch::Sender<bool>) {
+        let mut ticks = tokio::time::interval(self.interval.max(Duration::from_millis(1)));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut tracker = HealthTracker::default();
+        loop {
+            ticks.tick().await;
+            let result = tokio::time::timeout(self.timeout, self.probe_server()).await;
+            let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            if tracker.record_result(result.is_ok(), self.rise_count, self.fall_count) {
+                sender.send_replace(result.is_ok());
+                match result {
+                    Ok(()) => tracing::info!(server = %self.address, "the server is healthy"),
+                    Err(error) => {
+                        tracing::warn!(server = %self.address, %error, "the server is unhealthy");
+                    }
+                }
+            }
+        }
+    }
+
+    async fn probe_server(&self) -> io::Result<()> {
+        let mut socket = self.address.connect_tcp(self.timeout).await?;
+        socket.write_all(&self.preamble).await?;
+        let Some(HttpPath(path)) = &self.http_path else {
+            return Ok(());
+        };
+        let host = &self.address;
+        let request = format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n");
+        socket.write_all(request.as_bytes()).await?;
+        let mut status_line = Vec::new();
+        let mut reader = BufReader::new(socket.take(MAX_STATUS_LINE_BYTES));
+        reader.read_until(b'\n', &mut status_line).await?;
+        let mut response = httparse::Response::new(&mut []);
+        response.parse(&status_line).map_err(io::Error::other)?;
+        match response.code {
+            Some(200..400) => Ok(()),
+            Some(code) => Err(io::Error::other(format!(
+                "GET {path} returned status {code}"
+            ))),
+            None => Err(io::Error::other(format!("GET {path} returned no status"))),
+        }
+    }
+}
+
+#[derive(Default)]
+struct HealthTracker {
+    is_healthy: Option<bool>,
+    /// The consecutive results that contradict `is_healthy`.
+    contrary_count: u32,
+}
+
+impl HealthTracker {
+    /// Returns whether the health has changed to `has_passed`.
+    fn record_result(&mut self, has_passed: bool, rise: NonZeroU32, fall: NonZeroU32) -> bool {
+        if self.is_healthy == Some(has_passed) {
+            self.contrary_count = 0;
+            return false;
+        }
+        self.contrary_count += 1;
+        let threshold = if has_passed { rise } else { fall };
+        let has_changed = self.is_healthy.is_none() || self.contrary_count >= threshold.get();
+        if has_changed {
+            (self.is_healthy, self.contrary_count) = (Some(has_passed), 0);
+        }
+        has_changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn health_changes_only_after_consecutive_results() {
+        let (rise, fall) = (2.try_into().unwrap(), 3.try_into().unwrap());
+        let mut tracker = HealthTracker::default();
+        let changes: String = ("+--+---+-++".chars())
+            .map(
+                |result| match tracker.record_result(result == '+', rise, fall) {
+                    true => result,
+                    false => ' ',
+                },
+            )
+            .collect();
+        assert_eq!(changes, "+     -   +");
+    }
+
+    #[test]
+    fn path_cannot_add_request_lines() {
+        for text in ["", "health", "/a b", "/a\r\nHost: b"] {
+            assert!(text.parse::<HttpPath>().is_err(), "{text:?}");
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Accepting connections.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::{fmt, io};
+
+use pumice_io::read_clock;
+use pumice_wire::ServiceId;
+
+use crate::Stream;
+use crate::state::{ListenerSlot, SharedState, State};
+
+/// The weight of a backend that needs no particular share of the connections.
+pub const DEFAULT_WEIGHT: u16 = 100;
+
+/// Accepts the connections of a service or of an inner address.
+///
+/// Up to 4,096 established connections wait for [`accept`](Self::accept), and more are reset.
+/// Dropping the listener resets those that wait, and leaves accepted streams open.
+pub struct Listener {
+    shared: Arc<SharedState>,
+    index: usize,
+    address: SocketAddr,
+}
+
+impl Listener {
+    pub(crate) fn register(
+        shared: &Arc<SharedState>,
+        state: &mut State,
+        address: SocketAddr,
+        service: Option<ServiceId>,
+        weight: u16,
+    ) -> io::Result<Self> {
+        state.check_open()?;
+        let listener = pumice_agent::Listener {
+            address: address.into(),
+            service,
+            weight,
+        };
+        (state.stack.listen(read_clock(), listener))
+            .map_err(|error| io::Error::new(io::ErrorKind::AddrInUse, error))?;
+        state.wake_driver();
+        let index = state.listeners.insert(ListenerSlot {
+            address: address.into(),
+            backlog: VecDeque::new(),
+            waker: None,
+        });
+        Ok(Self {
+            shared: shared.clone(),
+            index,
+            address,
+        })
+    }
+
+    /// Waits for the next connection. It fails only once the endpoint is closing or has stopped.
+    /// Dropping the future loses no connection.
+    pub async fn accept(&mut self) -> io::Result<Stream> {
+        poll_fn(|context| self.poll_accept(context)).await
+    }
+
+    /// The polling form of [`accept`](Self::accept).
+    pub fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Stream>> {
+        let mut state = self.shared.state.lock();
+        state.check_open()?;
+        let slot = &mut state.listeners[self.index];
+        let Some(accepted) = slot.backlog.pop_front() else {
+            slot.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        Poll::Ready(Ok(Stream::from_accepted(self.shared.clone(), accepted)))
+    }
+
+    /// Sets the share of new connections. At 0 there are none, and existing ones continue.
+    pub fn set_weight(&self, weight: u16) {
+        let mut state = self.shared.state.lock();
+        state
+            .stack
+            .set_weight(read_clock(), self.address.into(), weight);
+        state.wake_driver();
+    }
+
+    /// The number of established connections that wait for [`accept`](Self::accept).
+    pub fn get_backlog_length(&self) -> usize {
+        self.shared.state.lock().listeners[self.index].backlog.len()
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        state.stop_listener(self.index);
+        state.listeners.remove(self.index);
+    }
+}
+
+impl fmt::Debug for Listener {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("Listener"))
+            .field("address", &self.address)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,99 @@
+//! The opening half of the proxy pair.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+
+use super::connections::{ConnectionError, Connections, describe_error};
+use super::relay::{prepare_socket, relay_connection};
+use crate::{Endpoint, Stream};
+
+/// The pause after `accept` fails, as it does while the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Carries each connection of a local TCP listener to one inner address.
+#[derive(Debug)]
+pub struct ConnectProxy {
+    /// Opens the flows.
+    pub endpoint: Endpoint,
+    /// Where local programs connect.
+    pub listener: TcpListener,
+    /// A service address or an outside server.
+    pub destination: SocketAddr,
+    /// How long connections may continue after the shutdown request.
+    pub drain_timeout: Duration,
+}
+
+impl ConnectProxy {
+    /// Runs until `shutdown` completes, then drains and closes the endpoint. It fails if the
+    /// endpoint stops first.
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        let (endpoint, destination) = (&self.endpoint, self.destination);
+        let is_source_configured = endpoint.get_configured_source(destination.ip())?.is_some();
+        let mut connections = Connections::default();
+        let (mut shutdown, mut stopped) = (pin!(shutdown), pin!(endpoint.wait_stopped()));
+        loop {
+            let accepted = tokio::select! {
+                accepted = self.listener.accept() => accepted,
+                error = &mut stopped => return Err(error),
+                () = &mut shutdown => break,
+            };
+            match accepted {
+                Ok((socket, client)) => {
+                    let client = SocketAddr::new(client.ip().to_canonical(), client.port());
+                    let source = (!is_source_configured
+                        && client.is_ipv4() == destination.is_ipv4())
+                    .then_some(client);
+                    let connection =
+                        carry_connection(endpoint.clone(), socket, source, destination);
+                    connections.spawn(client, connection);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a local connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+        drop(self.listener);
+        connections.drain(endpoint, self.drain_timeout).await;
+        Ok(())
+    }
+}
+
+async fn carry_connection(
+    endpoint: Endpoint,
+    socket: TcpStream,
+    source: Option<SocketAddr>,
+    destination: SocketAddr,
+) -> Result<(), ConnectionError> {
+    prepare_socket(&socket)?;
+    let stream = open_stream(&endpoint, source, destination).await;
+    relay_connection(
+        socket,
+        stream.map_err(describe_error("connecting through the cluster"))?,
+    )
+    .await
+}
+
+/// Uses the local client's address as the inner source, so that the backend sees it.
+async fn open_stream(
+    endpoint: &Endpoint,
+    source: Option<SocketAddr>,
+    destination: SocketAddr,
+) -> io::Result<Stream> {
+    let Some(source) = source else {
+        return endpoint.connect(destination).await;
+    };
+    match endpoint.connect_from(source, destination).await {
+        // The flow that last used the client's port may still linger.
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            endpoint
+                .connect_from((source.ip(), 0).into(), destination)
+                .await
+        }
+        result => result,
+    }
+}

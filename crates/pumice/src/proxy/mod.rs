@@ -1,0 +1,14 @@
+//! The proxy pair, which carries the connections of unmodified TCP programs through the cluster.
+//!
+//! A half-close passes through in each direction. Any failure on one side resets the other, so a
+//! program never mistakes a truncated stream for a complete one.
+
+mod connect;
+mod connections;
+mod protocol_header;
+mod relay;
+mod serve;
+
+pub use connect::ConnectProxy;
+pub use protocol_header::{ProxySource, encode_local_header};
+pub use serve::ServeProxy;

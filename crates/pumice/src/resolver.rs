@@ -1,0 +1,148 @@
+//! Addresses written as `HOST:PORT`, and their DNS lookups.
+
+use std::net::SocketAddr;
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpStream, lookup_host};
+
+/// An IP address or a DNS name, with a port: `192.0.2.1:80`, `[2001:db8::1]:80` or `example.net:80`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct HostAddress(String);
+
+impl HostAddress {
+    /// Opens a kernel TCP connection to the first of the host's addresses that accepts one.
+    pub(crate) async fn connect_tcp(&self, timeout: Duration) -> io::Result<TcpStream> {
+        tokio::time::timeout(timeout, TcpStream::connect(&self.0)).await?
+    }
+}
+
+impl From<SocketAddr> for HostAddress {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+impl FromStr for HostAddress {
+    type Err = ParseHostAddressError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.trim().to_ascii_lowercase();
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+            let is_name = !host.is_empty() && host.bytes().all(is_name_byte);
+            matches!(port.parse::<u16>(), Ok(1..))
+                && (is_name || text.parse::<SocketAddr>().is_ok())
+        });
+        if is_valid {
+            Ok(Self(text))
+        } else {
+            Err(ParseHostAddressError(text))
+        }
+    }
+}
+
+impl TryFrom<String> for HostAddress {
+    type Error = ParseHostAddressError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<HostAddress> for String {
+    fn from(address: HostAddress) -> Self {
+        address.0
+    }
+}
+
+impl fmt::Display for HostAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Text that is not a [`HostAddress`].
+#[derive(Debug, thiserror::Error)]
+#[error("expected HOST:PORT or [IPV6]:PORT with a port from 1 to 65535, found {0:?}")]
+pub struct ParseHostAddressError(String);
+
+/// Resolves the configured gateways, and keeps a host's last addresses while its lookups fail.
+pub(crate) struct Resolver {
+    hosts: Vec<(HostAddress, Vec<SocketAddr>)>,
+    interval: Duration,
+}
+
+impl Resolver {
+    pub fn new(hosts: &[HostAddress], interval: Duration) -> Self {
+        let hosts = hosts
+            .iter()
+            .map(|host| (host.clone(), Vec::new()))
+            .collect();
+        Self { hosts, interval }
+    }
+
+    /// Looks up every host once, and returns all known addresses, sorted.
+    pub async fn resolve(&mut self) -> Vec<SocketAddr> {
+        for (host, addresses) in &mut self.hosts {
+            match lookup_host(&host.0).await {
+                Ok(found) => *addresses = found.collect(),
+                Err(error) => tracing::warn!(%host, %error, "cannot resolve a gateway name"),
+            }
+        }
+        self.get_addresses()
+    }
+
+    /// Repeats the lookups every interval until they change, and returns the new addresses.
+    pub async fn wait_for_change(&mut self) -> Vec<SocketAddr> {
+        let previous_addresses = self.get_addresses();
+        loop {
+            tokio::time::sleep(self.interval).await;
+            let addresses = self.resolve().await;
+            if addresses != previous_addresses {
+                return addresses;
+            }
+        }
+    }
+
+    fn get_addresses(&self) -> Vec<SocketAddr> {
+        let mut addresses: Vec<_> = self.hosts.iter().flat_map(|host| host.1.clone()).collect();
+        addresses.sort_unstable();
+        addresses.dedup();
+        addresses
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_without_host_or_port_is_rejected() {
+        for text in [
+            "",
+            "host",
+            ":80",
+            "host:0",
+            "host:65536",
+            "::1:80",
+            "a b:80",
+            "http://a:80",
+        ] {
+            assert!(text.parse::<HostAddress>().is_err(), "{text}");
+        }
+    }
+
+    #[tokio::test]
+    async fn changed_lookup_replaces_the_addresses_of_a_name() {
+        let hosts = ["localhost:7400".parse().unwrap()];
+        let mut resolver = Resolver::new(&hosts, Duration::from_millis(1));
+        resolver.hosts[0].1 = vec!["127.0.0.9:7400".parse().unwrap()];
+        let addresses = resolver.wait_for_change().await;
+        assert!(addresses.contains(&"127.0.0.1:7400".parse().unwrap()));
+        assert!(!addresses.contains(&"127.0.0.9:7400".parse().unwrap()));
+    }
+}

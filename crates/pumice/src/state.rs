@@ -1,0 +1,234 @@
+//! The state that an endpoint's handles share with its driver.
+//!
+//! One mutex guards the stack and every waker. A handle that finds nothing to do stores its waker
+//! before it unlocks, and events are dispatched only under the lock, so no wake-up is lost.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pumice_agent::{Event, EventKind, FlowError, FlowId, Stack};
+use pumice_io::read_clock;
+use pumice_wire::{InnerAddress, Instant, Origin};
+use slab::Slab;
+
+/// Connections that one listener holds for `accept`, as Linux's `somaxconn`. More are reset.
+const MAX_BACKLOG_LENGTH: usize = 4096;
+
+pub(crate) struct State {
+    pub stack: Stack,
+    /// A flow's token is its index here.
+    pub flows: Slab<FlowSlot>,
+    pub listeners: Slab<ListenerSlot>,
+    /// Present while the driver sleeps.
+    pub driver_waker: Option<Waker>,
+    /// When a close that has begun resets the remaining flows.
+    pub close_deadline: Option<Instant>,
+    /// Why the endpoint no longer carries flows.
+    pub stop_cause: Option<FlowError>,
+}
+
+pub(crate) struct FlowSlot {
+    pub id: FlowId,
+    pub phase: FlowPhase,
+    pub read_waker: Option<Waker>,
+    pub write_waker: Option<Waker>,
+    /// Woken when `phase` changes, and when all written bytes are acknowledged.
+    pub phase_waker: Option<Waker>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FlowPhase {
+    Connecting,
+    Open,
+    Closed,
+    Failed(FlowError),
+}
+
+pub(crate) struct ListenerSlot {
+    pub address: InnerAddress,
+    pub backlog: VecDeque<AcceptedFlow>,
+    pub waker: Option<Waker>,
+}
+
+pub(crate) struct AcceptedFlow {
+    pub index: usize,
+    pub local_address: SocketAddr,
+    pub peer_address: SocketAddr,
+    pub origin: Option<Origin>,
+}
+
+impl State {
+    pub fn new(stack: Stack) -> Self {
+        Self {
+            stack,
+            flows: Slab::new(),
+            listeners: Slab::new(),
+            driver_waker: None,
+            close_deadline: None,
+            stop_cause: None,
+        }
+    }
+
+    /// Makes the driver transmit what the caller has queued in the stack.
+    pub fn wake_driver(&mut self) {
+        if let Some(waker) = self.driver_waker.take() {
+            waker.wake();
+        }
+    }
+
+    /// Fails if the endpoint opens and accepts no more flows.
+    pub fn check_open(&self) -> io::Result<()> {
+        match self.stop_cause {
+            Some(cause @ (FlowError::Fenced | FlowError::Revoked)) => {
+                Err(crate::error::convert_flow_error(cause))
+            }
+            None if self.close_deadline.is_none() => Ok(()),
+            _ => Err(io::Error::new(
+                io::ErrorKind::NotConnected,
+                "the endpoint is closed",
+            )),
+        }
+    }
+
+    pub fn insert_flow(&mut self, id: FlowId, phase: FlowPhase) -> usize {
+        let index = self.flows.insert(FlowSlot {
+            id,
+            phase,
+            read_waker: None,
+            write_waker: None,
+            phase_waker: None,
+        });
+        self.stack.set_token(id, index as u64);
+        index
+    }
+
+    /// Stops accepting flows, and lets the driver leave once the open ones have ended.
+    pub fn begin_close(&mut self, timeout: Duration) {
+        let deadline = read_clock() + timeout;
+        self.close_deadline = Some(self.close_deadline.unwrap_or(deadline).min(deadline));
+        self.stop_listeners();
+    }
+
+    /// Fails every flow that has not ended, and every later call.
+    pub fn stop(&mut self, cause: FlowError) {
+        let cause = *self.stop_cause.get_or_insert(cause);
+        self.stop_listeners();
+        let mut wakers = Vec::new();
+        for (_, flow) in &mut self.flows {
+            flow.set_phase(FlowPhase::Failed(cause), &mut wakers);
+        }
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    fn stop_listeners(&mut self) {
+        let indices: Vec<_> = self.listeners.iter().map(|(index, _)| index).collect();
+        indices
+            .into_iter()
+            .for_each(|index| self.stop_listener(index));
+    }
+
+    /// Withdraws the listener and resets the flows in its backlog.
+    pub fn stop_listener(&mut self, index: usize) {
+        let now = read_clock();
+        let listener = &mut self.listeners[index];
+        self.stack.stop_listening(now, listener.address);
+        for accepted in listener.backlog.drain(..) {
+            self.stack.abort(now, self.flows.remove(accepted.index).id);
+        }
+        if let Some(waker) = listener.waker.take() {
+            waker.wake();
+        }
+        self.wake_driver();
+    }
+
+    /// Applies the stack's events, and appends the tasks that they concern to `wakers`.
+    pub fn dispatch_events(&mut self, now: Instant, wakers: &mut Vec<Waker>) {
+        while let Some(Event { flow, token, kind }) = self.stack.poll_event() {
+            if let EventKind::Accepted(origin) = kind {
+                if self.enqueue_accepted(flow, origin, wakers).is_none() {
+                    self.stack.abort(now, flow);
+                }
+                continue;
+            }
+            let Some(slot) = self
+                .flows
+                .get_mut(token as usize)
+                .filter(|slot| slot.id == flow)
+            else {
+                continue;
+            };
+            match kind {
+                EventKind::Readable => wakers.extend(slot.read_waker.take()),
+                EventKind::Writable => wakers.extend(slot.write_waker.take()),
+                EventKind::Connected => slot.set_phase(FlowPhase::Open, wakers),
+                EventKind::Closed => slot.set_phase(FlowPhase::Closed, wakers),
+                EventKind::Failed(error) => slot.set_phase(FlowPhase::Failed(error), wakers),
+                EventKind::Acknowledged => wakers.extend(slot.phase_waker.take()),
+                EventKind::Accepted(_) => {}
+            }
+        }
+    }
+
+    /// Returns `None` if no listener has room for the flow.
+    fn enqueue_accepted(
+        &mut self,
+        id: FlowId,
+        origin: Option<Origin>,
+        wakers: &mut Vec<Waker>,
+    ) -> Option<()> {
+        self.check_open().ok()?;
+        let tuple = self.stack.get_flow_info(id)?.tuple;
+        let (listener_index, _) = (self.listeners.iter())
+            .filter(|(_, ListenerSlot { address, .. })| {
+                *address == tuple.source
+                    || (address.port == tuple.source.port && address.ip.is_unspecified())
+            })
+            .min_by_key(|(_, listener)| listener.address.ip.is_unspecified())
+            .filter(|(_, listener)| listener.backlog.len() < MAX_BACKLOG_LENGTH)?;
+        let index = self.insert_flow(id, FlowPhase::Open);
+        let listener = &mut self.listeners[listener_index];
+        listener.backlog.push_back(AcceptedFlow {
+            index,
+            local_address: tuple.source.into(),
+            peer_address: tuple.destination.into(),
+            origin,
+        });
+        wakers.extend(listener.waker.take());
+        Some(())
+    }
+}
+
+impl FlowSlot {
+    /// `Closed` and `Failed` are final.
+    fn set_phase(&mut self, phase: FlowPhase, wakers: &mut Vec<Waker>) {
+        if matches!(self.phase, FlowPhase::Connecting | FlowPhase::Open) {
+            self.phase = phase;
+            let slots = [
+                &mut self.read_waker,
+                &mut self.write_waker,
+                &mut self.phase_waker,
+            ];
+            wakers.extend(slots.into_iter().filter_map(Option::take));
+        }
+    }
+}
+
+/// The handles' reference to the state. When the last one is dropped, the endpoint closes.
+pub(crate) struct SharedState {
+    pub state: Arc<Mutex<State>>,
+    /// How long that close waits for the flows of dropped streams.
+    pub close_timeout: Duration,
+}
+
+impl Drop for SharedState {
+    fn drop(&mut self) {
+        let mut state = self.state.lock();
+        state.begin_close(self.close_timeout);
+        state.wake_driver();
+    }
+}

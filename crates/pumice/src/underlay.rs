@@ -1,0 +1,102 @@
+//! Turns an [`EndpointConfig`] into a bound socket and the agent's configuration.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::SystemTime;
+
+use pumice_agent::AgentConfig;
+use pumice_config::load_credential;
+use pumice_io::{SocketOptions, UdpSocket};
+
+use crate::resolver::Resolver;
+use crate::{EndpointConfig, StartError};
+
+/// What every runtime of the agent starts from.
+pub(crate) struct Underlay {
+    /// Has GRO enabled.
+    pub socket: UdpSocket,
+    pub agent_config: AgentConfig,
+    /// Yields later values of `agent_config.seeds`.
+    pub resolver: Resolver,
+}
+
+impl Underlay {
+    /// Validates `config`, loads its credential, resolves its gateways and binds the socket.
+    pub async fn open(config: &EndpointConfig) -> Result<Self, StartError> {
+        if let Some((key, cause)) = config.find_invalid_key() {
+            return Err(StartError::InvalidSetting { key, cause });
+        }
+        let credential = config
+            .credential
+            .as_deref()
+            .map(load_credential)
+            .transpose()?;
+        let mut resolver = Resolver::new(&config.gateways, config.resolve_interval.0);
+        let seeds = resolver.resolve().await;
+        if seeds.is_empty() && !config.gateways.is_empty() {
+            return Err(StartError::Unresolved(config.gateways[0].clone()));
+        }
+        let gateways = seeds.iter().chain(&config.anycast).map(SocketAddr::ip);
+        let address = config
+            .bind
+            .unwrap_or_else(|| (choose_bind_ip(gateways), 0).into());
+        let options = SocketOptions {
+            enable_gro: true,
+            ..SocketOptions::default()
+        };
+        let socket = UdpSocket::bind(address, options)
+            .map_err(|source| StartError::Bind { address, source })?;
+        let agent_config = AgentConfig {
+            credential,
+            seeds,
+            anycast: config.anycast,
+            user_timeout: config.user_timeout.0,
+            keepalive_interval: config.keepalive_interval.0,
+            path_mtu: config.path_mtu,
+            max_flow_count: config.max_flows,
+            ..AgentConfig::default()
+        };
+        Ok(Self {
+            socket,
+            agent_config,
+            resolver,
+        })
+    }
+}
+
+/// The wall-clock time, from which an inside endpoint's counter starts.
+pub(crate) fn read_wall_clock_millis() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |time| time.as_millis() as u64)
+}
+
+/// Loopback if all `gateways` are on it, and otherwise a wildcard that reaches all of them.
+fn choose_bind_ip(gateways: impl Iterator<Item = IpAddr> + Clone) -> IpAddr {
+    let ipv4_count = gateways.clone().filter(IpAddr::is_ipv4).count();
+    let is_local = gateways.clone().all(|ip| ip.is_loopback());
+    match is_local {
+        true if ipv4_count > 0 => Ipv4Addr::LOCALHOST.into(),
+        true => Ipv6Addr::LOCALHOST.into(),
+        false if ipv4_count == gateways.count() => Ipv4Addr::UNSPECIFIED.into(),
+        false => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_remote_gateway_selects_a_wildcard_address() {
+        for (gateways, expected) in [
+            (&["127.0.0.2"][..], "127.0.0.1"),
+            (&["::1"], "::1"),
+            (&["::1", "127.0.0.1"], "127.0.0.1"),
+            (&["127.0.0.1", "192.0.2.1"], "0.0.0.0"),
+            (&["2001:db8::1", "192.0.2.1"], "::"),
+        ] {
+            let gateways = gateways.iter().map(|text| text.parse().unwrap());
+            assert_eq!(choose_bind_ip(gateways).to_string(), expected);
+        }
+    }
+}
