@@ -213,8 +213,8 @@ impl Model for Handshake {
                 Opener::Established(own) => own == session,
                 Opener::Closed(_) | Opener::Refused => false,
             };
-            if !is_established && !(may_be_needed && self.has_rule(Rule::AcceptorKeepsHalfOpenFlow))
-            {
+            let is_kept = may_be_needed && self.has_rule(Rule::AcceptorKeepsHalfOpenFlow);
+            if !is_established && !is_kept {
                 actions.push(Action::ExpireHalfOpen(session));
             }
         }
