@@ -151,7 +151,7 @@ proptest! {
         (old_tuple, new_tuple) in generate_tuple_pair(),
         session in generate_session(),
         payload in vec(any::<u8>(), 1..200),
-        bit in 0..8,
+        bit in 0u8..8,
     ) {
         let mut bytes = build_packet(old_tuple, Some(session), &SegmentHeader::default(), &payload);
         *bytes.last_mut().unwrap() ^= 1 << bit;
