@@ -69,6 +69,18 @@ estimates, not tuned yet.
 Overload is a backlog that has lasted 500 ms with a queue at least half full. Depth alone would refuse connections in every storm, and at once with the
 usual 208 KiB `rmem_max`; duration alone would refuse them while a deep buffer is absorbing a storm that it can finish.
 
+A check with a real one-worker gateway (release build, 64 MiB buffers, load average 10): for 2 s a throwaway program sent unbundled `Probe` datagrams to the outside socket, each of which costs
+one plain send, and timed a priority probe every 2 ms.
+
+| offered | answered | dropped by the kernel | CPU | overloaded after | priority round trip: median, max | priority probes lost |
+|---|---|---|---|---|---|---|
+| 2.49 M | 488,000 | 2.00 M | 3.15 s | 503 ms | 0.8 ms, 3.9 ms | 0 of 582 |
+| 2.65 M | 513,000 | 2.14 M | 3.09 s | 506 ms | 0.9 ms, 5.3 ms | 0 of 540 |
+| 2.70 M | 534,000 | 2.17 M | 3.18 s | 504 ms | 1.0 ms, 4.5 ms | 0 of 585 |
+
+That is 155,000 to 168,000 datagrams in and out a CPU-second, or about 6 µs each, against 4.4 to 5 µs for the bare calls on an idle machine. The full queue took a further second to drain, which is the price
+of a deep buffer under a sustained flood, and half of P4's budget. A first attempt left out the `UNBUNDLED` flag and never overloaded the worker: it bundled the replies and kept up with 1.2 million probes a second.
+
 Other threads reach a worker's counters by sending it a closure, which it runs between turns. The forwarding path has no shared counters, and `/status` is exact.
 
 ## Known limit

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 pub use rustix::process::Signal;
 use rustix::process::{self, Pid, Resource};
+use rustix::time::{ClockId, clock_gettime};
 
 /// Makes the kernel send SIGKILL to the process of `command` when its parent ends.
 ///
@@ -45,23 +46,24 @@ pub fn raise_open_file_limit() -> io::Result<()> {
 pub struct ResourceUsage {
     /// User and kernel time of all threads.
     pub cpu_time: Duration,
-    /// The largest resident set. Linux carries it over `exec`, so it is at least the resident set
-    /// that the parent had when it spawned this process.
+    /// The largest resident set, or 0 without `/proc`.
     pub peak_resident_bytes: u64,
 }
 
 /// Reads this process's resource usage.
 pub fn get_resource_usage() -> ResourceUsage {
-    // SAFETY: `rusage` holds only integers, and the kernel writes one `rusage`.
-    let usage = unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
-        usage
-    };
-    let convert_time =
-        |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     ResourceUsage {
-        cpu_time: convert_time(usage.ru_utime) + convert_time(usage.ru_stime),
-        peak_resident_bytes: usage.ru_maxrss as u64 * 1024,
+        cpu_time: cpu_time.try_into().unwrap_or_default(),
+        peak_resident_bytes: read_peak_resident_kibibytes().unwrap_or(0) * 1024,
     }
+}
+
+/// `getrusage` would also count the parent's memory, as Linux carries its maximum over `exec`.
+fn read_peak_resident_kibibytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let value = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
+    value.split_whitespace().next()?.parse().ok()
 }

@@ -187,3 +187,16 @@ fn child_ends_by_signal_or_with_its_parent_thread() {
     let mut orphan = std::thread::spawn(spawn_child).join().unwrap();
     assert_eq!(orphan.wait().unwrap().signal(), Some(libc::SIGKILL));
 }
+
+#[test]
+fn resource_usage_covers_touched_memory() {
+    const BUFFER_BYTES: usize = 32 << 20;
+    let before = get_resource_usage();
+    let _buffer = std::hint::black_box(vec![1u8; BUFFER_BYTES]);
+    let after = get_resource_usage();
+    assert!(
+        after.peak_resident_bytes >= BUFFER_BYTES as u64,
+        "{after:?}"
+    );
+    assert!(after.cpu_time > before.cpu_time);
+}
