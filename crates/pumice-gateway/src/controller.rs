@@ -218,16 +218,17 @@ impl Controller {
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
     pub fn get_deadline(&self) -> Instant {
+        let deadline = self.next_lease_check_at.min(self.registry.get_deadline());
         match self.catch_up.is_active() {
-            true => self.next_lease_check_at.min(self.next_catch_up_at),
-            false => self.next_lease_check_at,
+            true => deadline.min(self.next_catch_up_at),
+            false => deadline,
         }
     }
 
     /// Publishes this turn's changes, so that workers know an endpoint before it learns that it
     /// is accepted. The caller finishes, sends and clears the returned outbox.
-    pub fn flush(&mut self, _now: Instant) -> &mut Outbox {
-        if self.registry.apply_changes() | std::mem::take(&mut self.is_snapshot_stale) {
+    pub fn flush(&mut self, now: Instant) -> &mut Outbox {
+        if self.registry.apply_changes(now) | std::mem::take(&mut self.is_snapshot_stale) {
             self.publisher.publish(Snapshot {
                 directory: self.registry.directory.clone(),
                 balancers: Arc::clone(&self.registry.balancers),

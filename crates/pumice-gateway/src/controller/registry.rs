@@ -15,6 +15,9 @@ use crate::snapshot::BalancerKey;
 
 /// A full directory frees this fraction of its entries at once, so that the scan is amortized.
 const EVICTION_DIVISOR: usize = 16;
+/// A balancer is rebuilt at most once in this time for each of its backends, which keeps a wave of
+/// registrations at about 1% of a core. A pick skips the backends that have left meanwhile.
+const REBUILD_INTERVAL_PER_BACKEND: Duration = Duration::from_micros(10);
 
 /// Whether an endpoint's address is served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +132,8 @@ pub(super) struct Registry {
     pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
     backends: BTreeMap<BalancerKey, BTreeMap<EndpointId, Backend>>,
     changed_balancers: BTreeSet<BalancerKey>,
+    /// The earliest time of each existing balancer's next rebuild.
+    rebuild_times: BTreeMap<BalancerKey, Instant>,
     is_directory_changed: bool,
 }
 
@@ -224,11 +229,28 @@ impl Registry {
         self.entries.len() < max_count
     }
 
-    /// Rebuilds the changed balancers. Returns whether anything changed since the last call.
-    pub fn apply_changes(&mut self) -> bool {
-        let is_changed =
-            std::mem::take(&mut self.is_directory_changed) || !self.changed_balancers.is_empty();
+    fn get_rebuild_time(&self, key: &BalancerKey) -> Instant {
+        self.rebuild_times.get(key).copied().unwrap_or_default()
+    }
+
+    /// When [`Self::apply_changes`] can next rebuild a changed balancer.
+    pub fn get_deadline(&self) -> Instant {
+        let times = self
+            .changed_balancers
+            .iter()
+            .map(|key| self.get_rebuild_time(key));
+        times.min().unwrap_or(Instant::MAX)
+    }
+
+    /// Rebuilds the changed balancers that are due. Returns whether the snapshot must change.
+    pub fn apply_changes(&mut self, now: Instant) -> bool {
+        let mut is_changed = std::mem::take(&mut self.is_directory_changed);
         for key in std::mem::take(&mut self.changed_balancers) {
+            if now < self.get_rebuild_time(&key) {
+                self.changed_balancers.insert(key);
+                continue;
+            }
+            is_changed = true;
             let balancers = Arc::make_mut(&mut self.balancers);
             match self
                 .backends
@@ -236,14 +258,15 @@ impl Registry {
                 .filter(|backends| !backends.is_empty())
             {
                 Some(backends) => {
-                    balancers.insert(
-                        key,
-                        Arc::new(Balancer::new(backends.values().copied().collect())),
-                    );
+                    let balancer = Balancer::new(backends.values().copied().collect());
+                    balancers.insert(key, Arc::new(balancer));
+                    let interval = REBUILD_INTERVAL_PER_BACKEND * (backends.len() as u32 - 1);
+                    self.rebuild_times.insert(key, now + interval);
                 }
                 None => {
                     balancers.remove(&key);
                     self.backends.remove(&key);
+                    self.rebuild_times.remove(&key);
                 }
             }
         }
