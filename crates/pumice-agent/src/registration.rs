@@ -26,6 +26,9 @@ const MIN_INTERVAL: Duration = Duration::from_millis(2);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while a gateway is starting, so that flows use it soon after it is ready.
 const STARTING_INTERVAL: Duration = Duration::from_millis(200);
+/// A routine heartbeat goes early to share a pass over the gateways, so that the passes of a period
+/// do not grow with the number of gateways.
+const PASSES_PER_PERIOD: u32 = 16;
 const MAX_GOODBYE_COUNT: u8 = 4;
 
 #[derive(Debug)]
@@ -272,7 +275,11 @@ impl Registration {
     pub fn send_heartbeats(&mut self, now: Instant, link: &mut Link, mut heartbeat: Heartbeat) {
         self.deadline = Instant::MAX;
         self.leases.retain(|_, lease| {
-            if lease.next_heartbeat <= now {
+            let is_routine =
+                lease.unanswered_count == 0 && now - lease.last_sent > lease.period / 2;
+            let lead_time =
+                lease.period / PASSES_PER_PERIOD * u32::from(is_routine && !self.is_leaving);
+            if lease.next_heartbeat <= now + lead_time {
                 // Unanswered heartbeats are the evidence: this process may itself have been paused.
                 let is_silent = lease.unanswered_count > 1;
                 let is_gone = if self.is_leaving {
