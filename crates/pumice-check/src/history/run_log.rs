@@ -56,6 +56,8 @@ pub struct Resources {
     pub endpoint_packets: u64,
     /// Bytes that they sent beyond plain IP and TCP: encapsulation, the option, control messages.
     pub endpoint_overhead_bytes: u64,
+    /// Datagrams lost to a full socket buffer or queue at an endpoint, against the scenario.
+    pub endpoint_overflow_drops: u64,
 }
 
 impl Resources {
@@ -68,6 +70,7 @@ impl Resources {
         self.endpoint_peak_rss_bytes += other.endpoint_peak_rss_bytes;
         self.endpoint_packets += other.endpoint_packets;
         self.endpoint_overhead_bytes += other.endpoint_overhead_bytes;
+        self.endpoint_overflow_drops += other.endpoint_overflow_drops;
     }
 }
 

@@ -149,6 +149,9 @@ pub struct EndpointUsage {
     pub peak_rss_bytes: u64,
     /// Bytes sent beyond plain IP and TCP, for each inner packet.
     pub overhead_bytes_per_packet: f64,
+    /// Datagrams lost to a full socket buffer or queue. They exempt no flow, so any make the
+    /// latencies worse than the cluster alone would.
+    pub overflow_drops: u64,
 }
 
 /// A fault at its actual time, or a burst at its scheduled time.

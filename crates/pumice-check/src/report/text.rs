@@ -50,8 +50,8 @@ impl Report {
             (
                 "endpoints",
                 format!(
-                    "{endpoint_usage}, {:.1} B overhead a packet",
-                    endpoints.overhead_bytes_per_packet
+                    "{endpoint_usage}, {:.1} B overhead a packet, {} overflow drops",
+                    endpoints.overhead_bytes_per_packet, endpoints.overflow_drops
                 ),
             ),
         ]
