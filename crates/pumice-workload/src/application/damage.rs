@@ -1,0 +1,88 @@
+//! The `forget` and `damage_backups` actions.
+
+use pumice_agent::Stack;
+use pumice_check::{DamageMode, FlowRange, Operation, Outcome};
+use pumice_wire::{Backup, BackupContents, MAX_BACKUP_LENGTH};
+use rand::Rng;
+
+use super::{Application, is_damage};
+use crate::Notice;
+
+impl Application<'_> {
+    pub(super) fn apply_due_damage(&mut self, stack: &mut Stack) {
+        while let Some(event) = self.plan.schedule.events().get(self.next_damage_event)
+            && event.at <= self.time
+        {
+            let changed_count = match &event.operation {
+                Operation::Forget { flows, sides } if sides.contains(self.side) => {
+                    let indices = self.find_flows(flows);
+                    for &index in &indices {
+                        let handle = self.remove_flow(stack, index, Outcome::Forgotten);
+                        stack.forget(handle);
+                    }
+                    indices.len()
+                }
+                Operation::DamageBackups { flows, sides, mode } if sides.contains(self.side) => {
+                    let indices = self.find_flows(flows);
+                    self.damage_backups(stack, &indices, *mode);
+                    indices.len()
+                }
+                _ => 0,
+            };
+            if changed_count > 0 {
+                let (event, at) = (self.next_damage_event, self.time);
+                self.notices.push(Notice { event, at });
+            }
+            self.next_damage_event = self.find_event(self.next_damage_event + 1, is_damage);
+        }
+    }
+
+    fn find_flows(&self, range: &FlowRange) -> Vec<usize> {
+        (self.flows.iter())
+            .filter(|(_, flow)| flow.get_live_id().is_some_and(|id| range.contains(id)))
+            .map(|(index, _)| index)
+            .collect()
+    }
+
+    fn damage_backups(&mut self, stack: &mut Stack, indices: &[usize], mode: DamageMode) {
+        // Each flow gets the backup of the one before it, and the first that of any other flow.
+        let first_donor = (self.flows.iter().rev()).find(|&(index, flow)| {
+            Some(&index) != indices.first() && flow.established_at.is_some()
+        });
+        let mut donated = first_donor.map(|(_, flow)| stack.get_backup(flow.handle).to_vec());
+        for &index in indices {
+            let handle = self.flows[index].handle;
+            let original = stack.get_backup(handle).to_vec();
+            let damaged = match (mode, donated.replace(original.clone())) {
+                (DamageMode::Delete, _) => Vec::new(),
+                (DamageMode::Swap, Some(donated)) => donated,
+                (DamageMode::Corrupt | DamageMode::Swap, _) => self.corrupt_backup(original),
+            };
+            stack.set_backup(handle, &damaged);
+        }
+    }
+
+    /// Inverts one byte. Half of the results get a matching checksum, so that only the seal fails.
+    fn corrupt_backup(&mut self, mut backup: Vec<u8>) -> Vec<u8> {
+        if let Ok(contents) = Backup(&backup).parse()
+            && self.random.random()
+        {
+            let mut sealed_record = contents.sealed_record.to_vec();
+            self.invert_random_byte(&mut sealed_record);
+            let sealed_record = &sealed_record;
+            let changed = BackupContents {
+                sealed_record,
+                ..contents
+            };
+            return changed.write(&mut [0; MAX_BACKUP_LENGTH]).0.to_vec();
+        }
+        self.invert_random_byte(&mut backup);
+        backup
+    }
+
+    fn invert_random_byte(&mut self, bytes: &mut [u8]) {
+        if !bytes.is_empty() {
+            bytes[self.random.random_range(0..bytes.len())] ^= 0xff;
+        }
+    }
+}

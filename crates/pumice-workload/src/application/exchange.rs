@@ -1,0 +1,199 @@
+//! Requests and responses. Any call here may end its flow, so callers look the index up again.
+
+use pumice_agent::Stack;
+use pumice_check::{ExchangeKind, FlowId, Micros, Outcome, Record, Side, Sweep, to_micros};
+
+use super::flow::Exchange;
+use super::framing::{Format, Item, MessageKind, decode_acceptor, encode_acceptor};
+use super::{Application, TimerKind};
+
+impl Application<'_> {
+    pub(super) fn start_exchange(
+        &mut self,
+        stack: &mut Stack,
+        index: usize,
+        kind: ExchangeKind,
+        scheduled_at: Micros,
+    ) {
+        self.settled_index = self.settled_index.min(index);
+        let flow = &mut self.flows[index];
+        if flow.is_shut_down {
+            return;
+        }
+        if kind == ExchangeKind::Sweep {
+            flow.sweep = Sweep::Started;
+        }
+        let queue =
+            (flow.exchanges).get_or_insert_with(|| self.spare_queues.pop().unwrap_or_default());
+        queue.reserve_exact(usize::from(queue.capacity() == 0));
+        queue.push_back(Exchange {
+            kind,
+            scheduled_at,
+            request_offset: 0,
+            first_live: None,
+            acknowledged_at: None,
+        });
+        flow.unwritten_request_count += 1;
+        self.write_messages(stack, index);
+    }
+
+    /// Writes the greeting and the due messages, until the send buffer is full.
+    pub(super) fn write_messages(&mut self, stack: &mut Stack, index: usize) {
+        let flow = &mut self.flows[index];
+        let Some(id) = flow.get_live_id() else {
+            return;
+        };
+        let format = Format::new(&self.plan.schedule, id, self.side);
+        let greeting = match self.side {
+            Side::Opener => id.0,
+            Side::Acceptor => encode_acceptor(self.host.endpoint),
+        };
+        loop {
+            if flow.writer.is_idle() {
+                let kind = if flow.due_response_count > 0 {
+                    flow.due_response_count -= 1;
+                    MessageKind::Response
+                } else if let Some(queue) = &mut flow.exchanges
+                    && flow.unwritten_request_count > 0
+                {
+                    let position = queue.len() - flow.unwritten_request_count as usize;
+                    flow.unwritten_request_count -= 1;
+                    queue[position].request_offset = flow.writer.offset;
+                    match queue[position].kind {
+                        ExchangeKind::Sweep => MessageKind::SweepRequest,
+                        _ => MessageKind::Request,
+                    }
+                } else {
+                    return;
+                };
+                flow.writer.start_message(&format, kind);
+            }
+            let bytes = (flow.writer).fill_buffer(&format, greeting, &mut self.write_buffer);
+            let completed_kind = match stack.write(flow.handle, bytes) {
+                Ok(0) => return,
+                Ok(length) => flow.writer.advance_offset(length),
+                Err(error) => return self.fail_flow(stack, index, error),
+            };
+            if completed_kind == Some(MessageKind::Response) {
+                flow.unanswered_request_count -= 1;
+                flow.completed_count += 1;
+                flow.save_path(self.time, true);
+                if flow.has_read_sweep_request && flow.unanswered_request_count == 0 {
+                    flow.sweep = Sweep::Answered;
+                }
+            }
+        }
+    }
+
+    /// Reads and verifies all that has arrived.
+    pub(super) fn read_messages(&mut self, stack: &mut Stack, index: usize) {
+        let mut buffer = std::mem::take(&mut self.read_buffer);
+        while let Some(flow) = self.flows.get(index).filter(|flow| !flow.has_read_end) {
+            match stack.read(flow.handle, &mut buffer) {
+                Ok(None) => break,
+                Ok(Some(0)) => self.handle_end_of_stream(stack, index),
+                Ok(Some(length)) => self.handle_bytes(stack, index, &buffer[..length]),
+                Err(error) => self.fail_flow(stack, index, error),
+            }
+        }
+        self.read_buffer = buffer;
+    }
+
+    fn handle_bytes(&mut self, stack: &mut Stack, index: usize, mut input: &[u8]) {
+        let (schedule, sender) = (&self.plan.schedule, self.side.opposite());
+        while let Some(flow) = self.flows.get_mut(index).filter(|_| !input.is_empty()) {
+            let format = flow.id.map(|id| Format::new(schedule, id, sender));
+            let is_expected = match (flow.reader.read_item(format.as_ref(), &mut input), flow.id) {
+                (None, _) => true,
+                (Some(Item::Greeting(greeting)), _) => self.handle_greeting(stack, index, greeting),
+                (Some(Item::Message(MessageKind::Response)), Some(id)) => {
+                    self.handle_response(stack, index, id)
+                }
+                (Some(Item::Message(kind)), Some(id)) => {
+                    flow.has_read_sweep_request |= kind == MessageKind::SweepRequest;
+                    self.handle_request(stack, index, id);
+                    true
+                }
+                (Some(Item::Mismatch | Item::Message(_)), _) => false,
+            };
+            if !is_expected && let Some(flow) = self.flows.get_mut(index) {
+                flow.mismatch_count += 1;
+                flow.reader.start_discarding();
+            }
+        }
+    }
+
+    /// Returns whether `greeting` names a flow and an acceptor that belong together.
+    fn handle_greeting(&mut self, stack: &mut Stack, index: usize, greeting: u64) -> bool {
+        let (plan, flow) = (self.plan, &mut self.flows[index]);
+        if let Some(id) = flow.id {
+            let acceptor = decode_acceptor(greeting);
+            flow.acceptor = plan.find_life(acceptor).map(|life| life.endpoint);
+            return flow.acceptor.is_some() && plan.is_destination(acceptor.target, id);
+        }
+        let id = FlowId(greeting);
+        if !plan.schedule.contains_flow(id) {
+            return false;
+        }
+        flow.id = Some(id);
+        self.start_flow_load(stack, index);
+        plan.is_destination(self.host.endpoint.target, id)
+    }
+
+    fn handle_request(&mut self, stack: &mut Stack, index: usize, id: FlowId) {
+        let flow = &mut self.flows[index];
+        flow.unanswered_request_count += 1;
+        match to_micros(self.plan.schedule.get_class(id).think_time) {
+            0 => {
+                flow.due_response_count += 1;
+                self.write_messages(stack, index);
+            }
+            think_time => self.set_timer(index, self.time + think_time, TimerKind::Response),
+        }
+    }
+
+    /// Returns whether a request awaited the response.
+    fn handle_response(&mut self, stack: &mut Stack, index: usize, id: FlowId) -> bool {
+        let flow = &mut self.flows[index];
+        let unwritten_count = flow.unwritten_request_count as usize;
+        let queue = (flow.exchanges.as_mut()).filter(|queue| queue.len() > unwritten_count);
+        let Some(mut exchange) = queue.and_then(|queue| queue.pop_front()) else {
+            return false;
+        };
+        self.spare_queues
+            .extend(flow.exchanges.take_if(|queue| queue.is_empty()));
+        exchange.acknowledged_at.get_or_insert(self.time);
+        let record = flow.build_exchange_record((id, self.side), &exchange, Some(self.time));
+        self.records.push(Record::Exchange(record));
+        self.progress.exchange_count += 1;
+        flow.completed_count += 1;
+        flow.save_path(self.time, false);
+        if exchange.kind == ExchangeKind::Sweep {
+            flow.sweep = Sweep::Completed;
+        }
+        if self.plan.schedule.get_class(id).is_short() && flow.exchanges.is_none() {
+            flow.is_shut_down = true;
+            stack.shutdown(flow.handle);
+        }
+        true
+    }
+
+    /// The initiator of a short flow shuts down after its exchange, and the responder follows.
+    fn handle_end_of_stream(&mut self, stack: &mut Stack, index: usize) {
+        let (schedule, flow) = (&self.plan.schedule, &mut self.flows[index]);
+        flow.has_read_end = true;
+        let is_expected = flow.id.is_some_and(|id| {
+            schedule.get_class(id).is_short()
+                && flow.reader.is_idle()
+                && flow.completed_count > 0
+                && flow.count_pending_exchanges() == 0
+                && flow.is_shut_down == (schedule.get_initiator(id) == self.side)
+        });
+        if !is_expected {
+            let handle = self.remove_flow(stack, index, Outcome::UnexpectedEof);
+            stack.abort(self.now, handle);
+        } else if !std::mem::replace(&mut flow.is_shut_down, true) {
+            stack.shutdown(flow.handle);
+        }
+    }
+}

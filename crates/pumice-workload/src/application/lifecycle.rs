@@ -1,0 +1,238 @@
+//! Opening, accepting and ending flows.
+
+use pumice_agent::{Event, EventKind, FlowError, Stack};
+use pumice_check::{
+    Direction, EndRecord, Endpoint, ExchangeKind, FlowId, Operation, Outcome, Peer, Record, Role,
+    SECOND, Side, Target,
+};
+use pumice_wire::{Instant, Tuple};
+
+use super::flow::{Flow, Identity};
+use super::{Application, TimerKind, encode_token};
+
+impl Application<'_> {
+    /// Ends every flow with `outcome`, sends nothing, and passes all records to `write_record`.
+    pub fn finish(
+        &mut self,
+        now: Instant,
+        stack: &Stack,
+        outcome: Outcome,
+        mut write_record: impl FnMut(Record),
+    ) {
+        self.set_time(now);
+        for index in 0..self.flows.capacity() {
+            if self.flows.contains(index) {
+                self.remove_flow(stack, index, outcome);
+            }
+            self.records.drain(..).for_each(&mut write_record);
+        }
+        self.records.drain(..).for_each(write_record);
+        self.opens.clear();
+        self.timers.clear();
+        self.selections.clear();
+    }
+
+    pub(super) fn open_flow(&mut self, stack: &mut Stack, id: FlowId) {
+        let tuple = Tuple {
+            source: self.plan.get_source(self.host.endpoint, id),
+            destination: self.plan.get_destination(id, self.time),
+        };
+        let (identity, serial) = (Identity::new(tuple), self.allocate_serial());
+        let token = encode_token(self.flows.vacant_key(), serial);
+        match stack.connect(self.now, tuple.source, tuple.destination, token) {
+            Ok(handle) => {
+                let flow = Flow::new(handle, serial, identity, self.time);
+                self.flows.insert(Flow {
+                    id: Some(id),
+                    ..flow
+                });
+            }
+            Err(_) => {
+                let endpoint = self.get_recording_endpoint(Some(id));
+                self.records.push(Record::End(EndRecord {
+                    flow: Some(id),
+                    outcome: Outcome::Refused,
+                    ..EndRecord::new(self.side, endpoint, identity.get_tuple(), self.time)
+                }));
+            }
+        }
+    }
+
+    pub(super) fn handle_event(&mut self, stack: &mut Stack, event: Event, gateway: Option<u16>) {
+        let index = match event.kind {
+            EventKind::Accepted(_) => self.accept_flow(stack, event.flow),
+            _ => self.find_index(event.token),
+        };
+        let Some(index) = index else {
+            return;
+        };
+        self.settled_index = self.settled_index.min(index);
+        if let EventKind::Failed(error) = event.kind {
+            return self.fail_flow(stack, index, error);
+        }
+        let flow = &mut self.flows[index];
+        flow.path.receive = gateway.unwrap_or(flow.path.receive);
+        if let Some(length) = stack.get_unacknowledged_length(flow.handle) {
+            flow.update_acknowledged(length, self.time);
+        }
+        match event.kind {
+            EventKind::Connected | EventKind::Accepted(_) => {
+                self.establish_flow(stack, index);
+                self.read_messages(stack, index);
+            }
+            EventKind::Readable => self.read_messages(stack, index),
+            EventKind::Writable => self.write_messages(stack, index),
+            EventKind::Closed => {
+                self.read_messages(stack, index);
+                if let Some(flow) = self.flows.get_mut(index) {
+                    flow.first_unanswered = None;
+                    let handle = self.remove_flow(stack, index, Outcome::Closed);
+                    stack.close(self.now, handle);
+                }
+            }
+            EventKind::Acknowledged | EventKind::Failed(_) => {}
+        }
+    }
+
+    fn accept_flow(&mut self, stack: &mut Stack, handle: pumice_agent::FlowId) -> Option<usize> {
+        let identity = stack.get_flow_info(handle)?.into();
+        let serial = self.allocate_serial();
+        let index = self
+            .flows
+            .insert(Flow::new(handle, serial, identity, self.time));
+        stack.set_token(handle, encode_token(index, serial));
+        Some(index)
+    }
+
+    fn establish_flow(&mut self, stack: &mut Stack, index: usize) {
+        let flow = &mut self.flows[index];
+        flow.established_at = Some(self.time);
+        if self.side == Side::Acceptor {
+            flow.path.send = flow.path.receive;
+        }
+        flow.save_path(self.time, true);
+        if self.side == Side::Opener {
+            flow.identity =
+                (stack.get_flow_info(flow.handle)).map_or(flow.identity, Identity::from);
+            self.progress.established_count += 1;
+            self.start_flow_load(stack, index);
+        }
+    }
+
+    /// Starts the load of a flow that has just become both established and known.
+    pub(super) fn start_flow_load(&mut self, stack: &mut Stack, index: usize) {
+        let flow = &self.flows[index];
+        let (Some(id), Some(established_at)) = (flow.id, flow.established_at) else {
+            return;
+        };
+        self.offer_to_selections(index);
+        if self.plan.schedule.get_initiator(id) == self.side {
+            self.schedule_periodic_exchange(index, established_at);
+            self.start_exchange(stack, index, ExchangeKind::Opening, established_at);
+        } else if self.side == Side::Opener {
+            self.write_messages(stack, index);
+        }
+    }
+
+    pub(super) fn schedule_periodic_exchange(&mut self, index: usize, after: u64) {
+        let id = self.flows[index].id;
+        if let Some(at) = id.and_then(|id| self.plan.schedule.get_next_exchange_time(id, after)) {
+            self.set_timer(index, at, TimerKind::Periodic);
+        }
+    }
+
+    pub(super) fn fail_flow(&mut self, stack: &mut Stack, index: usize, error: FlowError) {
+        let outcome = match error {
+            FlowError::Refused(_) => Outcome::Refused,
+            FlowError::TimedOut => Outcome::TimedOut,
+            _ => Outcome::Reset,
+        };
+        let handle = self.remove_flow(stack, index, outcome);
+        stack.close(self.now, handle);
+    }
+
+    /// Records the end of a flow, and returns its handle for the caller to release.
+    pub(super) fn remove_flow(
+        &mut self,
+        stack: &Stack,
+        index: usize,
+        outcome: Outcome,
+    ) -> pumice_agent::FlowId {
+        let flow = self.flows.remove(index);
+        if let Some((id, queue)) = flow.id.zip(flow.exchanges.as_ref()) {
+            self.records.extend(queue.iter().map(|exchange| {
+                Record::Exchange(flow.build_exchange_record((id, self.side), exchange, None))
+            }));
+        }
+        let current = stack.get_flow_info(flow.handle).map(Identity::from);
+        let end = (self.get_recording_endpoint(flow.id), self.side);
+        let record =
+            flow.build_end_record(end, self.find_acceptor(&flow), current, outcome, self.time);
+        self.records.push(Record::End(record));
+        let is_counted = self.side == Side::Opener && flow.established_at.is_some();
+        self.progress.ended_count += u64::from(is_counted);
+        flow.handle
+    }
+
+    /// Whether waiting longer cannot change the record of `flow`.
+    pub(super) fn is_settled(&self, flow: &Flow) -> bool {
+        let Some(id) = flow.id else {
+            // The opener is unsettled until its greeting is acknowledged.
+            return true;
+        };
+        let is_awaiting_peer =
+            flow.count_pending_exchanges() > 0 || self.plan.schedule.get_class(id).is_short();
+        flow.established_at.is_some()
+            && flow.acknowledged_bytes == flow.writer.offset
+            && (!is_awaiting_peer || (!flow.is_shut_down && self.has_peer_departed(flow, id)))
+    }
+
+    /// Whether the schedule has removed the other end of `flow`, which then sends nothing more.
+    fn has_peer_departed(&self, flow: &Flow, id: FlowId) -> bool {
+        let schedule = &self.plan.schedule;
+        let peer = match self.side {
+            Side::Opener => self.find_acceptor(flow).map(|peer| peer.target),
+            Side::Acceptor => Some(schedule.get_opener(id)),
+        };
+        // The peer's last datagram may still have been in flight when this end saw the flow first.
+        let span = flow.opened_at.saturating_sub(SECOND)..=schedule.duration();
+        let lives = peer.map_or(&[][..], |peer| self.plan.timeline.get_lives(peer));
+        lives.iter().any(|life| span.contains(&life.end))
+            || schedule.events().iter().any(|event| {
+                matches!(&event.operation, Operation::Forget { flows, .. } if flows.contains(id))
+                    && span.contains(&event.at)
+            })
+    }
+
+    /// Returns what an opener knows of the other end of `flow`.
+    fn find_acceptor(&self, flow: &Flow) -> Option<Peer> {
+        let id = flow.id.filter(|_| self.side == Side::Opener)?;
+        let schedule = &self.plan.schedule;
+        flow.acceptor.map(Peer::from).or_else(|| {
+            let target = match schedule.get_class(id).direction {
+                Direction::Outbound => Target::new(Role::Server, schedule.get_destination(id)),
+                _ => (self.plan.timeline).find_identifier_holder(flow.identity.peer_id)?,
+            };
+            Some(Peer {
+                target,
+                generation: None,
+            })
+        })
+    }
+
+    /// A device shard records each flow under the flow's own device.
+    fn get_recording_endpoint(&self, id: Option<FlowId>) -> Endpoint {
+        match id.filter(|_| self.host.endpoint.target.role == Role::Device) {
+            Some(id) => Endpoint {
+                target: self.plan.schedule.get_opener(id),
+                generation: 0,
+            },
+            None => self.host.endpoint,
+        }
+    }
+
+    fn allocate_serial(&mut self) -> u32 {
+        self.last_serial = self.last_serial.checked_add(1).unwrap_or(1);
+        self.last_serial
+    }
+}

@@ -1,0 +1,309 @@
+//! Everything behind one UDP socket.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_agent::{Stack, Trace};
+use pumice_check::{Micros, NEVER, Outcome, Record};
+use pumice_wire::{Credential, Instant, Transmit};
+use serde::{Deserialize, Serialize};
+
+use crate::network::{find_packet_bytes, iter_frames};
+use crate::{Application, HostId, Link, Plan, Progress, StrayDetector, Tally};
+
+/// How long a backlog of input can defer the stack's timers.
+const MAX_TIMER_DEFERRAL: Duration = Duration::from_millis(100);
+/// The bytes of the session option, which plain TCP does not send.
+const SESSION_OPTION_LENGTH: u64 = 16;
+/// The underlay's IPv4 and UDP headers.
+const UNDERLAY_HEADER_LENGTH: u64 = 28;
+
+/// An event has had its full effect on one host: its flows are damaged, or the life that the event
+/// started is registered with every live gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// The index into the schedule's events.
+    pub event: usize,
+    /// When.
+    pub at: Micros,
+}
+
+/// What a host has sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Inner packets.
+    pub packet_count: u64,
+    /// Bytes beyond plain IP and TCP.
+    pub overhead_bytes: u64,
+    /// Datagrams that a full queue dropped, which the scenario did not ask for.
+    pub overflow_count: u64,
+}
+
+impl std::ops::AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        self.packet_count += other.packet_count;
+        self.overhead_bytes += other.overhead_bytes;
+        self.overflow_count += other.overflow_count;
+    }
+}
+
+/// A [`Stack`] between its [`Application`] and its [`Link`].
+///
+/// In each turn, pass the socket's datagrams to [`handle_datagram`](Self::handle_datagram), call
+/// [`handle_timeout`](Self::handle_timeout) if [`get_deadline`](Self::get_deadline) is due, then
+/// [`flush`](Self::flush), and collect records and notices. End with [`finish`](Self::finish).
+pub struct Host<'a> {
+    plan: &'a Plan,
+    id: HostId,
+    stack: Stack,
+    application: Application<'a>,
+    link: Link<'a>,
+    detector: StrayDetector<'a>,
+    /// When DNS next gives other seeds.
+    seed_change_time: Micros,
+    /// The event that started this life, until the life is registered.
+    unreported_event: Option<usize>,
+    /// The traces of one flush, each with its gateway.
+    traces: Vec<(Trace, u16)>,
+    traffic: Traffic,
+}
+
+impl<'a> Host<'a> {
+    /// Starts the host `id`. An inside endpoint needs a `credential` for [`Plan::get_claims`].
+    /// `random_seed` and `wall_clock_millis` go to the stack.
+    pub fn new(
+        (plan, tally): (&'a Plan, &'a dyn Tally),
+        id: HostId,
+        credential: Option<Credential>,
+        random_seed: [u8; 32],
+        wall_clock_millis: u64,
+        now: Instant,
+    ) -> Self {
+        let start = plan.find_life(id.endpoint).map_or(0, |life| life.start);
+        let config = plan.get_agent_config(id, credential, start);
+        let tcp_config = pumice_tcp::Config::default();
+        let stack = Stack::new(config, tcp_config, random_seed, wall_clock_millis, now);
+        Self::with_stack((plan, tally), id, stack, now)
+    }
+
+    /// Like [`new`](Self::new), on a stack whose configuration the caller has derived from
+    /// [`Plan::get_agent_config`].
+    pub fn with_stack(
+        (plan, tally): (&'a Plan, &'a dyn Tally),
+        id: HostId,
+        mut stack: Stack,
+        now: Instant,
+    ) -> Self {
+        let life = plan.find_life(id.endpoint);
+        Self {
+            plan,
+            id,
+            application: Application::new(plan, tally, id, &mut stack, now),
+            stack,
+            link: Link::new(plan, id),
+            detector: StrayDetector::new(plan, plan.get_socket(id)),
+            seed_change_time: (plan.routes).get_next_change(life.map_or(0, |life| life.start)),
+            unreported_event: life.and_then(|life| life.start_event),
+            traces: Vec::new(),
+            traffic: Traffic::default(),
+        }
+    }
+
+    /// Sets the instant that the schedule's times count from. It may be past or future.
+    pub fn start_load(&mut self, load_start: Instant) {
+        self.application.start_load(load_start);
+    }
+
+    /// Takes a datagram from the socket.
+    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
+        let times = (now, self.application.get_time(now));
+        let records = &mut self.application.records;
+        if self.link.receive_datagram(times, source, bytes, records) {
+            deliver_datagram(
+                self.plan,
+                self.id,
+                &mut self.stack,
+                &mut self.application,
+                &self.detector,
+                (now, source, bytes),
+            );
+        }
+    }
+
+    /// Does a bounded part of the work that is due.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let Self {
+            plan,
+            id,
+            stack,
+            application,
+            detector,
+            ..
+        } = self;
+        let time = application.get_time(now);
+        if time >= self.seed_change_time {
+            stack.set_seeds(now, &plan.get_seeds(time));
+            self.seed_change_time = plan.routes.get_next_change(time);
+        }
+        self.link.deliver_due(now, |source, bytes| {
+            deliver_datagram(
+                plan,
+                *id,
+                stack,
+                application,
+                detector,
+                (now, source, bytes),
+            );
+        });
+        // A late host reads its input first, since that may cancel a timer.
+        let is_overdue = |deadline| now - deadline > MAX_TIMER_DEFERRAL;
+        if !self.link.has_due_input(now) || stack.get_deadline().is_some_and(is_overdue) {
+            stack.handle_timeout(now);
+        }
+        application.handle_timeout(now, stack);
+        application.handle_events(now, stack, None);
+    }
+
+    /// Passes the datagrams that must leave the socket now to `send`, in batches.
+    pub fn flush(
+        &mut self,
+        now: Instant,
+        send: impl FnMut(&mut dyn Iterator<Item = Transmit<'_>>),
+    ) {
+        let time = self.application.get_time(now);
+        self.stack.flush(now, |transmits| {
+            for transmit in transmits {
+                let packet_count = self.traffic.count_datagram(transmit.bytes);
+                let token = transmit.traces.first().map_or(0, |trace| trace.token);
+                let datagram = Transmit {
+                    destination: transmit.destination,
+                    bytes: transmit.bytes,
+                    is_bundled: transmit.is_bundled,
+                };
+                let records = &mut self.application.records;
+                let gateway = self
+                    .link
+                    .send_datagram((now, time), datagram, token, records);
+                if let Some(gateway) = gateway.filter(|_| packet_count > 0) {
+                    (self.traces).extend(transmit.traces.iter().map(|&trace| (trace, gateway)));
+                }
+            }
+        });
+        let delay = self.link.get_delay();
+        for (trace, gateway) in self.traces.drain(..) {
+            (self.application).note_transmission(now, &self.stack, trace, gateway, delay);
+        }
+        self.link.send_due(now, send);
+        if let Some(event) = self.unreported_event
+            && self.is_registered(now)
+        {
+            self.application.notices.push(Notice { event, at: time });
+            self.unreported_event = None;
+        }
+    }
+
+    /// Returns when the next turn is due even if no datagram arrives.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [
+            self.stack.get_deadline(),
+            self.application.get_deadline(),
+            self.link.get_deadline(),
+            self.application.get_instant(self.seed_change_time),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Whether the host is outside, or as many gateways as are scheduled to serve have accepted it.
+    pub fn is_registered(&self, now: Instant) -> bool {
+        let (plan, time) = (self.plan, self.application.get_time(now));
+        let is_inside =
+            (plan.find_life(self.id.endpoint)).is_some_and(|life| life.endpoint_id.is_inside());
+        let gateways = plan.routes.get_announced_gateways(time).iter();
+        let live_count = gateways
+            .filter(|&&gateway| plan.routes.is_live(gateway, time))
+            .count();
+        !is_inside || self.stack.get_status().accepted_gateway_count >= live_count.max(1)
+    }
+
+    /// See [`Application::check_settled`].
+    pub fn check_settled(&mut self, now: Instant) -> bool {
+        self.application.check_settled(now)
+    }
+
+    /// Removes and yields the records written so far.
+    pub fn drain_records(&mut self) -> impl Iterator<Item = Record> + '_ {
+        self.application.records.drain(..)
+    }
+
+    /// Removes and yields the notices so far.
+    pub fn drain_notices(&mut self) -> impl Iterator<Item = Notice> + '_ {
+        self.application.notices.drain(..)
+    }
+
+    /// Records every flow as `outcome` and passes all records to `write_record`. That is
+    /// [`Outcome::Open`] at the end of a run and [`Outcome::Died`] at a fault. It sends nothing.
+    pub fn finish(&mut self, now: Instant, outcome: Outcome, write_record: impl FnMut(Record)) {
+        (self.application).finish(now, &self.stack, outcome, write_record);
+    }
+
+    /// Leaves gracefully, after [`finish`](Self::finish). Keep driving the host for about 100 ms
+    /// and the round trip, so that its resets and goodbyes are sent.
+    pub fn leave(&mut self, now: Instant) {
+        self.seed_change_time = NEVER;
+        self.stack.leave(now);
+    }
+
+    /// Returns the application's totals.
+    pub fn get_progress(&self) -> Progress {
+        self.application.get_progress()
+    }
+
+    /// Returns what the host has sent.
+    pub fn get_traffic(&self) -> Traffic {
+        Traffic {
+            overflow_count: self.link.get_overflow_count(),
+            ..self.traffic
+        }
+    }
+
+    /// Returns the stack, for inspection and for faults that no scenario has.
+    pub fn get_stack_mut(&mut self) -> &mut Stack {
+        &mut self.stack
+    }
+}
+
+impl Traffic {
+    /// Counts one sent datagram, and returns the number of inner packets in it.
+    fn count_datagram(&mut self, datagram: &[u8]) -> u64 {
+        let (mut packet_count, mut packet_bytes) = (0, 0);
+        for packet in iter_frames(datagram).filter_map(|frame| find_packet_bytes(&frame)) {
+            packet_count += 1;
+            packet_bytes += packet.len();
+        }
+        self.packet_count += packet_count;
+        self.overhead_bytes += UNDERLAY_HEADER_LENGTH
+            + (datagram.len() - packet_bytes) as u64
+            + packet_count * SESSION_OPTION_LENGTH;
+        packet_count
+    }
+}
+
+fn deliver_datagram(
+    plan: &Plan,
+    id: HostId,
+    stack: &mut Stack,
+    application: &mut Application<'_>,
+    detector: &StrayDetector<'_>,
+    (now, source, bytes): (Instant, SocketAddr, &[u8]),
+) {
+    stack.handle_datagram(now, source, bytes);
+    let has_session = |session_id| stack.find_flow(session_id).is_some();
+    let strays = detector.find_strays(
+        application.get_time(now),
+        bytes,
+        Some(id.endpoint),
+        has_session,
+    );
+    application.records.extend(strays.map(Record::Stray));
+    application.handle_events(now, stack, plan.find_gateway(source));
+}

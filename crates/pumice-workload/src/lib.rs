@@ -1,0 +1,23 @@
+//! The load of a scenario and the network that it crosses, without sockets, threads or a clock.
+//!
+//! A [`Plan`] is what every party derives from the scenario: who exists when, and at which inner
+//! address. A [`Host`] is everything behind one UDP socket: a [`Stack`](pumice_agent::Stack), the
+//! [`Application`] above it and the emulated [`Link`] below it. The lab drives hosts on real
+//! sockets, and the simulator on a virtual clock.
+//!
+//! A host applies `burst`, `forget`, `damage_backups`, `isolate`, `heal` and the emulated routers
+//! by itself. Its driver starts, stops and pauses it as the [`Timeline`] says.
+
+mod application;
+mod host;
+mod network;
+mod plan;
+mod tally;
+mod timeline;
+
+pub use application::{Application, BURST_LEAD_TIME, Progress};
+pub use host::{Host, Notice, Traffic};
+pub use network::{Link, Routes, StrayDetector, iter_sessions};
+pub use plan::{GatewayAddresses, HostId, Plan, PlanOptions, SocketId};
+pub use tally::{MemoryTally, Tally, TallyPosition};
+pub use timeline::{Life, Timeline};

@@ -1,0 +1,229 @@
+//! Delay, loss, duplication, reordering, the MTU, isolation and ECMP, applied at the endpoint to
+//! both directions, so that gateways run unmodified.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use pumice_check::{DropRecord, Micros, Record, Role, to_micros};
+use pumice_wire::{Instant, Transmit};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::delay_queue::DelayQueue;
+use super::iter_sessions;
+use crate::timeline::contains_time;
+use crate::{HostId, Plan};
+
+/// The extra delay of a reordered datagram.
+const REORDER_DELAY: Micros = 10_000;
+/// Delays are rounded up to a tick of a twentieth of the mean delay, within this range, so that
+/// one wake-up and one system call serve many datagrams.
+const TICK_RANGE: Range<Micros> = 50..500;
+/// The entries of [`Link::ranks`]. Devices that share one only merge into fewer offloaded runs.
+const RANK_TABLE_LENGTH: usize = 4096;
+
+/// The path between one host and the gateways.
+#[derive(Debug)]
+pub struct Link<'a> {
+    plan: &'a Plan,
+    conditions: pumice_check::Link,
+    delay: Micros,
+    jitter: Micros,
+    tick: Micros,
+    isolations: &'a [Range<Micros>],
+    random: SmallRng,
+    /// Stands for the host's address in the routers' hash.
+    host_hash: u64,
+    /// For a hash of each device: the last due time of its datagrams, and how many share it. This
+    /// keeps each device's datagrams in order when a bucket is sorted. Empty for other hosts.
+    ranks: Vec<(Instant, u32)>,
+    outbound: DelayQueue,
+    inbound: DelayQueue,
+}
+
+impl<'a> Link<'a> {
+    /// The link of `host`. The scenario's seed and `host` determine its random choices.
+    pub fn new(plan: &'a Plan, host: HostId) -> Self {
+        let conditions = plan.get_link(host);
+        let (delay, jitter) = (to_micros(conditions.rtt) / 2, to_micros(conditions.jitter));
+        let has_devices = host.endpoint.target.role == Role::Device && !conditions.shared_hosts;
+        Self {
+            plan,
+            conditions,
+            delay,
+            jitter,
+            tick: ((delay + jitter / 2) / 20).clamp(TICK_RANGE.start, TICK_RANGE.end),
+            isolations: plan.timeline.get_isolations(host.endpoint.target),
+            random: SmallRng::seed_from_u64(plan.hash_with_seed(("link", host))),
+            host_hash: plan.hash_with_seed(plan.get_socket(host)),
+            ranks: vec![Default::default(); if has_devices { RANK_TABLE_LENGTH } else { 0 }],
+            outbound: DelayQueue::default(),
+            inbound: DelayQueue::default(),
+        }
+    }
+
+    /// Returns the one-way delay without jitter.
+    pub fn get_delay(&self) -> Micros {
+        self.delay
+    }
+
+    /// Takes a datagram from the host at `now`, which is `time` in the run, and returns the gateway
+    /// that it is routed to, even if it is then dropped. `token` names the sending device, if any.
+    pub fn send_datagram(
+        &mut self,
+        (now, time): (Instant, Micros),
+        transmit: Transmit<'_>,
+        token: u64,
+        records: &mut Vec<Record>,
+    ) -> Option<u16> {
+        let plan = self.plan;
+        let token = if self.ranks.is_empty() { 0 } else { token };
+        let (gateway, destination) = if transmit.destination == plan.options.anycast {
+            let gateway =
+                (plan.routes).select_gateway(self.host_hash ^ token, time + self.delay)?;
+            (gateway, plan.options.gateways[&gateway.into()].data)
+        } else {
+            // An address of no gateway of this run is never sent to.
+            (
+                plan.find_gateway(transmit.destination)?,
+                transmit.destination,
+            )
+        };
+        let arrival_time = time + self.delay;
+        if plan.routes.is_isolated(gateway, arrival_time) {
+            return Some(gateway);
+        }
+        let copy_count = self.draw_copy_count(time, destination, transmit.bytes);
+        // A datagram that a failed gateway would have lost anyway exempts no flow.
+        if copy_count == 0 && plan.routes.is_live(gateway, arrival_time) {
+            record_drop(transmit.bytes, time, records);
+        }
+        for _ in 0..copy_count {
+            let due = self.draw_due_time(now);
+            let rank = match self.ranks.get_mut(token as usize % RANK_TABLE_LENGTH) {
+                Some(entry) => {
+                    *entry = (due, if entry.0 == due { entry.1 + 1 } else { 0 });
+                    entry.1
+                }
+                None => 0,
+            };
+            (self.outbound).push_datagram(
+                due,
+                destination,
+                transmit.bytes,
+                transmit.is_bundled,
+                rank,
+            );
+        }
+        Some(gateway)
+    }
+
+    /// Takes a datagram from the socket. Returns whether the host gets it at once; otherwise it is
+    /// dropped, or [`deliver_due`](Self::deliver_due) yields it later.
+    pub fn receive_datagram(
+        &mut self,
+        (now, time): (Instant, Micros),
+        source: SocketAddr,
+        bytes: &[u8],
+        records: &mut Vec<Record>,
+    ) -> bool {
+        let gateway = self.plan.find_gateway(source);
+        if gateway.is_none_or(|gateway| self.plan.routes.is_isolated(gateway, time)) {
+            return false;
+        }
+        let copy_count = self.draw_copy_count(time, source, bytes);
+        if copy_count == 0 {
+            record_drop(bytes, time, records);
+        }
+        let mut is_immediate = false;
+        for _ in 0..copy_count {
+            match self.draw_due_time(now) {
+                due if due == now && !is_immediate => is_immediate = true,
+                due => self.inbound.push_datagram(due, source, bytes, false, 0),
+            }
+        }
+        is_immediate
+    }
+
+    /// Passes the earliest batch of received datagrams, if it is due, to `deliver`.
+    pub fn deliver_due(&mut self, now: Instant, mut deliver: impl FnMut(SocketAddr, &[u8])) {
+        if let Some(bucket) = self.inbound.pop_due_bucket(now) {
+            for (source, bytes, _) in bucket.iter_datagrams() {
+                deliver(source, bytes);
+            }
+            self.inbound.recycle_bucket(bucket);
+        }
+    }
+
+    /// Whether [`deliver_due`](Self::deliver_due) has a batch at `now`.
+    pub fn has_due_input(&self, now: Instant) -> bool {
+        self.inbound.get_deadline().is_some_and(|due| due <= now)
+    }
+
+    /// Passes the sent datagrams that are due to `send`, in batches.
+    pub fn send_due(
+        &mut self,
+        now: Instant,
+        mut send: impl FnMut(&mut dyn Iterator<Item = Transmit<'_>>),
+    ) {
+        while let Some(mut bucket) = self.outbound.pop_due_bucket(now) {
+            if !self.ranks.is_empty() {
+                bucket.sort_for_offload();
+            }
+            let datagrams = bucket.iter_datagrams();
+            send(
+                &mut datagrams.map(|(destination, bytes, is_bundled)| Transmit {
+                    destination,
+                    bytes,
+                    is_bundled,
+                }),
+            );
+            self.outbound.recycle_bucket(bucket);
+        }
+    }
+
+    /// Returns when the next datagram is due in either direction.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [self.outbound.get_deadline(), self.inbound.get_deadline()];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Returns the number of datagrams dropped because too many were in flight.
+    pub fn get_overflow_count(&self) -> u64 {
+        self.outbound.overflow_count + self.inbound.overflow_count
+    }
+
+    fn draw_copy_count(&mut self, time: Micros, gateway: SocketAddr, bytes: &[u8]) -> u32 {
+        let header_length = if gateway.is_ipv4() { 28 } else { 48 };
+        let is_dropped = contains_time(self.isolations, time)
+            || bytes.len() + header_length > self.conditions.mtu.into()
+            || self.draw_event(self.conditions.loss);
+        match is_dropped {
+            true => 0,
+            false => 1 + u32::from(self.draw_event(self.conditions.duplicate)),
+        }
+    }
+
+    fn draw_due_time(&mut self, now: Instant) -> Instant {
+        let mut delay = self.delay;
+        if self.jitter > 0 {
+            delay += self.random.random_range(0..=self.jitter);
+        }
+        if self.draw_event(self.conditions.reorder) {
+            delay += REORDER_DELAY;
+        }
+        match delay {
+            0 => now,
+            _ => Instant::from_micros((now.as_micros() + delay).next_multiple_of(self.tick)),
+        }
+    }
+
+    fn draw_event(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.random.random_bool(probability)
+    }
+}
+
+fn record_drop(datagram: &[u8], at: Micros, records: &mut Vec<Record>) {
+    let sessions = iter_sessions(datagram).map(|session_id| session_id.0);
+    records.extend(sessions.map(|session| Record::Drop(DropRecord { session, at })));
+}

@@ -1,0 +1,84 @@
+//! The evidence for P6: flow traffic that arrives at a departed inside endpoint's address.
+
+use std::net::IpAddr;
+use std::ops::Range;
+
+use pumice_check::{Endpoint, Micros, SECOND, StrayRecord};
+use pumice_wire::SessionId;
+
+use super::{find_packet, iter_frames};
+use crate::plan::get_inside_address;
+use crate::{Life, Plan, SocketId};
+
+/// Datagrams that a process reads this soon after it resumes may have queued during its pause.
+const BACKLOG_TIME: Micros = SECOND;
+
+/// Inspects what arrives at one underlay address. Each identity has its own inner address, so a
+/// packet's inner destination shows which identity the gateway meant.
+#[derive(Debug)]
+pub struct StrayDetector<'a> {
+    /// The inside lives that hold the address, in order.
+    lives: &'a [Life],
+    pauses: &'a [Range<Micros>],
+}
+
+impl<'a> StrayDetector<'a> {
+    /// The detector of `socket`.
+    pub fn new(plan: &'a Plan, socket: SocketId) -> Self {
+        let all_lives = plan.timeline.get_lives(socket.target);
+        let mut groups = all_lives.chunk_by(|a, b| a.address_index == b.address_index);
+        let lives = groups.nth(socket.address_index as usize);
+        Self {
+            lives: (lives.filter(|lives| lives[0].endpoint_id.is_inside())).unwrap_or(&[]),
+            pauses: plan.timeline.get_pauses(socket.target),
+        }
+    }
+
+    /// Yields a record for each packet of `datagram`, read at `time`, that is meant for a departed
+    /// identity. `holder` is the life that reads it, if any, and `has_session` tells whether that
+    /// life's agent has a session after it has handled `datagram`.
+    pub fn find_strays(
+        &self,
+        time: Micros,
+        datagram: &[u8],
+        holder: Option<Endpoint>,
+        has_session: impl Fn(SessionId) -> bool,
+    ) -> impl Iterator<Item = StrayRecord> {
+        let holder_life = (self.lives.iter()).find(|life| Some(life.endpoint) == holder);
+        let earlier_lives = match holder_life {
+            Some(holder) => {
+                (self.lives).partition_point(|life| life.endpoint_id < holder.endpoint_id)
+            }
+            None => self.lives.partition_point(|life| life.end <= time),
+        };
+        let departed_lives = &self.lives[..earlier_lives];
+        let inspected = if departed_lives.is_empty() {
+            &[]
+        } else {
+            datagram
+        };
+        iter_frames(inspected).filter_map(move |frame| {
+            let packet = find_packet(&frame)?;
+            let destination = packet.tuple.destination.ip;
+            // An identity that has restarted here is the rightful receiver, even before it reads.
+            let started_lives = self.lives.iter().take_while(|life| life.start <= time);
+            let departed = started_lives
+                .filter(|life| IpAddr::from(get_inside_address(life.endpoint_id)) == destination)
+                .last()
+                .filter(|life| departed_lives.contains(life))?;
+            let session_id = packet.get_session_option().ok()?.session_id;
+            Some(StrayRecord {
+                departed: departed.endpoint,
+                session: session_id.0,
+                at: self.get_earliest_arrival(time),
+                accepted_by: holder.filter(|_| has_session(session_id)),
+            })
+        })
+    }
+
+    fn get_earliest_arrival(&self, time: Micros) -> Micros {
+        (self.pauses.iter())
+            .find(|pause| (pause.start..pause.end + BACKLOG_TIME).contains(&time))
+            .map_or(time, |pause| pause.start)
+    }
+}
