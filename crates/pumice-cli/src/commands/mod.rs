@@ -5,6 +5,7 @@ mod config;
 mod credential;
 mod gateway;
 mod init;
+mod lab;
 
 use std::process::ExitCode;
 
@@ -21,6 +22,10 @@ pub enum Command {
     /// Work with a gateway's configuration
     #[command(subcommand)]
     Config(config::Command),
+    /// Kill every gateway of a local cluster under load, and check that no flow breaks
+    Demo(lab::RunOutputs),
+    /// Rehearse failures on real processes
+    Lab(lab::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -33,6 +38,8 @@ impl Command {
             Self::Gateway(arguments) => gateway::run(arguments),
             Self::Credential(command) => credential::run(command),
             Self::Config(command) => config::run(command),
+            Self::Demo(outputs) => lab::run_demo(outputs),
+            Self::Lab(arguments) => lab::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -1,0 +1,343 @@
+//! One socket, and the successive hosts that hold it.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use pumice_check::{Endpoint, Micros, NEVER, Outcome, Record, Role, to_micros};
+use pumice_gateway::issue_credential;
+use pumice_io::{ReceiveBatch, SendBatch, SocketOptions, UdpSocket, read_clock};
+use pumice_wire::{EndpointId, Instant};
+use pumice_workload::{Host, HostId, Life, Notice, Progress, SocketId, StrayDetector, Traffic};
+
+use super::worker::Recorder;
+use super::{Process, send_update};
+use crate::message::Update;
+
+/// The most `recvmmsg` calls on one socket in one turn.
+const MAX_RECEIVE_COUNT: usize = 8;
+/// How long a draining endpoint runs, beyond its link's delay, to send its resets and goodbyes.
+const LEAVE_TIME: Micros = 150_000;
+
+/// The buffers that all stations of a thread share.
+pub(super) struct Buffers {
+    pub receive: ReceiveBatch,
+    pub send: SendBatch,
+    pub recorder: Recorder,
+}
+
+struct Occupant<'a> {
+    life: Life,
+    host: Host<'a>,
+    /// Set once it drains: when it is gone.
+    leave_end: Option<Micros>,
+}
+
+/// Between lives the socket stays bound and silent, and what arrives is checked for P6.
+pub(super) struct Station<'a> {
+    process: &'a Process,
+    id: SocketId,
+    pub socket: UdpSocket,
+    /// The lives that have yet to start here, the next one last.
+    future_lives: Vec<Life>,
+    occupant: Option<Occupant<'a>>,
+    detector: StrayDetector<'a>,
+    load_start: Option<Instant>,
+    /// When a life next starts, ends, pauses or resumes.
+    transition_time: Micros,
+    /// While it is paused nothing reads the socket, as under SIGSTOP.
+    pub is_paused: bool,
+    /// The totals of earlier lives.
+    progress: Progress,
+    traffic: Traffic,
+}
+
+impl<'a> Station<'a> {
+    /// Binds `id` for `lives`, which are in order.
+    pub fn new(process: &'a Process, id: SocketId, mut lives: Vec<Life>) -> anyhow::Result<Self> {
+        let address = process.placement.sockets[&id];
+        let options = SocketOptions {
+            enable_gro: true,
+            ..SocketOptions::default()
+        };
+        lives.reverse();
+        Ok(Self {
+            process,
+            id,
+            socket: UdpSocket::bind(address, options)
+                .with_context(|| format!("cannot bind {address}"))?,
+            future_lives: lives,
+            occupant: None,
+            detector: StrayDetector::new(&process.placement.plan, id),
+            load_start: None,
+            transition_time: 0,
+            is_paused: false,
+            progress: Progress::default(),
+            traffic: Traffic::default(),
+        })
+    }
+
+    /// Returns the only life of the device shard in `id`.
+    pub fn create_device_life(id: SocketId) -> Life {
+        Life {
+            endpoint: Endpoint {
+                target: id.target,
+                generation: 0,
+            },
+            start_event: None,
+            start: 0,
+            end_event: None,
+            end: NEVER,
+            is_drained: false,
+            address_index: 0,
+            endpoint_id: EndpointId::OUTSIDE,
+        }
+    }
+
+    pub fn start_load(&mut self, load_start: Instant) {
+        self.load_start = Some(load_start);
+        if let Some(occupant) = &mut self.occupant {
+            occupant.host.start_load(load_start);
+        }
+    }
+
+    /// Reads the socket if `is_readable`, and does what is due. Returns whether input may remain.
+    pub fn run_turn(&mut self, is_readable: bool, buffers: &mut Buffers) -> anyhow::Result<bool> {
+        let mut has_input = is_readable;
+        for _ in 0..MAX_RECEIVE_COUNT {
+            self.apply_transitions(buffers)?;
+            if self.is_paused {
+                return Ok(false);
+            }
+            has_input = has_input && self.receive_batch(buffers)?;
+            if !has_input {
+                break;
+            }
+            self.flush_host(buffers);
+        }
+        let Some(Occupant { host, .. }) = &mut self.occupant else {
+            return Ok(has_input);
+        };
+        let now = read_clock();
+        if host.get_deadline().is_some_and(|deadline| deadline <= now) {
+            host.handle_timeout(now);
+        }
+        self.flush_host(buffers);
+        if let Some(Occupant { host, .. }) = &mut self.occupant {
+            host.drain_records()
+                .for_each(|record| buffers.recorder.write_record(record));
+            host.drain_notices()
+                .try_for_each(|notice| send_update(&Update::Applied(notice)))?;
+        }
+        Ok(has_input)
+    }
+
+    /// Returns when the next turn is due even if nothing arrives.
+    pub fn get_deadline(&self) -> Instant {
+        let transition = (self.load_start).map_or(Instant::MAX, |start| {
+            start + Duration::from_micros(self.transition_time)
+        });
+        let occupant = self.occupant.as_ref().filter(|_| !self.is_paused);
+        (occupant.and_then(|occupant| occupant.host.get_deadline()))
+            .map_or(transition, |deadline| deadline.min(transition))
+    }
+
+    /// Whether every life here has ended.
+    pub fn is_vacant(&self) -> bool {
+        self.occupant.is_none() && self.future_lives.is_empty()
+    }
+
+    pub fn is_registered(&self, now: Instant) -> bool {
+        (self.occupant.as_ref()).is_none_or(|occupant| occupant.host.is_registered(now))
+    }
+
+    /// Whether nothing more will happen here unless a datagram arrives.
+    pub fn check_settled(&mut self, now: Instant) -> bool {
+        self.transition_time == NEVER
+            && (self.is_paused
+                || (self.occupant.as_mut()).is_none_or(|occupant| occupant.host.check_settled(now)))
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        let mut progress = self.progress;
+        if let Some(occupant) = &self.occupant {
+            progress += occupant.host.get_progress();
+        }
+        progress
+    }
+
+    /// Records the flows that are still open, and returns the traffic of all lives.
+    pub fn finish(mut self, recorder: &mut Recorder) -> anyhow::Result<Traffic> {
+        if let Some(Occupant { host, .. }) = &mut self.occupant {
+            host.finish(read_clock(), Outcome::Open, |record| {
+                recorder.write_record(record)
+            });
+        }
+        self.remove_occupant();
+        // The queue of a paused endpoint overflows because the scenario says so.
+        if self
+            .process
+            .placement
+            .plan
+            .timeline
+            .get_pauses(self.id.target)
+            .is_empty()
+        {
+            let status = self.socket.get_receive_queue_status()?;
+            self.traffic.overflow_count += u64::from(status.dropped_count);
+        }
+        Ok(self.traffic)
+    }
+
+    /// Returns the schedule's time, once the load has started.
+    fn get_time(&self, now: Instant) -> Option<Micros> {
+        now.as_micros().checked_sub(self.load_start?.as_micros())
+    }
+
+    /// Returns whether the batch was full.
+    fn receive_batch(&mut self, buffers: &mut Buffers) -> anyhow::Result<bool> {
+        buffers.receive.receive(&self.socket)?;
+        let now = read_clock();
+        let time = self.get_time(now).unwrap_or(0);
+        for (source, bytes) in buffers.receive.iter() {
+            match &mut self.occupant {
+                Some(occupant) => occupant.host.handle_datagram(now, source, bytes),
+                None => (self.detector.find_strays(time, bytes, None, |_| false))
+                    .for_each(|stray| buffers.recorder.write_record(Record::Stray(stray))),
+            }
+        }
+        Ok(buffers.receive.is_full())
+    }
+
+    fn flush_host(&mut self, buffers: &mut Buffers) {
+        let Some(occupant) = &mut self.occupant else {
+            return;
+        };
+        // A gateway's socket for outside traffic has no GRO, so the kernel splits a run of device
+        // datagrams before the gateway reads them.
+        let is_device = self.id.target.role == Role::Device;
+        occupant.host.flush(read_clock(), |transmits| {
+            let transmits = transmits.map(|transmit| pumice_io::Transmit {
+                destination: transmit.destination,
+                payload: transmit.bytes,
+                is_coalescible: transmit.is_bundled || is_device,
+            });
+            let report = buffers.send.send(&self.socket, transmits);
+            self.traffic.overflow_count += report.dropped_count as u64;
+        });
+    }
+
+    /// Starts, ends, pauses and resumes lives as the timeline says.
+    fn apply_transitions(&mut self, buffers: &mut Buffers) -> anyhow::Result<()> {
+        let Some(time) = self.get_time(read_clock()) else {
+            let is_initial = |life: &mut Life| life.start_event.is_none();
+            if let Some(life) = self.future_lives.pop_if(is_initial) {
+                self.start_life(life, buffers)?;
+            }
+            return Ok(());
+        };
+        while self.transition_time <= time {
+            self.end_due_life(time, buffers)?;
+            if self.occupant.is_none()
+                && let Some(life) = self.future_lives.pop_if(|life| life.start <= time)
+            {
+                self.start_life(life, buffers)?;
+            }
+            let timeline = &self.process.placement.plan.timeline;
+            self.is_paused = self.occupant.is_some() && timeline.is_paused(self.id.target, time);
+            let pauses = timeline.get_pauses(self.id.target).iter();
+            let pause_edge =
+                (pauses.flat_map(|pause| [pause.start, pause.end])).find(|&edge| edge > time);
+            let end = (self.occupant.as_ref())
+                .map(|occupant| occupant.leave_end.unwrap_or(occupant.life.end));
+            let start = self.future_lives.last().map(|life| life.start);
+            self.transition_time = [pause_edge, end, start]
+                .into_iter()
+                .flatten()
+                .fold(NEVER, Micros::min);
+        }
+        Ok(())
+    }
+
+    fn start_life(&mut self, life: Life, buffers: &mut Buffers) -> anyhow::Result<()> {
+        // A new process would not get what was queued for its predecessor.
+        while buffers.receive.receive(&self.socket)? > 0 && buffers.receive.is_full() {}
+        let Process {
+            placement,
+            tally,
+            cluster_secret,
+            ..
+        } = self.process;
+        let claims = placement.plan.get_claims(life.endpoint);
+        let mut host = Host::new(
+            (&placement.plan, tally),
+            HostId {
+                endpoint: life.endpoint,
+                profile: self.id.profile,
+            },
+            claims.map(|claims| issue_credential(cluster_secret, claims)),
+            rand::random(),
+            SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            read_clock(),
+        );
+        if let Some(load_start) = self.load_start {
+            host.start_load(load_start);
+        }
+        self.occupant = Some(Occupant {
+            life,
+            host,
+            leave_end: None,
+        });
+        Ok(())
+    }
+
+    fn end_due_life(&mut self, time: Micros, buffers: &mut Buffers) -> anyhow::Result<()> {
+        let Some(Occupant {
+            life,
+            host,
+            leave_end,
+        }) = &mut self.occupant
+        else {
+            return Ok(());
+        };
+        if time < life.end {
+            return Ok(());
+        }
+        let now = read_clock();
+        if leave_end.is_none() {
+            host.finish(now, Outcome::Died, |record| {
+                buffers.recorder.write_record(record)
+            });
+        }
+        if life.is_drained {
+            let leave_end = *leave_end.get_or_insert_with(|| {
+                host.leave(now);
+                let id = HostId {
+                    endpoint: life.endpoint,
+                    profile: self.id.profile,
+                };
+                let link = self.process.placement.plan.get_link(id);
+                time + LEAVE_TIME + to_micros(link.rtt + link.jitter)
+            });
+            if time < leave_end
+                && self
+                    .future_lives
+                    .last()
+                    .is_none_or(|next| time < next.start)
+            {
+                return Ok(());
+            }
+        }
+        if let Some(event) = life.end_event {
+            send_update(&Update::Stopped(Notice { event, at: time }))?;
+        }
+        self.remove_occupant();
+        Ok(())
+    }
+
+    fn remove_occupant(&mut self) {
+        if let Some(Occupant { host, .. }) = self.occupant.take() {
+            self.progress += host.get_progress();
+            self.traffic += host.get_traffic();
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! The event loop of one thread of an endpoint process.
+
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use pumice_check::{Record, Role};
+use pumice_io::{Poller, ReceiveBatch, SendBatch, Waker, read_clock, wait_readable};
+use pumice_wire::Instant;
+use pumice_workload::Traffic;
+
+use super::station::{Buffers, Station};
+use super::{Process, send_update};
+use crate::message::{Update, WorkerStatus};
+
+/// The least time between two wake-ups, like a network card's interrupt moderation. A busy thread
+/// then handles batches, and a gateway on the same machine does not pay for waking it per datagram.
+const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(200);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const RECEIVE_BATCH_LENGTH: usize = 64;
+const RECORD_BATCH_LENGTH: usize = 1024;
+/// The poller's token of the waker. A station's token is its index.
+const WAKER_TOKEN: usize = usize::MAX;
+
+/// Passes records in batches to the thread that writes them.
+pub(super) struct Recorder {
+    batch: Vec<Record>,
+    sender: SyncSender<Vec<Record>>,
+}
+
+impl Recorder {
+    pub fn write_record(&mut self, record: Record) {
+        self.batch.push(record);
+        if self.batch.len() == RECORD_BATCH_LENGTH {
+            self.flush();
+        }
+    }
+
+    fn flush(&mut self) {
+        let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(RECORD_BATCH_LENGTH));
+        // If the writer has failed, it ends the process with its error.
+        let _ = self.sender.send(batch);
+    }
+}
+
+/// What the loop reads of a station without touching it.
+#[derive(Clone, Copy)]
+struct StationState {
+    deadline: Instant,
+    is_readable: bool,
+}
+
+pub(super) struct Worker<'a> {
+    process: &'a Process,
+    index: usize,
+    stations: Vec<Station<'a>>,
+    states: Vec<StationState>,
+    /// Absent with one station, for which `poll` is cheaper.
+    poller: Option<Poller>,
+    buffers: Buffers,
+    last_status: Option<WorkerStatus>,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(
+        process: &'a Process,
+        index: usize,
+        sender: SyncSender<Vec<Record>>,
+    ) -> anyhow::Result<Self> {
+        let (plan, group) = (
+            &process.placement.plan,
+            &process.placement.groups[process.group],
+        );
+        let mut stations = Vec::new();
+        for &target in group.targets.iter().skip(index).step_by(group.worker_count) {
+            for id in plan.iter_sockets(target) {
+                let mut lives = match target.role {
+                    Role::Device => vec![Station::create_device_life(id)],
+                    _ => plan.timeline.get_lives(target).to_vec(),
+                };
+                lives.retain(|life| {
+                    life.address_index == id.address_index
+                        && (!group.is_own_process || life.endpoint.generation == process.generation)
+                });
+                if !lives.is_empty() {
+                    stations.push(Station::new(process, id, lives)?);
+                }
+            }
+        }
+        let poller = (stations.len() != 1).then(Poller::new).transpose()?;
+        if let Some(poller) = &poller {
+            poller.register(&process.control.wakers[index], WAKER_TOKEN)?;
+            for (token, station) in stations.iter().enumerate() {
+                poller.register(&station.socket, token)?;
+            }
+        }
+        let state = StationState {
+            deadline: Instant::ZERO,
+            is_readable: false,
+        };
+        Ok(Self {
+            process,
+            index,
+            states: vec![state; stations.len()],
+            stations,
+            poller,
+            buffers: Buffers {
+                receive: ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH),
+                send: SendBatch::new(),
+                recorder: Recorder {
+                    batch: Vec::new(),
+                    sender,
+                },
+            },
+            last_status: None,
+        })
+    }
+
+    /// Runs until the supervisor says to finish, or the only life of the process ends.
+    pub fn run(mut self) -> anyhow::Result<Traffic> {
+        let control = &self.process.control;
+        let is_own_process = self.process.placement.groups[self.process.group].is_own_process;
+        let (mut has_started, mut status_deadline, mut woke_at) =
+            (false, Instant::ZERO, Instant::ZERO);
+        while !control.is_finishing.load(Ordering::Acquire) {
+            if let Some(&load_start) = control.load_start.get().filter(|_| !has_started) {
+                has_started = true;
+                self.stations
+                    .iter_mut()
+                    .for_each(|station| station.start_load(load_start));
+                self.states
+                    .iter_mut()
+                    .for_each(|state| state.deadline = Instant::ZERO);
+            }
+            let (has_input, deadline) = self.run_stations()?;
+            if is_own_process
+                && !self.stations.is_empty()
+                && self.stations.iter().all(Station::is_vacant)
+            {
+                break;
+            }
+            let now = read_clock();
+            if now >= status_deadline {
+                self.report_status(now)?;
+                status_deadline = now + STATUS_INTERVAL;
+            }
+            let mut timeout = deadline.min(status_deadline) - now;
+            if has_input {
+                timeout = Duration::ZERO;
+            } else if !timeout.is_zero() && now < woke_at + MIN_WAKE_INTERVAL {
+                let rest = woke_at + MIN_WAKE_INTERVAL - now;
+                std::thread::sleep(rest);
+                timeout = timeout.saturating_sub(rest);
+                woke_at = now + rest;
+            }
+            self.wait_for_input(timeout)?;
+            if !timeout.is_zero() {
+                woke_at = read_clock();
+            }
+        }
+        self.report_status(read_clock())?;
+        let mut traffic = Traffic::default();
+        for station in self.stations {
+            traffic += station.finish(&mut self.buffers.recorder)?;
+        }
+        self.buffers.recorder.flush();
+        Ok(traffic)
+    }
+
+    /// Returns whether input may remain, and the earliest deadline.
+    fn run_stations(&mut self) -> anyhow::Result<(bool, Instant)> {
+        let now = read_clock();
+        let (mut has_input, mut deadline) = (false, Instant::MAX);
+        for (token, (station, state)) in self.stations.iter_mut().zip(&mut self.states).enumerate()
+        {
+            if state.is_readable || state.deadline <= now {
+                let was_paused = station.is_paused;
+                // What queued during a pause is read before any timer fires.
+                let is_readable = std::mem::take(&mut state.is_readable) || was_paused;
+                has_input |= station.run_turn(is_readable, &mut self.buffers)?;
+                state.deadline = station.get_deadline();
+                match (&self.poller, was_paused, station.is_paused) {
+                    (Some(poller), false, true) => poller.deregister(&station.socket)?,
+                    (Some(poller), true, false) => poller.register(&station.socket, token)?,
+                    _ => {}
+                }
+            }
+            deadline = deadline.min(state.deadline);
+        }
+        Ok((has_input, deadline))
+    }
+
+    fn wait_for_input(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        let waker: &Waker = &self.process.control.wakers[self.index];
+        let mut is_woken = false;
+        match &mut self.poller {
+            Some(poller) => {
+                for token in poller.wait(Some(timeout))? {
+                    match self.states.get_mut(token) {
+                        Some(state) => state.is_readable = true,
+                        None => is_woken = true,
+                    }
+                }
+            }
+            None if self.stations[0].is_paused => {
+                [is_woken] = wait_readable([waker.as_fd()], Some(timeout))?;
+            }
+            None => {
+                let sources = [waker.as_fd(), self.stations[0].socket.as_fd()];
+                [is_woken, self.states[0].is_readable] = wait_readable(sources, Some(timeout))?;
+            }
+        }
+        if is_woken {
+            waker.reset();
+        }
+        Ok(())
+    }
+
+    fn report_status(&mut self, now: Instant) -> anyhow::Result<()> {
+        let was_registered = self.last_status.is_some_and(|status| status.is_registered);
+        let mut status = WorkerStatus {
+            is_registered: was_registered
+                || self
+                    .stations
+                    .iter()
+                    .all(|station| station.is_registered(now)),
+            is_settled: self
+                .stations
+                .iter_mut()
+                .all(|station| station.check_settled(now)),
+            ..WorkerStatus::default()
+        };
+        for station in &self.stations {
+            status.progress += station.get_progress();
+        }
+        if self.last_status.replace(status) == Some(status) {
+            return Ok(());
+        }
+        send_update(&Update::Status {
+            group: self.process.group,
+            generation: self.process.generation,
+            worker: self.index,
+            status,
+        })
+    }
+}

@@ -1,0 +1,17 @@
+//! Runs a scenario on real processes and UDP sockets. `docs/lab.md` is the user's reference.
+//!
+//! A run is a [`Placement`] of roles on machines, which is a pure function of the scenario and the
+//! machine list, and a start time. The supervisor of each machine starts that machine's gateway and
+//! endpoint processes, and signals them as the schedule says. Endpoint processes follow the same
+//! schedule by themselves: their supervisor tells them only when the load starts and when to finish.
+
+mod endpoint;
+mod message;
+mod placement;
+mod spec;
+mod supervisor;
+mod tally;
+
+pub use endpoint::run_endpoint_process;
+pub use placement::{Group, Machine, Placement};
+pub use supervisor::{Phase, RunOptions, RunProgress, run_scenario};

@@ -1,0 +1,306 @@
+//! Which machine, process, thread and underlay address each role gets.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, bail};
+use pumice_check::{Direction, Role, Schedule, Target};
+use pumice_workload::{GatewayAddresses, Plan, PlanOptions, SocketId, Timeline};
+use serde::{Deserialize, Serialize};
+
+/// Below Linux's ephemeral range, where other programs' wildcard sockets are.
+const LAST_PORT: u16 = 32_767;
+/// Fewer inbound flows than this do not justify another thread.
+const MIN_FLOWS_PER_DEVICE_SHARD: u64 = 10_000;
+/// A sweep exchange costs about 40 µs over all processes, so this takes a fifth of each core.
+const SWEEP_RATE_PER_CORE: u64 = 5000;
+
+/// One machine of a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    /// The supervisor's address. The machine's other sockets take the following ports, and on
+    /// loopback the following addresses once the ports are used up.
+    pub address: SocketAddr,
+    /// The cores that the run may use.
+    pub core_count: u32,
+    /// What it runs.
+    pub roles: Vec<Role>,
+}
+
+impl Machine {
+    /// A machine with every role.
+    pub fn new(address: SocketAddr, core_count: u32) -> Self {
+        let roles = [
+            Role::Gateway,
+            Role::Backend,
+            Role::Client,
+            Role::Server,
+            Role::Device,
+        ];
+        Self {
+            address,
+            core_count,
+            roles: roles.into(),
+        }
+    }
+
+    /// Returns the most threads that the processes of one endpoint role get together.
+    fn get_thread_budget(&self) -> u32 {
+        match self.roles.len() {
+            1 => self.core_count,
+            _ => (self.core_count * 3 / 8).max(1),
+        }
+    }
+}
+
+/// The endpoints or device shards of one process.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Group {
+    /// The index of its machine.
+    pub machine: usize,
+    /// Its members, all of one role. Member `i` runs on thread `i % worker_count`.
+    pub targets: Vec<Target>,
+    /// The number of threads that drive hosts.
+    pub worker_count: usize,
+    /// Whether it is one endpoint, with a new process for each life.
+    pub is_own_process: bool,
+}
+
+impl Group {
+    /// Returns a name such as `backend-20`, after its first member.
+    pub fn get_name(&self) -> String {
+        format!("{}-{}", self.targets[0].role, self.targets[0].index)
+    }
+}
+
+/// A scenario laid out on machines.
+#[derive(Debug)]
+pub struct Placement {
+    /// The plan, with the gateways' addresses.
+    pub plan: Plan,
+    /// The machine of each gateway, by index.
+    pub gateway_machines: BTreeMap<u32, usize>,
+    /// The endpoint processes of all machines.
+    pub groups: Vec<Group>,
+    /// The address of every endpoint socket.
+    pub sockets: BTreeMap<SocketId, SocketAddr>,
+}
+
+impl Placement {
+    /// Deals gateways and endpoint processes in turn to the `machines` that have their role.
+    pub fn new(schedule: Schedule, machines: &[Machine]) -> anyhow::Result<Self> {
+        let timeline = Timeline::new(&schedule);
+        let mut allocators: Vec<_> = machines.iter().map(AddressAllocator::new).collect();
+        let anycast = allocators
+            .first_mut()
+            .context("no machine is listed")?
+            .allocate_address()?;
+        let (mut gateways, mut gateway_machines) = (BTreeMap::new(), BTreeMap::new());
+        for target in timeline
+            .iter_targets()
+            .filter(|target| target.role == Role::Gateway)
+        {
+            let machine = select_machine(machines, Role::Gateway, target.index as usize)?;
+            let data = allocators[machine].allocate_address()?;
+            let control = allocators[machine].allocate_address()?;
+            gateways.insert(target.index, GatewayAddresses { data, control });
+            gateway_machines.insert(target.index, machine);
+        }
+        let mut groups = group_devices(&schedule, machines)?;
+        let device_shard_count: usize = groups.iter().map(|group| group.targets.len()).sum();
+        for role in [Role::Backend, Role::Client, Role::Server] {
+            groups.extend(group_endpoints(&schedule, &timeline, machines, role)?);
+        }
+        let core_count: u64 = machines
+            .iter()
+            .map(|machine| u64::from(machine.core_count))
+            .sum();
+        let options = PlanOptions {
+            gateways,
+            anycast,
+            device_shard_count: device_shard_count.max(1) as u32,
+            sweep_rate: SWEEP_RATE_PER_CORE * core_count.max(1),
+        };
+        let plan = Plan::new(schedule, options);
+        let mut sockets = BTreeMap::new();
+        for group in &groups {
+            for socket in group
+                .targets
+                .iter()
+                .flat_map(|&target| plan.iter_sockets(target))
+            {
+                sockets.insert(socket, allocators[group.machine].allocate_address()?);
+            }
+        }
+        Ok(Self {
+            plan,
+            gateway_machines,
+            groups,
+            sockets,
+        })
+    }
+}
+
+struct AddressAllocator {
+    first_port: u16,
+    last_address: SocketAddr,
+}
+
+impl AddressAllocator {
+    fn new(machine: &Machine) -> Self {
+        Self {
+            first_port: machine.address.port(),
+            last_address: machine.address,
+        }
+    }
+
+    fn allocate_address(&mut self) -> anyhow::Result<SocketAddr> {
+        self.last_address = match (self.last_address.ip(), self.last_address.port()) {
+            (IpAddr::V4(ip), LAST_PORT..) if ip.is_loopback() && ip.octets()[3] < 254 => {
+                (Ipv4Addr::from_bits(ip.to_bits() + 1), self.first_port).into()
+            }
+            (ip, u16::MAX) => bail!(
+                "the machine {ip} needs more ports than follow {}",
+                self.first_port
+            ),
+            (ip, port) => (ip, port + 1).into(),
+        };
+        Ok(self.last_address)
+    }
+}
+
+fn list_machines(machines: &[Machine], role: Role) -> anyhow::Result<Vec<usize>> {
+    let indices: Vec<_> = (0..machines.len())
+        .filter(|&index| machines[index].roles.contains(&role))
+        .collect();
+    if indices.is_empty() {
+        bail!("the scenario needs a machine with the role {role}");
+    }
+    Ok(indices)
+}
+
+fn select_machine(machines: &[Machine], role: Role, rank: usize) -> anyhow::Result<usize> {
+    list_machines(machines, role).map(|indices| indices[rank % indices.len()])
+}
+
+/// Returns one process for each machine that runs devices, with a shard for each thread.
+fn group_devices(schedule: &Schedule, machines: &[Machine]) -> anyhow::Result<Vec<Group>> {
+    let classes = schedule.scenario().flows.iter().enumerate();
+    let flow_count: u64 = (classes.filter(|(_, class)| class.direction == Direction::Inbound))
+        .map(|(index, _)| schedule.get_flow_count(index))
+        .sum();
+    if flow_count == 0 {
+        return Ok(Vec::new());
+    }
+    let indices = list_machines(machines, Role::Device)?;
+    let useful_count = flow_count.div_ceil(MIN_FLOWS_PER_DEVICE_SHARD * indices.len() as u64);
+    let mut shards = (0..).map(|shard| Target::new(Role::Device, shard));
+    let groups = indices.into_iter().map(|machine| {
+        let worker_count = useful_count.min(machines[machine].get_thread_budget().into()) as usize;
+        let targets = shards.by_ref().take(worker_count).collect();
+        Group {
+            machine,
+            targets,
+            worker_count,
+            is_own_process: false,
+        }
+    });
+    Ok(groups.collect())
+}
+
+fn group_endpoints(
+    schedule: &Schedule,
+    timeline: &Timeline,
+    machines: &[Machine],
+    role: Role,
+) -> anyhow::Result<Vec<Group>> {
+    let targets: Vec<_> = timeline
+        .iter_targets()
+        .filter(|target| target.role == role)
+        .collect();
+    if targets.is_empty() {
+        return Ok(Vec::new());
+    }
+    let indices = list_machines(machines, role)?;
+    let group_size = schedule.scenario().cluster.endpoints_per_process as usize;
+    let groups_per_machine = targets.len().div_ceil(group_size).div_ceil(indices.len());
+    let groups =
+        targets
+            .chunks(group_size)
+            .zip(indices.iter().cycle())
+            .map(|(targets, &machine)| {
+                let thread_share =
+                    machines[machine].get_thread_budget() as usize / groups_per_machine;
+                Group {
+                    machine,
+                    targets: targets.to_vec(),
+                    worker_count: thread_share.clamp(1, targets.len()),
+                    is_own_process: group_size == 1,
+                }
+            });
+    Ok(groups.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::path::Path;
+
+    use pumice_check::Scenario;
+
+    use super::*;
+
+    fn load_full_size() -> Schedule {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/full-size.toml");
+        Schedule::new(Scenario::load(&path).unwrap()).unwrap()
+    }
+
+    fn list_addresses(placement: &Placement) -> Vec<SocketAddr> {
+        let gateways = placement.plan.options.gateways.values();
+        (gateways.flat_map(|gateway| [gateway.data, gateway.control]))
+            .chain(placement.sockets.values().copied())
+            .collect()
+    }
+
+    #[test]
+    fn loopback_addresses_are_distinct_when_the_ports_run_out() {
+        let machine = Machine::new("127.9.9.1:32000".parse().unwrap(), 32);
+        let addresses = list_addresses(&Placement::new(load_full_size(), &[machine]).unwrap());
+        assert_eq!(addresses.len(), 42 * 2 + 3000 + 300 + 200 + 12);
+        assert_eq!(
+            addresses.iter().collect::<BTreeSet<_>>().len(),
+            addresses.len()
+        );
+        assert!(addresses.iter().all(|address| address.port() <= LAST_PORT));
+    }
+
+    #[test]
+    fn each_role_runs_only_on_its_machines() {
+        let mut machines: Vec<_> = (1..=5)
+            .map(|index| Machine::new(([192, 0, 2, index], 10_000).into(), 4))
+            .collect();
+        for machine in &mut machines[..2] {
+            machine.roles = vec![Role::Gateway];
+        }
+        let error = Placement::new(load_full_size(), &machines[..2]).unwrap_err();
+        assert!(error.to_string().contains("role device"), "{error}");
+        for machine in &mut machines[2..] {
+            machine.roles.retain(|&role| role != Role::Gateway);
+        }
+        let placement = Placement::new(load_full_size(), &machines).unwrap();
+        let gateway_machines: BTreeSet<_> = placement.gateway_machines.values().copied().collect();
+        assert_eq!(gateway_machines, [0, 1].into());
+        for group in &placement.groups {
+            assert!(group.machine >= 2);
+            let socket = placement
+                .plan
+                .iter_sockets(group.targets[0])
+                .next()
+                .unwrap();
+            assert_eq!(
+                placement.sockets[&socket].ip(),
+                machines[group.machine].address.ip()
+            );
+        }
+    }
+}

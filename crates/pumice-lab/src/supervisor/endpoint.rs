@@ -1,0 +1,218 @@
+//! The successive processes of one group of endpoints.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use anyhow::Context as _;
+use pumice_check::{Action, Micros, NEVER, SECOND, StreamEntry};
+use pumice_io::{ReceiveBatch, Signal, SocketOptions, UdpSocket, Waker, read_clock, wait_readable};
+use pumice_workload::{Life, SocketId, StrayDetector};
+
+use super::child::ChildProcess;
+use super::{Context, Input};
+use crate::message::{Instruction, WorkerStatus};
+use crate::spec::{get_process_name, get_stream_file_name};
+
+/// How long a process may take to write its records when its life ends.
+const EXIT_TIMEOUT: Micros = 60 * SECOND;
+
+struct Running {
+    process: ChildProcess,
+    generation: u32,
+    /// The life of a process of its own.
+    life: Option<Life>,
+}
+
+pub(super) struct EndpointSlot {
+    group: usize,
+    running: Option<Running>,
+    /// The generation after the last one that was started or skipped.
+    next_generation: usize,
+    /// The last status of each worker, by generation and index.
+    pub statuses: BTreeMap<(u32, usize), WorkerStatus>,
+    /// The addresses that dead processes have left.
+    sinks: BTreeMap<SocketId, Sink>,
+}
+
+impl EndpointSlot {
+    pub fn new(group: usize) -> Self {
+        Self {
+            group,
+            running: None,
+            next_generation: 0,
+            statuses: BTreeMap::new(),
+            sinks: BTreeMap::new(),
+        }
+    }
+
+    /// Sends the signal of `action` to a process of its own. A process ends its own life, for
+    /// which it must be running.
+    pub fn apply_action(&mut self, action: Action) -> anyhow::Result<()> {
+        let signal = match action {
+            Action::Isolate | Action::Heal => return Ok(()),
+            Action::Pause => Signal::STOP,
+            _ => Signal::CONT,
+        };
+        if let Some(running) = &mut self.running {
+            running.process.send_signal(signal)?;
+        }
+        Ok(())
+    }
+
+    /// Sends `instruction`. A stopped process is continued to finish; it then sends nothing, since
+    /// it also follows the schedule's pauses by itself.
+    pub fn send_instruction(&mut self, instruction: Instruction) -> anyhow::Result<()> {
+        if let Some(running) = &mut self.running {
+            running.process.send_instruction(instruction);
+            running.process.send_signal(Signal::CONT)?;
+        }
+        Ok(())
+    }
+
+    /// Whether every worker of the running process, if there is one, meets `condition`.
+    pub fn check_workers(&self, context: &Context, condition: fn(&WorkerStatus) -> bool) -> bool {
+        let Some(Running {
+            generation, life, ..
+        }) = self.running
+        else {
+            return true;
+        };
+        // A stopped process cannot report.
+        let is_stopped = life.is_some_and(|life| context.is_paused(life.endpoint.target));
+        is_stopped
+            || (0..context.placement.groups[self.group].worker_count).all(|worker| {
+                self.statuses
+                    .get(&(generation, worker))
+                    .is_some_and(condition)
+            })
+    }
+
+    /// Reaps a process that has exited, and starts the one that is due. Returns whether it awaits
+    /// an exit.
+    pub fn reconcile(&mut self, context: &mut Context) -> anyhow::Result<bool> {
+        if let Some(Running { process, life, .. }) = &mut self.running {
+            let status = process.poll_exit()?;
+            let (time, end) = (context.get_time(), life.map_or(NEVER, |life| life.end));
+            let is_ending = context.is_finishing || time >= end;
+            match status {
+                None if time > end + EXIT_TIMEOUT => {
+                    return Err(process.create_error("did not exit"));
+                }
+                None => return Ok(is_ending),
+                Some(status)
+                    if is_ending
+                        && (status.success() || status.signal() == Some(Signal::KILL.as_raw())) => {
+                }
+                Some(status) => {
+                    return Err(process.create_error(format_args!("ended unexpectedly ({status})")));
+                }
+            }
+            if let Some(life) = self.running.take().and_then(|running| running.life) {
+                for socket in iter_life_sockets(context, life).filter(|_| !context.is_finishing) {
+                    self.sinks.insert(socket, Sink::start(context, socket)?);
+                }
+            }
+        }
+        let group = &context.placement.groups[self.group];
+        if context.is_finishing {
+            self.sinks.clear();
+        } else if !group.is_own_process && self.next_generation == 0 {
+            self.next_generation = 1;
+            self.start_process(context, None)?;
+        } else if group.is_own_process
+            && let Some(life) = context.take_due_life(group.targets[0], &mut self.next_generation)
+        {
+            for socket in iter_life_sockets(context, life) {
+                self.sinks.remove(&socket);
+            }
+            self.start_process(context, Some(life))?;
+        }
+        Ok(false)
+    }
+
+    fn start_process(&mut self, context: &mut Context, life: Option<Life>) -> anyhow::Result<()> {
+        let generation = life.map_or(0, |life| life.endpoint.generation);
+        let mut command = Command::new(&context.executable);
+        command
+            .args(["lab", "endpoint"])
+            .arg(&context.run_directory);
+        command.args([self.group.to_string(), generation.to_string()]);
+        command
+            .stdin(Stdio::piped())
+            .stdout(context.update_pipe.try_clone()?);
+        let name = get_process_name(&context.placement.groups[self.group].get_name(), generation);
+        let file_name = get_stream_file_name(&name);
+        let mut process = ChildProcess::spawn(&mut command, name, &context.spec.history_directory)?;
+        // A process writes all of its records before it is killed.
+        context.log.streams.push(StreamEntry {
+            file_name,
+            was_killed: false,
+        });
+        if let Some(load_start) = context.load_start {
+            process.send_instruction(Instruction::Start {
+                clock_micros: load_start.as_micros(),
+            });
+        }
+        self.running = Some(Running {
+            process,
+            generation,
+            life,
+        });
+        Ok(())
+    }
+}
+
+fn iter_life_sockets(context: &Context, life: Life) -> impl Iterator<Item = SocketId> + use<> {
+    let sockets = context.placement.plan.iter_sockets(life.endpoint.target);
+    sockets.filter(move |socket| socket.address_index == life.address_index)
+}
+
+/// A thread that holds a dead process's address, answers nothing, and records stray flow traffic.
+/// Dropping it frees the address.
+struct Sink {
+    waker: Arc<Waker>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Sink {
+    fn start(context: &Context, id: SocketId) -> anyhow::Result<Self> {
+        let address: SocketAddr = context.placement.sockets[&id];
+        let socket = UdpSocket::bind(address, SocketOptions::default())
+            .with_context(|| format!("cannot bind {address} after its process ended"))?;
+        let waker = Arc::new(Waker::new()?);
+        let (placement, inputs) = (Arc::clone(&context.placement), context.input_sender.clone());
+        let (stop, load_start) = (Arc::clone(&waker), context.load_start.unwrap_or_default());
+        let thread = thread::spawn(move || {
+            let detector = StrayDetector::new(&placement.plan, id);
+            let mut batch = ReceiveBatch::for_gro(16);
+            while wait_readable([stop.as_fd(), socket.as_fd()], None)
+                .is_ok_and(|[is_stopped, _]| !is_stopped)
+                && batch.receive(&socket).is_ok()
+            {
+                let time = (read_clock() - load_start).as_micros() as Micros;
+                for (_, bytes) in batch.iter() {
+                    for stray in detector.find_strays(time, bytes, None, |_| false) {
+                        let _ = inputs.send(Input::Stray(stray));
+                    }
+                }
+            }
+        });
+        Ok(Self {
+            waker,
+            thread: Some(thread),
+        })
+    }
+}
+
+impl Drop for Sink {
+    fn drop(&mut self) {
+        self.waker.wake();
+        // A panic has been printed, and a destructor must not raise another.
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}

@@ -1,0 +1,194 @@
+//! The successive `pumice gateway` processes of one gateway.
+
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::thread;
+use std::time::Duration;
+
+use pumice_check::{Action, Role, Target};
+use pumice_io::{Signal, SocketOptions, UdpSocket, read_clock};
+use pumice_node::admin::{Status, fetch_status};
+use pumice_node::config::{AdminAddress, NodeConfig, RouteConfig, ServiceConfig};
+use pumice_wire::GatewayState;
+use pumice_workload::{Life, Notice};
+
+use super::child::ChildProcess;
+use super::{Context, Input};
+use crate::spec::get_process_name;
+
+/// A killed gateway's resource use is that of its last status, at most this old.
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const STARTING_STATUS_INTERVAL: Duration = Duration::from_millis(20);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Running {
+    process: ChildProcess,
+    life: Life,
+    /// Dropping it ends the thread that polls the status.
+    _monitor: Sender<()>,
+}
+
+pub(super) struct GatewaySlot {
+    target: Target,
+    config: NodeConfig,
+    config_path: PathBuf,
+    admin_address: AdminAddress,
+    running: Option<Running>,
+    /// The generation after the last one that was started or skipped.
+    next_generation: usize,
+    /// Bound and never read while no process runs, so that senders get no ICMP error.
+    black_holes: Vec<UdpSocket>,
+}
+
+impl GatewaySlot {
+    /// Writes the configuration of gateway `index`: the defaults with the scenario's overrides.
+    pub fn new(context: &Context, index: u32) -> anyhow::Result<Self> {
+        let (plan, sockets) = (&context.placement.plan, &context.placement.sockets);
+        let cluster = &plan.schedule.scenario().cluster;
+        let admin_address = AdminAddress::Unix(context.run_directory.join(format!("{index}.sock")));
+        let mut config = NodeConfig {
+            listen: plan.options.gateways[&index].data,
+            control: Some(plan.options.gateways[&index].control),
+            admin: Some(admin_address.clone()),
+            peers: plan
+                .options
+                .gateways
+                .values()
+                .map(|gateway| gateway.control)
+                .collect(),
+            workers: cluster.workers as usize,
+            key_file: context.spec.key_file.clone(),
+            services: (plan.iter_services())
+                .map(|(name, address)| ServiceConfig {
+                    name,
+                    address: address.into(),
+                })
+                .collect(),
+            routes: (plan.iter_server_routes())
+                .map(|(address, socket)| RouteConfig {
+                    prefix: address.into(),
+                    via: sockets[&socket],
+                })
+                .collect(),
+            ..NodeConfig::default()
+        };
+        config.public.addresses = plan.iter_public_addresses().map(Into::into).collect();
+        config.public.ports = cluster.public_ports.clone();
+        config.cache.idle_timeout = cluster
+            .cache_idle_timeout
+            .unwrap_or(config.cache.idle_timeout);
+        config.cache.capacity =
+            (cluster.cache_capacity).map_or(config.cache.capacity, |count| count as usize);
+        let config_path = context.run_directory.join(format!("gateway-{index}.toml"));
+        config.validate(&config_path)?;
+        config.save(&config_path)?;
+        Ok(Self {
+            target: Target::new(Role::Gateway, index),
+            config,
+            config_path,
+            admin_address,
+            running: None,
+            next_generation: 0,
+            black_holes: Vec::new(),
+        })
+    }
+
+    /// Sends the signals of `action`. [`Self::reconcile`] starts any successor.
+    pub fn apply_action(&mut self, action: Action) -> anyhow::Result<()> {
+        let signals: &[Signal] = match action {
+            Action::Pause => &[Signal::STOP],
+            Action::Resume => &[Signal::CONT],
+            Action::Drain => &[Signal::TERM, Signal::CONT],
+            Action::Kill | Action::Restart | Action::Add => &[Signal::KILL],
+            _ => &[],
+        };
+        if let Some(running) = &mut self.running {
+            signals
+                .iter()
+                .try_for_each(|&signal| running.process.send_signal(signal))?;
+        }
+        Ok(())
+    }
+
+    /// Reaps a process that has exited, and starts the life that is due. Returns whether it awaits
+    /// an exit.
+    pub fn reconcile(&mut self, context: &mut Context) -> anyhow::Result<bool> {
+        if let Some(Running { process, life, .. }) = &mut self.running {
+            let end_event = life
+                .end_event
+                .filter(|&event| event < context.applied_event_count);
+            let Some(status) = process.poll_exit()? else {
+                return Ok(end_event.is_some());
+            };
+            let is_failure = status.code().is_some_and(|code| code != 0);
+            let Some(event) = end_event.filter(|_| !is_failure) else {
+                return Err(process.create_error(format_args!("ended unexpectedly ({status})")));
+            };
+            if life.is_drained {
+                context.fault_log.note_stopped(Notice {
+                    event,
+                    at: context.get_time(),
+                });
+            }
+            self.running = None;
+            let options = SocketOptions {
+                buffer_bytes: 0,
+                enable_gro: true,
+            };
+            self.black_holes = [self.config.listen, self.config.get_control_address()]
+                .map(|address| UdpSocket::bind(address, options))
+                .into_iter()
+                .collect::<Result<_, _>>()?;
+        }
+        if let Some(life) = context.take_due_life(self.target, &mut self.next_generation) {
+            self.start_process(context, life)?;
+        }
+        Ok(false)
+    }
+
+    /// Returns the generation and the present status, if a process runs and answers.
+    pub fn fetch_final_status(&self, context: &Context) -> Option<(u32, Status)> {
+        let timeline = &context.placement.plan.timeline;
+        let running = self
+            .running
+            .as_ref()
+            .filter(|_| !timeline.is_paused(self.target, context.get_time()))?;
+        let status = fetch_status(&self.admin_address, STATUS_TIMEOUT).ok()?;
+        Some((running.life.endpoint.generation, status))
+    }
+
+    fn start_process(&mut self, context: &Context, life: Life) -> anyhow::Result<()> {
+        self.black_holes.clear();
+        let mut command = Command::new(&context.executable);
+        command.args(["gateway", "--config"]).arg(&self.config_path);
+        command.stdin(Stdio::null()).stdout(Stdio::null());
+        let name = get_process_name(
+            &format!("gateway-{}", self.target.index),
+            life.endpoint.generation,
+        );
+        let mut process = ChildProcess::spawn(&mut command, name, &context.spec.history_directory)?;
+        if context.is_paused(self.target) {
+            process.send_signal(Signal::STOP)?;
+        }
+        let (monitor, stop_receiver) = channel();
+        let (address, inputs) = (self.admin_address.clone(), context.input_sender.clone());
+        thread::spawn(move || {
+            let mut interval = STARTING_STATUS_INTERVAL;
+            while stop_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                if let Ok(status) = fetch_status(&address, STATUS_TIMEOUT) {
+                    if status.state != GatewayState::Starting {
+                        interval = STATUS_INTERVAL;
+                    }
+                    let _ = inputs.send(Input::GatewayStatus(life, Box::new(status), read_clock()));
+                }
+            }
+        });
+        self.running = Some(Running {
+            process,
+            life,
+            _monitor: monitor,
+        });
+        Ok(())
+    }
+}

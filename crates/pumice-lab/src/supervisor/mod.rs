@@ -1,0 +1,192 @@
+//! The supervisor of one machine: it prepares a run, drives it and writes the run log.
+
+mod child;
+mod endpoint;
+mod fault_log;
+mod gateway;
+mod run;
+
+use std::fs;
+use std::io::{self, PipeWriter};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::mpsc::{Sender, channel};
+use std::thread;
+
+use anyhow::Context as _;
+use pumice_check::{Micros, RunLog, Scenario, StrayRecord, Target};
+use pumice_config::ExistingFile;
+use pumice_node::admin::Status;
+use pumice_node::keys::{generate_keys, save_keys};
+use pumice_wire::Instant;
+use pumice_workload::{Life, Progress};
+
+use self::fault_log::FaultLog;
+use self::run::Supervisor;
+use crate::message::{Update, read_messages};
+use crate::spec::RunSpec;
+use crate::{Machine, Placement};
+
+const FIRST_PORT: u16 = 10_000;
+/// With 60,000 blocks, this many collisions in a row mean that loopback itself is unusable.
+const MAX_RESERVATION_ATTEMPTS: usize = 100;
+
+/// How to run a scenario.
+#[derive(Clone, Debug)]
+pub struct RunOptions<'a> {
+    /// The `pumice` binary, for the `gateway` and `lab endpoint` processes.
+    pub executable: &'a Path,
+    /// Receives the records, the run log and each process's log. It is created if needed.
+    pub history_directory: &'a Path,
+    /// Setting it stops every process and fails the run.
+    pub is_interrupted: &'a AtomicBool,
+}
+
+/// The part of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Processes start and register.
+    Starting,
+    /// The scheduled load and faults.
+    Load,
+    /// The final exchange of every live flow.
+    Sweep,
+    /// Processes write their records.
+    Finishing,
+}
+
+/// A snapshot of a run, for display.
+#[derive(Clone, Copy, Debug)]
+pub struct RunProgress {
+    /// The part of the run.
+    pub phase: Phase,
+    /// The time since the load started.
+    pub time: Micros,
+    /// How many of the schedule's events have been applied.
+    pub applied_event_count: usize,
+    /// The totals of this machine's endpoints.
+    pub totals: Progress,
+}
+
+/// What the supervisor's helper threads tell it.
+enum Input {
+    Update(Update),
+    /// A gateway's life, its status, and when that was read.
+    GatewayStatus(Life, Box<Status>, Instant),
+    Stray(StrayRecord),
+}
+
+/// What the slots of one machine share.
+struct Context {
+    spec: RunSpec,
+    placement: Arc<Placement>,
+    executable: PathBuf,
+    /// Holds the configuration, the keys and the admin sockets, and is deleted after the run.
+    run_directory: PathBuf,
+    input_sender: Sender<Input>,
+    /// The standard output of every endpoint process.
+    update_pipe: PipeWriter,
+    load_start: Option<Instant>,
+    applied_event_count: usize,
+    is_finishing: bool,
+    fault_log: FaultLog,
+    log: RunLog,
+}
+
+impl Context {
+    /// Returns the time since the load started, or 0 before.
+    fn get_time(&self) -> Micros {
+        self.convert_instant(pumice_io::read_clock())
+    }
+
+    fn convert_instant(&self, instant: Instant) -> Micros {
+        (self.load_start).map_or(0, |start| (instant - start).as_micros() as Micros)
+    }
+
+    fn is_paused(&self, target: Target) -> bool {
+        self.applied_event_count > 0
+            && self
+                .placement
+                .plan
+                .timeline
+                .is_paused(target, self.get_time())
+    }
+
+    /// Returns the life of `target` that the applied events have started and not ended, unless its
+    /// generation is below `next_generation`, and advances that past it.
+    fn take_due_life(&self, target: Target, next_generation: &mut usize) -> Option<Life> {
+        let is_applied = |event: usize| event < self.applied_event_count;
+        let lives = &self.placement.plan.timeline.get_lives(target)[*next_generation..];
+        let started_count = lives.partition_point(|life| life.start_event.is_none_or(is_applied));
+        *next_generation += started_count;
+        let life = lives[..started_count].last()?;
+        (!life.end_event.is_some_and(is_applied)).then_some(*life)
+    }
+}
+
+/// Runs `scenario` on this machine and leaves its history in `options.history_directory`.
+/// `show_progress` is called about ten times a second.
+///
+/// Every process has ended when this returns, and is killed by the kernel if the calling thread
+/// ends first. A process that crashes, or an interrupt, is an error.
+pub fn run_scenario(
+    scenario: &Scenario,
+    options: &RunOptions<'_>,
+    mut show_progress: impl FnMut(&RunProgress),
+) -> anyhow::Result<()> {
+    pumice_io::raise_open_file_limit()?;
+    let history_directory = std::path::absolute(options.history_directory)?;
+    fs::create_dir_all(&history_directory)
+        .with_context(|| format!("cannot create {}", history_directory.display()))?;
+    let run_directory = tempfile::Builder::new().prefix("pumice-lab-").tempdir()?;
+    let key_file = run_directory.path().join("keys.toml");
+    save_keys(&key_file, &generate_keys(), ExistingFile::Refuse)?;
+    let reservation = reserve_loopback_block()?;
+    let core_count = thread::available_parallelism()?.get() as u32;
+    let spec = RunSpec {
+        scenario: scenario.clone(),
+        machines: vec![Machine::new(reservation.local_addr()?, core_count)],
+        machine_index: 0,
+        key_file,
+        history_directory,
+    };
+    spec.save(run_directory.path())?;
+    let placement = Arc::new(spec.compute_placement()?);
+    let (input_sender, inputs) = channel();
+    let (update_reader, update_pipe) = io::pipe()?;
+    let update_sender = input_sender.clone();
+    thread::spawn(move || {
+        read_messages(update_reader)
+            .try_for_each(|update| update_sender.send(Input::Update(update)).ok())
+    });
+    let context = Context {
+        spec,
+        executable: options.executable.into(),
+        run_directory: run_directory.path().into(),
+        input_sender,
+        update_pipe,
+        load_start: None,
+        applied_event_count: 0,
+        is_finishing: false,
+        fault_log: FaultLog::new(&placement.plan),
+        log: RunLog::new(scenario.clone()),
+        placement,
+    };
+    let mut supervisor =
+        Supervisor::new(context, inputs, options.is_interrupted, &mut show_progress)?;
+    let result = supervisor.run();
+    let saved = supervisor.save_history(result.as_ref().err());
+    result.and(saved)
+}
+
+/// Takes a random `127.x.y.0/24` by binding its first address. No other run uses the block while
+/// the socket is open, so none can take the address of a process that this run has killed.
+fn reserve_loopback_block() -> anyhow::Result<UdpSocket> {
+    let addresses: Vec<_> = (0..MAX_RESERVATION_ATTEMPTS)
+        .map(|_| Ipv4Addr::new(127, rand::random_range(16..255), rand::random(), 1))
+        .map(|ip| SocketAddr::from((ip, FIRST_PORT)))
+        .collect();
+    UdpSocket::bind(&addresses[..]).context("cannot bind an address in 127.0.0.0/8")
+}
