@@ -5,20 +5,21 @@ mod heartbeat;
 mod leases;
 mod peers;
 mod registry;
+mod status;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    Datagram, Frame, GatewayInfo, GatewayState, Instant, KeyId, Outbox, get_datagram_limit,
+    Datagram, Frame, GatewayInfo, GatewayState, Instant, Outbox, get_datagram_limit,
 };
 
 use self::catch_up::CatchUp;
 use self::peers::Peers;
 use self::registry::Registry;
-pub use self::registry::{EndpointState, EndpointStatus};
+pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
 use crate::policy::Policy;
@@ -60,23 +61,6 @@ pub struct Controller {
     gossip: VecDeque<(SocketAddr, Vec<u8>)>,
     outbox: Outbox,
     counters: Counters,
-}
-
-/// The current state of a [`Controller`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ControllerStatus {
-    /// Whether the gateway takes flows.
-    pub state: GatewayState,
-    /// The directory entries in any state.
-    pub endpoint_count: usize,
-    /// Those in lease.
-    pub leased_endpoint_count: usize,
-    /// Those that have departed.
-    pub departed_endpoint_count: usize,
-    /// The live gateways, this one included.
-    pub gateway_count: usize,
-    /// The period that endpoints are told. A lease is three periods.
-    pub heartbeat_period: Duration,
 }
 
 impl Controller {
@@ -301,47 +285,6 @@ impl Controller {
     /// The totals since the controller was created.
     pub fn get_counters(&self) -> &Counters {
         &self.counters
-    }
-
-    /// The current state. It takes time linear in the directory's size.
-    pub fn get_status(&self, now: Instant) -> ControllerStatus {
-        let entries = self.registry.entries.values();
-        let count_state = |state| {
-            entries
-                .clone()
-                .filter(|entry| entry.get_state(now) == state)
-                .count()
-        };
-        ControllerStatus {
-            state: self.state,
-            endpoint_count: entries.len(),
-            leased_endpoint_count: count_state(EndpointState::Leased),
-            departed_endpoint_count: count_state(EndpointState::Departed),
-            gateway_count: self.gateway_list.gateways.len(),
-            heartbeat_period: self.heartbeat_period,
-        }
-    }
-
-    /// The backups under each key, as last reported by every endpoint that has not departed.
-    pub fn get_key_usage(&self) -> BTreeMap<KeyId, u64> {
-        let mut totals = BTreeMap::new();
-        for usage in self
-            .registry
-            .entries
-            .values()
-            .flat_map(|entry| &entry.report.key_usages)
-        {
-            *totals.entry(usage.key_id).or_default() += u64::from(usage.backup_count);
-        }
-        totals
-    }
-
-    /// The directory, in identifier order.
-    pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
-        self.registry
-            .entries
-            .values()
-            .map(move |entry| entry.get_status(now))
     }
 
     fn get_lease_duration(&self) -> Duration {

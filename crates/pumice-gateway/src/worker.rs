@@ -8,6 +8,7 @@ mod outcomes;
 mod output;
 mod placement;
 mod queries;
+mod rejection;
 mod steering;
 
 use std::net::SocketAddr;

@@ -1,14 +1,14 @@
 //! The controller's side of the directory: entries, their offers, and the balancers built of those.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, Incarnation, Instant, KeyUsage, ServiceOffer};
+use pumice_wire::{EndpointId, Instant, KeyUsage, ServiceOffer};
 
+use super::{EndpointState, EndpointStatus};
 use crate::balancer::{Backend, Balancer};
 use crate::directory::{Directory, Endpoint};
 use crate::snapshot::BalancerKey;
@@ -18,38 +18,6 @@ const EVICTION_DIVISOR: usize = 16;
 /// A balancer is rebuilt at most once in this time for each of its backends, which keeps a wave of
 /// registrations at about 1% of a core. A pick skips the backends that have left meanwhile.
 const REBUILD_INTERVAL_PER_BACKEND: Duration = Duration::from_micros(10);
-
-/// Whether an endpoint's address is served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EndpointState {
-    /// It is.
-    Leased,
-    /// The lease has ended, but the endpoint may return.
-    Lapsed,
-    /// The incarnation said goodbye or lost its address, and never returns.
-    Departed,
-}
-
-/// One directory entry.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EndpointStatus {
-    /// The identifier.
-    pub endpoint_id: EndpointId,
-    /// Its newest known incarnation.
-    pub incarnation: Incarnation,
-    /// That incarnation's counter.
-    pub counter: u64,
-    /// Its underlay address.
-    pub address: SocketAddr,
-    /// Whether that address is served.
-    pub state: EndpointState,
-    /// The flows in its latest heartbeat.
-    pub flow_count: u32,
-    /// The services for which it takes new flows.
-    pub offers: Vec<ServiceOffer>,
-    /// The sealing keys in its latest heartbeat.
-    pub key_usages: Vec<KeyUsage>,
-}
 
 /// What only the controller needs of the latest accepted heartbeats.
 #[derive(Clone)]

@@ -62,19 +62,26 @@ struct Region<L> {
     timeout: Duration,
     /// Moves downward, so that the entry that fills a removed one's index was already examined.
     cursor: usize,
+    /// The entry count when the cursor last wrapped. Pacing by the current count would slow a
+    /// sweep down as it removes entries.
+    pass_length: usize,
     last_sweep_at: Instant,
 }
 
 impl<L> Region<L> {
     fn get_deadline(&self) -> Option<Instant> {
-        let step_count = self.entries.len().div_ceil(SWEEP_STEP_LENGTH) as u32;
-        let interval = self.timeout.checked_div(SWEEPS_PER_TIMEOUT * step_count)?;
+        let length = Some(self.entries.len()).filter(|&length| length > 0)?;
+        let step_count = length.max(self.pass_length).div_ceil(SWEEP_STEP_LENGTH) as u32;
+        let interval = self.timeout / (SWEEPS_PER_TIMEOUT * step_count);
         Some(self.last_sweep_at + interval.max(Duration::from_micros(100)))
     }
 
     /// The next index under the cursor, or `None` if the region is empty.
     fn advance_cursor(&mut self) -> Option<usize> {
         let last_index = self.entries.len().checked_sub(1)?;
+        if self.cursor == 0 {
+            self.pass_length = self.entries.len();
+        }
         self.cursor = self.cursor.wrapping_sub(1).min(last_index);
         Some(self.cursor)
     }
@@ -96,6 +103,7 @@ impl<L: Layout> Table<L> {
                 entries: ChunkedVec::new(),
                 timeout,
                 cursor: 0,
+                pass_length: 0,
                 last_sweep_at: Instant::ZERO,
             }),
             shards: Vec::new(),

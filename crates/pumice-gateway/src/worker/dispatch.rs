@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_wire::{Datagram, DatagramFlags, Frame, HEADER_LENGTH};
 
 use super::Turn;
-use super::handshake::Rejection;
+use super::rejection::Rejection;
 use crate::directory::Endpoint;
 use crate::recovery::Source;
 use crate::{DropReason, Locator};

@@ -1,13 +1,12 @@
 //! Opens flows without keeping state: each step carries the sealed record.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
     Backup, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet,
-    PacketBuilder, RefuseReason, RejectReason, Route, SegmentHeader, SessionId, SessionOption,
-    TcpFlags, Tuple, get_max_segment_size,
+    PacketBuilder, RefuseReason, Route, SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
+    get_max_segment_size,
 };
 
 use super::Turn;
@@ -18,31 +17,17 @@ use crate::{DropReason, Event, Locator, Session};
 
 /// From this retransmission on, a SYN gets an independent choice of backend.
 const REPICK_RETRANSMISSION_COUNT: u8 = 2;
-/// The retries after conflicts, beside one for each public address.
-const MAX_CONFLICT_RETRIES: usize = 16;
-/// No other backend is tried after this many rejections.
-const MAX_BACKEND_RETRIES: u8 = 8;
-/// How long a backend's request for cookies holds without being repeated.
-const COOKIE_DURATION: Duration = Duration::from_secs(1);
 /// An IPv6 SYN with every supported option.
 const MAX_SYN_LENGTH: usize = 88;
 
-/// The fields of a `Reject` frame.
-pub(super) struct Rejection {
-    pub reason: RejectReason,
+/// A SYN on its way to an acceptor.
+pub(super) struct Offer<'a> {
+    /// Its session id is not set yet.
+    pub record: Record,
+    pub header: SegmentHeader,
+    pub opener_route: Route<'a>,
     pub attempt: u8,
     pub is_validated: bool,
-    pub free_port: u16,
-}
-
-/// A SYN on its way to an acceptor.
-struct Offer<'a> {
-    /// Its session id is not set yet.
-    record: Record,
-    header: SegmentHeader,
-    opener_route: Route<'a>,
-    attempt: u8,
-    is_validated: bool,
 }
 
 impl<'a> Turn<'a> {
@@ -181,76 +166,8 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    pub(super) fn handle_reject(
-        &mut self,
-        input: &mut Input<'a>,
-        rejection: Rejection,
-        backup: Backup<'_>,
-        bytes: &[u8],
-    ) -> Result<(), DropReason> {
-        let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
-        let (mut record, opener_route) = self.verify_answer(input, backup, packet.tuple)?;
-        if let (RejectReason::CookieRequired, Sender::Inside(backend), Locator::Outside(_)) =
-            (rejection.reason, input.sender, record.session.opener)
-        {
-            backend
-                .cookie_required_until
-                .advance(self.now + COOKIE_DURATION);
-            self.send_cookie(&opener_route, record.nonce);
-            return Ok(());
-        }
-        let result = self.revise_record(&mut record, &rejection).and_then(|()| {
-            let (attempt, is_validated) = (rejection.attempt + 1, rejection.is_validated);
-            self.send_offer(Offer {
-                record,
-                header,
-                opener_route,
-                attempt,
-                is_validated,
-            })
-        });
-        if let Err(failure) = result {
-            self.report_failure(input, &opener_route, record.nonce, failure);
-        }
-        Ok(())
-    }
-
-    /// Changes the public address or the backend of a rejected `record`, unless the attempts are
-    /// used up. Success implies that `rejection.attempt` is below 255.
-    fn revise_record(&mut self, record: &mut Record, rejection: &Rejection) -> Result<(), Failure> {
-        let session = &mut record.session;
-        if rejection.reason == RejectReason::Conflict {
-            let taken = session.public_tuple.source;
-            let address_count = self.snapshot.policy.get_public_addresses(taken.ip).len();
-            let retry_limit = (MAX_CONFLICT_RETRIES + address_count).min(u8::MAX.into());
-            session.public_tuple.source = (self
-                .find_next_public_address(taken, rejection.free_port))
-            .filter(|_| usize::from(rejection.attempt) < retry_limit)
-            .ok_or(Failure::Refused(RefuseReason::PortsExhausted))?;
-            self.count_event(Event::ConflictRetried);
-            return Ok(());
-        }
-        let refusal = Failure::Refused(match rejection.reason {
-            RejectReason::NotListening => RefuseReason::NotListening,
-            _ => RefuseReason::Overloaded,
-        });
-        // Distinct from the salts of retransmissions.
-        let salt = 0x100 + u16::from(rejection.attempt);
-        let rejecting_id = Some(session.acceptor.get_endpoint_id());
-        let placement = (self
-            .place_flow(session.opener_tuple, session.opener, salt, rejecting_id)
-            .ok())
-        .filter(|_| rejection.attempt < MAX_BACKEND_RETRIES)
-        .ok_or(refusal)?;
-        record.counters[Side::Acceptor as usize] = placement.backend.ok_or(refusal)?.counter;
-        session.acceptor = placement.locator;
-        session.public_tuple.destination = placement.address;
-        self.count_event(Event::BackendRetried);
-        Ok(())
-    }
-
     /// Opens the backup that an acceptor returned about `public_tuple`, and finds the opener.
-    fn verify_answer(
+    pub(super) fn verify_answer(
         &self,
         input: &mut Input<'a>,
         backup: Backup<'_>,
@@ -267,7 +184,7 @@ impl<'a> Turn<'a> {
         Ok((record, opener_route.ok_or(DropReason::ReceiverUnreachable)?))
     }
 
-    fn send_offer(&mut self, mut offer: Offer<'_>) -> Result<(), Failure> {
+    pub(super) fn send_offer(&mut self, mut offer: Offer<'_>) -> Result<(), Failure> {
         let policy = &self.snapshot.policy;
         offer.record.session.session_id = policy.sealer.compute_session_id(&offer.record);
         let session = &offer.record.session;
@@ -298,7 +215,7 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    fn report_failure(
+    pub(super) fn report_failure(
         &mut self,
         input: &mut Input<'_>,
         route: &Route<'_>,
@@ -332,7 +249,7 @@ impl<'a> Turn<'a> {
         self.snapshot.policy.cookie_hasher.hash(&(address, nonce)) | 1
     }
 
-    fn send_cookie(&mut self, route: &Route<'_>, nonce: Nonce) {
+    pub(super) fn send_cookie(&mut self, route: &Route<'_>, nonce: Nonce) {
         let cookie = self.compute_cookie(route.address, nonce);
         self.send_frame(route, &Frame::Cookie { nonce, cookie });
         self.count_event(Event::CookieSent);
@@ -340,7 +257,7 @@ impl<'a> Turn<'a> {
 
     /// Parses a SYN or SYN-ACK and clamps its MSS. The checksums are verified because the packet
     /// is written anew.
-    fn parse_syn<'p>(
+    pub(super) fn parse_syn<'p>(
         &self,
         bytes: &'p [u8],
         expected_flags: TcpFlags,

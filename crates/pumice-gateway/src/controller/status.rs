@@ -1,0 +1,101 @@
+//! What a controller reports to the operator.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::{EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceOffer};
+
+use super::Controller;
+
+/// The current state of a [`Controller`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ControllerStatus {
+    /// Whether the gateway takes flows.
+    pub state: GatewayState,
+    /// The directory entries in any state.
+    pub endpoint_count: usize,
+    /// Those in lease.
+    pub leased_endpoint_count: usize,
+    /// Those that have departed.
+    pub departed_endpoint_count: usize,
+    /// The live gateways, this one included.
+    pub gateway_count: usize,
+    /// The period that endpoints are told. A lease is three periods.
+    pub heartbeat_period: Duration,
+}
+
+/// Whether an endpoint's address is served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndpointState {
+    /// It is.
+    Leased,
+    /// The lease has ended, but the endpoint may return.
+    Lapsed,
+    /// The incarnation said goodbye or lost its address, and never returns.
+    Departed,
+}
+
+/// One directory entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EndpointStatus {
+    /// The identifier.
+    pub endpoint_id: EndpointId,
+    /// Its newest known incarnation.
+    pub incarnation: Incarnation,
+    /// That incarnation's counter.
+    pub counter: u64,
+    /// Its underlay address.
+    pub address: SocketAddr,
+    /// Whether that address is served.
+    pub state: EndpointState,
+    /// The flows in its latest heartbeat.
+    pub flow_count: u32,
+    /// The services for which it takes new flows.
+    pub offers: Vec<ServiceOffer>,
+    /// The sealing keys in its latest heartbeat.
+    pub key_usages: Vec<KeyUsage>,
+}
+
+impl Controller {
+    /// The current state. It takes time linear in the directory's size.
+    pub fn get_status(&self, now: Instant) -> ControllerStatus {
+        let entries = self.registry.entries.values();
+        let count_state = |state| {
+            entries
+                .clone()
+                .filter(|entry| entry.get_state(now) == state)
+                .count()
+        };
+        ControllerStatus {
+            state: self.state,
+            endpoint_count: entries.len(),
+            leased_endpoint_count: count_state(EndpointState::Leased),
+            departed_endpoint_count: count_state(EndpointState::Departed),
+            gateway_count: self.gateway_list.gateways.len(),
+            heartbeat_period: self.heartbeat_period,
+        }
+    }
+
+    /// The backups under each key, as last reported by every endpoint that has not departed.
+    pub fn get_key_usage(&self) -> BTreeMap<KeyId, u64> {
+        let mut totals = BTreeMap::new();
+        for usage in self
+            .registry
+            .entries
+            .values()
+            .flat_map(|entry| &entry.report.key_usages)
+        {
+            *totals.entry(usage.key_id).or_default() += u64::from(usage.backup_count);
+        }
+        totals
+    }
+
+    /// The directory, in identifier order.
+    pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
+        self.registry
+            .entries
+            .values()
+            .map(move |entry| entry.get_status(now))
+    }
+}

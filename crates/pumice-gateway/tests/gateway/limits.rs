@@ -1,0 +1,256 @@
+//! Small caches, full queues, slow holders and reply sizes.
+
+use pumice_gateway::{DropReason, Event};
+use pumice_wire::codec::Padding;
+use pumice_wire::*;
+
+use crate::fixture::*;
+
+fn open_uncached_flows(gateway: &mut Gateway, backend: &Peer, flow_count: u16) -> Vec<Flow> {
+    let device = Peer::create_device();
+    let flows = (1..=flow_count)
+        .map(|port| gateway.open_flow(&device, port, SERVICE, backend))
+        .collect();
+    gateway.worker.clear_cache();
+    flows
+}
+
+fn send_requests(gateway: &mut Gateway, flows: &[Flow]) -> Output {
+    let device = Peer::create_device();
+    for flow in flows {
+        let datagram = device.encode(&[Frame::Packet {
+            packet: &flow.request[0],
+        }]);
+        gateway
+            .worker
+            .handle_datagram(gateway.now, device.address, &datagram);
+    }
+    Output::take(gateway.worker.flush(gateway.now))
+}
+
+#[test]
+fn nine_flows_work_through_a_cache_of_four() {
+    let (mut gateway, backend) = Gateway::with_backend(|config| config.cache_capacity = 4);
+    let flows = open_uncached_flows(&mut gateway, &backend, 9);
+    for round in 1..=3 {
+        send_requests(&mut gateway, &flows);
+        let answers: Vec<_> = flows
+            .iter()
+            .map(|flow| Frame::Backup {
+                backup: Backup(&flow.backup),
+            })
+            .collect();
+        gateway.send_datagram(&backend, &backend.encode(&answers));
+        assert_eq!(gateway.get_event(Event::PacketForwarded), 9 * round);
+        assert_eq!(gateway.worker.get_gauges().cached_flow_count, 4);
+    }
+}
+
+#[test]
+fn full_recovery_table_sheds_new_connections_and_resets_nothing() {
+    let ((mut gateway, backend), device) = (
+        Gateway::with_backend(|config| config.max_recovery_count = 10),
+        Peer::create_device(),
+    );
+    let flows = open_uncached_flows(&mut gateway, &backend, 100);
+    for batch in flows.chunks(9).take(11) {
+        assert_eq!(send_requests(&mut gateway, &flows).get_frames(&device), []);
+        let expected = Frame::Refuse {
+            nonce: Nonce(200),
+            reason: RefuseReason::Overloaded,
+        };
+        assert_eq!(
+            gateway
+                .send_open(&device, 200, SERVICE)
+                .get_only_frame(&device),
+            expected
+        );
+        batch
+            .iter()
+            .for_each(|flow| _ = gateway.send_backup(&backend, &flow.backup));
+    }
+    assert_eq!(gateway.get_event(Event::SessionRecovered), 99);
+    assert!(gateway.get_drop(DropReason::RecoveryFull) > 0);
+}
+
+#[test]
+fn silent_holder_leaves_room_for_other_holders_and_new_connections() {
+    let (mut gateway, silent) = Gateway::with_backend(|config| config.max_recovery_count = 900);
+    let flows = open_uncached_flows(&mut gateway, &silent, 1000);
+    send_requests(&mut gateway, &flows);
+    assert_eq!(gateway.worker.get_gauges().recovery_count, 800);
+
+    let (mut client, server) = (Peer::create_inside(2), Peer::create_server());
+    gateway.register(&mut client);
+    let flow = gateway.open_flow(&client, 1, SERVER, &server);
+    gateway.worker.clear_cache();
+    gateway.send_packet(&server, &flow.response[0]);
+    let expected = Frame::Packet {
+        packet: &flow.response[1],
+    };
+    assert_eq!(
+        gateway
+            .send_backup(&client, &flow.backup)
+            .get_only_frame(&client),
+        expected
+    );
+    gateway.advance(SECOND * 2);
+    assert_eq!(gateway.get_event(Event::QueryTimedOut), 800);
+}
+
+#[test]
+fn queries_are_bundled_and_windowed_and_a_slow_holder_loses_nothing() {
+    let (mut gateway, backend) = Gateway::with_backend(|_| {});
+    let flows = open_uncached_flows(&mut gateway, &backend, 1200);
+    let output = send_requests(&mut gateway, &flows);
+    assert_eq!(
+        (output.0.len(), output.get_frames(&backend).len()),
+        (5, 512)
+    );
+    for batch in flows.chunks(400) {
+        assert_eq!(
+            gateway
+                .advance(MILLISECOND * 450)
+                .get_frames(&Peer::create_device()),
+            []
+        );
+        batch
+            .iter()
+            .for_each(|flow| _ = gateway.send_backup(&backend, &flow.backup));
+    }
+    assert_eq!(gateway.get_event(Event::PacketForwarded), 1200);
+    assert_eq!(
+        gateway.get_event(Event::QuerySent) - gateway.get_event(Event::QueryRetried),
+        1200
+    );
+}
+
+#[test]
+fn held_packets_keep_their_order_up_to_the_memory_limit() {
+    let ((mut gateway, backend), device) = (
+        Gateway::with_backend(|config| config.max_held_bytes = 4096),
+        Peer::create_device(),
+    );
+    let flow = &open_uncached_flows(&mut gateway, &backend, 1)[0];
+    let create = |template: &[u8], peer: &Peer, byte| {
+        create_packet(
+            Packet::parse(template).unwrap().tuple,
+            TcpFlags::ACK,
+            peer.get_id(),
+            flow.session_id,
+            &[byte; 1000],
+        )
+    };
+    (0..5).for_each(|byte| {
+        _ = gateway.send_packet(&device, &create(&flow.request[0], &backend, byte))
+    });
+    let expected = [0, 1, 2].map(|byte| create(&flow.request[1], &device, byte));
+    let output = gateway.send_backup(&backend, &flow.backup);
+    assert_eq!(
+        output.get_frames(&backend),
+        expected.each_ref().map(|packet| Frame::Packet { packet })
+    );
+    assert_eq!(gateway.get_drop(DropReason::HoldFull), 2);
+}
+
+#[test]
+fn entry_is_freed_when_only_one_direction_of_the_close_is_seen() {
+    let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    let flow = &open_uncached_flows(&mut gateway, &backend, 1)[0];
+    let tuple = Packet::parse(&flow.request[0]).unwrap().tuple;
+    gateway.send_packet(
+        &device,
+        &create_packet(
+            tuple,
+            TcpFlags::FIN | TcpFlags::ACK,
+            backend.get_id(),
+            flow.session_id,
+            &[],
+        ),
+    );
+    gateway.send_backup(&backend, &flow.backup);
+    gateway.advance(MILLISECOND * 900);
+    assert!(gateway.worker.find_session(flow.session_id).is_some());
+    gateway.advance(SECOND * 10);
+    assert_eq!(
+        (gateway.worker.get_gauges(), gateway.worker.get_deadline()),
+        (Default::default(), None)
+    );
+}
+
+#[test]
+fn guessed_session_ids_start_no_recovery() {
+    let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    let tuple = Tuple {
+        source: parse_inner(SERVER),
+        destination: parse_inner(SERVICE),
+    };
+    for guess in 0..1000 {
+        let packet = create_packet(
+            tuple,
+            TcpFlags::ACK,
+            backend.get_id(),
+            SessionId(guess << 20),
+            &[],
+        );
+        assert_eq!(gateway.send_packet(&device, &packet), Output::default());
+    }
+    assert_eq!(gateway.get_drop(DropReason::InvalidSessionId), 1000);
+}
+
+#[test]
+fn outside_source_never_gets_more_bytes_than_it_sent() {
+    let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
+    let device = Peer {
+        flags: DatagramFlags::UNBUNDLED,
+        address: "[::1]:500".parse().unwrap(),
+        ..Peer::create_device()
+    };
+    let count_bytes = |output: &Output| -> usize {
+        output
+            .0
+            .iter()
+            .filter(|(address, _)| *address == device.address)
+            .map(|(_, bytes)| bytes.len())
+            .sum()
+    };
+    let open = device.encode_open(1, SERVICE_IPV6, 0);
+    let offer = Offer::parse(
+        gateway
+            .send_datagram(&device, &open)
+            .get_only_frame(&backend),
+    );
+    assert!((1..=open.len()).contains(&count_bytes(
+        &gateway.send_datagram(&backend, &offer.encode_accept(&backend))
+    )));
+
+    for padding in (0..60).map(Padding) {
+        for frame in [
+            Frame::Probe { token: 1, padding },
+            Frame::ListRequest {
+                token: 1,
+                offset: 0,
+                padding,
+            },
+        ] {
+            for frame_count in 1..4 {
+                let request = device.encode(&vec![frame.clone(); frame_count]);
+                let reply_length = count_bytes(&gateway.send_datagram(&device, &request));
+                assert!(
+                    reply_length <= request.len() && (reply_length > 0 || padding.0 < 8),
+                    "{frame:?}"
+                );
+            }
+        }
+    }
+
+    let flow = gateway.open_flow(&device, 2, SERVICE, &backend);
+    gateway.worker.clear_cache();
+    let tuple = Packet::parse(&flow.request[0]).unwrap().tuple;
+    let packet = create_packet(tuple, TcpFlags::ACK, backend.get_id(), flow.session_id, &[]);
+    backend.is_goodbye = true;
+    gateway.send_heartbeat(&mut backend);
+    let reply_length = count_bytes(&gateway.send_packet(&device, &packet))
+        + count_bytes(&gateway.advance(SECOND * 2));
+    assert!((1..=packet.len()).contains(&reply_length));
+}

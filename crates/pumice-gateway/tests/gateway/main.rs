@@ -1,0 +1,9 @@
+//! Scripted frames into a gateway, and the frames that must come out.
+
+mod directory;
+mod fixture;
+mod handshake;
+mod hostile_input;
+mod limits;
+mod outcomes;
+mod peers;
