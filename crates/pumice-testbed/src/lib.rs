@@ -1,0 +1,68 @@
+//! Network namespaces and child processes for privileged tests. Every failure is a panic.
+//!
+//! ```no_run
+//! use pumice_testbed::{Namespace, check_requirements};
+//!
+//! if !check_requirements(&["ping"]) {
+//!     return;
+//! }
+//! let (left, right) = (Namespace::create("left"), Namespace::create("right"));
+//! left.connect("eth0", &["10.1.0.1/24"], &right, "eth0", &["10.1.0.2/24"]);
+//! left.run("ping -c 1 10.1.0.2");
+//! ```
+
+mod namespace;
+mod process;
+
+use std::io::Write;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+pub use namespace::{Namespace, NamespaceGuard};
+pub use process::Process;
+
+/// The limit of every wait. It is generous because the machine may be busy.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Returns whether this process can create network namespaces and finds all `programs`.
+/// Otherwise it prints that the test is skipped, or panics if `PUMICE_REQUIRE_ALL_TESTS` is 1.
+#[must_use]
+pub fn check_requirements(programs: &[&str]) -> bool {
+    static CAN_CREATE_NAMESPACE: LazyLock<bool> =
+        LazyLock::new(|| Namespace::try_create("probe").is_ok());
+    let search_path = std::env::var_os("PATH").unwrap_or_default();
+    let is_missing = |program: &&&str| {
+        !std::env::split_paths(&search_path).any(|directory| directory.join(program).is_file())
+    };
+    match programs.iter().chain(&["ip"]).find(is_missing) {
+        Some(program) => skip_test(&format!("`{program}` is not installed")),
+        None if !*CAN_CREATE_NAMESPACE => skip_test("creating a network namespace needs root"),
+        None => return true,
+    }
+    false
+}
+
+/// Prints that the current test is skipped, or panics if `PUMICE_REQUIRE_ALL_TESTS` is 1.
+pub fn skip_test(reason: &str) {
+    assert!(
+        std::env::var_os("PUMICE_REQUIRE_ALL_TESTS").is_none_or(|value| value != "1"),
+        "PUMICE_REQUIRE_ALL_TESTS is 1, but {reason}"
+    );
+    let thread = std::thread::current();
+    let line = format!("SKIPPED {}: {reason}\n", thread.name().unwrap_or("test"));
+    // The test harness captures `eprintln!`, but not the stream itself.
+    let _ = std::io::stderr().write_all(line.as_bytes());
+}
+
+/// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out after {TIMEOUT:?} waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

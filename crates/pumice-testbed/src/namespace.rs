@@ -1,0 +1,139 @@
+//! A network namespace that is deleted on drop.
+
+use std::fs::File;
+use std::marker::PhantomData;
+use std::os::fd::AsFd;
+use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+
+use crate::Process;
+
+/// A network namespace with a unique name and a running loopback device.
+#[derive(Debug)]
+pub struct Namespace {
+    name: String,
+}
+
+/// Returns the thread to its previous namespace on drop.
+#[must_use]
+pub struct NamespaceGuard {
+    previous: File,
+    not_send: PhantomData<*const ()>,
+}
+
+impl Namespace {
+    /// Creates a namespace whose name ends with `label`.
+    pub fn create(label: &str) -> Self {
+        Self::try_create(label).unwrap_or_else(|cause| panic!("cannot create {label}: {cause}"))
+    }
+
+    pub(crate) fn try_create(label: &str) -> Result<Self, String> {
+        static NEXT_NUMBER: AtomicU32 = AtomicU32::new(0);
+        let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
+        let name = format!("pumice-{}-{number}-{label}", std::process::id());
+        let output = Command::new("ip").args(["netns", "add", &name]).output();
+        let output = output.map_err(|error| error.to_string())?;
+        if !output.status.success() {
+            return Err(String::from_utf8_lossy(&output.stderr).into_owned());
+        }
+        let namespace = Self { name };
+        namespace.run("ip link set lo up");
+        namespace.set_sysctl("net/ipv6/conf/default/accept_dad", "0");
+        Ok(namespace)
+    }
+
+    /// The name that `ip netns` knows.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Moves the calling thread here. Its new sockets, threads and child processes stay here.
+    pub fn enter(&self) -> NamespaceGuard {
+        let previous = File::open("/proc/thread-self/ns/net").unwrap();
+        let target = File::open(format!("/run/netns/{}", self.name)).unwrap();
+        move_into_link_name_space(target.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
+        NamespaceGuard {
+            previous,
+            not_send: PhantomData,
+        }
+    }
+
+    /// Calls `action` on the calling thread, inside this namespace.
+    pub fn call<T>(&self, action: impl FnOnce() -> T) -> T {
+        let _guard = self.enter();
+        action()
+    }
+
+    /// Starts `command` here. The calling thread must outlive the process.
+    pub fn spawn(&self, command: &mut Command) -> Process {
+        self.call(|| Process::spawn(command))
+    }
+
+    /// Starts the words of `command_line` here, without a shell.
+    pub fn start(&self, command_line: &str) -> Process {
+        let mut words = command_line.split_whitespace();
+        self.spawn(Command::new(words.next().unwrap()).args(words))
+    }
+
+    /// Runs the words of `command_line` here, asserts success, and returns the output.
+    #[track_caller]
+    pub fn run(&self, command_line: &str) -> String {
+        self.start(command_line).wait_for_success()
+    }
+
+    /// Writes `value` to `/proc/sys/{key}`, where `key` starts with `net/`.
+    pub fn set_sysctl(&self, key: &str, value: &str) {
+        assert!(key.starts_with("net/"), "{key} is not per namespace");
+        let result = self.call(|| std::fs::write(format!("/proc/sys/{key}"), value));
+        result.unwrap_or_else(|error| panic!("cannot set {key}: {error}"));
+    }
+
+    /// Makes this namespace a router for both IP versions.
+    pub fn enable_forwarding(&self) {
+        self.set_sysctl("net/ipv4/ip_forward", "1");
+        self.set_sysctl("net/ipv6/conf/all/forwarding", "1");
+    }
+
+    /// Joins this namespace and `peer` with a veth pair. Each address has a prefix length.
+    pub fn connect(
+        &self,
+        device: &str,
+        addresses: &[&str],
+        peer: &Self,
+        peer_device: &str,
+        peer_addresses: &[&str],
+    ) {
+        self.run(&format!(
+            "ip link add {device} type veth peer name {peer_device} netns {}",
+            peer.name
+        ));
+        let ends = [
+            (self, device, addresses),
+            (peer, peer_device, peer_addresses),
+        ];
+        for (namespace, device, addresses) in ends {
+            for address in addresses {
+                namespace.run(&format!("ip address add {address} dev {device}"));
+            }
+            namespace.run(&format!("ip link set {device} up"));
+        }
+    }
+}
+
+impl Drop for Namespace {
+    fn drop(&mut self) {
+        // A panic here would hide the failure of the test.
+        let _ = Command::new("ip")
+            .args(["netns", "delete", &self.name])
+            .status();
+    }
+}
+
+impl Drop for NamespaceGuard {
+    fn drop(&mut self) {
+        move_into_link_name_space(self.previous.as_fd(), Some(LinkNameSpaceType::Network))
+            .expect("cannot return to the previous network namespace");
+    }
+}
