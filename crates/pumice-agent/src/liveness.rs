@@ -39,9 +39,11 @@ pub(crate) struct Liveness {
     send_next: SequenceNumber,
     last_acknowledgment: SequenceNumber,
     last_window: u16,
+    /// The low bits of the end of the last segment with data, SYN or FIN.
+    last_content_end: u16,
     /// The resends since `waiting_since`. It wraps within the long-outage range.
     pub resend_count: u8,
-    /// The duplicates received in a row, modulo 256.
+    /// The bursts of duplicates received in a row, modulo 256.
     pub duplicate_count: u8,
     /// A window probe, a keepalive or the final ACK of the handshake is unanswered.
     pub is_probing: bool,
@@ -63,6 +65,7 @@ impl Liveness {
             send_next: SequenceNumber(0),
             last_acknowledgment: SequenceNumber(0),
             last_window: 0,
+            last_content_end: 0,
             resend_count: 0,
             duplicate_count: 0,
             is_probing: false,
@@ -178,20 +181,26 @@ impl Liveness {
             && self.is_waiting()
             && (acknowledged_count > 0
                 || !is_syn && (header.window == 0 || !self.has_unacknowledged_content()));
-        let is_duplicate = header.sequence.is_before(self.last_acknowledgment)
-            && !header
-                .get_end_sequence(length)
-                .is_after(self.last_acknowledgment);
+        let end = header.get_end_sequence(length);
+        let is_old = header.sequence.is_before(self.last_acknowledgment)
+            && !end.is_after(self.last_acknowledgment);
+        // A loss probe repeats the newest segment, which is not old while an earlier one is missing.
+        let is_repeated = end != header.sequence
+            && std::mem::replace(&mut self.last_content_end, end.0 as u16) == end.0 as u16;
+        let is_duplicate = is_old || is_repeated;
+        let idle_time = self.get_idle_time(now);
         let observation = Observation {
             has_progress,
             is_duplicate,
-            follows_silence: self.get_idle_time(now) >= self.get_silence_timeout(),
+            follows_silence: idle_time >= self.get_silence_timeout(),
         };
 
         self.last_receive_time = now;
         self.has_received_fin |= header.flags.contains(TcpFlags::FIN);
         self.duplicate_count = if is_duplicate {
-            self.duplicate_count.wrapping_add(1)
+            self.duplicate_count.wrapping_add(u8::from(
+                self.duplicate_count == 0 || idle_time >= SILENCE_MARGIN,
+            ))
         } else {
             0
         };

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::encode;
 use pumice_wire::{
-    Claims, Frame, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, LeaseNonce, Verdict,
+    Claims, Frame, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, LeaseNonce,
+    MAX_HEARTBEAT_ACK_LENGTH, Verdict,
 };
 use rand::Rng;
 
@@ -301,12 +302,9 @@ impl Registration {
                     address: lease.info.control_address,
                     lane: 0,
                 };
-                link.push_frame(
-                    target,
-                    &Frame::Heartbeat {
-                        body: &encode(&heartbeat),
-                    },
-                );
+                let mut body = encode(&heartbeat);
+                body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
+                link.push_frame(target, &Frame::Heartbeat { body: &body });
                 let retry_interval = FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
                 lease.last_sent = now;
                 lease.next_heartbeat = now + retry_interval.min(lease.period / 2);

@@ -10,6 +10,9 @@ use crate::{EndpointId, Incarnation, KeyId, ServiceId, wire_enum, wire_struct};
 pub const MAX_SERVICES: usize = 16;
 /// The most sealing keys that a heartbeat reports. A rotation needs two.
 pub const MAX_KEY_USAGES: usize = 8;
+/// A [`HeartbeatAck`] with two IPv6 addresses. Heartbeats are padded to this length, so that one
+/// replayed from a spoofed address is not amplified.
+pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 87;
 
 wire_struct! {
     /// What a credential entitles its holder to. Its keys derive from the encoding of this.

@@ -26,7 +26,7 @@ pub use authentication::{Credential, MacKey, Signer};
 pub use backup::{BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH};
 pub use control::{
     Claims, EndpointHint, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce,
-    MAX_KEY_USAGES, MAX_SERVICES, ServiceOffer, Verdict,
+    MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_SERVICES, ServiceOffer, Verdict,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frames,

@@ -108,7 +108,8 @@ impl Agent {
         // answer tries another one.
         let is_alternating = duplicate_count >= 2 && duplicate_count.is_multiple_of(2);
         // Two ends that both followed each segment would swap gateways forever.
-        let is_invited = !flow.is_opener || observation.follows_silence;
+        let is_invited =
+            !flow.is_opener || (observation.follows_silence && !observation.has_progress);
         let is_searching = flow.liveness.resend_count > 0 && flow.can_resend();
         if let Phase::Accepting { reply_target, .. } = &mut flow.phase {
             *reply_target = (!is_listed && !is_alternating).then(|| Box::new(arrival.sender));

@@ -6,16 +6,13 @@ use std::sync::atomic::Ordering;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Credential, Datagram, DatagramHeader, Frame, Heartbeat, HeartbeatAck, Incarnation, Instant,
-    LeaseNonce, Route, Signer, Verdict,
+    LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
 };
 
 use super::registry::{Entry, Report};
 use super::{Controller, LEASE_PERIOD_COUNT};
 use crate::directory::{Endpoint, create_signer};
 use crate::{DropReason, Event, issue_credential};
-
-/// A `HeartbeatAck` with two IPv6 addresses.
-const MAX_ACK_LENGTH: usize = 87;
 
 /// An authenticated heartbeat and where it came from.
 struct Claimant<'a> {
@@ -247,7 +244,7 @@ impl Controller {
             list_version: self.gateway_list.version,
             gateway: self.get_info(),
         };
-        let mut buffer = [0; MAX_ACK_LENGTH];
+        let mut buffer = [0; MAX_HEARTBEAT_ACK_LENGTH];
         ack.write(&mut buffer.as_mut_slice());
         let route = Route {
             address,

@@ -1,3 +1,4 @@
 //! Tests of whole clusters on the virtual clock.
 
 mod harness;
+mod steering;
