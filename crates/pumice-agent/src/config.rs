@@ -23,6 +23,10 @@ pub struct AgentConfig {
     pub user_timeout: Duration,
     /// How long a flow may be silent before the agent probes its peer.
     pub keepalive_interval: Duration,
+    /// How often an outside endpoint asks one gateway whether the list has changed, even while
+    /// idle. With `None` it is silent while idle, and needs a seed or its peer's traffic to find a
+    /// cluster whose addresses have all changed.
+    pub list_refresh_interval: Option<Duration>,
     /// The underlay's MTU. Values below 1,280 count as 1,280.
     pub path_mtu: u16,
     /// At this many flows, `connect` fails and SYNs are rejected.
@@ -39,6 +43,7 @@ impl Default for AgentConfig {
             is_tracing: false,
             user_timeout: Duration::from_secs(120),
             keepalive_interval: Duration::from_secs(2 * 3600),
+            list_refresh_interval: None,
             path_mtu: DEFAULT_PATH_MTU,
             max_flow_count: 16 << 20,
         }

@@ -46,6 +46,7 @@ struct Observations {
     probe_round_trip: Duration,
     next_sweep: Instant,
     sweep_offset: usize,
+    next_last_resort_probe: Instant,
     next_recheck: Instant,
     recheck_interval: Duration,
     fetch: ListFetch,

@@ -34,6 +34,8 @@ pub struct EndpointConfig {
     pub keepalive_interval: ConfigDuration,
     /// The time between DNS lookups of the names in `gateways`.
     pub resolve_interval: ConfigDuration,
+    /// How often an outside endpoint asks one gateway whether the list of gateways has changed.
+    pub refresh_interval: ConfigDuration,
     /// The largest underlay IP packet that reaches every gateway unfragmented.
     pub path_mtu: u16,
     /// The most flows at one time. Further connections are refused.
@@ -52,6 +54,7 @@ impl Default for EndpointConfig {
             user_timeout: agent.user_timeout.into(),
             keepalive_interval: agent.keepalive_interval.into(),
             resolve_interval: Duration::from_secs(30).into(),
+            refresh_interval: Duration::from_secs(5).into(),
             path_mtu: agent.path_mtu,
             max_flows: agent.max_flow_count,
         }
@@ -97,6 +100,7 @@ impl EndpointConfig {
             ("user_timeout", self.user_timeout.0.is_zero()),
             ("keepalive_interval", self.keepalive_interval.0.is_zero()),
             ("resolve_interval", self.resolve_interval.0.is_zero()),
+            ("refresh_interval", self.refresh_interval.0.is_zero()),
             ("max_flows", self.max_flows == 0),
         ]
         .into_iter()

@@ -51,6 +51,7 @@ impl Underlay {
             anycast: config.anycast,
             user_timeout: config.user_timeout.0,
             keepalive_interval: config.keepalive_interval.0,
+            list_refresh_interval: Some(config.refresh_interval.0),
             path_mtu: config.path_mtu,
             max_flow_count: config.max_flows,
             ..AgentConfig::default()

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{DatagramFlags, Frame, Heartbeat, HeartbeatAck, Instant, Verdict};
+use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, build_seed_list};
@@ -23,6 +24,7 @@ const GOODBYE_DELAY: Duration = Duration::from_millis(30);
 pub(super) struct Discovery {
     pub deadline: Option<Instant>,
     interval: Duration,
+    has_swept: bool,
 }
 
 impl Agent {
@@ -77,6 +79,7 @@ impl Agent {
             self.discovery = Discovery {
                 deadline: Some(now),
                 interval: FIRST_DISCOVERY_INTERVAL,
+                has_swept: false,
             };
         }
     }
@@ -84,8 +87,14 @@ impl Agent {
     pub(super) fn discover_gateways(&mut self, now: Instant) {
         let mut prober = self.io.get_prober(now, None);
         if self.registration.is_none() {
-            // An idle outside endpoint sends nothing. Its flows start later sweeps.
-            self.discovery.deadline = None;
+            let refresh_interval = self.config.list_refresh_interval;
+            self.discovery.deadline = refresh_interval.map(|interval| now + interval);
+            if std::mem::replace(&mut self.discovery.has_swept, true)
+                && self.view.has_usable_gateway()
+            {
+                let key = self.view.select_best(self.rng.random());
+                return self.view.start_probing(now, key);
+            }
             self.view.probe_seeds(&mut prober);
             return self
                 .view

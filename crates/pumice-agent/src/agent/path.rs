@@ -129,10 +129,14 @@ impl Agent {
             if let Some(registration) = &mut self.registration {
                 registration.hasten_heartbeat(arrival.now, arrival.key);
             } else {
-                // An unlisted sender is not trusted to be a gateway: the known ones are asked.
+                // An unlisted sender has proved only that it knows the session, so it is asked
+                // for a list only when no known gateway is left to ask.
                 let round_trip = flow.liveness.get_round_trip_time();
                 let (view, mut prober) = self.io.get_view(arrival.now, &mut self.view, flow, index);
                 view.sweep_gateways(&mut prober, round_trip);
+                if !is_listed {
+                    view.probe_last_resort(&mut prober, arrival.sender.address);
+                }
             }
         }
     }

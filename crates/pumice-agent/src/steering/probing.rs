@@ -204,6 +204,16 @@ impl View {
         }
     }
 
+    /// Probes the unlisted `address` if every listed gateway is suspected.
+    pub fn probe_last_resort(&mut self, prober: &mut Prober<'_>, address: SocketAddr) {
+        let is_stranded = (self.list.iter()).all(|gateway| self.is_suspected(gateway.key));
+        let observations = self.observations.get_or_insert_default();
+        if is_stranded && prober.now >= observations.next_last_resort_probe {
+            observations.next_last_resort_probe = prober.now + MIN_SWEEP_TIMEOUT;
+            prober.send_probe(address);
+        }
+    }
+
     pub fn add_round_trip_sample(&mut self, sample: Duration) {
         let estimate = &mut self.observations.get_or_insert_default().probe_round_trip;
         *estimate = if estimate.is_zero() {
