@@ -8,6 +8,7 @@ pub mod config;
 mod error;
 pub mod keys;
 mod lifecycle;
+pub mod local_cluster;
 pub mod membership;
 mod runtime;
 

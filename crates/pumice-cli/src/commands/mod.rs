@@ -2,10 +2,14 @@
 
 mod completions;
 mod config;
+mod connect;
 mod credential;
+mod endpoint_arguments;
 mod gateway;
 mod init;
 mod lab;
+mod serve;
+mod up;
 
 use std::process::ExitCode;
 
@@ -16,6 +20,12 @@ pub enum Command {
     Init(init::Arguments),
     /// Run a gateway
     Gateway(gateway::Arguments),
+    /// Run a local cluster to try the proxy pair with
+    Up(up::Arguments),
+    /// Carry local TCP connections through the cluster
+    Connect(connect::Arguments),
+    /// Carry connections from the cluster to a local TCP server
+    Serve(serve::Arguments),
     /// Manage the credentials of inside endpoints
     #[command(subcommand)]
     Credential(credential::Command),
@@ -36,6 +46,9 @@ impl Command {
         match self {
             Self::Init(arguments) => init::run(arguments),
             Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Up(arguments) => up::run(arguments),
+            Self::Connect(arguments) => connect::run(arguments),
+            Self::Serve(arguments) => serve::run(arguments),
             Self::Credential(command) => credential::run(command),
             Self::Config(command) => config::run(command),
             Self::Demo(outputs) => lab::run_demo(outputs),

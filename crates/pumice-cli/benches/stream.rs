@@ -1,0 +1,338 @@
+//! One stream through the library and through the proxy pair, beside Linux TCP through HAProxy.
+//!
+//! `cargo bench -p pumice-cli --bench stream`. Everything runs on loopback, the paths take turns,
+//! and every byte is checked.
+
+#[allow(dead_code, reason = "shared with the tests")]
+#[path = "../tests/endpoints/fixture.rs"]
+mod fixture;
+#[allow(dead_code, reason = "shared with the tests")]
+#[path = "../tests/endpoints/process.rs"]
+mod process;
+
+use std::io;
+use std::net::SocketAddr;
+use std::process::Command;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use clap::{Parser, ValueEnum};
+use fixture::{Fixture, SERVICE_ADDRESS, SERVICE_NAME, Server, generate_bytes};
+use process::Process;
+use pumice::{Endpoint, EndpointConfig};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+
+const MESSAGE_BYTES: usize = 64;
+const CHUNK_BYTES: usize = 128 << 10;
+/// The download repeats a pattern of this prime length, so a misplaced segment cannot match.
+const PATTERN_PERIOD: usize = 262_147;
+const DOWNLOAD_REQUEST: u8 = b'd';
+const ECHO_REQUEST: u8 = b'e';
+
+static PATTERN: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut pattern = vec![0; PATTERN_PERIOD];
+    generate_bytes("pattern").fill(&mut pattern);
+    pattern.extend_from_within(..CHUNK_BYTES);
+    pattern
+});
+
+#[derive(Parser)]
+struct Arguments {
+    /// The paths to measure [default: all]
+    paths: Vec<Path>,
+    /// The length of each measurement
+    #[arg(long, default_value = "2s")]
+    duration: pumice_config::ConfigDuration,
+    /// The measurements of each path
+    #[arg(long, default_value = "3")]
+    rounds: std::num::NonZeroUsize,
+    /// The `path_mtu` of the gateway and the endpoints
+    #[arg(long, default_value_t = 1280)]
+    path_mtu: u16,
+    /// Passed by cargo
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Path {
+    /// Linux TCP with nothing between client and server
+    Direct,
+    /// Linux TCP through one HAProxy
+    Haproxy,
+    /// The library at both ends of one gateway
+    Library,
+    /// Linux TCP through three HAProxies: as many processes as the proxy pair and its gateway
+    ThreeHaproxies,
+    /// Linux TCP through `connect`, one gateway and `serve`
+    ProxyPair,
+}
+
+trait Connection: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Connection for T {}
+
+/// The processes of one path, and how the client enters it.
+#[derive(Default)]
+struct Deployment {
+    processes: Vec<Process>,
+    fixture: Option<Fixture>,
+    endpoint: Option<Endpoint>,
+    address: Option<SocketAddr>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let mut arguments = Arguments::parse();
+    if arguments.paths.is_empty() {
+        arguments.paths = Path::value_variants().to_vec();
+    }
+    let runtime = create_runtime();
+    let mut rows = Vec::new();
+    for &path in &arguments.paths {
+        rows.push((
+            path,
+            deploy_path(&runtime, path, arguments.path_mtu)?,
+            Vec::new(),
+        ));
+    }
+    for _ in 0..arguments.rounds.get() {
+        for (_, deployment, samples) in &mut rows {
+            samples.push(measure_path(&runtime, deployment, arguments.duration.0)?);
+        }
+    }
+    println!(
+        "Median (lowest to highest) of {} rounds. CPU is that of all processes.\n",
+        arguments.rounds
+    );
+    println!(
+        "| path | Gbit/s | CPU s/GiB | round trip p50, µs | round trip p99, µs |\n|---|---|---|---|---|"
+    );
+    for (path, _, samples) in &rows {
+        let cells = [(0, 1), (1, 2), (2, 0), (3, 0)].map(|(column, precision)| {
+            let mut values: Vec<f64> = samples.iter().map(|sample| sample[column]).collect();
+            values.sort_by(f64::total_cmp);
+            let [median, lowest, highest] =
+                [values.len() / 2, 0, values.len() - 1].map(|index| values[index]);
+            format!("{median:.precision$} ({lowest:.precision$} to {highest:.precision$})")
+        });
+        println!("| {path:?} | {} |", cells.join(" | "));
+    }
+    Ok(())
+}
+
+fn create_runtime() -> Runtime {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap()
+}
+
+fn deploy_path(runtime: &Runtime, path: Path, path_mtu: u16) -> anyhow::Result<Deployment> {
+    let mut deployment = Deployment::default();
+    let haproxy_count = match path {
+        Path::Direct => 0,
+        Path::Haproxy => 1,
+        Path::ThreeHaproxies => 3,
+        Path::Library | Path::ProxyPair => return deploy_cluster(runtime, path, path_mtu),
+    };
+    let mut address = spawn_tcp_server()?;
+    for _ in 0..haproxy_count {
+        let (server, file) = (address, tempfile::NamedTempFile::new()?);
+        address = Server::bind().address;
+        let config = format!(
+            "global\n maxconn 100\n nbthread 1\nlisten relay\n mode tcp\n timeout connect 1m\n \
+             timeout client 1m\n timeout server 1m\n bind {address}\n server next {server}\n"
+        );
+        std::fs::write(&file, config)?;
+        let haproxy = Process::spawn(Command::new("haproxy").args(["-db", "-f"]).arg(file.path()));
+        process::wait_until("haproxy", || std::net::TcpStream::connect(address).ok());
+        deployment.processes.push(haproxy);
+    }
+    deployment.address = Some(address);
+    Ok(deployment)
+}
+
+fn deploy_cluster(runtime: &Runtime, path: Path, path_mtu: u16) -> anyhow::Result<Deployment> {
+    let mut deployment = Deployment::default();
+    let mut fixture = Fixture::start_with(1, |config| config.path_mtu = path_mtu);
+    let credential = fixture.issue_credential();
+    let [backend_config, client_config] =
+        [Some(credential.as_path()), None].map(|credential| EndpointConfig {
+            path_mtu,
+            ..fixture.create_config(credential)
+        });
+    if let Path::Library = path {
+        std::thread::Builder::new()
+            .name("server".into())
+            .spawn(|| {
+                create_runtime().block_on(async {
+                    let endpoint = Endpoint::start(backend_config).await.unwrap();
+                    let mut listener = endpoint.listen_service(SERVICE_NAME, 1).unwrap();
+                    loop {
+                        tokio::spawn(serve_connection(listener.accept().await.unwrap()));
+                    }
+                })
+            })?;
+        deployment.endpoint = Some(runtime.block_on(Endpoint::start(client_config))?);
+    } else {
+        let config_file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&config_file, toml::to_string(&client_config)?)?;
+        let option = format!("--config {}", config_file.path().display());
+        deployment
+            .processes
+            .push(fixture.spawn_serve(spawn_tcp_server()?, &option));
+        let connect = fixture.spawn_endpoint(
+            &format!("connect --listen 0 --to {SERVICE_ADDRESS} {option}"),
+            None,
+        );
+        deployment.address = Some(fixture::read_listen_address(&connect));
+        deployment.processes.push(connect);
+    }
+    deployment.fixture = Some(fixture);
+    process::wait_until("the backend", || {
+        let connection = runtime
+            .block_on(open_connection(&deployment, ECHO_REQUEST))
+            .ok()?;
+        runtime
+            .block_on(measure_round_trips(connection, Duration::ZERO))
+            .ok()
+    });
+    Ok(deployment)
+}
+
+fn spawn_tcp_server() -> io::Result<SocketAddr> {
+    let runtime = create_runtime();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+    let address = listener.local_addr()?;
+    std::thread::Builder::new()
+        .name("server".into())
+        .spawn(move || {
+            runtime.block_on(async {
+                while let Ok((socket, _)) = listener.accept().await {
+                    socket.set_nodelay(true).unwrap();
+                    tokio::spawn(serve_connection(socket));
+                }
+            });
+        })?;
+    Ok(address)
+}
+
+/// Ends with an error when the client leaves.
+async fn serve_connection(mut connection: impl Connection) -> io::Result<()> {
+    let is_download = connection.read_u8().await? == DOWNLOAD_REQUEST;
+    let (mut offset, mut message) = (0, [0; MESSAGE_BYTES]);
+    loop {
+        if is_download {
+            offset += connection
+                .write(&PATTERN[offset % PATTERN_PERIOD..][..CHUNK_BYTES])
+                .await?;
+        } else {
+            connection.read_exact(&mut message).await?;
+            connection.write_all(&message).await?;
+        }
+    }
+}
+
+async fn open_connection(deployment: &Deployment, request: u8) -> io::Result<Box<dyn Connection>> {
+    let mut connection: Box<dyn Connection> = match (&deployment.endpoint, deployment.address) {
+        (Some(endpoint), _) => Box::new(endpoint.connect(SERVICE_ADDRESS).await?),
+        (None, address) => {
+            let socket =
+                TcpStream::connect(address.expect("a path has an endpoint or an address")).await?;
+            socket.set_nodelay(true)?;
+            Box::new(socket)
+        }
+    };
+    connection.write_u8(request).await?;
+    Ok(connection)
+}
+
+/// Returns Gbit/s, CPU seconds for each GiB, and the median and p99 round trip in microseconds.
+fn measure_path(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    duration: Duration,
+) -> anyhow::Result<[f64; 4]> {
+    runtime.block_on(async {
+        let connection = open_connection(deployment, DOWNLOAD_REQUEST).await?;
+        let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time(deployment)?);
+        let length = tokio::spawn(measure_download(connection, duration)).await?? as f64;
+        let gigabits_per_second = length * 8e-9 / start_time.elapsed().as_secs_f64();
+        let cpu_seconds = (read_cpu_time(deployment)? - start_cpu_time).as_secs_f64();
+        let connection = open_connection(deployment, ECHO_REQUEST).await?;
+        let [median, p99] = tokio::spawn(measure_round_trips(connection, duration)).await??;
+        Ok([
+            gigabits_per_second,
+            cpu_seconds * f64::from(1 << 30) / length,
+            median,
+            p99,
+        ])
+    })
+}
+
+async fn measure_download(
+    mut connection: impl Connection,
+    duration: Duration,
+) -> io::Result<usize> {
+    let (start_time, mut offset, mut buffer) = (Instant::now(), 0, vec![0; CHUNK_BYTES]);
+    while start_time.elapsed() < duration {
+        let length = connection.read(&mut buffer).await?;
+        let expected = &PATTERN[offset % PATTERN_PERIOD..][..length];
+        assert!(
+            length > 0 && buffer[..length] == *expected,
+            "wrong data at offset {offset}"
+        );
+        offset += length;
+    }
+    Ok(offset)
+}
+
+async fn measure_round_trips(
+    mut connection: impl Connection,
+    duration: Duration,
+) -> io::Result<[f64; 2]> {
+    let (start_time, mut latencies, mut response) =
+        (Instant::now(), Vec::new(), [0; MESSAGE_BYTES]);
+    while latencies.is_empty() || start_time.elapsed() < duration {
+        let request = &PATTERN[latencies.len() % PATTERN_PERIOD..][..MESSAGE_BYTES];
+        let send_time = Instant::now();
+        connection.write_all(request).await?;
+        connection.read_exact(&mut response).await?;
+        latencies.push(send_time.elapsed());
+        assert_eq!(response, request);
+    }
+    latencies.sort_unstable();
+    Ok(
+        [50, 99]
+            .map(|percentile| latencies[latencies.len() * percentile / 100].as_secs_f64() * 1e6),
+    )
+}
+
+/// The time that the threads of this process and of the path's processes have run.
+fn read_cpu_time(deployment: &Deployment) -> anyhow::Result<Duration> {
+    let gateways = deployment
+        .fixture
+        .iter()
+        .flat_map(|fixture| fixture.cluster.gateways());
+    let process_ids = (gateways.flat_map(|gateway| gateway.get_process_id()))
+        .chain(
+            deployment
+                .processes
+                .iter()
+                .map(|process| process.child.id()),
+        )
+        .chain([std::process::id()]);
+    let mut nanoseconds = 0;
+    for process_id in process_ids {
+        for thread in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
+            let fields = std::fs::read_to_string(thread?.path().join("schedstat"))?;
+            nanoseconds += fields
+                .split(' ')
+                .next()
+                .unwrap_or_default()
+                .parse::<u64>()?;
+        }
+    }
+    Ok(Duration::from_nanos(nanoseconds))
+}

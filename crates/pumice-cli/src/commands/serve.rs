@@ -1,0 +1,86 @@
+//! `pumice serve`.
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+
+use pumice::health::HealthCheck;
+use pumice::proxy::{ProxySource, ServeProxy, encode_local_header};
+use pumice::{DEFAULT_WEIGHT, HostAddress};
+use pumice_config::ConfigDuration;
+
+use super::endpoint_arguments::{
+    EndpointArguments, HealthArguments, run_until_second_signal, start_endpoint,
+};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+SIGTERM or Ctrl-C stops new connections and lets open ones finish. A second signal resets them.
+
+Examples:
+  pumice serve --gateway 127.0.0.1:7400 --credential backend-1.toml \\
+      --service web --to 127.0.0.1:8000 --health-check /health
+  pumice serve --gateway 127.0.0.1:7400 --bind 127.0.0.1:7500 \\
+      --address 198.51.100.1:5432 --to 127.0.0.1:5432")]
+pub struct Arguments {
+    /// Be a backend of this service, which the credential must name
+    #[arg(long, short, value_name = "NAME", required_unless_present = "address")]
+    service: Option<String>,
+    /// Be the outside server at this inner address, which the gateways must route to --bind
+    #[arg(long, value_name = "IP:PORT", conflicts_with = "service")]
+    address: Option<SocketAddr>,
+    /// The local TCP server
+    #[arg(long, short, value_name = "HOST:PORT")]
+    to: HostAddress,
+    /// This backend's share of new connections
+    #[arg(long, default_value_t = DEFAULT_WEIGHT)]
+    weight: u16,
+    /// Start each connection with a PROXY protocol v2 header
+    #[arg(long, value_name = "SOURCE", ignore_case = true, num_args = 0..=1, default_missing_value = "client")]
+    proxy_protocol: Option<HeaderSource>,
+    /// How long connections may continue after SIGTERM
+    #[arg(long, value_name = "DURATION", default_value = "30s")]
+    drain_timeout: ConfigDuration,
+    #[command(flatten)]
+    endpoint: EndpointArguments,
+    #[command(flatten)]
+    health: HealthArguments,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum HeaderSource {
+    /// The client's own address, which an outside client can choose freely (default)
+    Client,
+    /// The UDP address of the client's endpoint, which the handshake proves
+    Underlay,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let config = arguments.endpoint.load_config()?;
+    let proxy_protocol = arguments.proxy_protocol.map(|source| match source {
+        HeaderSource::Client => ProxySource::Client,
+        HeaderSource::Underlay => ProxySource::Underlay,
+    });
+    let preamble = proxy_protocol.map_or(Vec::new(), |_| encode_local_header());
+    let health_check = arguments.health.build_check(&arguments.to, preamble);
+    anyhow::ensure!(
+        arguments.address.is_none() || config.bind.is_some(),
+        "--address needs --bind: the UDP address that the gateways' route names"
+    );
+    run_until_second_signal(|shutdown| async move {
+        let endpoint = start_endpoint(config).await?;
+        let listener = match arguments.address {
+            Some(address) => endpoint.listen(address)?,
+            None => endpoint.listen_service(&arguments.service.unwrap_or_default(), 0)?,
+        };
+        let proxy = ServeProxy {
+            endpoint,
+            listener,
+            weight: arguments.weight,
+            server: arguments.to,
+            proxy_protocol,
+            health: health_check.map(HealthCheck::spawn),
+            drain_timeout: arguments.drain_timeout.0,
+        };
+        Ok(proxy.run(shutdown.wait()).await?)
+    })
+}

@@ -1,0 +1,295 @@
+//! Streams and listeners of the library.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice::{Endpoint, EndpointConfig, FlowError, Listener, RefuseReason, Stream, get_flow_error};
+use pumice_node::config::ServiceConfig;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Runtime;
+
+use crate::fixture::*;
+use crate::process::{TIMEOUT, wait_until};
+
+/// A backend and an outside client. Their tasks run on other threads, also between `run` calls.
+struct Endpoints {
+    backend: Endpoint,
+    listener: Listener,
+    client: Endpoint,
+}
+
+fn create_runtime() -> Runtime {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(3)
+        .enable_all()
+        .build()
+        .unwrap()
+}
+
+#[track_caller]
+fn run<T>(runtime: &Runtime, future: impl Future<Output = T>) -> T {
+    runtime
+        .block_on(async { tokio::time::timeout(TIMEOUT, future).await })
+        .expect("timeout")
+}
+
+impl Endpoints {
+    async fn start(
+        fixture: &mut Fixture,
+        configure_client: impl FnOnce(&mut EndpointConfig),
+    ) -> Self {
+        let credential = fixture.issue_credential();
+        let backend = Endpoint::start(fixture.create_config(Some(&credential)))
+            .await
+            .unwrap();
+        let listener = backend.listen_service(SERVICE_NAME, 1).unwrap();
+        backend.wait_ready().await.unwrap();
+        let mut config = fixture.create_config(None);
+        configure_client(&mut config);
+        let client = Endpoint::start(config).await.unwrap();
+        Self {
+            backend,
+            listener,
+            client,
+        }
+    }
+
+    /// Retries while a gateway does not know the backend yet.
+    async fn open_streams(&mut self, destination: SocketAddr) -> (Stream, Stream) {
+        loop {
+            match self.client.connect(destination).await {
+                Ok(stream) => return (stream, self.listener.accept().await.unwrap()),
+                Err(error) => assert_eq!(get_flow_error(&error), Some(NO_BACKEND)),
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+const NO_BACKEND: FlowError = FlowError::Refused(RefuseReason::NoBackend);
+
+async fn echo_stream(stream: Stream) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    tokio::io::copy(&mut reader, &mut writer).await?;
+    writer.shutdown().await
+}
+
+async fn assert_echoed(stream: &mut Stream, seed: &str, length: usize) {
+    let (mut sent, mut received) = (vec![0; length], vec![0; length]);
+    generate_bytes(seed).fill(&mut sent);
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    tokio::try_join!(writer.write_all(&sent), reader.read_exact(&mut received)).unwrap();
+    assert!(sent == received, "the echo of {seed} differs");
+}
+
+async fn read_error(stream: &mut Stream) -> io::Error {
+    stream
+        .read_to_end(&mut Vec::new())
+        .await
+        .expect_err("a failure must not read as the end")
+}
+
+#[test]
+fn concurrent_streams_survive_the_replacement_of_every_gateway() {
+    let (mut fixture, runtime) = (Fixture::start(3), create_runtime());
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, |_| {}));
+    let (stop_sender, stop_receiver) = tokio::sync::watch::channel(false);
+    let mut tasks = Vec::new();
+    for stream_index in 0..32 {
+        let (mut stream, accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
+        let is_stopping = stop_receiver.clone();
+        runtime.spawn(echo_stream(accepted));
+        tasks.push(runtime.spawn(async move {
+            // Lengths from 1 byte to 32 KiB. The last echo begins after the last replacement.
+            for round in 0.. {
+                let is_last = *is_stopping.borrow();
+                let seed = format!("stream {stream_index}, round {round}");
+                assert_echoed(&mut stream, &seed, 1 << (stream_index % 16)).await;
+                if is_last {
+                    break;
+                }
+            }
+            stream.shutdown().await.unwrap();
+            assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+            stream.wait_closed().await.unwrap();
+        }));
+    }
+    (0..3).for_each(|index| fixture.replace_gateway(index));
+    stop_sender.send_replace(true);
+    tasks
+        .into_iter()
+        .for_each(|task| run(&runtime, task).unwrap());
+}
+
+#[test]
+fn idle_outside_endpoint_learns_of_a_new_gateway() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let configure =
+        |config: &mut EndpointConfig| config.refresh_interval = Duration::from_millis(100).into();
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, configure));
+    let (mut stream, accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
+    runtime.spawn(echo_stream(accepted));
+    fixture.cluster.add_gateway().unwrap();
+    wait_until("the new list", || {
+        (endpoints.client.get_status().gateway_count == 2).then_some(())
+    });
+    fixture.cluster.kill_gateway(0).unwrap();
+    run(&runtime, assert_echoed(&mut stream, "after", 64));
+}
+
+#[test]
+fn each_inner_ip_version_runs_on_each_underlay() {
+    let ipv6_service: SocketAddr = "[2001:db8::80]:80".parse().unwrap();
+    let runtime = create_runtime();
+    for (underlay, service, client_ip) in [
+        ("[::1]:0", ipv6_service, "2001:db8:9::9"),
+        ("[::1]:0", SERVICE_ADDRESS, "198.51.100.9"),
+        ("127.0.0.1:0", ipv6_service, "2001:db8:9::9"),
+    ] {
+        if std::net::UdpSocket::bind(underlay).is_err() {
+            eprintln!("skipped the underlay {underlay}: this host has no IPv6 loopback");
+            continue;
+        }
+        let mut fixture = Fixture::start_with(2, |config| {
+            config.listen = underlay.parse().unwrap();
+            config.services = vec![ServiceConfig {
+                name: SERVICE_NAME.into(),
+                address: service,
+            }];
+        });
+        let configure =
+            |config: &mut EndpointConfig| config.inner_addresses.push(client_ip.parse().unwrap());
+        let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, configure));
+        let (mut stream, accepted) = run(&runtime, endpoints.open_streams(service));
+        let origin = accepted.origin().unwrap();
+        assert_eq!(accepted.client_address(), stream.local_address());
+        assert_eq!(accepted.client_address().ip().to_string(), client_ip);
+        assert_ne!(accepted.peer_address().ip(), stream.local_address().ip());
+        assert_eq!(
+            (origin.service, origin.underlay),
+            (service.into(), endpoints.client.underlay_address())
+        );
+        runtime.spawn(echo_stream(accepted));
+
+        // More than the buffers of both ends hold, so the writer has to wait for the reader.
+        run(&runtime, assert_echoed(&mut stream, "before", 20 << 20));
+        let gateway = stream.get_gateway().unwrap();
+        let index = fixture
+            .cluster
+            .get_data_addresses()
+            .iter()
+            .position(|address| *address == gateway);
+        fixture.cluster.kill_gateway(index.unwrap()).unwrap();
+        run(&runtime, assert_echoed(&mut stream, "after", 1 << 20));
+        assert_ne!(stream.get_gateway(), Some(gateway));
+    }
+}
+
+#[test]
+fn failures_are_errors_that_name_their_cause() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let configure = |config: &mut EndpointConfig| {
+        config.gateways = vec![
+            format!(
+                "localhost:{}",
+                config.gateways[0].to_string().rsplit_once(':').unwrap().1
+            )
+            .parse()
+            .unwrap(),
+        ]
+    };
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, configure));
+    run(&runtime, async {
+        let error = endpoints
+            .client
+            .connect("192.0.2.99:80".parse().unwrap())
+            .await
+            .unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionRefused);
+        assert_eq!(
+            get_flow_error(&error),
+            Some(FlowError::Refused(RefuseReason::NoRoute))
+        );
+        let error = endpoints.backend.listen_service("other", 1).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::PermissionDenied);
+
+        let (mut stream, accepted) = endpoints.open_streams(SERVICE_ADDRESS).await;
+        accepted.reset();
+        for _ in 0..2 {
+            let error = read_error(&mut stream).await;
+            assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+            assert_eq!(get_flow_error(&error), Some(FlowError::ResetByPeer));
+        }
+        assert_eq!(
+            stream.write(b"a").await.unwrap_err().kind(),
+            ErrorKind::ConnectionReset
+        );
+
+        let (mut stream, mut accepted) = endpoints.open_streams(SERVICE_ADDRESS).await;
+        stream.shutdown().await.unwrap();
+        assert_eq!(
+            stream.write(b"a").await.unwrap_err().kind(),
+            ErrorKind::BrokenPipe
+        );
+        endpoints.backend.close(Duration::ZERO).await;
+        assert_eq!(
+            read_error(&mut stream).await.kind(),
+            ErrorKind::ConnectionReset
+        );
+        assert_eq!(
+            accepted.write(b"a").await.unwrap_err().kind(),
+            ErrorKind::ConnectionAborted
+        );
+        assert_eq!(
+            endpoints.listener.accept().await.unwrap_err().kind(),
+            ErrorKind::NotConnected
+        );
+    });
+}
+
+#[test]
+fn stream_without_any_gateway_fails_after_the_user_timeout() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let configure =
+        |config: &mut EndpointConfig| config.user_timeout = Duration::from_secs(3).into();
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, configure));
+    let (mut stream, _accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
+    fixture.cluster.kill_gateway(0).unwrap();
+    run(&runtime, stream.write_all(b"request")).unwrap();
+    assert_eq!(
+        run(&runtime, read_error(&mut stream)).kind(),
+        ErrorKind::TimedOut
+    );
+}
+
+#[test]
+fn closed_or_dropped_endpoint_delivers_the_data_of_dropped_streams() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, |_| {}));
+    let mut sent = vec![0; 3 << 20];
+    generate_bytes("request").fill(&mut sent);
+    for is_closed_explicitly in [true, false] {
+        run(&runtime, async {
+            let (mut stream, mut accepted) = endpoints.open_streams(SERVICE_ADDRESS).await;
+            stream.write_all(&sent).await.unwrap();
+            drop(stream);
+            let next_client = Endpoint::start(fixture.create_config(None)).await.unwrap();
+            let client = std::mem::replace(&mut endpoints.client, next_client);
+            let close = async move {
+                if is_closed_explicitly {
+                    client.close(2 * TIMEOUT).await;
+                    assert_eq!(client.get_status().flow_count, 0);
+                }
+            };
+            let receive = async {
+                let mut received = Vec::new();
+                accepted.read_to_end(&mut received).await.unwrap();
+                assert!(received == sent);
+                accepted.shutdown().await.unwrap();
+                accepted.wait_closed().await.unwrap();
+            };
+            tokio::join!(close, receive);
+        });
+    }
+}

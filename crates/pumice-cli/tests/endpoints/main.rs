@@ -1,0 +1,9 @@
+//! The library, the proxy pair and `pumice up`, against real gateway processes.
+
+mod download;
+mod fixture;
+mod library;
+mod process;
+mod proxy;
+mod serve;
+mod up;

@@ -1,0 +1,147 @@
+//! The PROXY protocol, health checks and the drain of `pumice serve`.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::Shutdown;
+
+use pumice_io::Signal;
+
+use crate::fixture::*;
+use crate::process::wait_until;
+
+const PROXY_SIGNATURE: &[u8] = b"\r\n\r\n\0\r\nQUIT\n";
+
+#[test]
+fn proxy_header_names_the_client_and_the_service_address() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let (connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let underlay_port = connect
+        .wait_for_output("underlay=127.0.0.1:")
+        .parse::<u16>()
+        .unwrap();
+    for source in ["", "underlay"] {
+        let mut serve = fixture.spawn_serve(server.address, &format!("--proxy-protocol {source}"));
+        let (client, mut accepted) = server.open_connection(proxy);
+        let source_port = match source {
+            "underlay" => underlay_port,
+            _ => client.local_addr().unwrap().port(),
+        };
+        // Version 2 and PROXY, TCP over IPv4, 12 bytes, both addresses, both ports.
+        let fields = [0x21, 0x11, 0, 12, 127, 0, 0, 1, 192, 0, 2, 1];
+        let expected = [
+            PROXY_SIGNATURE,
+            &fields,
+            &source_port.to_be_bytes(),
+            &[0, 80],
+        ]
+        .concat();
+        let mut header = [0; 28];
+        accepted.read_exact(&mut header).unwrap();
+        assert_eq!(header[..], expected);
+        assert_connected(&client, &accepted);
+        drop((client, accepted));
+        serve.send_signal(Signal::TERM);
+        assert!(serve.wait_for_exit().success());
+    }
+}
+
+#[test]
+fn tcp_check_of_a_proxy_protocol_server_sends_a_local_header() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let serve = fixture.spawn_serve(server.address, "--proxy-protocol --health-check TCP");
+    let mut bytes = Vec::new();
+    server.accept().read_to_end(&mut bytes).unwrap();
+    assert_eq!(bytes, [PROXY_SIGNATURE, &[0x20, 0, 0, 0]].concat());
+    serve.wait_for_output("the server is healthy");
+}
+
+#[test]
+fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
+    let (mut fixture, server, health_server) = (Fixture::start(2), Server::bind(), Server::bind());
+    let options = format!(
+        "--health-check /health --health-address {} --health-interval 10ms --health-timeout 1m \
+         --health-rise 2 --health-fall 3",
+        health_server.address
+    );
+    let serve = fixture.spawn_serve(server.address, &options);
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    // Returns once the next check has begun, and so after the answered one was counted.
+    let mut check = health_server.accept();
+    let mut answer_check = |status: u16| {
+        let lines = BufReader::new(&check).lines().map(Result::unwrap);
+        let request: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        assert_eq!(request[0], "GET /health HTTP/1.1");
+        check
+            .write_all(format!("HTTP/1.1 {status} Status\r\n\r\n").as_bytes())
+            .unwrap();
+        check = health_server.accept();
+        serve.read_output().matches("the server is").count()
+    };
+
+    assert_refused(proxy);
+    assert_eq!(answer_check(200), 1);
+    let (client, accepted) = server.open_connection(proxy);
+    assert_eq!([503; 3].map(&mut answer_check), [1, 1, 2]);
+    serve.wait_for_output("GET /health returned status 503");
+    assert_refused(proxy);
+    assert_connected(&client, &accepted);
+    assert_eq!([204; 2].map(&mut answer_check), [2, 3]);
+    let (client, accepted) = server.open_connection(proxy);
+    assert_connected(&client, &accepted);
+}
+
+#[test]
+fn draining_backend_finishes_old_connections_while_new_ones_go_elsewhere() {
+    let (mut fixture, old_server, new_server) = (Fixture::start(2), Server::bind(), Server::bind());
+    let mut old_serve = fixture.spawn_serve(old_server.address, "--drain-timeout 5m");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (mut client, mut accepted) = old_server.open_connection(proxy);
+    let _new_serve = fixture.spawn_serve(new_server.address, "");
+
+    old_serve.send_signal(Signal::TERM);
+    old_serve.wait_for_output("draining connection_count=1");
+    for _ in 0..10 {
+        let (client, accepted) = new_server.open_connection(proxy);
+        assert_connected(&client, &accepted);
+    }
+    assert!(old_server.try_accept().is_none());
+    assert_connected(&client, &accepted);
+    client.shutdown(Shutdown::Write).unwrap();
+    accepted.write_all(b"response").unwrap();
+    drop(accepted);
+    assert!(old_serve.wait_for_exit().success());
+    let mut response = Vec::new();
+    client.read_to_end(&mut response).unwrap();
+    assert_eq!(response, b"response");
+}
+
+#[test]
+fn drain_timeout_and_second_signal_reset_open_connections() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    for (drain_timeout, expected_code) in [("100ms", 0), ("5m", 1)] {
+        let mut serve =
+            fixture.spawn_serve(server.address, &format!("--drain-timeout {drain_timeout}"));
+        let (client, accepted) = server.open_connection(proxy);
+        serve.send_signal(Signal::TERM);
+        serve.wait_for_output("draining");
+        if expected_code == 1 {
+            serve.send_signal(Signal::INT);
+        }
+        assert_eq!(read_until_reset(&client), b"");
+        assert_eq!(read_until_reset(&accepted), b"");
+        assert_eq!(serve.wait_for_exit().code(), Some(expected_code));
+    }
+}
+
+#[test]
+fn second_process_with_one_credential_stops_the_first() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let credential = fixture.issue_credential();
+    let arguments = format!("serve --service {SERVICE_NAME} --to {}", server.address);
+    let mut first = fixture.spawn_endpoint(&arguments, Some(&credential));
+    let mut second = fixture.spawn_endpoint(&arguments, Some(&credential));
+    assert_eq!(first.wait_for_exit().code(), Some(1));
+    let message = pumice::FlowError::Fenced.to_string();
+    wait_until("the cause", || first.read_output().find(&message));
+    assert!(second.child.try_wait().unwrap().is_none());
+}
