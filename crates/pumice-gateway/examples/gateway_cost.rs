@@ -42,9 +42,11 @@ impl Stage {
 
     fn print(mut self, name: &str, item_count: usize) {
         self.0.sort_unstable();
-        let mean = self.0.iter().sum::<Duration>() / item_count as u32;
+        let mean_nanos = self.0.iter().sum::<Duration>().as_nanos() / item_count as u128;
         let (high, longest) = (self.0[self.0.len() * 999 / 1000], self.0[self.0.len() - 1]);
-        println!("{name:<14} {mean:>8.0?} each; turn p99.9 {high:.0?}, longest {longest:.0?}");
+        println!(
+            "{name:<14} {mean_nanos:>6} ns each; turn p99.9 {high:.1?}, longest {longest:.1?}"
+        );
     }
 }
 
