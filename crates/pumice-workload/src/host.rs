@@ -266,7 +266,12 @@ impl<'a> Host<'a> {
         }
     }
 
-    /// Returns the stack, for inspection and for faults that no scenario has.
+    /// Returns the stack, for inspection.
+    pub fn get_stack(&self) -> &Stack {
+        &self.stack
+    }
+
+    /// Returns the stack, for faults that no scenario has.
     pub fn get_stack_mut(&mut self) -> &mut Stack {
         &mut self.stack
     }

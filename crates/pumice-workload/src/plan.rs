@@ -7,10 +7,12 @@
 //! | `100.64.0.0/10` | devices |
 //! | `172.16.0.0/12` | services |
 //! | `198.18.0.0/15` | the public pool |
+//!
+//! With `ipv6`, each inner address is that IPv4 address in the last 32 bits of `fd00:1::/96`.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
@@ -28,6 +30,7 @@ const DEVICE_PREFIX: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 const DEVICE_ADDRESS_BITS: u32 = 22;
 const SERVICE_PREFIX: Ipv4Addr = Ipv4Addr::new(172, 16, 0, 0);
 const PUBLIC_PREFIX: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+const IPV6_PREFIX: Ipv6Addr = Ipv6Addr::new(0xfd00, 1, 0, 0, 0, 0, 0, 0);
 const LISTEN_PORT: u16 = 443;
 
 /// The underlay addresses of one gateway.
@@ -137,7 +140,12 @@ impl Plan {
         let servers = (plan.timeline.iter_targets()).filter(|target| target.role == Role::Server);
         plan.server_addresses = (servers.flat_map(|target| plan.iter_sockets(target)))
             .zip(1..)
-            .map(|(socket, offset)| (socket, add_offset(SERVER_PREFIX, offset).into()))
+            .map(|(socket, offset)| {
+                (
+                    socket,
+                    plan.convert_address(add_offset(SERVER_PREFIX, offset)),
+                )
+            })
             .collect();
         plan
     }
@@ -203,10 +211,14 @@ impl Plan {
     /// Returns what the credential of `endpoint` must claim, or `None` if it is outside.
     pub fn get_claims(&self, endpoint: Endpoint) -> Option<Claims> {
         let endpoint_id = self.find_life(endpoint)?.endpoint_id;
+        let (address, is_ipv6) = (
+            get_inside_address(endpoint_id),
+            self.schedule.scenario().cluster.ipv6,
+        );
         endpoint_id.is_inside().then(|| Claims {
             endpoint_id,
-            ipv4: Some(get_inside_address(endpoint_id)),
-            ipv6: None,
+            ipv4: Some(address).filter(|_| !is_ipv6),
+            ipv6: is_ipv6.then(|| embed_address(address)),
             services: self.get_service_id(endpoint.target).into_iter().collect(),
         })
     }
@@ -233,15 +245,15 @@ impl Plan {
     }
 
     /// Yields the name and the address of each service.
-    pub fn iter_services(&self) -> impl Iterator<Item = (String, InnerAddress)> + use<> {
+    pub fn iter_services(&self) -> impl Iterator<Item = (String, InnerAddress)> {
         (0..self.schedule.scenario().cluster.services)
-            .map(|index| (get_service_name(index), get_service_address(index)))
+            .map(|index| (get_service_name(index), self.get_service_address(index)))
     }
 
     /// Yields the addresses of the translation pool.
-    pub fn iter_public_addresses(&self) -> impl Iterator<Item = IpAddr> + use<> {
+    pub fn iter_public_addresses(&self) -> impl Iterator<Item = IpAddr> {
         (0..self.schedule.scenario().cluster.public_addresses)
-            .map(|index| add_offset(PUBLIC_PREFIX, index).into())
+            .map(|index| self.convert_address(add_offset(PUBLIC_PREFIX, index)))
     }
 
     /// Yields the route table: each server socket with its inner address. A server that moves
@@ -320,14 +332,14 @@ impl Plan {
                 (add_offset(DEVICE_PREFIX, offset), port as u16)
             }
         };
-        SocketAddr::from((address, port)).into()
+        SocketAddr::new(self.convert_address(address), port).into()
     }
 
     /// Returns the address that `flow` connects to at `time`.
     pub(crate) fn get_destination(&self, flow: FlowId, time: Micros) -> InnerAddress {
         let index = self.schedule.get_destination(flow);
         if self.schedule.get_class(flow).direction != Direction::Outbound {
-            return get_service_address(index);
+            return self.get_service_address(index);
         }
         let target = Target::new(Role::Server, index);
         let life = self.timeline.find_latest_life(target, time);
@@ -342,7 +354,9 @@ impl Plan {
     /// Returns the address that `host` listens on, if it is an acceptor.
     pub(crate) fn find_listen_address(&self, host: HostId) -> Option<InnerAddress> {
         let address = match host.endpoint.target.role {
-            Role::Backend => get_inside_address(self.find_life(host.endpoint)?.endpoint_id).into(),
+            Role::Backend => self.convert_address(get_inside_address(
+                self.find_life(host.endpoint)?.endpoint_id,
+            )),
             _ => *self.server_addresses.get(&self.get_socket(host))?,
         };
         Some(SocketAddr::new(address, LISTEN_PORT).into())
@@ -352,6 +366,22 @@ impl Plan {
     pub(crate) fn get_service_id(&self, target: Target) -> Option<ServiceId> {
         let index = self.find_service_index(target)?;
         Some(ServiceId::from_name(&get_service_name(index)))
+    }
+
+    fn get_service_address(&self, index: u32) -> InnerAddress {
+        SocketAddr::new(
+            self.convert_address(add_offset(SERVICE_PREFIX, index + 1)),
+            LISTEN_PORT,
+        )
+        .into()
+    }
+
+    /// Returns `address` in the scenario's IP version.
+    fn convert_address(&self, address: Ipv4Addr) -> IpAddr {
+        match self.schedule.scenario().cluster.ipv6 {
+            true => embed_address(address).into(),
+            false => address.into(),
+        }
     }
 
     fn find_service_index(&self, target: Target) -> Option<u32> {
@@ -369,8 +399,16 @@ fn get_service_name(index: u32) -> String {
     format!("service-{index}")
 }
 
-fn get_service_address(index: u32) -> InnerAddress {
-    SocketAddr::from((add_offset(SERVICE_PREFIX, index + 1), LISTEN_PORT)).into()
+fn embed_address(address: Ipv4Addr) -> Ipv6Addr {
+    Ipv6Addr::from_bits(IPV6_PREFIX.to_bits() | u128::from(address.to_bits()))
+}
+
+/// Returns the last 32 bits of an inner address, which identify it in either IP version.
+pub(crate) fn shorten_address(address: IpAddr) -> Ipv4Addr {
+    match address {
+        IpAddr::V4(address) => address,
+        IpAddr::V6(address) => Ipv4Addr::from_bits(address.to_bits() as u32),
+    }
 }
 
 fn add_offset(prefix: Ipv4Addr, offset: u32) -> Ipv4Addr {

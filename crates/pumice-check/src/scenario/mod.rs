@@ -107,6 +107,8 @@ pub struct Cluster {
     pub servers: u32,
     /// Inside endpoints that share a process.
     pub endpoints_per_process: u32,
+    /// Whether inner addresses are IPv6.
+    pub ipv6: bool,
     /// Addresses in the translation pool.
     pub public_addresses: u32,
     /// Ports in the translation pool.
@@ -131,6 +133,7 @@ impl Default for Cluster {
             clients: 0,
             servers: 0,
             endpoints_per_process: 1,
+            ipv6: false,
             public_addresses: 8,
             public_ports: PortRange(1024..=65535),
             cache_idle_timeout: None,

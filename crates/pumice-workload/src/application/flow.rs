@@ -1,7 +1,7 @@
 //! The state of one end of a flow, and the records made from it.
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::Ipv4Addr;
 
 use pumice_agent::FlowInfo;
 use pumice_check::{
@@ -12,6 +12,7 @@ use pumice_wire::{EndpointId, InnerAddress, Tuple};
 
 use super::framing::{Reader, Writer};
 use crate::Routes;
+use crate::plan::shorten_address;
 
 /// The first transmission, among those of the same bytes, to a gateway that survived.
 #[derive(Clone, Copy, Debug)]
@@ -59,10 +60,7 @@ pub(super) struct Identity {
 
 impl Identity {
     pub fn new(tuple: Tuple) -> Self {
-        let convert_address = |address: InnerAddress| match address.ip {
-            IpAddr::V4(ip) => (ip, address.port),
-            IpAddr::V6(_) => (Ipv4Addr::UNSPECIFIED, address.port),
-        };
+        let convert_address = |address: InnerAddress| (shorten_address(address.ip), address.port);
         Self {
             session: 0,
             peer_id: EndpointId::OUTSIDE,

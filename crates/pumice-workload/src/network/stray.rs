@@ -1,13 +1,12 @@
 //! The evidence for P6: flow traffic that arrives at a departed inside endpoint's address.
 
-use std::net::IpAddr;
 use std::ops::Range;
 
 use pumice_check::{Endpoint, Micros, SECOND, StrayRecord};
 use pumice_wire::SessionId;
 
 use super::{find_packet, iter_frames};
-use crate::plan::get_inside_address;
+use crate::plan::{get_inside_address, shorten_address};
 use crate::{Life, Plan, SocketId};
 
 /// Datagrams that a process reads this soon after it resumes may have queued during its pause.
@@ -59,11 +58,11 @@ impl<'a> StrayDetector<'a> {
         };
         iter_frames(inspected).filter_map(move |frame| {
             let packet = find_packet(&frame)?;
-            let destination = packet.tuple.destination.ip;
+            let destination = shorten_address(packet.tuple.destination.ip);
             // An identity that has restarted here is the rightful receiver, even before it reads.
             let started_lives = self.lives.iter().take_while(|life| life.start <= time);
             let departed = started_lives
-                .filter(|life| IpAddr::from(get_inside_address(life.endpoint_id)) == destination)
+                .filter(|life| get_inside_address(life.endpoint_id) == destination)
                 .last()
                 .filter(|life| departed_lives.contains(life))?;
             let session_id = packet.get_session_option().ok()?.session_id;
