@@ -21,6 +21,11 @@ pub enum ExistingFile {
 
 /// Like [`crate::load_toml`], but refuses a file that its group or other users may access.
 pub fn load_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    parse_toml(&load_secret_text(path)?, path)
+}
+
+/// Reads a UTF-8 file, unless its group or other users may access it.
+pub fn load_secret_text(path: &Path) -> Result<String, ConfigError> {
     let file = open_file(path)?;
     let metadata = file
         .metadata()
@@ -32,7 +37,7 @@ pub fn load_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigErr
         );
         return Err(ConfigError::for_file(path, cause));
     }
-    parse_toml(&read_text(file, path)?, path)
+    read_text(file, path)
 }
 
 /// Writes `contents` to `path` with mode 0600, atomically and durably.

@@ -34,6 +34,7 @@ const TRAFFIC_EVENTS: [Event; 4] = [
 /// `drain_timeout` has passed, or at a second signal.
 pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
     let config = NodeConfig::load(config_path)?;
+    let admin_token = config.load_admin_token()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -43,7 +44,7 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
         let node = Arc::new(Node::start(&config, config_path, &exit_sender)?);
         let _admin_server = match &config.admin {
             Some(address) => Some(
-                AdminServer::start(address, node.clone())
+                AdminServer::start(address, admin_token, node.clone())
                     .await
                     .map_err(NodeError::for_bind("admin", address))?,
             ),

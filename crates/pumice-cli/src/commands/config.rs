@@ -18,7 +18,9 @@ pub enum Command {
 }
 
 pub fn run(Command::Check { config: path }: Command) -> anyhow::Result<ExitCode> {
-    let settings = NodeConfig::load(&path)?.load_settings(&path)?;
+    let config = NodeConfig::load(&path)?;
+    config.load_admin_token()?;
+    let settings = config.load_settings(&path)?;
     writeln!(
         std::io::stdout(),
         "{} is valid (services: {}, public addresses: {}, routes: {}, sealing key: {}).",

@@ -1,5 +1,6 @@
 //! One module for each command group.
 
+mod admin_arguments;
 mod completions;
 mod config;
 mod connect;
@@ -9,6 +10,7 @@ mod gateway;
 mod init;
 mod lab;
 mod serve;
+mod status;
 mod up;
 
 use std::process::ExitCode;
@@ -26,6 +28,8 @@ pub enum Command {
     Connect(connect::Arguments),
     /// Carry connections from the cluster to a local TCP server
     Serve(serve::Arguments),
+    /// Show the gateways, services and backends of a cluster
+    Status(status::Arguments),
     /// Manage the credentials of inside endpoints
     #[command(subcommand)]
     Credential(credential::Command),
@@ -49,6 +53,7 @@ impl Command {
             Self::Up(arguments) => up::run(arguments),
             Self::Connect(arguments) => connect::run(arguments),
             Self::Serve(arguments) => serve::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
             Self::Credential(command) => credential::run(command),
             Self::Config(command) => config::run(command),
             Self::Demo(outputs) => lab::run_demo(outputs),

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
-use hyper::{Request, StatusCode, header};
+use axum::body::{Body, Bytes, to_bytes};
+use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
 
-use super::Status;
+use super::{AdminToken, Status};
 use crate::config::AdminAddress;
 
 /// Far above the status of a cluster with the most members.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
+/// The most characters of an error response that a message repeats.
+const MAX_MESSAGE_LENGTH: usize = 2000;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -25,48 +28,135 @@ pub struct AdminError {
     source: Cause,
 }
 
-/// Fetches `/status`. Like [`fetch_json`], it must not be called from an async task.
+#[derive(Debug, thiserror::Error)]
+#[error("{status}: {message}")]
+struct ErrorResponse {
+    status: StatusCode,
+    message: String,
+}
+
+impl AdminError {
+    /// The HTTP status, if the gateway answered with an error.
+    pub fn get_status_code(&self) -> Option<u16> {
+        let response = self.source.downcast_ref::<ErrorResponse>()?;
+        Some(response.status.as_u16())
+    }
+}
+
+/// Sends requests to one gateway. They block, so they must not be made from an async task.
+#[derive(Clone, Debug)]
+pub struct AdminClient {
+    /// The gateway's `admin` address.
+    pub address: AdminAddress,
+    /// The token, if the gateway has an `admin_token_file`.
+    pub token: Option<AdminToken>,
+    /// The longest time for one request.
+    pub timeout: Duration,
+}
+
+/// Fetches `/status` from a gateway that needs no token.
 pub fn fetch_status(address: &AdminAddress, timeout: Duration) -> Result<Status, AdminError> {
-    fetch_json(address, "/status", timeout)
+    AdminClient::new(address.clone(), timeout).fetch_json("/status")
 }
 
-/// Sends `GET path` and deserializes the response, blocking for at most `timeout`.
-pub fn fetch_json<T: DeserializeOwned>(
-    address: &AdminAddress,
-    path: &str,
-    timeout: Duration,
-) -> Result<T, AdminError> {
-    let request = async {
-        match address {
-            AdminAddress::Tcp(address) => send_get(TcpStream::connect(address).await?, path).await,
-            AdminAddress::Unix(socket) => send_get(UnixStream::connect(socket).await?, path).await,
+impl AdminClient {
+    /// A client without a token.
+    pub fn new(address: AdminAddress, timeout: Duration) -> Self {
+        Self {
+            address,
+            token: None,
+            timeout,
         }
-    };
-    (tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build())
-    .map_err(Cause::from)
-    .and_then(|runtime| runtime.block_on(async { tokio::time::timeout(timeout, request).await? }))
-    .map_err(|source| AdminError {
-        address: address.clone(),
-        source,
-    })
+    }
+
+    /// Sends `GET path` and returns the response's text.
+    pub fn fetch_text(&self, path: &str) -> Result<String, AdminError> {
+        self.block_on(async {
+            let body = self.send_request(Method::GET, path, Body::empty()).await?;
+            Ok(String::from_utf8(body.into())?)
+        })
+    }
+
+    /// Sends `GET path` and deserializes the response.
+    pub fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, AdminError> {
+        self.block_on(async {
+            let body = self.send_request(Method::GET, path, Body::empty()).await?;
+            Ok(serde_json::from_slice(&body)?)
+        })
+    }
+
+    /// Sends `POST path` with `body` as JSON, and deserializes the response.
+    pub fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, AdminError> {
+        self.block_on(async {
+            let body = serde_json::to_vec(body)?.into();
+            Ok(serde_json::from_slice(
+                &self.send_request(Method::POST, path, body).await?,
+            )?)
+        })
+    }
+
+    fn block_on<T>(
+        &self,
+        request: impl Future<Output = Result<T, Cause>>,
+    ) -> Result<T, AdminError> {
+        (tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build())
+        .map_err(Cause::from)
+        .and_then(|runtime| {
+            runtime.block_on(async { tokio::time::timeout(self.timeout, request).await? })
+        })
+        .map_err(|source| AdminError {
+            address: self.address.clone(),
+            source,
+        })
+    }
+
+    async fn send_request(&self, method: Method, path: &str, body: Body) -> Result<Bytes, Cause> {
+        let mut builder = (Request::builder().method(method).uri(path))
+            .header(header::HOST, "localhost")
+            .header(header::CONTENT_TYPE, "application/json");
+        if let Some(token) = &self.token {
+            builder = builder.header(header::AUTHORIZATION, token.format_authorization());
+        }
+        let request = builder.body(body)?;
+        match &self.address {
+            AdminAddress::Tcp(address) => {
+                send_on_stream(TcpStream::connect(address).await?, request).await
+            }
+            AdminAddress::Unix(socket) => {
+                send_on_stream(UnixStream::connect(socket).await?, request).await
+            }
+        }
+    }
 }
 
-async fn send_get<T: DeserializeOwned>(
+async fn send_on_stream(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    path: &str,
-) -> Result<T, Cause> {
+    request: Request<Body>,
+) -> Result<Bytes, Cause> {
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    let request = Request::get(path)
-        .header(header::HOST, "localhost")
-        .body(Body::empty())?;
     let response = sender.send_request(request).await?;
-    if response.status() != StatusCode::OK {
-        return Err(format!("GET {path} returned {}", response.status()).into());
-    }
+    let status = response.status();
     let body = to_bytes(Body::new(response.into_body()), MAX_RESPONSE_BYTES).await?;
-    Ok(serde_json::from_slice(&body)?)
+    if status == StatusCode::OK {
+        return Ok(body);
+    }
+    let message = (String::from_utf8_lossy(&body).trim().chars())
+        .map(|character| {
+            if character.is_control() {
+                ' '
+            } else {
+                character
+            }
+        })
+        .take(MAX_MESSAGE_LENGTH)
+        .collect();
+    Err(ErrorResponse { status, message }.into())
 }

@@ -1,15 +1,12 @@
-//! The admin HTTP API and its client.
-//!
-//! | path | response |
-//! |---|---|
-//! | `/live` | 200 while the process runs |
-//! | `/ready` | 200 while the gateway should get traffic, otherwise 503 |
-//! | `/status` | a [`Status`] as JSON |
+//! The admin HTTP API and its client. `docs/monitoring.md` describes each route.
 
+mod access;
 mod client;
+mod routes;
 mod server;
 mod status;
 
-pub use client::{AdminError, fetch_json, fetch_status};
+pub use access::AdminToken;
+pub use client::{AdminClient, AdminError, fetch_status};
 pub(crate) use server::AdminServer;
 pub use status::Status;

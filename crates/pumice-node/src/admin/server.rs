@@ -1,51 +1,61 @@
-//! The listener and routes of the admin API.
+//! The listener of the admin API.
 
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::extract::State;
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
-use axum::routing::get;
-use axum::{Json, Router};
+use axum::serve::Listener;
+use axum::{Router, middleware};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, UnixListener};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 
-use super::status::{Status, collect_status};
+use super::access::{AdminToken, check_access};
+use super::routes::build_router;
 use crate::config::AdminAddress;
-use crate::runtime::{Node, RequestError};
-use pumice_wire::GatewayState;
+use crate::runtime::Node;
+
+/// Far above a few scrapers, probes and operators. Further connections wait in the listen queue.
+const MAX_CONNECTION_COUNT: usize = 256;
+/// A connection that sends no complete request head for this long is closed.
+const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REQUEST_HEAD_BYTES: usize = 16 << 10;
 
 /// Serves the API on the current tokio runtime until it is dropped.
 pub(crate) struct AdminServer {
     address: AdminAddress,
-    task: JoinHandle<io::Result<()>>,
+    task: JoinHandle<()>,
 }
 
 impl AdminServer {
-    pub(crate) async fn start(address: &AdminAddress, node: Arc<Node>) -> io::Result<Self> {
-        let router = Router::new()
-            .route("/live", get("live\n"))
-            .route("/ready", get(get_readiness))
-            .route("/status", get(get_status))
+    pub(crate) async fn start(
+        address: &AdminAddress,
+        token: Option<AdminToken>,
+        node: Arc<Node>,
+    ) -> io::Result<Self> {
+        let is_authenticated = token.is_some();
+        let router = build_router()
+            .layer(middleware::from_fn_with_state(token, check_access))
             .with_state(node);
         let server = match address {
             AdminAddress::Tcp(address) => {
                 let listener = TcpListener::bind(address).await?;
                 Self {
                     address: AdminAddress::Tcp(listener.local_addr()?),
-                    task: tokio::spawn(axum::serve(listener, router).into_future()),
+                    task: tokio::spawn(serve_connections(listener, router)),
                 }
             }
             AdminAddress::Unix(path) => Self {
                 address: address.clone(),
-                task: tokio::spawn(axum::serve(bind_unix(path)?, router).into_future()),
+                task: tokio::spawn(serve_connections(bind_unix(path)?, router)),
             },
         };
-        tracing::info!(address = %server.address, "admin API listening");
+        tracing::info!(address = %server.address, is_authenticated, "admin API listening");
         Ok(server)
     }
 }
@@ -56,6 +66,25 @@ impl Drop for AdminServer {
         if let AdminAddress::Unix(path) = &self.address {
             // A socket file that remains is replaced at the next start.
             let _ = fs::remove_file(path);
+        }
+    }
+}
+
+async fn serve_connections(mut listener: impl Listener, router: Router) {
+    let mut builder = http1::Builder::new();
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_HEAD_TIMEOUT)
+        .max_buf_size(MAX_REQUEST_HEAD_BYTES);
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            (stream, _) = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => {
+                let service = TowerToHyperService::new(router.clone());
+                connections.spawn(builder.serve_connection(TokioIo::new(stream), service));
+            }
+            // A failed connection concerns only its client.
+            Some(_) = connections.join_next() => {}
         }
     }
 }
@@ -73,23 +102,4 @@ fn bind_unix(path: &Path) -> io::Result<UnixListener> {
     let listener = UnixListener::bind(path)?;
     fs::set_permissions(path, Permissions::from_mode(0o600))?;
     Ok(listener)
-}
-
-impl IntoResponse for RequestError {
-    fn into_response(self) -> Response {
-        (StatusCode::SERVICE_UNAVAILABLE, format!("{self}\n")).into_response()
-    }
-}
-
-async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, RequestError> {
-    let state = node.control.call(|control| control.controller.get_state());
-    Ok(match state.await? {
-        GatewayState::Starting => (StatusCode::SERVICE_UNAVAILABLE, "starting\n"),
-        GatewayState::Ready => (StatusCode::OK, "ready\n"),
-        GatewayState::Draining => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
-    })
-}
-
-async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Status>, RequestError> {
-    collect_status(&node).await.map(Json)
 }

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use axum::Json;
+use axum::extract::State;
 use pumice_gateway::{Counters, Event};
 use pumice_io::{get_resource_usage, read_clock};
 use serde::{Deserialize, Serialize};
 
 use pumice_wire::{GatewayInfo, GatewayState};
 
+use super::routes::ApiError;
 use crate::runtime::{ControlLoop, Node, RequestError, SocketCounters, WorkerLoop};
 
 /// The state of one gateway. Counters count from its start.
@@ -34,6 +38,8 @@ pub struct Status {
     pub packets_forwarded: u64,
     /// Every gateway that is not down, this one included.
     pub members: Vec<GatewayInfo>,
+    /// The configured services.
+    pub services: Vec<crate::config::ServiceConfig>,
     /// Counters named `FAMILY.LABEL`, such as `event.cache_miss`, summed over all threads.
     pub counters: BTreeMap<String, u64>,
     /// Current sizes of tables and queues, named and summed in the same way.
@@ -48,6 +54,10 @@ struct Samples {
     counters: Counters,
     runtime_counters: Vec<Sample>,
     gauges: Vec<Sample>,
+}
+
+pub(super) async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Status>, ApiError> {
+    Ok(Json(collect_status(&node).await?))
 }
 
 pub(super) async fn collect_status(node: &Node) -> Result<Status, RequestError> {
@@ -77,6 +87,7 @@ pub(super) async fn collect_status(node: &Node) -> Result<Status, RequestError> 
             .map(|thread| thread.counters.get_event(Event::PacketForwarded))
             .sum(),
         members,
+        services: node.get_config().services.clone(),
         counters: sum_samples(threads.iter().flat_map(|thread| {
             thread
                 .counters

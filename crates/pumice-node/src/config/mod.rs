@@ -13,6 +13,8 @@ use std::time::Duration;
 use pumice_config::{ConfigDuration, ConfigError, PortRange, load_toml, resolve_path};
 use serde::{Deserialize, Serialize};
 
+use crate::admin::AdminToken;
+
 pub use addresses::{AdminAddress, Prefix};
 pub use validate::parse_service_name;
 
@@ -31,6 +33,8 @@ pub struct NodeConfig {
     pub anycast: Option<SocketAddr>,
     /// Where the admin API listens. Without it there is no admin API.
     pub admin: Option<AdminAddress>,
+    /// A file with the bearer token that every admin request must carry.
+    pub admin_token_file: Option<PathBuf>,
     /// Control addresses of gateways to join through. This gateway's own is ignored.
     pub peers: Vec<SocketAddr>,
     /// The number of forwarding threads.
@@ -100,6 +104,7 @@ impl Default for NodeConfig {
             control: None,
             anycast: None,
             admin: None,
+            admin_token_file: None,
             peers: Vec::new(),
             workers: 1,
             key_file: "keys.toml".into(),
@@ -138,10 +143,19 @@ impl NodeConfig {
         let mut config: Self = load_toml(path)?;
         config.validate(path)?;
         config.key_file = resolve_path(path, &config.key_file);
+        if let Some(token_path) = &mut config.admin_token_file {
+            *token_path = resolve_path(path, token_path);
+        }
         if let Some(AdminAddress::Unix(socket_path)) = &mut config.admin {
             *socket_path = resolve_path(path, socket_path);
         }
         Ok(config)
+    }
+
+    /// Reads `admin_token_file`, if there is one.
+    pub fn load_admin_token(&self) -> Result<Option<AdminToken>, ConfigError> {
+        let path = self.admin_token_file.as_deref();
+        path.map(AdminToken::load).transpose()
     }
 
     /// Writes this configuration to `path`, without comments.

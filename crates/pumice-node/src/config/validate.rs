@@ -105,12 +105,16 @@ impl NodeConfig {
             }
         }
         match self.admin {
-            Some(AdminAddress::Tcp(address)) if !address.ip().is_loopback() => refuse(
-                "admin",
-                format!(
-                    "the admin API has no authentication; expected a loopback address or unix:PATH, found {address}"
-                ),
-            ),
+            Some(AdminAddress::Tcp(address))
+                if !address.ip().is_loopback() && self.admin_token_file.is_none() =>
+            {
+                refuse(
+                    "admin",
+                    format!(
+                        "expected a loopback address or unix:PATH, found {address}; any other address needs `admin_token_file`"
+                    ),
+                )
+            }
             _ => Ok(()),
         }
     }

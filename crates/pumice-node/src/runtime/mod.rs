@@ -8,11 +8,13 @@ mod worker_loop;
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use pumice_config::ConfigError;
 use pumice_gateway::Controller;
 use pumice_io::{SocketOptions, UdpSocket, WorkerSockets, bind_socket_group, read_clock};
 use pumice_wire::Instant;
+use tokio::sync::watch;
 
 pub(crate) use control_loop::ControlLoop;
 pub(crate) use event_loop::{ExitSender, LoopHandle, RequestError};
@@ -32,6 +34,8 @@ pub(crate) struct Node {
     pub(crate) control: LoopHandle<ControlLoop>,
     pub(crate) workers: Vec<LoopHandle<WorkerLoop>>,
     pub(crate) start_time: Instant,
+    /// The configuration in force.
+    pub(crate) config: watch::Sender<Arc<NodeConfig>>,
 }
 
 impl Node {
@@ -82,7 +86,12 @@ impl Node {
             control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
             workers,
             start_time: now,
+            config: watch::Sender::new(Arc::new(config.clone())),
         })
+    }
+
+    pub(crate) fn get_config(&self) -> Arc<NodeConfig> {
+        self.config.borrow().clone()
     }
 
     /// Runs `request` on every worker's thread, one worker after another.

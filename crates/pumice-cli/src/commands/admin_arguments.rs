@@ -1,0 +1,46 @@
+//! The options of the commands that use a gateway's admin API.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pumice_config::ConfigError;
+use pumice_node::admin::{AdminClient, AdminToken};
+use pumice_node::config::{AdminAddress, NodeConfig};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Gateway")]
+pub struct AdminArguments {
+    /// The gateway's admin API: IP:PORT or unix:PATH
+    #[arg(long, short, value_name = "ADDRESS", default_value = "127.0.0.1:7402")]
+    admin: AdminAddress,
+    /// A file with the admin token, if the gateway requires one
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Take the address and the token from this gateway configuration
+    #[arg(long, short, value_name = "FILE", conflicts_with_all = ["admin", "token_file"])]
+    config: Option<PathBuf>,
+}
+
+impl AdminArguments {
+    pub fn create_client(&self) -> Result<AdminClient, ConfigError> {
+        let (address, token_path) = match &self.config {
+            Some(path) => {
+                let config = NodeConfig::load(path)?;
+                let create_error =
+                    || ConfigError::for_key(path, "admin", "the gateway has no admin API");
+                (
+                    config.admin.ok_or_else(create_error)?,
+                    config.admin_token_file,
+                )
+            }
+            None => (self.admin.clone(), self.token_file.clone()),
+        };
+        Ok(AdminClient {
+            address,
+            token: token_path.as_deref().map(AdminToken::load).transpose()?,
+            timeout: REQUEST_TIMEOUT,
+        })
+    }
+}
