@@ -19,10 +19,10 @@ and no I/O. `gateway_cost`, alternately, on a busy 32-core EPYC VM; one shard is
 
 | endpoints | one shard | 128 shards |
 |---|---|---|
-| 3,000 (three runs) | 31, 30, 29 µs | 7, 7, 7 µs |
-| 30,000 (one run) | 267 µs | 10 µs |
+| 3,000 (three runs) | 32, 32, 31 µs | 9, 14, 9 µs |
+| 30,000 (one run) | 261 µs | 11 µs |
 
-A renewal takes 1 to 2 µs at either size, so the two system calls around it are the cost of a heartbeat. The period grows to keep the rate at 3,200 a second. That
+A renewal takes 1.3 to 2.4 µs at either size, so the two system calls around it are the cost of a heartbeat. The period grows to keep the rate at 3,200 a second. That
 figure comes from the UDP cost of about 6 µs a datagram each way; the 5% of a core was not measured here.
 
 ## Which process is younger
@@ -50,6 +50,12 @@ No list of departed incarnations is kept. A late heartbeat of one is older than 
 | A ring | O(log n) | 100 points a backend | shares off by about 10% |
 | Maglev | O(1) | a table of 100 slots a backend | too slow to rebuild for every join |
 | **A weighted trie of identifiers** | O(log n) | one sort of n items | chosen; only this one was built |
+
+The first version rebuilt a balancer for every join, so n joins cost n². A balancer is now rebuilt at most once in 10 µs for each of its backends: a new backend
+of a 3,000-backend service takes flows up to 30 ms late. The directory entry itself is never delayed. The join figures above include these paced rebuilds.
+
+The first measurements were wrong because of that pacing: the benchmark's clock stood still, so the balancer was built once and every flow went to one backend. A join that cost the same
+with 8 and with 3,000 backends gave it away. Spread over 3,000 backends, a miss costs about twice as much. The benchmark now prints how many backends it used.
 
 Shares are exact. The price is consistency: removing one of 200 backends moved 3,818 of 200,000 picks (1.9%), where 0.5% is the minimum. That is cheap here, because
 the record pins a flow to its backend, and only a SYN repeated across the change can notice. Skipping a lapsed backend moves only its own share.

@@ -13,8 +13,8 @@ every answer and timer. The alternative was a state for each row of the outcome 
 A recovery belongs to one session **and one source**. With one for each session, a spoofed packet that arrived first would decide who is asked for the sender's copy and who is reset.
 The second direction still sends no query of its own: it waits 10 ms for the first one's answer.
 
-Without I/O, a miss takes 0.5 to 0.7 µs and its answer (authenticate, open, cache, forward) 1.7 µs, with one answer a datagram (`gateway_cost`, busy 32-core EPYC VM). So the storm is
-0.7 CPU-seconds of protocol work, or 58 ms on each of 12 workers.
+Without I/O, and with 3,000 holders, a miss takes 1.1 to 1.6 µs and its answer (authenticate, open, cache, forward) 2.1 to 3.0 µs, with one answer a datagram (`gateway_cost 300000 3000`, three runs on a
+32-core EPYC VM with a load average of 32). So the storm is 1.0 to 1.4 CPU-seconds of protocol work, or 80 to 115 ms on each of 12 workers. With 5,000 flows and 8 holders the two take 0.4 and 1.0 µs, so the rest is probably memory latency.
 
 ## Timers
 

@@ -18,17 +18,17 @@ A test checks 96 B a flow plus that constant while the cache fills, churns at ca
 
 ## Sharding the index
 
-The longest turn of 64 datagrams while the cache fills. `gateway_cost`, alternately, on a 32-core EPYC VM with a load average of 18, so some maxima include preemption. One shard is `SHARD_LENGTH = 1 << 30`.
+The longest turn of 64 datagrams while the cache fills. `gateway_cost`, alternately, on a 32-core EPYC VM with a load average of 32 and flows to 3,000 or 30,000 backends, so some maxima may include preemption. One shard is `SHARD_LENGTH = 1 << 30`.
 
 | flows | one shard | 2,048 shards |
 |---|---|---|
-| 300,000 (three runs) | 21, 16, 20 ms | 0.51, 0.39, 0.47 ms |
-| 3,000,000 (one run) | 168 ms | 2 ms (p99.9 0.7 ms) |
+| 300,000 (three runs) | 19, 22, 13 ms | 3.6, 0.9, 0.6 ms (p99.9 0.5, 0.7, 0.3 ms) |
+| 3,000,000 (one run) | 234 ms | 4.2 ms (p99.9 0.7 ms) |
 
-A later run of the sharded index at 300,000 flows had one turn of 9.4 ms, beside a 4 ms outlier in a stage that does not touch the cache. Preemption is the likely cause, but that was not checked.
+Stages that insert nothing had outliers of 3 to 4 ms in the same runs, so preemption is the likely cause of the sharded maxima. That was not checked on an idle machine.
 
-Sharding is not free. A hit on a random one of 300,000 flows took 795, 828 and 793 ns, against 662, 768 and 673 ns with one shard, since the shard's header is one more dependent load.
-Among 5,000 flows a hit takes 241 ns, so about 550 ns is waiting for memory (the benchmark's own input is cold too). Prefetching across a batch is the obvious next step and is not built.
+Sharding is not free. A hit on a random one of 300,000 flows took 1,109, 1,557 and 880 ns, against 944, 962 and 784 ns with one shard, probably because the shard's header is one more dependent load.
+Among 5,000 flows and 8 backends a hit takes 199 ns, so most of that is waiting for memory (the benchmark's own input is cold too). Prefetching across a batch is the obvious next step and is not built.
 
 ## Closed flows
 
@@ -41,6 +41,6 @@ At 400,000 connections a second, a 5-minute timeout would need 120 million entri
 | Sweep everything quickly | Millions of open entries a second to find the closed ones. |
 | **Move the entry to a second dense region on any FIN or RST** | Chosen. No extra bytes. That region has a 1 s idle timeout, so a half-closed flow that still sends stays cached. |
 
-At 100,000 connections a second on one worker, the cache stays below 150,000 entries (a test, on a virtual clock). Evicting an entry takes 160 to 300 ns, in steps of at most 1,024.
+At 100,000 connections a second on one worker, the cache stays below 150,000 entries (a test, on a virtual clock). Evicting an entry takes 230 to 310 ns, in steps of at most 1,024.
 
 The first sweep had a pacing bug: [bugs/idle-sweep-decay.md](bugs/idle-sweep-decay.md).

@@ -29,8 +29,8 @@ changes the public address and seals it again.
 - **The bound** is 16 retries plus one for each public address, at most 255, carried in the frames since no gateway remembers it.
 - **The backend is chosen from the tuple alone**, without the nonce, so that "where would this connection go?" has an answer before the connection exists.
 
-A retry costs one inside round trip, one open and one seal. Without I/O, an `Open` costs 1.0 to 1.1 µs and an `Accept` 1.2 to 1.9 µs
-(`cargo run --release -p pumice-gateway --example gateway_cost`, on a busy 32-core EPYC VM).
+A retry costs one inside round trip, one open and one seal. Without I/O, an `Open` costs 1.6 to 2.6 µs and an `Accept` 1.7 to 2.7 µs
+(`cargo run --release -p pumice-gateway --example gateway_cost -- 300000 3000`, three runs on a busy 32-core EPYC VM).
 
 ## What it does not give
 

@@ -4,6 +4,7 @@
 #[path = "../tests/gateway/fixture.rs"]
 mod fixture;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant as Clock};
 
@@ -50,10 +51,13 @@ impl Stage {
     }
 }
 
+/// Each stage takes half a second of virtual time, since balancer rebuilds are paced by it.
 fn measure_controller(gateway: &mut Gateway, backends: &mut [Peer]) {
+    let interval = SECOND / 2 / backends.len() as u32;
     for name in ["challenge", "join", "renewal"] {
         let mut stage = Stage::default();
         for backend in &mut *backends {
+            gateway.now += interval;
             let heartbeat = backend.encode_heartbeat(gateway.now);
             let start = Clock::now();
             let output = gateway.send_control(backend.address, &heartbeat);
@@ -125,6 +129,14 @@ fn main() {
             ));
         }
     }
+    let backend_ids = gateway
+        .worker
+        .iter_sessions()
+        .map(|session| session.acceptor.get_endpoint_id());
+    println!(
+        "backends used  {}",
+        backend_ids.collect::<BTreeSet<_>>().len()
+    );
     open_stage.print("open", flow_count);
     accept_stage.print("accept", flow_count);
     let gauges = gateway.worker.get_gauges();
