@@ -5,6 +5,7 @@ mod heartbeat;
 mod leases;
 mod peers;
 mod registry;
+mod reports;
 mod status;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use pumice_wire::{
 use self::catch_up::CatchUp;
 use self::peers::Peers;
 use self::registry::Registry;
+pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
@@ -171,6 +173,10 @@ impl Controller {
                 gateway,
                 leased_endpoint_count,
             } => self.handle_peer_status(now, gateway, leased_endpoint_count),
+            Frame::PeerSummary {
+                data_address,
+                summary,
+            } => self.peers.store_summary(now, data_address, summary),
             Frame::DirectoryRequest {
                 token,
                 requester,

@@ -167,6 +167,8 @@ labelled_enum! {
         DirectoryFull = "directory_full",
         /// The runtime has not taken the earlier gossip.
         GossipFull = "gossip_full",
+        /// It is a SYN-ACK, and the flow log cannot be written.
+        FlowLogBlocked = "flow_log_blocked",
     }
 }
 

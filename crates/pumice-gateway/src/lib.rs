@@ -9,9 +9,11 @@ mod balancer;
 mod controller;
 mod counters;
 mod directory;
+mod flow_events;
 mod gateway_list;
 mod keys;
 mod policy;
+mod pool_use;
 mod record;
 mod recovery;
 mod sealer;
@@ -20,9 +22,15 @@ mod settings;
 mod snapshot;
 mod worker;
 
-pub use controller::{Controller, ControllerStatus, EndpointState, EndpointStatus};
+pub use controller::{
+    Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,
+    EndpointStatus, PeerSummaries,
+};
 pub use counters::{Counters, DropReason, Event};
+pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{ClusterKeys, Secret, issue_credential};
+pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
+pub use session_cache::{CachedFlow, ScanCursor};
 pub use settings::{GatewayConfig, OutsideRoute, Service, Settings, SettingsError};
-pub use worker::{Worker, WorkerGauges};
+pub use worker::{Prediction, Worker, WorkerGauges};

@@ -25,6 +25,34 @@ pub(crate) enum Usage {
     Closing,
 }
 
+/// A cached session, as the operator sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CachedFlow {
+    /// The session.
+    pub session: Session,
+    /// The time since the worker last handled one of its packets.
+    pub idle_time: Duration,
+    /// Whether a FIN or a reset has passed.
+    pub is_closing: bool,
+}
+
+/// A position in a scan of the cache. Any value is safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScanCursor {
+    /// Counts the regions of both tables.
+    pub region: u8,
+    /// The entries below this index remain.
+    pub end_index: u32,
+}
+
+impl ScanCursor {
+    /// The start of a scan.
+    pub const START: Self = Self {
+        region: 0,
+        end_index: u32::MAX,
+    };
+}
+
 /// Sessions by id. Two may share an id, so each lookup has a `select` function that decides.
 pub(crate) struct SessionCache {
     ipv4_table: Table<Ipv4Session>,
@@ -60,6 +88,32 @@ impl SessionCache {
 
     pub fn iter(&self) -> impl Iterator<Item = Session> {
         self.ipv4_table.iter().chain(self.ipv6_table.iter())
+    }
+
+    /// Scans downward and open before closing, which are the only directions in which entries move.
+    pub fn scan(
+        &self,
+        now: Instant,
+        cursor: ScanCursor,
+        max_count: usize,
+    ) -> (Vec<CachedFlow>, Option<ScanCursor>) {
+        let (region, end_index) = (usize::from(cursor.region), cursor.end_index as usize);
+        let (flows, start_index) = match region {
+            0..2 => self.ipv4_table.scan(now, region, end_index, max_count),
+            2..4 => self.ipv6_table.scan(now, region - 2, end_index, max_count),
+            _ => return (Vec::new(), None),
+        };
+        let next_cursor = match start_index {
+            0 => ScanCursor {
+                region: cursor.region + 1,
+                ..ScanCursor::START
+            },
+            _ => ScanCursor {
+                end_index: start_index as u32,
+                ..cursor
+            },
+        };
+        (flows, Some(next_cursor))
     }
 
     /// The first result of `select` among the sessions with `session_id`.

@@ -4,6 +4,7 @@ mod answers;
 mod dispatch;
 mod forwarding;
 mod handshake;
+mod inspection;
 mod outcomes;
 mod output;
 mod placement;
@@ -16,10 +17,13 @@ use std::net::SocketAddr;
 use hdrhistogram::Histogram;
 use pumice_wire::{EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
+pub use self::inspection::Prediction;
+use crate::flow_events::FlowEvents;
+use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
 use crate::session_cache::SessionCache;
 use crate::snapshot::{Snapshot, Subscriber};
-use crate::{Counters, Event, GatewayConfig, Session};
+use crate::{Counters, Event, FlowEventKind, GatewayConfig, Session};
 
 /// The most recovery timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
 const MAX_TIMERS_PER_TURN: usize = 1024;
@@ -60,6 +64,8 @@ struct WorkerState {
     packet_buffer: Vec<u8>,
     counters: Counters,
     recovery_latency: Histogram<u64>,
+    flow_events: FlowEvents,
+    pool_use: PoolUse,
     is_overloaded: bool,
 }
 
@@ -87,6 +93,8 @@ impl Worker {
             counters: Counters::default(),
             recovery_latency: Histogram::new_with_max(MAX_LATENCY_MICROS, 2)
                 .expect("the bounds are valid constants"),
+            flow_events: FlowEvents::default(),
+            pool_use: PoolUse::new(seed),
             is_overloaded: false,
         };
         Self { subscriber, state }
@@ -195,7 +203,8 @@ impl Turn<'_> {
         self.state.counters.count_event(event);
     }
 
-    fn cache_session(&mut self, session: &Session) {
+    fn cache_session(&mut self, session: &Session, cause: FlowEventKind) {
+        self.state.flow_events.push(cause, session);
         if self.state.cache.insert(self.now, session) {
             self.count_event(Event::CapacityEviction);
         }

@@ -243,6 +243,8 @@ frames! {
         /// Consecutive [`EndpointHint`](crate::EndpointHint) values.
         entries: &'a [u8],
     }
+    /// Between control addresses: the sender's figures for the operator, as JSON.
+    PeerSummary = 26 { data_address: SocketAddr, summary: &'a [u8] }
 }
 
 impl Frame<'_> {

@@ -10,7 +10,7 @@ use pumice_wire::{
 };
 
 use super::registry::{Entry, Report};
-use super::{Controller, LEASE_PERIOD_COUNT};
+use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::directory::{Endpoint, create_signer};
 use crate::{DropReason, Event, issue_credential};
 
@@ -75,8 +75,22 @@ impl Controller {
         };
         let signer = create_signer(&credential, trailer.incarnation);
         let verdict = self.judge_heartbeat(now, claimant, &signer)?;
+        match verdict {
+            Verdict::Fenced => self.report_claimant(DirectoryEventKind::Fenced, &signer, address),
+            Verdict::Revoked => self.report_claimant(DirectoryEventKind::Revoked, &signer, address),
+            _ => {}
+        }
         self.send_ack(now, address, &signer, verdict, heartbeat.uptime_millis);
         Ok(())
+    }
+
+    fn report_claimant(&mut self, kind: DirectoryEventKind, signer: &Signer, address: SocketAddr) {
+        self.registry.events.push(DirectoryEvent {
+            kind,
+            endpoint_id: signer.endpoint_id,
+            incarnation: signer.incarnation,
+            address,
+        });
     }
 
     fn judge_heartbeat(
@@ -129,8 +143,10 @@ impl Controller {
                 }
             }
         }
-        self.counters
-            .add_events(Event::EndpointRegistered, (!is_registered).into());
+        if !is_registered {
+            self.counters.count_event(Event::EndpointRegistered);
+            self.report_claimant(DirectoryEventKind::Registered, signer, claimant.address);
+        }
         self.store_claimant(claimant);
         self.catch_up.record_registration(now, endpoint_id);
         let Some(endpoint) = self

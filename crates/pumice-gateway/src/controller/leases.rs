@@ -6,7 +6,7 @@ use std::time::Duration;
 use pumice_wire::{Instant, Verdict};
 
 use super::heartbeat::must_raise_counter;
-use super::{Controller, EndpointState, LEASE_PERIOD_COUNT};
+use super::{Controller, DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
 
 /// The heartbeats a second that the period allows, which is about 5% of a core.
 const MAX_HEARTBEAT_RATE: u32 = 3200;
@@ -42,6 +42,11 @@ impl Controller {
             let must_raise = must_raise_counter(&entry.endpoint);
             if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
                 entry.challenge_count += 1;
+                if is_late && entry.challenge_count == MAX_CHALLENGE_COUNT {
+                    self.registry
+                        .events
+                        .push_for_endpoint(DirectoryEventKind::Unresponsive, &entry.endpoint);
+                }
                 let verdict = if must_raise {
                     Verdict::RaiseCounter
                 } else {

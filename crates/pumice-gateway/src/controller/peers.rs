@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pumice_wire::{DatagramHeader, Frame, GatewayInfo, Instant, Route};
 
-use super::Controller;
+use super::{Controller, PeerSummaries};
 use crate::gateway_list::GatewayList;
 
 /// Bounds the reports of gateways that are not members yet. Beyond it, new ones are ignored.
@@ -18,11 +18,12 @@ struct PeerReport {
     expires_at: Instant,
 }
 
-/// Both maps are keyed by data address.
+/// The maps are keyed by data address.
 #[derive(Default)]
 pub(super) struct Peers {
     members: BTreeMap<SocketAddr, GatewayInfo>,
     reports: BTreeMap<SocketAddr, PeerReport>,
+    pub summaries: PeerSummaries,
     has_had_members: bool,
 }
 
@@ -34,6 +35,12 @@ impl Peers {
                 .get(address)
                 .map_or(*member, |report| report.gateway)
         })
+    }
+
+    pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
+        if self.members.contains_key(&data_address) {
+            self.summaries.insert(data_address, (now, summary.to_vec()));
+        }
     }
 
     pub fn has_had_members(&self) -> bool {
@@ -69,6 +76,7 @@ impl Controller {
             }
         }
         self.peers.has_had_members |= !members.is_empty();
+        (self.peers.summaries).retain(|address, _| members.contains_key(address));
         self.peers.members = members;
         self.rebuild_gateway_list();
         self.advance_catch_up(now);

@@ -8,7 +8,8 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, KeyUsage, ServiceOffer};
 
-use super::{EndpointState, EndpointStatus};
+use super::reports::DirectoryEvents;
+use super::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::balancer::{Backend, Balancer};
 use crate::directory::{Directory, Endpoint};
 use crate::snapshot::BalancerKey;
@@ -57,6 +58,7 @@ impl Entry {
             incarnation: self.endpoint.get_incarnation(),
             counter: self.endpoint.counter,
             address: self.endpoint.address,
+            claims: self.endpoint.credential.claims.clone(),
             state: self.get_state(now),
             flow_count: self.report.flow_count,
             offers: self.offers.clone(),
@@ -97,6 +99,7 @@ pub(super) struct Registry {
     /// a flow that has been silent for hours.
     pub entries: BTreeMap<EndpointId, Entry>,
     pub directory: Directory,
+    pub events: DirectoryEvents,
     pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
     backends: BTreeMap<BalancerKey, BTreeMap<EndpointId, Backend>>,
     changed_balancers: BTreeSet<BalancerKey>,
@@ -147,6 +150,8 @@ impl Registry {
             old.address,
         );
         endpoint.is_departed = true;
+        self.events
+            .push_for_endpoint(DirectoryEventKind::Departed, &endpoint);
         let report = Report {
             flow_count: 0,
             key_usages: Vec::new(),

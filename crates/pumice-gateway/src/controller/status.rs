@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceOffer};
+use pumice_wire::{
+    Claims, EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceOffer,
+};
 
 use super::Controller;
 
@@ -47,6 +49,8 @@ pub struct EndpointStatus {
     pub counter: u64,
     /// Its underlay address.
     pub address: SocketAddr,
+    /// What its credential entitles it to.
+    pub claims: Claims,
     /// Whether that address is served.
     pub state: EndpointState,
     /// The flows in its latest heartbeat.

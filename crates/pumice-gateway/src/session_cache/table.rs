@@ -7,9 +7,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use pumice_wire::{Instant, SessionId};
 
-use super::Usage;
 use super::chunked_vec::ChunkedVec;
 use super::packing::Layout;
+use super::{CachedFlow, Usage};
 use crate::Session;
 
 /// The most entries of an index shard at full capacity. It bounds the time of one rehash.
@@ -133,6 +133,28 @@ impl<L: Layout> Table<L> {
         (self.regions.iter())
             .flat_map(|region| region.entries.iter())
             .map(|entry| entry.layout.unpack(entry.session_id))
+    }
+
+    /// Up to `max_count` entries of `region` below `end_index`, and the index of the lowest.
+    pub fn scan(
+        &self,
+        now: Instant,
+        region: usize,
+        end_index: usize,
+        max_count: usize,
+    ) -> (Vec<CachedFlow>, usize) {
+        let entries = &self.regions[region].entries;
+        let end_index = end_index.min(entries.len());
+        let start_index = end_index.saturating_sub(max_count);
+        let flows = (start_index..end_index).rev().map(|index| {
+            let entry = &entries[index];
+            CachedFlow {
+                session: entry.layout.unpack(entry.session_id),
+                idle_time: Duration::from_millis(entry.get_age_millis(now).into()),
+                is_closing: region == CLOSING,
+            }
+        });
+        (flows.collect(), start_index)
     }
 
     /// The hash of `session_id` and the index of its shard.

@@ -162,3 +162,24 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn scan_returns_every_flow_that_stays_cached_while_others_move() {
+    let (mut cache, now) = (SessionCache::new(10_000, IDLE_TIMEOUT, 1), Instant::ZERO);
+    let sessions = Vec::from_iter((0..1000).map(|id| create_session(id, 1, id % 2 == 0)));
+    for session in &sessions {
+        cache.insert(now, session);
+    }
+    let (mut cursor, mut seen_ids) = (Some(ScanCursor::START), std::collections::BTreeSet::new());
+    let mut closing_sessions = sessions.iter().step_by(7);
+    while let Some(position) = cursor {
+        let flows;
+        (flows, cursor) = cache.scan(now, position, 10);
+        assert!(flows.len() <= 10);
+        seen_ids.extend(flows.iter().map(|flow| flow.session.session_id));
+        if let Some(session) = closing_sessions.next() {
+            assert!(touch_session(&mut cache, now, session, Usage::Closing));
+        }
+    }
+    assert_eq!(seen_ids.len(), sessions.len());
+}

@@ -11,7 +11,7 @@ use crate::record::{Record, Side};
 use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
 use crate::sealer::OpenError;
 use crate::session_cache::Usage;
-use crate::{DropReason, Event, Locator, Session};
+use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
 /// What an endpoint has of a session.
 #[derive(Clone, Copy)]
@@ -46,7 +46,7 @@ impl<'a> Turn<'a> {
         }
         let (answer, reason) = match self.snapshot.policy.sealer.open(&contents) {
             Ok(record) if record.session.find_side(locator).is_some() => {
-                self.cache_session(&record.session);
+                self.cache_session(&record.session, FlowEventKind::Recovered);
                 self.apply_answer(input, session_id, Answer::Record(&record));
                 return Ok(());
             }

@@ -8,7 +8,7 @@ use super::Turn;
 use crate::record::{PacketKey, Side};
 use crate::recovery::{Purpose, Source};
 use crate::session_cache::Usage;
-use crate::{DropReason, Event, Locator, Session};
+use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
 /// Where the packets of one direction go, and what their headers become.
 pub(super) struct Translation<'a> {
@@ -51,6 +51,9 @@ impl<'a> Turn<'a> {
                 match self.find_translation(&session, sender, source.address) {
                     Ok(translation) => {
                         self.forward_packet(&translation, bytes);
+                        if let Some(kind) = FlowEventKind::from_flags(flags, sender) {
+                            self.state.flow_events.push(kind, &session);
+                        }
                         return Ok(());
                     }
                     Err(Obstacle::WrongSource) => return Err(DropReason::RecordMismatch),

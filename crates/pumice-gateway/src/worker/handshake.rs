@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    Backup, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet,
+    Backup, EndpointId, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet,
     PacketBuilder, RefuseReason, Route, SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
     get_max_segment_size,
 };
@@ -12,8 +12,9 @@ use pumice_wire::{
 use super::Turn;
 use super::dispatch::{Input, Sender};
 use super::placement::Failure;
+use crate::directory::Endpoint;
 use crate::record::{Record, Side};
-use crate::{DropReason, Event, Locator, Session};
+use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
 /// From this retransmission on, a SYN gets an independent choice of backend.
 const REPICK_RETRANSMISSION_COUNT: u8 = 2;
@@ -121,8 +122,26 @@ impl<'a> Turn<'a> {
         option: SessionOption,
     ) -> Result<Locator, Failure> {
         let opener = input.get_locator().or(Err(Failure::Unreachable))?;
-        let mut is_permitted = option.endpoint_id == opener.get_endpoint_id();
-        if let Sender::Inside(endpoint) = input.sender {
+        let endpoint = match input.sender {
+            Sender::Inside(endpoint) => Some(endpoint),
+            _ => None,
+        };
+        self.check_admission(endpoint, tuple, option.endpoint_id)?;
+        Ok(opener)
+    }
+
+    /// `endpoint` is the opener if it is inside, and `claimed_id` is the identifier in its SYN.
+    pub(super) fn check_admission(
+        &self,
+        endpoint: Option<&Endpoint>,
+        tuple: Tuple,
+        claimed_id: EndpointId,
+    ) -> Result<(), Failure> {
+        if self.state.flow_events.mode == FlowLogMode::Blocked {
+            return Err(Failure::Unreachable);
+        }
+        let mut is_permitted = claimed_id == endpoint.map_or(EndpointId::OUTSIDE, Endpoint::get_id);
+        if let Some(endpoint) = endpoint {
             if !endpoint.is_leased(self.now) {
                 return Err(Failure::Unreachable);
             }
@@ -135,7 +154,7 @@ impl<'a> Turn<'a> {
         if self.state.is_overloaded || self.state.recoveries.is_nearly_full() {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
-        Ok(opener)
+        Ok(())
     }
 
     pub(super) fn handle_accept(
@@ -151,7 +170,10 @@ impl<'a> Turn<'a> {
         if packet.get_session_option()? != option {
             return Err(DropReason::RecordMismatch);
         }
-        self.cache_session(session);
+        if self.state.flow_events.mode == FlowLogMode::Blocked {
+            return Err(DropReason::FlowLogBlocked);
+        }
+        self.cache_session(session, FlowEventKind::Opened);
         let mut buffer = [0; MAX_SYN_LENGTH];
         let packet = write_syn(&mut buffer, session.opener_tuple.reverse(), option, &header);
         self.send_frame(
@@ -212,6 +234,11 @@ impl<'a> Turn<'a> {
         };
         self.send_frame(&route, &frame);
         self.count_event(Event::SynForwarded);
+        if offer.attempt == 0 {
+            self.state
+                .pool_use
+                .record_offer(session.public_tuple.destination);
+        }
         Ok(())
     }
 

@@ -66,6 +66,11 @@ impl<'a> Turn<'a> {
     fn revise_record(&mut self, record: &mut Record, rejection: &Rejection) -> Result<(), Failure> {
         let session = &mut record.session;
         if rejection.reason == RejectReason::Conflict {
+            if rejection.attempt == 0 {
+                self.state
+                    .pool_use
+                    .record_conflict(session.public_tuple.destination);
+            }
             let taken = session.public_tuple.source;
             let address_count = self.snapshot.policy.get_public_addresses(taken.ip).len();
             let retry_limit = (MAX_CONFLICT_RETRIES + address_count).min(u8::MAX.into());

@@ -1,0 +1,76 @@
+//! What a worker tells the operator. Each call takes a bounded time.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{EndpointId, InnerAddress, Instant, RefuseReason, Tuple};
+
+use super::Worker;
+use super::placement::Failure;
+use crate::{CachedFlow, FlowEvent, FlowLogMode, Locator, OfferCounts, ScanCursor};
+
+/// What a gateway would do with a SYN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prediction {
+    /// Offer it to the acceptor that has this locator and inner address.
+    Offered(Locator, InnerAddress),
+    /// Refuse it.
+    Refused(RefuseReason),
+    /// Tell the opener to try another gateway.
+    Redirected,
+}
+
+impl Worker {
+    /// What this worker would now do with a first SYN that has `tuple`, from `opener_id`.
+    pub fn predict_placement(
+        &mut self,
+        now: Instant,
+        tuple: Tuple,
+        opener_id: EndpointId,
+    ) -> Prediction {
+        let turn = self.start_turn(now);
+        let endpoint = turn.snapshot.directory.get(opener_id);
+        let opener = match endpoint {
+            Some(endpoint) => endpoint.get_locator(),
+            None if opener_id.is_inside() => return Prediction::Redirected,
+            None => Locator::Outside(SocketAddr::from(tuple.source)),
+        };
+        match (turn.check_admission(endpoint, tuple, opener_id))
+            .and_then(|()| turn.place_flow(tuple, opener, 0, None))
+        {
+            Ok(placement) => Prediction::Offered(placement.locator, placement.address),
+            Err(Failure::Refused(reason)) => Prediction::Refused(reason),
+            Err(Failure::Unreachable) => Prediction::Redirected,
+        }
+    }
+
+    /// Up to `max_count` cached flows from `cursor` on, and the cursor of the rest. A flow that
+    /// stays cached during a whole scan is returned at least once.
+    pub fn scan_flows(
+        &self,
+        now: Instant,
+        cursor: ScanCursor,
+        max_count: usize,
+    ) -> (Vec<CachedFlow>, Option<ScanCursor>) {
+        self.state.cache.scan(now, cursor, max_count)
+    }
+
+    /// The recent first offers to the destinations that have had a conflict.
+    pub fn iter_offer_counts(&self) -> impl Iterator<Item = (InnerAddress, OfferCounts)> {
+        self.state.pool_use.iter()
+    }
+
+    /// Ages the counts of [`Self::iter_offer_counts`]. The caller's period is their half-life.
+    pub fn halve_offer_counts(&mut self) {
+        self.state.pool_use.halve_counts();
+    }
+
+    /// Starts, blocks or resumes the reporting of [`FlowEvent`]s.
+    pub fn set_flow_log_mode(&mut self, mode: FlowLogMode) {
+        self.state.flow_events.mode = mode;
+    }
+
+    /// Takes the events of this turn. A complete log writes them before the outbox is sent.
+    pub fn drain_flow_events(&mut self) -> impl Iterator<Item = FlowEvent> {
+        self.state.flow_events.pending.drain(..)
+    }
+}
