@@ -1,4 +1,4 @@
-//! Batched UDP and the other raw Linux system calls of Pumice. Nothing here needs privileges.
+//! Batched UDP and the other raw Linux system calls of Pumice. Only [`tun`] needs privileges.
 //!
 //! ```
 //! use pumice_io::{ReceiveBatch, SendBatch, SocketOptions, Transmit, UdpSocket, wait_readable};
@@ -32,6 +32,7 @@ mod receive;
 mod send;
 mod socket;
 mod socket_group;
+pub mod tun;
 
 pub use clock::read_clock;
 pub use poll::{Poller, Waker, wait_readable};
