@@ -7,6 +7,7 @@ mod input;
 mod opener;
 mod output;
 mod path;
+mod restore;
 mod timers;
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use pumice_wire::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::restore::{Identity, SavedFlow, SavedPhase};
 use crate::backup_store::KeyUsages;
 use crate::flow::{Flow, Phase};
 use crate::flow_table::FlowTable;
@@ -74,6 +76,8 @@ pub enum NoticeKind {
     Failed(FlowError),
     /// The linger has passed and the tuple is free. Call [`Agent::remove_flow`].
     Expired,
+    /// The backup was repaired or resealed. A transport that saves backups must save it again.
+    BackupReplaced,
 }
 
 /// The origin of the datagram that is being handled.
@@ -170,15 +174,29 @@ fn build_seed_list(seeds: &[SocketAddr]) -> Arc<GatewayList> {
 impl Agent {
     /// Starts an agent with a new incarnation. `random_seed` must be secret and never reused.
     pub fn new(
-        mut config: AgentConfig,
+        config: AgentConfig,
         random_seed: [u8; 32],
         wall_clock_millis: u64,
         now: Instant,
     ) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(random_seed);
+        let identity = Identity {
+            incarnation: Incarnation(rng.random()),
+            counter: wall_clock_millis,
+            start_time: now,
+        };
+        Self::create(config, rng, identity, now)
+    }
+
+    fn create(
+        mut config: AgentConfig,
+        mut rng: ChaCha8Rng,
+        identity: Identity,
+        now: Instant,
+    ) -> Self {
         config.path_mtu = config.path_mtu.max(DEFAULT_PATH_MTU);
         config.is_device_per_flow &= config.credential.is_none();
-        let mut rng = ChaCha8Rng::from_seed(random_seed);
-        let incarnation = Incarnation(rng.random());
+        let incarnation = identity.incarnation;
         let credential = config.credential.as_ref();
         let signer = credential.map(|credential| Signer {
             endpoint_id: credential.claims.endpoint_id,
@@ -211,7 +229,11 @@ impl Agent {
             move_queue: VecDeque::new(),
             next_move_time: now,
             registration: credential.map(|credential| {
-                Registration::new(now, credential.claims.clone(), wall_clock_millis)
+                Registration::new(
+                    identity.start_time,
+                    credential.claims.clone(),
+                    identity.counter,
+                )
             }),
             discovery: cluster::Discovery::default(),
             rng,
@@ -318,12 +340,20 @@ impl Agent {
 
     /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
     pub fn end_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
+        self.set_ending(id, ending, now + LINGER);
+    }
+
+    /// Reports that the connection has ended but still occupies its tuple, until [`Self::end_flow`].
+    pub fn hold_flow(&mut self, id: FlowId, ending: Ending) {
+        self.set_ending(id, ending, Instant::MAX);
+    }
+
+    fn set_ending(&mut self, id: FlowId, ending: Ending, deadline: Instant) {
         let ending = match self.flows.get_by_id(id).map(|flow| &flow.phase) {
             None | Some(Phase::Expired) => return,
             Some(Phase::Ended { ending, .. }) => *ending,
             Some(_) => ending,
         };
-        let deadline = now + LINGER;
         self.flows
             .set_phase(id.index, Phase::Ended { ending, deadline });
         self.schedule_flow(id.index);

@@ -59,6 +59,8 @@ pub(crate) enum Phase {
     /// The acceptor waits for the final ACK.
     Accepting {
         is_validated: bool,
+        /// The gateway's count of backends tried, which a rejection echoes.
+        attempt: u8,
         /// The worker that delivered the SYN, which need not be in the gateway list.
         reply_target: Option<Box<Target>>,
     },

@@ -20,7 +20,7 @@ mod steering;
 mod timer_queue;
 mod tombstones;
 
-pub use agent::{Agent, Delivery, Notice, NoticeKind};
+pub use agent::{Agent, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedPhase};
 pub use config::AgentConfig;
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};

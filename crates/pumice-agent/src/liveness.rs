@@ -27,6 +27,17 @@ pub(crate) struct Observation {
     pub follows_silence: bool,
 }
 
+/// How much is known of a flow's sequence numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SequenceKnowledge {
+    /// Every segment since the SYN was seen.
+    Exact,
+    /// The flow is restored, so more may have been sent than `send_next` says.
+    Partial,
+    /// The flow is restored and has had no segment since.
+    Unknown,
+}
+
 #[derive(Debug)]
 pub(crate) struct Liveness {
     /// The last progress, or the transmission that began the wait.
@@ -52,6 +63,7 @@ pub(crate) struct Liveness {
     is_round_trip_measured: bool,
     has_sent_fin: bool,
     has_received_fin: bool,
+    knowledge: SequenceKnowledge,
 }
 
 impl Liveness {
@@ -73,6 +85,23 @@ impl Liveness {
             is_round_trip_measured: false,
             has_sent_fin: false,
             has_received_fin: false,
+            knowledge: SequenceKnowledge::Exact,
+        }
+    }
+
+    /// Takes the sequence numbers from the next segments, for a flow that another process began.
+    pub fn relearn_sequences(&mut self) {
+        self.knowledge = SequenceKnowledge::Unknown;
+    }
+
+    #[cold]
+    fn learn_sequences(&mut self, received: &SegmentHeader) {
+        if self.knowledge == SequenceKnowledge::Unknown {
+            self.knowledge = SequenceKnowledge::Partial;
+            self.set_initial_sequence(received.acknowledgment);
+            self.last_acknowledgment = received.sequence;
+        } else if received.acknowledgment.is_after(self.send_next) {
+            self.send_next = received.acknowledgment;
         }
     }
 
@@ -134,6 +163,11 @@ impl Liveness {
         if header.flags.contains(TcpFlags::RST) {
             return false;
         }
+        // The agent's own keepalive has arbitrary numbers then, and teaches nothing.
+        if self.knowledge == SequenceKnowledge::Unknown && *header != self.build_probe() {
+            self.knowledge = SequenceKnowledge::Partial;
+            self.set_initial_sequence(header.sequence);
+        }
         self.last_acknowledgment = header.acknowledgment;
         self.last_window = header.window;
         self.has_sent_fin |= header.flags.contains(TcpFlags::FIN);
@@ -174,6 +208,9 @@ impl Liveness {
     ) -> Observation {
         let is_syn = header.flags.contains(TcpFlags::SYN);
         let has_acknowledgment = header.flags & (TcpFlags::ACK | TcpFlags::RST) == TcpFlags::ACK;
+        if self.knowledge != SequenceKnowledge::Exact && has_acknowledgment {
+            self.learn_sequences(header);
+        }
         let acknowledged_count = header.acknowledgment - self.send_unacknowledged;
         let is_current =
             has_acknowledgment && acknowledged_count <= self.send_next - self.send_unacknowledged;

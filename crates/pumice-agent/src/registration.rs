@@ -74,7 +74,7 @@ impl Lease {
 #[derive(Debug)]
 pub(crate) struct Registration {
     claims: Claims,
-    counter: u64,
+    pub counter: u64,
     start_time: Instant,
     leases: BTreeMap<GatewayKey, Lease>,
     /// No heartbeat is due earlier.

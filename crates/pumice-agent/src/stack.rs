@@ -151,6 +151,7 @@ impl Stack {
                     self.forget(id)
                 }
                 NoticeKind::Expired => socket.is_expired = true,
+                NoticeKind::BackupReplaced => {}
             }
         }
     }

@@ -55,6 +55,11 @@ const fn get_ip_header_length(is_ipv4: bool) -> usize {
 /// The sum of the pseudo-header and the TCP segment of a well-formed `packet`.
 #[inline]
 fn sum_segment(packet: &[u8], is_ipv4: bool) -> u64 {
+    sum_pseudo_header(packet, is_ipv4) + sum_bytes(&packet[get_ip_header_length(is_ipv4)..])
+}
+
+#[inline]
+fn sum_pseudo_header(packet: &[u8], is_ipv4: bool) -> u64 {
     // In both IP versions the addresses directly precede the TCP header.
     let addresses = if is_ipv4 {
         IPV4_ADDRESSES
@@ -62,7 +67,7 @@ fn sum_segment(packet: &[u8], is_ipv4: bool) -> u64 {
         IPV6_ADDRESSES
     };
     let [high, low] = ((packet.len() - addresses.end) as u16).to_be_bytes();
-    sum_bytes(&packet[addresses.start..]) + sum_bytes(&[0, PROTOCOL_TCP, high, low])
+    sum_bytes(&packet[addresses]) + sum_bytes(&[0, PROTOCOL_TCP, high, low])
 }
 
 /// A view of an inner packet whose lengths have been validated.
@@ -232,7 +237,25 @@ impl PacketBuilder<'_> {
         let is_ipv4 = self.tuple.source.ip.is_ipv4();
         let packet_length = packet.len() as u16;
         let output = &mut &mut *packet;
-        if is_ipv4 {
+        self.write_headers(packet_length, output);
+        write_bytes(output, self.payload[0]);
+        write_bytes(output, self.payload[1]);
+        let checksum = finish_checksum(sum_segment(packet, is_ipv4));
+        write_checksums(packet, is_ipv4, checksum);
+    }
+
+    /// Writes only the headers to the start of `packet`, whose other bytes are the payload. The TCP
+    /// checksum field gets the sum of the pseudo-header, as checksum offload expects.
+    pub fn write_offloaded_headers(&self, packet: &mut [u8]) {
+        let is_ipv4 = self.tuple.source.ip.is_ipv4();
+        self.write_headers(packet.len() as u16, &mut &mut *packet);
+        let sum = sum_pseudo_header(packet, is_ipv4);
+        write_checksums(packet, is_ipv4, finish_checksum(sum).map(|byte| !byte));
+    }
+
+    #[inline]
+    fn write_headers(&self, packet_length: u16, output: &mut &mut [u8]) {
+        if self.tuple.source.ip.is_ipv4() {
             ([0x45, 0], packet_length).write(output);
             (0u16, DONT_FRAGMENT).write(output);
             [HOP_LIMIT, PROTOCOL_TCP, 0, 0].write(output);
@@ -250,16 +273,17 @@ impl PacketBuilder<'_> {
             (SESSION_OPTION_PREFIX, session).write(output);
         }
         write_options(self.header, output);
-        write_bytes(output, self.payload[0]);
-        write_bytes(output, self.payload[1]);
+    }
+}
 
-        let checksum = finish_checksum(sum_segment(packet, is_ipv4));
-        let (ip_header, segment) = packet.split_at_mut(get_ip_header_length(is_ipv4));
-        segment[TCP_CHECKSUM].copy_from_slice(&checksum);
-        if is_ipv4 {
-            let checksum = finish_checksum(sum_bytes(ip_header));
-            ip_header[IPV4_CHECKSUM].copy_from_slice(&checksum);
-        }
+/// Stores `tcp_checksum` and, for IPv4, the header checksum, whose field is zero.
+#[inline]
+fn write_checksums(packet: &mut [u8], is_ipv4: bool, tcp_checksum: [u8; 2]) {
+    let (ip_header, segment) = packet.split_at_mut(get_ip_header_length(is_ipv4));
+    segment[TCP_CHECKSUM].copy_from_slice(&tcp_checksum);
+    if is_ipv4 {
+        let checksum = finish_checksum(sum_bytes(ip_header));
+        ip_header[IPV4_CHECKSUM].copy_from_slice(&checksum);
     }
 }
 

@@ -1,12 +1,15 @@
 //! The acceptor's side of the handshake, where public tuples are arbitrated.
 
-use pumice_wire::{Frame, InnerAddress, Instant, RejectReason, TcpFlags, Tuple};
+use pumice_wire::{
+    Frame, InnerAddress, Instant, PacketBuilder, RejectReason, SegmentHeader, SessionOption,
+    TcpFlags, Tuple,
+};
 
 use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase};
-use crate::{ListenError, Listener};
+use crate::{FlowId, ListenError, Listener};
 
 /// Beyond this many handshakes from unvalidated addresses, openers must answer a cookie first.
 /// It is 50,000 new flows a second at a 20 ms round trip, and crossing it costs one round trip.
@@ -117,6 +120,7 @@ impl Agent {
 
         let phase = Phase::Accepting {
             is_validated,
+            attempt,
             reply_target: None,
         };
         let mut flow = Flow::new(arrival.now, phase, tuple, session_id);
@@ -132,6 +136,43 @@ impl Agent {
         let origin = origin.as_ref().filter(|_| self.endpoint_id.is_inside());
         self.deliver_segment(arrival, index, &segment, Some(origin), deliver);
         Ok(())
+    }
+
+    /// Removes a flow whose `syn` the transport has refused, so that the gateway tries another
+    /// backend or refuses the opener.
+    pub fn reject_flow(&mut self, now: Instant, id: FlowId, syn: &SegmentHeader) {
+        if let Some(&Phase::Accepting {
+            is_validated,
+            attempt,
+            ..
+        }) = self.flows.get_by_id(id).map(|flow| &flow.phase)
+            && let Some(target) = self.route_segment(now, id.index, false)
+        {
+            let flow = &self.flows[id.index];
+            let builder = PacketBuilder {
+                tuple: flow.tuple.reverse(),
+                session: Some(SessionOption {
+                    endpoint_id: flow.peer_id,
+                    session_id: flow.session_id,
+                }),
+                header: syn,
+                payload: [&[], &[]],
+            };
+            let packet = &mut self.io.handshake_packet;
+            packet.resize(builder.get_length(), 0);
+            builder.write(packet);
+            let rejection = Frame::Reject {
+                reason: RejectReason::NotListening,
+                attempt,
+                is_validated,
+                free_port: 0,
+                backup: flow.backup.as_backup(),
+                packet,
+            };
+            self.io.link.push_frame(target, &rejection);
+            self.counters.rejection_count += 1;
+        }
+        self.remove_flow(id);
     }
 
     fn check_admission(&self, syn: &Segment<'_>, is_validated: bool) -> Option<RejectReason> {

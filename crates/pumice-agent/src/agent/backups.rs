@@ -8,7 +8,7 @@ use pumice_wire::{
 
 use super::input::DropReason;
 use super::timers::Scan;
-use super::{Agent, Arrival};
+use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
 use crate::backup_store::check_backup;
 use crate::link::Target;
@@ -88,6 +88,7 @@ impl Agent {
             return Err(DropReason::Unexpected);
         }
         self.key_usages.store(stored, backup, Some(contents.key_id));
+        self.notify(index, NoticeKind::BackupReplaced);
         Ok(())
     }
 

@@ -1,0 +1,115 @@
+//! Continuing the flows of an earlier process, whose connections the kernel has kept.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{Backup, EndpointId, Incarnation, Instant, SegmentHeader, SessionId, Tuple};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::Agent;
+use crate::backup_store::check_backup;
+use crate::flow::{Flow, Phase};
+use crate::{AgentConfig, FlowId};
+
+/// What gateways know an incarnation by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// The random value.
+    pub incarnation: Incarnation,
+    /// Its rank among the incarnations of the credential. See [`Agent::get_counter`].
+    pub counter: u64,
+    /// When its first process started.
+    pub start_time: Instant,
+}
+
+/// What [`Agent::restore_flow`] needs.
+#[derive(Clone, Copy, Debug)]
+pub struct SavedFlow<'a> {
+    /// From the local end to the remote one.
+    pub tuple: Tuple,
+    /// The session.
+    pub session_id: SessionId,
+    /// The peer's identifier.
+    pub peer_id: EndpointId,
+    /// Whether this end sent the SYN.
+    pub is_opener: bool,
+    /// The sequence number of that SYN.
+    pub flow_key: u32,
+    /// How far the handshake had come.
+    pub phase: SavedPhase<'a>,
+    /// The backup, which may be damaged.
+    pub backup: Backup<'a>,
+}
+
+/// The progress of a saved flow's handshake.
+#[derive(Clone, Copy, Debug)]
+pub enum SavedPhase<'a> {
+    /// The acceptor has sent this SYN-ACK, and awaits the final ACK.
+    Accepting(&'a SegmentHeader),
+    /// The opener must repeat this final ACK until the acceptor answers.
+    Unconfirmed(&'a SegmentHeader),
+    /// The sequence numbers are learned from the next segments.
+    Established,
+}
+
+impl Agent {
+    /// Starts an agent as `identity`. No other process may still run as it.
+    pub fn resume(
+        config: AgentConfig,
+        random_seed: [u8; 32],
+        identity: Identity,
+        now: Instant,
+    ) -> Self {
+        Self::create(config, ChaCha8Rng::from_seed(random_seed), identity, now)
+    }
+
+    /// The counter of an inside endpoint, which gateways may raise.
+    pub fn get_counter(&self) -> Option<u64> {
+        self.registration.as_ref().map(|state| state.counter)
+    }
+
+    /// The data addresses of the gateways that flows may use, which can seed a successor.
+    pub fn iter_gateways(&self) -> impl Iterator<Item = SocketAddr> {
+        self.view.get_list().iter().map(|gateway| gateway.address)
+    }
+
+    /// Adds a flow of an earlier process, unless its tuple or session id is taken.
+    pub fn restore_flow(&mut self, now: Instant, saved: SavedFlow<'_>) -> Option<FlowId> {
+        if self.flows.find_by_tuple(&saved.tuple).is_some()
+            || self.flows.find_by_session(saved.session_id).is_some()
+        {
+            return None;
+        }
+        let mut flow = Flow::new(now, Phase::Established, saved.tuple, saved.session_id);
+        flow.is_opener = saved.is_opener;
+        flow.peer_id = saved.peer_id;
+        flow.flow_key = saved.flow_key;
+        // An epoch that the view does not have makes the first segment choose a gateway.
+        flow.view_epoch = self.view.epoch.wrapping_sub(1);
+        match saved.phase {
+            SavedPhase::Accepting(syn_ack) => {
+                flow.phase = Phase::Accepting {
+                    is_validated: false,
+                    attempt: 0,
+                    reply_target: None,
+                };
+                flow.liveness.set_initial_sequence(syn_ack.sequence);
+                flow.liveness.handle_sent(now, syn_ack, 0);
+            }
+            SavedPhase::Unconfirmed(final_ack) => {
+                flow.is_unconfirmed = true;
+                flow.liveness.relearn_sequences();
+                flow.liveness.handle_sent(now, final_ack, 0);
+                flow.liveness.is_probing = true;
+                flow.liveness.restart_wait(now);
+            }
+            SavedPhase::Established => flow.liveness.relearn_sequences(),
+        }
+        let key_id = check_backup(saved.backup, saved.session_id);
+        self.key_usages
+            .store(&mut flow.backup, saved.backup, key_id);
+        let id = self.insert_flow(now, flow);
+        self.schedule_flow(id.index);
+        Some(id)
+    }
+}
