@@ -1,5 +1,6 @@
 //! A cluster for tests that script each step.
 
+mod crafting;
 mod endpoint;
 mod flows;
 mod network;
@@ -16,6 +17,7 @@ use pumice_wire::{Claims, EndpointId, GatewayState, InnerAddress, Instant, Servi
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use crafting::CraftedSegment;
 pub use endpoint::{FlowLog, ScriptedEndpoint};
 pub use flows::{Connection, End};
 pub use network::{Fate, RuleId, ScriptedNetwork};

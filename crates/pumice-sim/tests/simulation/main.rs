@@ -1,4 +1,6 @@
 //! Tests of whole clusters on the virtual clock.
 
+mod failure_cases;
+mod fixtures;
 mod harness;
 mod steering;
