@@ -76,10 +76,7 @@ impl<'a> Turn<'a> {
                     self.send_cookie(&opener_route, nonce);
                     return Ok(());
                 }
-                let policy = &self.snapshot.policy;
-                let hash = policy.placement_hasher.hash(&(packet.tuple, nonce));
-                let public_address = (policy.pick_public_address(packet.tuple.source.ip, hash))
-                    .ok_or(Failure::Refused(RefuseReason::PortsExhausted))?;
+                let public_address = self.pick_public_address(packet.tuple, nonce)?;
                 let session = Session {
                     session_id: SessionId::default(),
                     opener_tuple: packet.tuple,

@@ -1,6 +1,8 @@
 //! Picks the acceptor and the public address of a new flow, as a function of its SYN.
 
-use pumice_wire::{EndpointId, GatewayState, InnerAddress, RefuseReason, Tuple};
+use std::net::IpAddr;
+
+use pumice_wire::{EndpointId, GatewayState, InnerAddress, Nonce, RefuseReason, Tuple};
 
 use super::Turn;
 use crate::Locator;
@@ -81,9 +83,23 @@ impl<'a> Turn<'a> {
             .ok_or(Failure::Unreachable)
     }
 
-    /// The public address to try after `taken` conflicted, given the acceptor's `free_port`.
+    /// The public address of a flow's first offer.
+    pub(super) fn pick_public_address(
+        &self,
+        opener_tuple: Tuple,
+        nonce: Nonce,
+    ) -> Result<InnerAddress, Failure> {
+        let policy = &self.snapshot.policy;
+        let hash = policy.placement_hasher.hash(&(opener_tuple, nonce));
+        (policy.pick_public_address(opener_tuple.source.ip, hash))
+            .ok_or(Failure::Refused(RefuseReason::PortsExhausted))
+    }
+
+    /// The public address to try after `taken` conflicted, given the acceptor's `free_port`. The
+    /// search ends when it returns to `first_ip`, because every address is then full.
     pub(super) fn find_next_public_address(
         &self,
+        first_ip: IpAddr,
         taken: InnerAddress,
         free_port: u16,
     ) -> Option<InnerAddress> {
@@ -97,6 +113,6 @@ impl<'a> Turn<'a> {
         let addresses = policy.get_public_addresses(taken.ip);
         let next_index = addresses.partition_point(|&ip| ip <= taken.ip);
         let ip = *addresses.get(next_index).or(addresses.first())?;
-        (ip != taken.ip).then_some(InnerAddress { ip, ..taken })
+        (ip != first_ip).then_some(InnerAddress { ip, ..taken })
     }
 }

@@ -72,12 +72,13 @@ impl<'a> Turn<'a> {
                     .record_conflict(session.public_tuple.destination);
             }
             let taken = session.public_tuple.source;
+            let first = self.pick_public_address(session.opener_tuple, record.nonce)?;
             let address_count = self.snapshot.policy.get_public_addresses(taken.ip).len();
             let retry_limit = (MAX_CONFLICT_RETRIES + address_count).min(u8::MAX.into());
-            session.public_tuple.source = (self
-                .find_next_public_address(taken, rejection.free_port))
-            .filter(|_| usize::from(rejection.attempt) < retry_limit)
-            .ok_or(Failure::Refused(RefuseReason::PortsExhausted))?;
+            session.public_tuple.source =
+                (self.find_next_public_address(first.ip, taken, rejection.free_port))
+                    .filter(|_| usize::from(rejection.attempt) < retry_limit)
+                    .ok_or(Failure::Refused(RefuseReason::PortsExhausted))?;
             self.count_event(Event::ConflictRetried);
             return Ok(());
         }
