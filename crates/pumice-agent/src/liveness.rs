@@ -256,8 +256,14 @@ impl Liveness {
 
     /// The estimate rises fast and falls slowly, because an underestimate causes false alarms.
     fn update_round_trip_time(&mut self, elapsed: Duration) {
-        let sample = elapsed.as_micros().clamp(1, u128::from(u32::MAX / 4)) as u32;
         let estimate = self.round_trip_micros;
+        // A first sample may span an outage of the handshake. A path that is really slower than
+        // this limit raises the estimate through its resends.
+        let max_sample = match estimate {
+            0 => INITIAL_SILENCE_TIMEOUT.as_micros() / 2,
+            _ => u128::from(u32::MAX / 4),
+        };
+        let sample = elapsed.as_micros().clamp(1, max_sample) as u32;
         if self.is_sample_valid {
             self.round_trip_micros = match sample.checked_sub(estimate) {
                 _ if !self.is_round_trip_measured => sample,

@@ -177,6 +177,14 @@ impl View {
             Candidates::Preferred => others.map(|gateway| self.get_class(gateway)).min(),
             Candidates::All => Some(u8::MAX),
         };
+        // Leaving the only gateway that answers would waste a resend.
+        if candidates == Candidates::Preferred
+            && max_class == Some(2)
+            && self.list.find(current).is_some()
+            && !self.is_suspected(current)
+        {
+            return current;
+        }
         let mut keys: Vec<_> = self
             .list
             .iter()
