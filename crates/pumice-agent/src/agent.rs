@@ -338,6 +338,20 @@ impl Agent {
         }
     }
 
+    /// Reports that the application has closed the flow. Once its FIN is acknowledged, it waits at
+    /// most `user_timeout` for the peer's.
+    pub fn orphan_flow(&mut self, id: FlowId) {
+        if self.flows.get_by_id(id).is_some() {
+            self.flows[id.index].liveness.mark_orphan();
+            self.schedule_flow(id.index);
+        }
+    }
+
+    /// Whether the flow has sent something that its peer has not answered.
+    pub fn is_awaiting_answer(&self, id: FlowId) -> bool {
+        (self.flows.get_by_id(id)).is_some_and(|flow| flow.liveness.is_waiting())
+    }
+
     /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
     pub fn end_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
         self.set_ending(id, ending, now + LINGER);

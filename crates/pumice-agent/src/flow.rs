@@ -150,6 +150,9 @@ impl Flow {
     /// When the unanswered flow fails.
     #[inline]
     pub fn get_failure_deadline(&self, user_timeout: Duration) -> Instant {
+        if let Some(deadline) = self.liveness.get_orphan_deadline(user_timeout) {
+            return deadline;
+        }
         // A delayed SYN-ACK may establish the opener just before its connect times out, and it
         // then has a whole timeout for its final ACK.
         let factor = 1 + u32::from(matches!(self.phase, Phase::Accepting { .. }));

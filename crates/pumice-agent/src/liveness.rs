@@ -16,6 +16,17 @@ const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LONG_OUTAGE_RESEND_COUNT: u8 = 48;
 const LONG_OUTAGE_INTERVAL: Duration = Duration::from_secs(2);
 
+bitflags::bitflags! {
+    /// How far the close of a flow has come.
+    #[derive(Debug)]
+    struct Closing: u8 {
+        const FIN_SENT = 1;
+        const FIN_RECEIVED = 2;
+        /// The application has closed the flow, and so can no longer give up on it.
+        const ORPHAN = 4;
+    }
+}
+
 /// What a received segment says about the path.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Observation {
@@ -61,8 +72,7 @@ pub(crate) struct Liveness {
     /// Whether the next progress measures one round trip.
     is_sample_valid: bool,
     is_round_trip_measured: bool,
-    has_sent_fin: bool,
-    has_received_fin: bool,
+    closing: Closing,
     knowledge: SequenceKnowledge,
 }
 
@@ -83,8 +93,7 @@ impl Liveness {
             is_probing: false,
             is_sample_valid: false,
             is_round_trip_measured: false,
-            has_sent_fin: false,
-            has_received_fin: false,
+            closing: Closing::empty(),
             knowledge: SequenceKnowledge::Exact,
         }
     }
@@ -120,6 +129,17 @@ impl Liveness {
 
     pub fn is_waiting(&self) -> bool {
         self.is_probing || self.has_unacknowledged_content()
+    }
+
+    pub fn mark_orphan(&mut self) {
+        self.closing.insert(Closing::ORPHAN);
+    }
+
+    /// When an orphan whose FIN is acknowledged will have heard nothing for `duration`.
+    pub fn get_orphan_deadline(&self, duration: Duration) -> Option<Instant> {
+        (self.closing.contains(Closing::ORPHAN | Closing::FIN_SENT)
+            && !self.has_unacknowledged_content())
+        .then(|| self.last_receive_time + duration)
     }
 
     /// Whether `header` acknowledges everything sent.
@@ -170,7 +190,9 @@ impl Liveness {
         }
         self.last_acknowledgment = header.acknowledgment;
         self.last_window = header.window;
-        self.has_sent_fin |= header.flags.contains(TcpFlags::FIN);
+        if header.flags.contains(TcpFlags::FIN) {
+            self.closing.insert(Closing::FIN_SENT);
+        }
         let was_waiting = self.is_waiting();
         let end = header.get_end_sequence(length);
         if end.is_after(self.send_next) {
@@ -233,7 +255,9 @@ impl Liveness {
         };
 
         self.last_receive_time = now;
-        self.has_received_fin |= header.flags.contains(TcpFlags::FIN);
+        if header.flags.contains(TcpFlags::FIN) {
+            self.closing.insert(Closing::FIN_RECEIVED);
+        }
         self.duplicate_count = if is_duplicate {
             self.duplicate_count.wrapping_add(u8::from(
                 self.duplicate_count == 0 || idle_time >= SILENCE_MARGIN,
@@ -334,11 +358,13 @@ impl Liveness {
 
     /// The ACK with which the peer would complete the close, if only that is missing.
     pub fn build_last_ack_of_peer(&self) -> Option<SegmentHeader> {
-        (self.has_sent_fin && self.has_received_fin).then(|| SegmentHeader {
-            sequence: self.last_acknowledgment,
-            acknowledgment: self.send_next,
-            flags: TcpFlags::ACK,
-            ..SegmentHeader::default()
-        })
+        self.closing
+            .contains(Closing::FIN_SENT | Closing::FIN_RECEIVED)
+            .then(|| SegmentHeader {
+                sequence: self.last_acknowledgment,
+                acknowledgment: self.send_next,
+                flags: TcpFlags::ACK,
+                ..SegmentHeader::default()
+            })
     }
 }

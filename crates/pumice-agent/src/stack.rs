@@ -203,6 +203,11 @@ impl Stack {
         Some((id, self.agent.get_token(id)?))
     }
 
+    /// See [`Agent::is_awaiting_answer`].
+    pub fn is_awaiting_answer(&self, id: FlowId) -> bool {
+        self.agent.is_awaiting_answer(id)
+    }
+
     /// See [`Agent::set_token`]. Events that are already queued get the new token too.
     pub fn set_token(&mut self, id: FlowId, token: u64) {
         self.agent.set_token(id, token);

@@ -312,7 +312,7 @@ impl Plan {
     }
 
     /// Whether `flow` connects to the server or the service of `acceptor`.
-    pub(crate) fn is_destination(&self, acceptor: Target, flow: FlowId) -> bool {
+    pub fn is_destination(&self, acceptor: Target, flow: FlowId) -> bool {
         let is_outbound = self.schedule.get_class(flow).direction == Direction::Outbound;
         let destination = self.schedule.get_destination(flow);
         match acceptor.role {

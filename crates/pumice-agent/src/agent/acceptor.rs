@@ -80,7 +80,13 @@ impl Agent {
             if !matches!(self.flows[index].phase, Phase::Accepting { .. }) {
                 return Err(DropReason::Unexpected);
             }
-            self.flows[index].liveness.restart_wait(arrival.now);
+            let flow = &mut self.flows[index];
+            // The key of the first offer may have retired, and no gateway could verify its echo.
+            if flow.backup.key_id < Some(key_id) {
+                self.key_usages
+                    .store(&mut flow.backup, backup, Some(key_id));
+            }
+            flow.liveness.restart_wait(arrival.now);
             self.deliver_segment(arrival, index, &segment, None, deliver);
             return Ok(());
         }

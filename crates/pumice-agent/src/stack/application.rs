@@ -100,7 +100,7 @@ impl Stack {
     }
 
     /// Releases the handle. The written data and a FIN are still delivered, but unread or further
-    /// data from the peer resets the flow.
+    /// data from the peer resets the flow, and so does a peer that is silent for `user_timeout`.
     pub fn close(&mut self, now: Instant, id: FlowId) {
         let Ok((socket, _)) = self.get_socket(id) else {
             return;
@@ -113,6 +113,7 @@ impl Stack {
         }
         connection.shutdown();
         socket.is_released = true;
+        self.agent.orphan_flow(id);
     }
 
     /// Resets the flow, unless it has ended, and releases the handle.

@@ -158,7 +158,10 @@ impl Application<'_> {
         index: usize,
         outcome: Outcome,
     ) -> pumice_agent::FlowId {
-        let flow = self.flows.remove(index);
+        let mut flow = self.flows.remove(index);
+        // The acknowledgement of a FIN raises no event.
+        flow.first_unanswered
+            .take_if(|_| flow.is_shut_down && !stack.is_awaiting_answer(flow.handle));
         if let Some((id, queue)) = flow.id.zip(flow.exchanges.as_ref()) {
             self.records.extend(queue.iter().map(|exchange| {
                 Record::Exchange(flow.build_exchange_record((id, self.side), exchange, None))
