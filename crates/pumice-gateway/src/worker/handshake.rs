@@ -173,6 +173,14 @@ impl<'a> Turn<'a> {
         self.cache_session(session, FlowEventKind::Opened);
         let mut buffer = [0; MAX_SYN_LENGTH];
         let packet = write_syn(&mut buffer, session.opener_tuple.reverse(), option, &header);
+        // No report counts an outside acceptor's backups, so their key may be about to retire.
+        let (sealer, mut backup_buffer) = (&self.snapshot.policy.sealer, [0; MAX_BACKUP_LENGTH]);
+        let backup = match backup.parse() {
+            Ok(contents) if contents.key_id < sealer.sealing_key_id => {
+                sealer.seal(&record, &mut backup_buffer)
+            }
+            _ => backup,
+        };
         self.send_frame(
             &opener_route,
             &Frame::Accept {

@@ -122,8 +122,12 @@ impl<'a> Turn<'a> {
     }
 
     /// Waits briefly for the directory or the keys to change, and then gives up with `event`.
+    /// The last room in the table is left to recoveries that can proceed.
     pub(super) fn wait_briefly(&mut self, id: RecoveryId, event: Event) {
         let recoveries = &mut self.state.recoveries;
+        if recoveries.is_nearly_full() {
+            return self.give_up(id, event);
+        }
         match recoveries.set_phase(self.now, id, Phase::Blocked) {
             Some(recovery) if self.now - recovery.phase_started_at < BLOCKED_TIMEOUT => {
                 recoveries.set_timer(id, self.now + POLL_INTERVAL);
