@@ -1,14 +1,17 @@
 //! Deterministic simulation of whole clusters: the real gateway, agent and TCP on a virtual clock.
 //!
+//! - [`run_seed`] lets a seed pick the cluster, the load and the faults, and checks every promise.
 //! - [`TestCluster`] lets a test script each step, and drop, hold or inject chosen datagrams.
 //!
 //! Both are built on [`Cluster`]. `docs/testing.md` describes their use.
 
 mod cluster;
 mod scripted;
+mod seeded;
 mod trace;
 
 pub use cluster::{Cluster, Datagram, Gateway, Network, Process, ProcessId, Program};
 pub use pumice_check::{Micros, SECOND};
 pub use scripted::*;
+pub use seeded::{Marks, SeedResult, SweepResult, run_seed, run_seeds, trace_seed};
 pub use trace::describe_datagram;

@@ -10,6 +10,7 @@ mod gateway;
 mod init;
 mod lab;
 mod serve;
+mod sim;
 mod status;
 mod up;
 
@@ -40,6 +41,8 @@ pub enum Command {
     Demo(lab::RunOutputs),
     /// Rehearse failures on real processes
     Lab(lab::Arguments),
+    /// Check the promises on simulated clusters with random faults
+    Sim(sim::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -58,6 +61,7 @@ impl Command {
             Self::Config(command) => config::run(command),
             Self::Demo(outputs) => lab::run_demo(outputs),
             Self::Lab(arguments) => lab::run(arguments),
+            Self::Sim(arguments) => sim::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -3,4 +3,5 @@
 mod failure_cases;
 mod fixtures;
 mod harness;
+mod seeds;
 mod steering;

@@ -1,0 +1,146 @@
+//! The endpoints of a seeded run, which are the lab's hosts.
+
+use std::net::SocketAddr;
+
+use pumice_agent::Stack;
+use pumice_check::{Endpoint, Micros, Outcome, Record, Role, Target};
+use pumice_gateway::issue_credential;
+use pumice_wire::{Instant, SessionId};
+use pumice_workload::{Host, HostId};
+
+use super::addresses::get_socket_address;
+use super::run::Run;
+use super::script::MILLISECOND;
+use crate::{Datagram, Process, ProcessId, Program};
+
+const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
+
+pub struct LoadEndpoint<'a> {
+    pub host: Host<'a>,
+    pub address: SocketAddr,
+}
+
+impl Process for LoadEndpoint<'_> {
+    fn run_turn(&mut self, now: Instant, inbox: &[Datagram], outbox: &mut Vec<Datagram>) {
+        for datagram in inbox {
+            self.host
+                .handle_datagram(now, datagram.source, &datagram.bytes);
+        }
+        if self
+            .host
+            .get_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
+            self.host.handle_timeout(now);
+        }
+        self.host.flush(now, |transmits| {
+            outbox.extend(
+                transmits.map(|transmit| {
+                    Datagram::new(self.address, transmit.destination, transmit.bytes)
+                }),
+            );
+        });
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        self.host.get_deadline()
+    }
+}
+
+impl Run<'_> {
+    pub fn start_hosts(
+        &mut self,
+        target: Target,
+        generation: u32,
+    ) -> Vec<(ProcessId, Option<HostId>)> {
+        let endpoint = Endpoint { target, generation };
+        (0..self.plan.get_profile_count(target.role))
+            .map(|profile| HostId { endpoint, profile })
+            .map(|id| (self.start_host(id), Some(id)))
+            .collect()
+    }
+
+    fn start_host(&mut self, id: HostId) -> ProcessId {
+        let (plan, tuning, time) = (self.plan, &self.script.tuning, self.cluster.now());
+        let credential = (plan.get_claims(id.endpoint))
+            .map(|claims| issue_credential(&self.settings.keys.cluster_secret, claims));
+        let mut config = plan.get_agent_config(id, credential, time);
+        config.keepalive_interval = tuning.keepalive_interval;
+        let mut tcp_config = pumice_tcp::Config::default();
+        if let Some(bytes) = tuning.tcp_buffer_bytes {
+            (
+                tcp_config.send_buffer_bytes,
+                tcp_config.receive_buffer_bytes,
+            ) = (bytes, bytes);
+        }
+        let offset = self
+            .instances
+            .entry(id.endpoint.target)
+            .or_default()
+            .wall_clock_offset_millis;
+        let wall_clock_millis =
+            (WALL_CLOCK_ORIGIN_MILLIS + time / MILLISECOND).saturating_add_signed(offset);
+        let clock = self.draw_clock();
+        let stack = Stack::new(
+            config,
+            tcp_config,
+            self.generator.draw_seed(),
+            wall_clock_millis,
+            clock,
+        );
+        let mut host = Host::with_stack((plan, self.tally), id, stack, clock);
+        host.start_load(Instant::from_micros(clock.as_micros() - time));
+        let address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
+        self.cluster.spawn(
+            Program::Endpoint(LoadEndpoint { host, address }.into()),
+            &[address],
+            clock,
+        )
+    }
+
+    /// Makes the hosts of `target` leave, and returns how long they keep running.
+    pub fn drain_hosts(&mut self, target: Target) -> Micros {
+        for id in self.iter_processes(target) {
+            self.finish_host(id, Outcome::Died);
+            self.cluster
+                .update_endpoint(id, |endpoint, now| endpoint.host.leave(now));
+        }
+        100 * MILLISECOND + 2 * (self.script.tuning.latency + self.script.tuning.batch_delay)
+    }
+
+    /// Collects the records and notices of a host, with `outcome` for the flows that it still has.
+    /// If that is [`Outcome::Open`], it then closes those flows.
+    pub fn finish_host(&mut self, id: ProcessId, outcome: Outcome) {
+        self.cluster
+            .update_endpoint(id, |LoadEndpoint { host, .. }, now| {
+                let mut open_sessions = Vec::new();
+                host.finish(now, outcome, |record| {
+                    if let Record::End(end) = record
+                        && end.outcome == Outcome::Open
+                    {
+                        open_sessions.push(SessionId(end.session));
+                    }
+                    self.history.push(record);
+                });
+                for notice in host.drain_notices() {
+                    if let Some(fault) = self.faults.get_mut(&notice.event) {
+                        fault.finished_at = fault.finished_at.max(notice.at);
+                    }
+                }
+                let stack = host.get_stack_mut();
+                for session_id in open_sessions {
+                    if let Some((flow, _)) = stack.find_flow(session_id) {
+                        stack.close(now, flow);
+                    }
+                }
+            });
+    }
+
+    pub fn list_hosts(&self) -> Vec<(ProcessId, HostId)> {
+        let instances = self.instances.range(Target::new(Role::Backend, 0)..);
+        let processes = instances.flat_map(|(_, instance)| &instance.processes);
+        processes
+            .filter_map(|&(id, host)| Some((id, host?)))
+            .collect()
+    }
+}

@@ -1,0 +1,196 @@
+//! The gateways of a seeded run, and what SWIM and an operator do to them.
+
+use std::time::Duration;
+
+use pumice_check::{Action, Micros, Operation, Role, SECOND, Target};
+use pumice_gateway::{EndpointState, GatewayConfig, Secret, Worker};
+use pumice_wire::{Instant, KeyId};
+
+use super::run::{Run, Task};
+use super::script::MILLISECOND;
+use crate::{Gateway, ProcessId, Program};
+
+impl Run<'_> {
+    pub fn start_gateway(&mut self, index: u32) -> ProcessId {
+        let (cluster, tuning) = (&self.script.scenario.cluster, &self.script.tuning);
+        let addresses = self.plan.options.gateways[&index];
+        let defaults = GatewayConfig::new(addresses.data, addresses.control);
+        let config = GatewayConfig {
+            worker_count: cluster.workers as u8,
+            heartbeat_period: Duration::from_micros(tuning.heartbeat_period),
+            cache_capacity: cluster
+                .cache_capacity
+                .map_or(defaults.cache_capacity, |count| count as usize),
+            cache_idle_timeout: cluster
+                .cache_idle_timeout
+                .map_or(defaults.cache_idle_timeout, Duration::from),
+            max_recovery_count: tuning
+                .max_recovery_count
+                .unwrap_or(defaults.max_recovery_count),
+            max_held_bytes: tuning.max_held_bytes.unwrap_or(defaults.max_held_bytes),
+            expects_peers: self.plan.options.gateways.len() > 1,
+            ..defaults
+        };
+        let clock = self.draw_clock();
+        let gateway = Gateway::new(
+            config,
+            self.settings.clone(),
+            self.generator.draw_seed(),
+            clock,
+        )
+        .expect("generated settings are valid");
+        self.schedule_task(
+            self.cluster.now() + 2 * tuning.latency,
+            Task::SetPeers(index),
+        );
+        self.cluster.spawn(
+            Program::Gateway(gateway.into()),
+            &[addresses.data, addresses.control],
+            clock,
+        )
+    }
+
+    /// Starts a drain, and returns the time after which the gateway exits.
+    pub fn drain_gateway(&mut self, index: u32) -> Micros {
+        self.update_gateway(index, |gateway, now| gateway.controller.start_drain(now));
+        self.generator.draw_scale(50 * MILLISECOND..=2 * SECOND)
+    }
+
+    pub fn update_gateway(&mut self, index: u32, update: impl FnOnce(&mut Gateway, Instant)) {
+        if let Some(id) = self
+            .iter_processes(Target::new(Role::Gateway, index))
+            .next()
+        {
+            self.cluster.update_gateway(id, update);
+        }
+    }
+
+    pub fn update_workers(&mut self, index: u32, update: impl FnMut(&mut Worker)) {
+        self.update_gateway(index, |gateway, _| {
+            gateway.workers.iter_mut().for_each(update)
+        });
+    }
+
+    /// Yields the index, the process and the state of each running gateway.
+    pub fn iter_gateways(&self) -> impl Iterator<Item = (u32, ProcessId, &Gateway)> {
+        let instances = self.instances.range(..Target::new(Role::Backend, 0));
+        instances.filter_map(|(target, instance)| {
+            let id = instance.processes.first()?.0;
+            Some((target.index, id, self.cluster.get_gateway(id)?))
+        })
+    }
+
+    /// Schedules a task for each running gateway, each after its own delay of up to `lag`.
+    fn schedule_everywhere(&mut self, lag: Micros, create_task: fn(u32) -> Task) {
+        let indices: Vec<_> = self.iter_gateways().map(|(index, ..)| index).collect();
+        for index in indices {
+            let at = self.cluster.now() + self.generator.draw_number(0..=lag);
+            self.schedule_task(at, create_task(index));
+        }
+    }
+
+    pub fn schedule_membership_updates(&mut self) {
+        self.schedule_everywhere(self.script.tuning.membership_delay, Task::SetPeers);
+    }
+
+    pub fn set_peers(&mut self, index: u32) {
+        let is_isolated = |index| self.instances[&Target::new(Role::Gateway, index)].is_isolated;
+        let peers: Vec<_> = (self.iter_gateways())
+            .filter(|&(peer, id, _)| {
+                !is_isolated(index) && !is_isolated(peer) && !self.cluster.is_paused(id)
+            })
+            .map(|(.., gateway)| gateway.controller.get_info())
+            .collect();
+        self.update_gateway(index, |gateway, now| {
+            gateway.controller.set_peers(now, peers)
+        });
+    }
+
+    pub fn reload_settings(&mut self, index: u32) {
+        let settings = self.settings.clone();
+        self.update_gateway(index, |gateway, now| {
+            (gateway.controller.replace_settings(now, settings))
+                .expect("generated settings are valid");
+        });
+    }
+
+    pub fn revoke_replaced_identities(&mut self) {
+        for (&event, fault) in &self.faults {
+            if let Operation::Process {
+                action: Action::Replace,
+                target,
+            } = fault.operation
+            {
+                let earlier_lives = (self.plan.timeline.get_lives(target).iter())
+                    .take_while(|life| life.start_event != Some(event));
+                let identifiers = earlier_lives
+                    .map(|life| life.endpoint_id)
+                    .filter(|id| id.is_inside());
+                self.settings.revoked_endpoints.extend(identifiers);
+            }
+        }
+        self.schedule_everywhere(SECOND, Task::Reload);
+    }
+
+    /// The first phase of a rotation.
+    pub fn add_key(&mut self, lag: Micros, is_hurried: bool) {
+        let keys = &mut self.settings.keys.sealing_keys;
+        let key_id = KeyId(keys.keys().max().map_or(1, |newest| newest.0 + 1));
+        keys.insert(key_id, Secret(self.generator.draw_seed()));
+        self.schedule_everywhere(lag, Task::Reload);
+        let delay = if is_hurried { 0 } else { lag + 1 };
+        self.schedule_task(self.cluster.now() + delay, Task::Seal { key_id, lag });
+    }
+
+    pub fn start_sealing(&mut self, key_id: KeyId, lag: Micros) {
+        self.settings.keys.sealing_key_id = key_id;
+        self.schedule_everywhere(lag, Task::Reload);
+        // A `Syn` that the old key sealed may still be in the network, and no report counts it.
+        let at = self.cluster.now() + lag + self.script.get_max_delay();
+        self.schedule_task(
+            at,
+            Task::Retire {
+                key_id,
+                was_unused: false,
+            },
+        );
+    }
+
+    /// Two polls one lease apart prove that each report was made after the last old seal.
+    pub fn poll_retirement(&mut self, key_id: KeyId, was_unused: bool) {
+        let inside_count = (self.list_hosts().iter())
+            .filter(|(_, host)| matches!(host.endpoint.target.role, Role::Backend | Role::Client))
+            .count();
+        let is_unused = self
+            .iter_gateways()
+            .any(|(_, id, Gateway { controller, .. })| {
+                let endpoints = controller.iter_endpoints(self.cluster.read_clock(id));
+                let states: Vec<_> = endpoints.map(|endpoint| endpoint.state).collect();
+                !states.contains(&EndpointState::Lapsed)
+                    && states
+                        .iter()
+                        .filter(|&&state| state == EndpointState::Leased)
+                        .count()
+                        == inside_count
+                    && controller
+                        .get_key_usage()
+                        .range(..key_id)
+                        .all(|(_, &count)| count == 0)
+            });
+        if is_unused && was_unused {
+            self.settings
+                .keys
+                .sealing_keys
+                .retain(|&id, _| id >= key_id);
+            self.retired_key_count += 1;
+            return self.schedule_everywhere(SECOND, Task::Reload);
+        }
+        if self.cluster.now() < self.plan.get_time_limit() {
+            let task = Task::Retire {
+                key_id,
+                was_unused: is_unused,
+            };
+            self.schedule_task(self.cluster.now() + self.history.log.lease, task);
+        }
+    }
+}

@@ -1,0 +1,349 @@
+//! Executes a [`Script`]: starts the processes, applies each event and step, and keeps the log.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use pumice_check::{
+    Action, Fault, History, Micros, NEVER, Operation, Role, RunLog, Schedule, Target,
+};
+use pumice_gateway::{ClusterKeys, Counters, OutsideRoute, Service, Settings};
+use pumice_wire::{Instant, KeyId, ServiceId};
+use pumice_workload::{GatewayAddresses, HostId, MemoryTally, Plan, PlanOptions};
+
+use super::addresses::{CONTROL_PORT, DATA_PORT, get_host_address, get_socket_address};
+use super::endpoints::LoadEndpoint;
+use super::network::{Disturbance, Effect, FaultyNetwork, Scope};
+use super::script::{Generator, Script, Step};
+use crate::{Cluster, ProcessId};
+
+/// Something that the driver does at a set time.
+#[derive(Clone, Copy, Debug)]
+pub enum Task {
+    /// The index into the schedule's events.
+    Event(usize),
+    Step(Step),
+    /// A target that has drained exits, unless a restart has ended that life.
+    Exit {
+        target: Target,
+        event: usize,
+    },
+    /// The gateway with this index learns the current members.
+    SetPeers(u32),
+    /// It reloads the current settings.
+    Reload(u32),
+    /// Every gateway can open this key, so it starts sealing.
+    Seal {
+        key_id: KeyId,
+        lag: Micros,
+    },
+    /// The keys below this one retire if they were unused at the last poll and still are.
+    Retire {
+        key_id: KeyId,
+        was_unused: bool,
+    },
+}
+
+/// The processes of the current life of a target.
+#[derive(Default)]
+pub struct Instance {
+    /// A gateway has one; an endpoint has one for each link profile.
+    pub processes: Vec<(ProcessId, Option<HostId>)>,
+    /// The event that is draining it.
+    pub drain_event: Option<usize>,
+    pub is_isolated: bool,
+    pub wall_clock_offset_millis: i64,
+}
+
+pub struct Run<'a> {
+    pub script: &'a Script,
+    pub plan: &'a Plan,
+    pub tally: &'a MemoryTally,
+    pub cluster: Cluster<LoadEndpoint<'a>, FaultyNetwork>,
+    pub generator: Generator,
+    /// What a gateway reads when it starts or reloads.
+    pub settings: Settings,
+    pub instances: BTreeMap<Target, Instance>,
+    pub history: History,
+    /// By event index.
+    pub faults: BTreeMap<usize, Fault>,
+    /// Of the gateways that have exited.
+    pub counters: Counters,
+    pub retired_key_count: u64,
+    agenda: BTreeMap<(Micros, u64), Task>,
+    task_count: u64,
+}
+
+/// Derives the workload's plan from `script`.
+pub fn create_plan(script: &Script) -> Plan {
+    let schedule = Schedule::new(script.scenario.clone()).expect("generated scenarios are valid");
+    let is_ipv6 = script.tuning.is_underlay_ipv6;
+    let added_count = (script.scenario.events.iter())
+        .filter(|event| event.action == Action::Add)
+        .count();
+    let gateways = (0..script.scenario.cluster.gateways + added_count as u32).map(|index| {
+        let host = get_host_address(Target::new(Role::Gateway, index), is_ipv6);
+        let [data, control] = [DATA_PORT, CONTROL_PORT].map(|port| SocketAddr::new(host, port));
+        (index, GatewayAddresses { data, control })
+    });
+    let anycast = get_host_address(Target::new(Role::Gateway, u16::MAX.into()), is_ipv6);
+    let options = PlanOptions {
+        gateways: gateways.collect(),
+        anycast: SocketAddr::new(anycast, DATA_PORT),
+        device_shard_count: 1,
+        sweep_rate: 1000,
+    };
+    Plan::new(schedule, options)
+}
+
+fn create_settings(script: &Script, plan: &Plan, keys: ClusterKeys) -> Settings {
+    let services = plan.iter_services().map(|(name, address)| Service {
+        service_id: ServiceId::from_name(&name),
+        address,
+    });
+    let routes = plan
+        .iter_server_routes()
+        .map(|(address, socket)| OutsideRoute {
+            prefix: address.into(),
+            underlay: get_socket_address(socket, script.tuning.is_underlay_ipv6),
+        });
+    Settings {
+        services: services.collect(),
+        public_addresses: plan.iter_public_addresses().collect(),
+        public_ports: script.scenario.cluster.public_ports.0.clone(),
+        routes: routes.collect(),
+        ..Settings::new(keys)
+    }
+}
+
+/// Hosts apply `isolate` to their own traffic. These cut an isolated gateway off from its peers.
+fn list_gateway_isolations(plan: &Plan) -> Vec<Disturbance> {
+    let hosts: Vec<_> = plan
+        .options
+        .gateways
+        .values()
+        .map(|gateway| gateway.data.ip())
+        .collect();
+    let mut disturbances = Vec::new();
+    for (index, &host) in (0..).zip(&hosts) {
+        for span in plan
+            .timeline
+            .get_isolations(Target::new(Role::Gateway, index))
+        {
+            for (sources, destinations) in
+                [(vec![host], hosts.clone()), (hosts.clone(), vec![host])]
+            {
+                disturbances.push(Disturbance {
+                    span: span.clone(),
+                    scope: Scope::Links {
+                        sources,
+                        destinations,
+                    },
+                    effect: Effect::Drop,
+                    probability: 1.0,
+                });
+            }
+        }
+    }
+    disturbances
+}
+
+impl<'a> Run<'a> {
+    /// Starts the initial processes, all cold and at time 0.
+    pub fn new(
+        script: &'a Script,
+        plan: &'a Plan,
+        tally: &'a MemoryTally,
+        is_tracing: bool,
+    ) -> Self {
+        let (seed, tuning) = (script.scenario.seed, &script.tuning);
+        let mut generator = Generator::new(seed, 1);
+        let disturbances = [script.disturbances.clone(), list_gateway_isolations(plan)].concat();
+        let lease = 3 * tuning.heartbeat_period;
+        let mut cluster = Cluster::new(FaultyNetwork::new(
+            seed,
+            tuning.latency,
+            disturbances,
+            lease,
+        ));
+        (cluster.batch_delay, cluster.is_tracing) = (tuning.batch_delay, is_tracing);
+        let mut run = Self {
+            script,
+            plan,
+            tally,
+            cluster,
+            settings: create_settings(script, plan, ClusterKeys::from_seed(generator.draw_seed())),
+            generator,
+            instances: BTreeMap::new(),
+            history: History::new(RunLog {
+                lease,
+                ..RunLog::new(script.scenario.clone())
+            }),
+            faults: BTreeMap::new(),
+            counters: Counters::default(),
+            retired_key_count: 0,
+            agenda: BTreeMap::new(),
+            task_count: 0,
+        };
+        for target in plan.timeline.iter_targets() {
+            if plan.timeline.get_lives(target)[0].start_event.is_none() {
+                run.start_life(target, 0);
+            }
+        }
+        run.start_life(Target::new(Role::Device, 0), 0);
+        for (index, event) in plan.schedule.events().iter().enumerate() {
+            run.schedule_task(event.at, Task::Event(index));
+        }
+        for &(at, step) in &script.steps {
+            run.schedule_task(at, Task::Step(step));
+        }
+        run
+    }
+
+    pub fn schedule_task(&mut self, at: Micros, task: Task) {
+        self.task_count += 1;
+        self.agenda.insert((at, self.task_count), task);
+    }
+
+    /// Runs the cluster and the tasks up to `time`.
+    pub fn run_to(&mut self, time: Micros) {
+        while let Some(entry) = self
+            .agenda
+            .first_entry()
+            .filter(|entry| entry.key().0 <= time)
+        {
+            let ((at, _), task) = entry.remove_entry();
+            self.cluster.run_to(at);
+            self.run_task(task, time);
+        }
+        self.cluster.run_to(time);
+    }
+
+    /// A monotonic clock has another origin in each process, and may have started just now.
+    pub fn draw_clock(&mut self) -> Instant {
+        Instant::from_micros(self.cluster.now() + self.generator.draw_scale(1..=1 << 44))
+    }
+
+    pub fn iter_processes(&self, target: Target) -> impl Iterator<Item = ProcessId> + use<> {
+        let processes = self
+            .instances
+            .get(&target)
+            .map(|instance| instance.processes.clone());
+        processes.into_iter().flatten().map(|(id, _)| id)
+    }
+
+    fn run_task(&mut self, task: Task, limit: Micros) {
+        if !matches!(task, Task::Event(_)) {
+            self.cluster.trace(format_args!("== {task:?}"));
+        }
+        match task {
+            Task::Event(index) => self.apply_event(index),
+            Task::Exit { target, event } => {
+                if self.instances[&target].drain_event == Some(event) {
+                    self.stop_life(target);
+                }
+            }
+            Task::SetPeers(index) => self.set_peers(index),
+            Task::Reload(index) => self.reload_settings(index),
+            Task::Seal { key_id, lag } => self.start_sealing(key_id, lag),
+            Task::Retire { key_id, was_unused } => self.poll_retirement(key_id, was_unused),
+            Task::Step(Step::SkipTo(time)) => self.cluster.skip_to(time.min(limit)),
+            Task::Step(Step::ClearCache(index)) => {
+                self.update_workers(index, |worker| worker.clear_cache())
+            }
+            Task::Step(Step::SetOverloaded(index, is_overloaded)) => {
+                self.update_workers(index, |worker| worker.set_overloaded(is_overloaded));
+            }
+            Task::Step(Step::ForgetPeers(index)) => {
+                self.update_gateway(index, |gateway, now| gateway.controller.set_peers(now, []));
+            }
+            Task::Step(Step::UpdateMembership) => self.schedule_membership_updates(),
+            Task::Step(Step::StepWallClock(target, millis)) => {
+                self.instances
+                    .entry(target)
+                    .or_default()
+                    .wall_clock_offset_millis += millis;
+            }
+            Task::Step(Step::RevokeReplaced) => self.revoke_replaced_identities(),
+            Task::Step(Step::RotateKey { lag, is_hurried }) => self.add_key(lag, is_hurried),
+        }
+    }
+
+    fn apply_event(&mut self, index: usize) {
+        let (now, operation) = (
+            self.cluster.now(),
+            &self.plan.schedule.events()[index].operation,
+        );
+        self.cluster.trace(format_args!("== {operation:?}"));
+        let mut fault = Fault {
+            operation: operation.clone(),
+            started_at: now,
+            finished_at: now,
+        };
+        if let Operation::Process { action, target } = *operation {
+            match action {
+                Action::Pause | Action::Resume => {
+                    for id in self.iter_processes(target) {
+                        self.cluster.set_paused(id, action == Action::Pause);
+                    }
+                }
+                Action::Isolate | Action::Heal => {
+                    self.instances.entry(target).or_default().is_isolated =
+                        action == Action::Isolate;
+                }
+                Action::Drain => {
+                    fault.finished_at = NEVER;
+                    self.start_drain(target, index);
+                }
+                _ => self.stop_life(target),
+            }
+            let lives = self.plan.timeline.get_lives(target);
+            if let Some(life) = lives.iter().find(|life| life.start_event == Some(index)) {
+                self.start_life(target, life.endpoint.generation);
+            }
+            if target.role == Role::Gateway {
+                self.schedule_membership_updates();
+            }
+        }
+        self.faults.insert(index, fault);
+    }
+
+    fn start_life(&mut self, target: Target, generation: u32) {
+        let processes = match target.role {
+            Role::Gateway => vec![(self.start_gateway(target.index), None)],
+            _ => self.start_hosts(target, generation),
+        };
+        self.instances.entry(target).or_default().processes = processes;
+    }
+
+    fn start_drain(&mut self, target: Target, event: usize) {
+        let drain_time = match target.role {
+            Role::Gateway => self.drain_gateway(target.index),
+            _ => self.drain_hosts(target),
+        };
+        self.instances.entry(target).or_default().drain_event = Some(event);
+        self.schedule_task(
+            self.cluster.now() + drain_time,
+            Task::Exit { target, event },
+        );
+    }
+
+    fn stop_life(&mut self, target: Target) {
+        for id in self.iter_processes(target) {
+            self.finish_host(id, pumice_check::Outcome::Died);
+            if let Some(gateway) = self.cluster.get_gateway(id) {
+                self.counters += &gateway.sum_counters();
+            }
+            self.cluster.kill(id);
+        }
+        let instance = self.instances.entry(target).or_default();
+        instance.processes.clear();
+        if let Some(fault) = instance
+            .drain_event
+            .take()
+            .and_then(|event| self.faults.get_mut(&event))
+        {
+            fault.finished_at = self.cluster.now();
+            self.schedule_membership_updates();
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! Everything that a seed decides before the run: the topology, the load and the limits.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use pumice_check::{
+    Cluster, Direction, FlowClass, Initiator, Micros, SECOND, Scenario, Steering, Target,
+};
+use pumice_config::{ConfigDuration, PortRange};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::faults::add_faults;
+use super::network::{Disturbance, Effect};
+
+pub const MILLISECOND: Micros = 1000;
+const DAY: Micros = 86_400 * SECOND;
+
+/// A fault that scenario files cannot express.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// The gateway with this index loses its session cache.
+    ClearCache(u32),
+    /// It starts or stops refusing new connections.
+    SetOverloaded(u32, bool),
+    /// Its membership protocol wrongly declares every peer dead.
+    ForgetPeers(u32),
+    /// Each gateway's membership becomes correct.
+    UpdateMembership,
+    /// The endpoint's wall clock steps by this many milliseconds.
+    StepWallClock(Target, i64),
+    /// The identities that `replace` has ended are revoked.
+    RevokeReplaced,
+    /// A key rotation starts, and each gateway takes each phase up to `lag` later. A hurried
+    /// operator seals without waiting, so that some gateways meet a key that they do not know yet.
+    RotateKey { lag: Micros, is_hurried: bool },
+    /// The clock skips to this time, through a silence in which no flow has anything to send.
+    SkipTo(Micros),
+}
+
+/// Settings that scenario files cannot express.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Tuning {
+    pub is_underlay_ipv6: bool,
+    pub latency: Micros,
+    pub batch_delay: Micros,
+    pub heartbeat_period: Micros,
+    /// How long the membership protocol takes to notice a change.
+    pub membership_delay: Micros,
+    pub max_recovery_count: Option<usize>,
+    pub max_held_bytes: Option<usize>,
+    pub tcp_buffer_bytes: Option<u32>,
+    pub keepalive_interval: Duration,
+}
+
+/// The whole input of one run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Script {
+    /// What the lab could run too.
+    pub scenario: Scenario,
+    pub tuning: Tuning,
+    pub disturbances: Vec<Disturbance>,
+    pub steps: Vec<(Micros, Step)>,
+}
+
+/// The source of a seed's choices.
+pub struct Generator(ChaCha8Rng);
+
+impl Generator {
+    /// `stream` separates the users of one seed.
+    pub fn new(seed: u64, stream: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        random.set_stream(stream);
+        Self(random)
+    }
+
+    pub fn draw_flag(&mut self, probability: f64) -> bool {
+        self.0.random_bool(probability)
+    }
+
+    pub fn draw_number(&mut self, range: RangeInclusive<u64>) -> u64 {
+        self.0.random_range(range)
+    }
+
+    pub fn draw_count(&mut self, range: RangeInclusive<u32>) -> u32 {
+        self.0.random_range(range)
+    }
+
+    /// Draws from a log-uniform distribution, so that each order of magnitude is equally likely.
+    pub fn draw_scale(&mut self, range: RangeInclusive<u64>) -> u64 {
+        let (low, high) = range.into_inner();
+        let limit = 2 << self.draw_count(low.ilog2()..=high.ilog2());
+        self.draw_number(low.max(limit / 2)..=high.min(limit))
+    }
+
+    pub fn draw_item<T: Copy>(&mut self, items: &[T]) -> T {
+        *items.choose(&mut self.0).expect("items is not empty")
+    }
+
+    pub fn draw_seed(&mut self) -> [u8; 32] {
+        self.0.random()
+    }
+
+    fn draw_option<T>(&mut self, probability: f64, draw: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        self.draw_flag(probability).then(|| draw(self))
+    }
+}
+
+pub fn to_duration(micros: Micros) -> ConfigDuration {
+    Duration::from_micros(micros).into()
+}
+
+impl Script {
+    /// Derives the script of `seed`.
+    pub fn generate(seed: u64) -> Self {
+        let generator = &mut Generator::new(seed, 0);
+        let fault_span = generator.draw_number(2 * SECOND..=8 * SECOND);
+        let has_silence = generator.draw_flag(0.1);
+        // The promises assume that a path returns within `user_timeout`. Every fault ends within
+        // `fault_span`, and a retransmission timer that doubles may then wait as long again.
+        let user_timeout = 2 * fault_span + generator.draw_number(4 * SECOND..=8 * SECOND);
+        let mut scenario = Scenario {
+            seed,
+            cluster: draw_cluster(generator, user_timeout),
+            ..Scenario::default()
+        };
+        scenario.network.outside.shared_hosts = Some(generator.draw_flag(0.3));
+        for index in 0..generator.draw_count(1..=3) {
+            let class = draw_class(generator, &scenario.cluster, index, fault_span, has_silence);
+            scenario.flows.push(class);
+        }
+        let mut script = Self {
+            scenario,
+            tuning: draw_tuning(generator, has_silence),
+            disturbances: Vec::new(),
+            steps: Vec::new(),
+        };
+        let mut windows = vec![100 * MILLISECOND..fault_span];
+        if has_silence {
+            let resume_at = generator.draw_number(DAY / 8..=30 * DAY);
+            script.steps.push((
+                fault_span + 2 * user_timeout + 5 * SECOND,
+                Step::SkipTo(resume_at),
+            ));
+            windows.push(resume_at..resume_at + fault_span);
+        }
+        let end = windows[windows.len() - 1].end;
+        script.scenario.duration =
+            to_duration(end + generator.draw_scale(MILLISECOND..=4 * SECOND));
+        add_faults(&mut script, generator, &windows);
+        script.steps.sort_by_key(|step| step.0);
+        script
+    }
+
+    /// The longest extra delay that the network can give a datagram.
+    pub fn get_max_delay(&self) -> Micros {
+        let delays = self
+            .disturbances
+            .iter()
+            .map(|disturbance| match disturbance.effect {
+                Effect::Delay(limit) | Effect::Duplicate(limit) => limit,
+                Effect::Drop => 0,
+            });
+        delays.max().unwrap_or(0)
+    }
+
+    /// The highest probability with which the network drops a datagram.
+    pub fn get_max_loss(&self) -> Option<f64> {
+        let drops = self
+            .disturbances
+            .iter()
+            .filter(|disturbance| disturbance.effect == Effect::Drop);
+        drops
+            .map(|disturbance| disturbance.probability)
+            .reduce(f64::max)
+    }
+
+    /// Prints what the trace does not show as it happens.
+    pub fn print(&self) {
+        println!(
+            "{:?}\n{:?}\n{:?}",
+            self.scenario.cluster, self.scenario.network.outside, self.tuning
+        );
+        self.scenario
+            .flows
+            .iter()
+            .for_each(|class| println!("{class:?}"));
+        self.disturbances
+            .iter()
+            .for_each(|disturbance| println!("{disturbance:?}"));
+    }
+}
+
+fn draw_cluster(generator: &mut Generator, user_timeout: Micros) -> Cluster {
+    let backends = generator.draw_count(1..=3);
+    let port_count = generator.draw_item(&[2, 4, 16, 60_000]);
+    Cluster {
+        gateways: generator.draw_item(&[1, 2, 2, 3, 3, 4]),
+        workers: generator.draw_item(&[1, 1, 2, 3]),
+        steering: generator.draw_item(&[
+            Steering::Endpoint,
+            Steering::Endpoint,
+            Steering::Ecmp,
+            Steering::EcmpModulo,
+        ]),
+        detection_delay: to_duration(generator.draw_scale(10 * MILLISECOND..=SECOND)),
+        backends,
+        services: generator.draw_count(1..=backends.min(2)),
+        clients: generator.draw_count(0..=2),
+        servers: generator.draw_count(1..=2),
+        ipv6: generator.draw_flag(0.3),
+        public_addresses: generator.draw_count(1..=2),
+        public_ports: PortRange(2000..=2000 + port_count - 1),
+        cache_idle_timeout: Some(to_duration(
+            generator.draw_scale(100 * MILLISECOND..=20 * SECOND),
+        )),
+        cache_capacity: Some(generator.draw_item(&[1, 4, 1000, 1000])),
+        user_timeout: Some(to_duration(user_timeout)),
+        ..Cluster::default()
+    }
+}
+
+fn draw_class(
+    generator: &mut Generator,
+    cluster: &Cluster,
+    index: u32,
+    fault_span: Micros,
+    has_silence: bool,
+) -> FlowClass {
+    let direction = match cluster.clients {
+        0 => Direction::Inbound,
+        _ => generator.draw_item(&[Direction::Inbound, Direction::Outbound, Direction::Internal]),
+    };
+    let mut class = FlowClass::new(format!("class{index}"), direction);
+    let start = generator.draw_scale(20 * MILLISECOND..=fault_span / 2);
+    let stop = generator.draw_number(start + MILLISECOND..=fault_span);
+    (class.start, class.stop) = (to_duration(start), Some(to_duration(stop)));
+    let is_bulk = generator.draw_flag(0.1);
+    let flow_count = generator.draw_number(1..=if is_bulk { 2 } else { 8 });
+    if generator.draw_flag(0.3) {
+        class.rate = Some(2.0 * flow_count as f64 * 1e6 / (stop - start) as f64);
+    } else {
+        class.count = Some(flow_count);
+        let interval = generator.draw_option(0.5, |generator| {
+            generator.draw_scale(300 * MILLISECOND..=3 * SECOND)
+        });
+        class.interval = interval.filter(|_| !has_silence).map(to_duration);
+    }
+    let sizes = if is_bulk { 1000..=40_000 } else { 1..=3000 };
+    class.request_bytes = generator.draw_scale(sizes.clone());
+    class.response_bytes = generator.draw_scale(sizes);
+    class.think_time =
+        to_duration(generator.draw_item(&[0, 0, 0, 30 * MILLISECOND, 700 * MILLISECOND]));
+    class.initiator =
+        generator.draw_item(&[Initiator::Opener, Initiator::Acceptor, Initiator::Alternate]);
+    class.allow_refused = true;
+    class
+}
+
+fn draw_tuning(generator: &mut Generator, has_silence: bool) -> Tuning {
+    let keepalive_seconds = match has_silence {
+        true => generator.draw_item(&[7200, 100 * 86_400]),
+        false => generator.draw_item(&[2, 7200, 7200, 7200]),
+    };
+    Tuning {
+        is_underlay_ipv6: generator.draw_flag(0.3),
+        latency: generator.draw_scale(20..=25 * MILLISECOND),
+        batch_delay: generator.draw_item(&[0, 0, 50, 2 * MILLISECOND]),
+        heartbeat_period: generator.draw_item(&[SECOND, SECOND, SECOND, SECOND / 2]),
+        membership_delay: generator.draw_scale(10 * MILLISECOND..=5 * SECOND),
+        max_recovery_count: generator.draw_option(0.15, |generator| generator.draw_item(&[3, 10])),
+        max_held_bytes: generator
+            .draw_option(0.15, |generator| generator.draw_item(&[6000, 20_000])),
+        tcp_buffer_bytes: generator
+            .draw_option(0.2, |generator| generator.draw_item(&[2000, 8000])),
+        keepalive_interval: Duration::from_secs(keepalive_seconds),
+    }
+}

@@ -1,0 +1,198 @@
+//! The healed phase that ends a run, and the verdict on it.
+
+use pumice_check::{Micros, NEVER, Outcome, Record, Role, SECOND, check_history, to_micros};
+use pumice_gateway::EndpointState;
+use pumice_wire::GatewayState;
+use pumice_workload::StrayDetector;
+
+use super::SeedResult;
+use super::addresses::get_socket_address;
+use super::run::Run;
+use crate::Gateway;
+
+const POLL_INTERVAL: Micros = SECOND / 4;
+
+impl Run<'_> {
+    /// Runs the load and the sweep, closes every flow, and judges the run.
+    pub fn run_to_end(mut self) -> SeedResult {
+        self.run_to(self.plan.get_sweep_end());
+        self.poll_until(self.plan.get_time_limit(), Self::check_settled);
+        self.cluster.trace(format_args!("== closing every flow"));
+        for (id, _) in self.list_hosts() {
+            self.finish_host(id, Outcome::Open);
+        }
+        let mut result = self.judge_history();
+
+        // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts.
+        let scenario = &self.script.scenario;
+        let limit = self.cluster.now()
+            + self.script.get_max_delay()
+            + 2 * to_micros(scenario.get_user_timeout())
+            + 2 * scenario.cluster.cache_idle_timeout.map_or(0, to_micros)
+            + 5 * SECOND;
+        self.poll_until(limit, |run| {
+            run.list_leaks().is_empty() && run.list_divergences().is_empty()
+        });
+        result.failures.extend(self.list_leaks());
+        result.failures.extend(self.list_divergences());
+
+        let mut counters = self.counters.clone();
+        self.iter_gateways()
+            .for_each(|(.., gateway)| counters += &gateway.sum_counters());
+        let marks = counters
+            .iter()
+            .map(|(family, label, count)| ((family, label), count));
+        result.marks.extend(marks);
+        result
+            .marks
+            .insert(("run", "retired_keys"), self.retired_key_count);
+        result
+            .marks
+            .insert(("run", "datagrams"), self.cluster.network.datagram_count);
+        result.digest = self.cluster.network.digest.finalize();
+        result
+    }
+
+    fn poll_until(&mut self, limit: Micros, mut condition: impl FnMut(&mut Self) -> bool) {
+        while self.cluster.now() < limit && !condition(self) {
+            self.run_to(limit.min(self.cluster.now() + POLL_INTERVAL));
+        }
+    }
+
+    fn check_settled(&mut self) -> bool {
+        self.instances
+            .values()
+            .all(|instance| instance.drain_event.is_none())
+            && self.list_hosts().into_iter().all(|(id, _)| {
+                (self
+                    .cluster
+                    .update_endpoint(id, |endpoint, now| endpoint.host.check_settled(now)))
+                    != Some(false)
+            })
+    }
+
+    fn list_leaks(&self) -> Vec<String> {
+        let hosts = self.list_hosts().into_iter().filter_map(|(id, host)| {
+            let count = self
+                .cluster
+                .get_endpoint(id)?
+                .host
+                .get_stack()
+                .get_status()
+                .flow_count;
+            (count > 0).then(|| format!("leak: {} still holds {count} flows", host.endpoint.target))
+        });
+        let gateways = self.iter_gateways().flat_map(|(index, _, gateway)| {
+            let gauges = gateway.workers.iter().map(|worker| worker.get_gauges());
+            gauges
+                .filter(|gauges| {
+                    gauges.cached_flow_count + gauges.recovery_count + gauges.held_bytes > 0
+                })
+                .map(move |gauges| format!("leak: gateway:{index} still has {gauges:?}"))
+        });
+        hosts.chain(gateways).collect()
+    }
+
+    /// Every gateway must be ready, and must serve exactly the inside endpoints that run.
+    fn list_divergences(&self) -> Vec<String> {
+        let mut expected: Vec<_> = (self.list_hosts().into_iter())
+            .filter_map(|(id, host)| {
+                let endpoint_id = self.plan.find_life(host.endpoint)?.endpoint_id;
+                let address = self.cluster.get_endpoint(id)?.address;
+                let has_offer = host.endpoint.target.role == Role::Backend;
+                endpoint_id
+                    .is_inside()
+                    .then_some((endpoint_id, address, has_offer))
+            })
+            .collect();
+        expected.sort_unstable();
+        let divergences = self.iter_gateways().filter_map(|(index, id, Gateway { controller, .. })| {
+            let mut actual: Vec<_> = (controller.iter_endpoints(self.cluster.read_clock(id)))
+                .filter(|endpoint| endpoint.state == EndpointState::Leased)
+                .map(|endpoint| (endpoint.endpoint_id, endpoint.address, !endpoint.offers.is_empty()))
+                .collect();
+            actual.sort_unstable();
+            let state = controller.get_state();
+            (state != GatewayState::Ready || actual != expected).then(|| {
+                format!("divergence: gateway:{index} is {state:?} and serves {actual:?}, not {expected:?}")
+            })
+        });
+        divergences.collect()
+    }
+
+    /// A `connect` may be delayed or refused, but only an acceptor that is gone leaves it unanswered.
+    fn list_unanswered_connects(&self) -> Vec<String> {
+        let timeline = &self.plan.timeline;
+        let has_acceptor = |flow| {
+            let acceptors = timeline
+                .iter_targets()
+                .filter(|&target| self.plan.is_destination(target, flow));
+            // A server that moves takes another inner address.
+            acceptors
+                .filter_map(|target| timeline.get_lives(target).last())
+                .any(|life| {
+                    life.end == NEVER && (life.endpoint_id.is_inside() || life.address_index == 0)
+                })
+        };
+        (self.history.ends.iter())
+            .filter(|end| {
+                end.established_at.is_none()
+                    && matches!(end.outcome, Outcome::Open | Outcome::TimedOut)
+            })
+            .filter_map(|end| Some((end.flow.filter(|&flow| has_acceptor(flow))?, end.opened_at)))
+            .map(|(flow, at)| format!("the connect of flow {flow} at {at} µs was never answered"))
+            .collect()
+    }
+
+    /// Adds the P6 evidence from addresses at which no process was running.
+    fn record_strays(&mut self) {
+        let plan = self.plan;
+        for socket in plan
+            .timeline
+            .iter_targets()
+            .flat_map(|target| plan.iter_sockets(target))
+        {
+            let address = get_socket_address(socket, self.script.tuning.is_underlay_ipv6);
+            let detector = StrayDetector::new(plan, socket);
+            for (at, datagram) in &self.cluster.network.unbound {
+                if datagram.destination == address {
+                    let strays = detector.find_strays(*at, &datagram.bytes, None, |_| false);
+                    strays.for_each(|stray| self.history.push(Record::Stray(stray)));
+                }
+            }
+        }
+    }
+
+    fn judge_history(&mut self) -> SeedResult {
+        self.record_strays();
+        self.history.drops.append(&mut self.cluster.network.drops);
+        let (log, tuning) = (&mut self.history.log, &self.script.tuning);
+        log.faults = self.faults.values().cloned().collect();
+        log.delivery_allowance =
+            self.script.get_max_delay() + 2 * (tuning.latency + tuning.batch_delay);
+        // A gateway that may have missed a goodbye has only the lease as its bound.
+        log.scenario.network.inside.loss = self.script.get_max_loss();
+
+        let report = check_history(&mut self.history).expect("generated scenarios are valid");
+        let mut result = SeedResult::default();
+        result
+            .failures
+            .extend(report.violations.examples.iter().map(ToString::to_string));
+        result.failures.extend(self.list_unanswered_connects());
+        let flows = report.total.flows;
+        result.marks.extend([
+            (("flow", "established"), flows.established),
+            (("flow", "swept"), flows.swept),
+            (("flow", "reset"), flows.reset),
+            (("flow", "refused"), flows.refused),
+        ]);
+        if self.cluster.is_tracing {
+            self.history.ends.iter().for_each(|end| println!("{end:?}"));
+            self.history
+                .exchanges
+                .iter()
+                .for_each(|exchange| println!("{exchange:?}"));
+        }
+        result
+    }
+}

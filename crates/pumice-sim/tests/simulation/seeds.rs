@@ -1,0 +1,39 @@
+//! The quick set of seeds, the seeds that have failed before, and determinism.
+
+use pumice_gateway::Event;
+use pumice_sim::{run_seed, run_seeds};
+
+const QUICK_SEED_COUNT: u64 = 2000;
+
+#[test]
+fn quick_seeds_keep_every_promise_and_reach_every_outcome() {
+    let result = run_seeds(0..QUICK_SEED_COUNT, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    for outcome in Event::OUTCOMES {
+        assert!(
+            result.marks[&("event", outcome.get_name())] > 0,
+            "no seed reached {outcome:?}"
+        );
+    }
+    assert!(result.marks[&("flow", "swept")] > QUICK_SEED_COUNT);
+    assert!(result.marks[&("run", "retired_keys")] > 0);
+}
+
+#[test]
+fn regression_seeds_keep_every_promise() {
+    let lines = include_str!("regression_seeds.txt").lines();
+    let words = lines
+        .filter(|line| !line.starts_with('#'))
+        .flat_map(str::split_whitespace);
+    let seeds: Vec<u64> = words.map(|word| word.parse().unwrap()).collect();
+    let result = run_seeds(seeds, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+}
+
+#[test]
+fn a_seed_sends_the_same_bytes_at_the_same_times() {
+    for seed in 0..200 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+    assert_ne!(run_seed(0).digest, run_seed(1).digest);
+}
