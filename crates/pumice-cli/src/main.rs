@@ -3,14 +3,16 @@
 //! The exit status is 0 on success, 1 on failure, and 2 for bad arguments or a bad input file.
 
 mod commands;
+mod logging;
+mod table;
 
-use std::io::IsTerminal;
+use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
 use clap::Parser;
 use pumice_config::ConfigError;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
+
+use crate::logging::{LogFormat, init_logging};
 
 /// The status that clap uses for bad arguments.
 const EXIT_BAD_INPUT: u8 = 2;
@@ -25,30 +27,37 @@ const EXIT_BAD_INPUT: u8 = 2;
 struct Arguments {
     #[command(subcommand)]
     command: commands::Command,
+    /// The format of log lines
+    #[arg(
+        long,
+        global = true,
+        env = "PUMICE_LOG_FORMAT",
+        value_name = "FORMAT",
+        default_value = "text",
+        ignore_case = true,
+        help_heading = "Logging"
+    )]
+    log_format: LogFormat,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    init_logging();
-    arguments.command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    let log_guard = init_logging(arguments.log_format);
+    let result = arguments.command.run();
+    drop(log_guard);
+    result.unwrap_or_else(|error| {
+        // A reader of the output, such as `head`, has closed it.
+        if (error.downcast_ref::<io::Error>()).is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+            return ExitCode::FAILURE;
+        }
+        match arguments.log_format {
+            LogFormat::Text => eprintln!("error: {error:#}"),
+            LogFormat::Json => eprintln!("{}", serde_json::json!({"timestamp": jiff::Timestamp::now(), "level": "ERROR", "message": format!("{error:#}")})),
+        }
         if error.chain().any(|cause| cause.is::<ConfigError>()) {
             ExitCode::from(EXIT_BAD_INPUT)
         } else {
             ExitCode::FAILURE
         }
     })
-}
-
-fn init_logging() {
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var("PUMICE_LOG")
-        .from_env_lossy();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_target(false)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
 }

@@ -6,11 +6,15 @@
 pub mod admin;
 pub mod config;
 mod error;
+mod flow_description;
+pub mod flow_log;
 pub mod keys;
 mod lifecycle;
 pub mod local_cluster;
 pub mod membership;
+mod monitor;
 mod runtime;
 
 pub use error::NodeError;
+pub use flow_description::{FlowDescription, FlowEnd};
 pub use lifecycle::run_gateway;

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::NodeError;
 use crate::admin::AdminServer;
 use crate::config::NodeConfig;
+use crate::monitor::run_monitor;
 use crate::runtime::{ControlLoop, Node, RequestError};
 
 /// A drain ends after this long without flow traffic. It exceeds the usual heartbeat period, so
@@ -52,6 +53,7 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
         };
         tokio::select! {
             Some(thread_name) = exits.recv() => Err(NodeError::ThreadFailed(thread_name)),
+            Err(error) = run_monitor(&node) => Err(NodeError::ThreadFailed(error.thread_name)),
             result = drain_on_signal(&node, &mut stop_signals, config.drain_timeout.0) => {
                 result.map_err(|error| NodeError::ThreadFailed(error.thread_name))
             }

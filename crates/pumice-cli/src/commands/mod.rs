@@ -6,6 +6,9 @@ mod config;
 mod connect;
 mod credential;
 mod endpoint_arguments;
+mod explain;
+mod flow_log;
+mod flows;
 mod gateway;
 mod init;
 mod lab;
@@ -31,6 +34,12 @@ pub enum Command {
     Serve(serve::Arguments),
     /// Show the gateways, services and backends of a cluster
     Status(status::Arguments),
+    /// List the flows that a gateway has cached
+    Flows(flows::Arguments),
+    /// Say where a connection would go, and why
+    Explain(explain::Arguments),
+    /// Find who held a public address and port at a given time
+    FlowLog(flow_log::Arguments),
     /// Manage the credentials of inside endpoints
     #[command(subcommand)]
     Credential(credential::Command),
@@ -57,6 +66,9 @@ impl Command {
             Self::Connect(arguments) => connect::run(arguments),
             Self::Serve(arguments) => serve::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Flows(arguments) => flows::run(arguments),
+            Self::Explain(arguments) => explain::run(arguments),
+            Self::FlowLog(arguments) => flow_log::run(arguments),
             Self::Credential(command) => credential::run(command),
             Self::Config(command) => config::run(command),
             Self::Demo(outputs) => lab::run_demo(outputs),

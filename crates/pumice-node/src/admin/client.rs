@@ -85,6 +85,24 @@ impl AdminClient {
         })
     }
 
+    /// Like [`Self::fetch_json`], with the fields of `parameters` as the query.
+    pub(super) fn query_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        parameters: &impl Serialize,
+    ) -> Result<T, AdminError> {
+        let query = serde_urlencoded::to_string(parameters)
+            .map_err(|error| self.create_error(error.into()))?;
+        self.fetch_json(&format!("{path}?{query}"))
+    }
+
+    fn create_error(&self, source: Cause) -> AdminError {
+        AdminError {
+            address: self.address.clone(),
+            source,
+        }
+    }
+
     /// Sends `POST path` with `body` as JSON, and deserializes the response.
     pub fn post_json<T: DeserializeOwned>(
         &self,
@@ -110,10 +128,7 @@ impl AdminClient {
         .and_then(|runtime| {
             runtime.block_on(async { tokio::time::timeout(self.timeout, request).await? })
         })
-        .map_err(|source| AdminError {
-            address: self.address.clone(),
-            source,
-        })
+        .map_err(|source| self.create_error(source))
     }
 
     async fn send_request(&self, method: Method, path: &str, body: Body) -> Result<Bytes, Cause> {

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use pumice_wire::GatewayState;
 
-use super::status;
+use super::{cluster, explain, flows, metrics, status};
 use crate::runtime::{Node, RequestError};
 
 /// Access is checked before any of these. A route that changes anything uses POST.
@@ -19,6 +19,10 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
         .route("/live", get(get_liveness))
         .route("/ready", get(get_readiness))
         .route("/status", get(status::get_status))
+        .route("/cluster", get(cluster::get_cluster))
+        .route("/metrics", get(metrics::get_metrics))
+        .route("/flows", get(flows::get_flows))
+        .route("/explain", get(explain::get_explanation))
 }
 
 /// An error status with one line of plain text, which the client shows.

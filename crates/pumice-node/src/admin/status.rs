@@ -38,12 +38,35 @@ pub struct Status {
     pub packets_forwarded: u64,
     /// Every gateway that is not down, this one included.
     pub members: Vec<GatewayInfo>,
-    /// The configured services.
-    pub services: Vec<crate::config::ServiceConfig>,
     /// Counters named `FAMILY.LABEL`, such as `event.cache_miss`, summed over all threads.
     pub counters: BTreeMap<String, u64>,
     /// Current sizes of tables and queues, named and summed in the same way.
     pub gauges: BTreeMap<String, u64>,
+}
+
+/// Rates over a shorter time, as between a gateway's first two samples, would be noise.
+const MIN_RATE_INTERVAL_S: f64 = 0.5;
+
+impl Status {
+    pub(crate) fn get_gauge(&self, name: &str) -> u64 {
+        self.gauges.get(name).copied().unwrap_or(0)
+    }
+
+    /// The increase of the counter `name` since `old`.
+    pub(crate) fn get_increase(&self, old: &Self, name: &str) -> u64 {
+        let [old_count, count] =
+            [old, self].map(|status| status.counters.get(name).copied().unwrap_or(0));
+        count.saturating_sub(old_count)
+    }
+
+    pub(crate) fn get_interval_s(&self, old: &Self) -> f64 {
+        (self.uptime_s - old.uptime_s).max(MIN_RATE_INTERVAL_S)
+    }
+
+    /// The increase of the counter `name` in each second since `old`.
+    pub(crate) fn get_rate(&self, old: &Self, name: &str) -> f64 {
+        self.get_increase(old, name) as f64 / self.get_interval_s(old)
+    }
 }
 
 /// A family, a label and a value.
@@ -60,7 +83,7 @@ pub(super) async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Sta
     Ok(Json(collect_status(&node).await?))
 }
 
-pub(super) async fn collect_status(node: &Node) -> Result<Status, RequestError> {
+pub(crate) async fn collect_status(node: &Node) -> Result<Status, RequestError> {
     let read_control = |control: &mut ControlLoop| {
         let members = control.controller.get_gateways().to_vec();
         (
@@ -87,7 +110,6 @@ pub(super) async fn collect_status(node: &Node) -> Result<Status, RequestError> 
             .map(|thread| thread.counters.get_event(Event::PacketForwarded))
             .sum(),
         members,
-        services: node.get_config().services.clone(),
         counters: sum_samples(threads.iter().flat_map(|thread| {
             thread
                 .counters
@@ -104,7 +126,10 @@ pub(super) async fn collect_status(node: &Node) -> Result<Status, RequestError> 
 
 fn sample_control(control: &ControlLoop) -> Samples {
     let status = control.controller.get_status(read_clock());
-    let mut runtime_counters = sample_sockets("control_socket", control.get_socket_counters());
+    let sockets = control.get_socket_counters();
+    let lapsed_count =
+        status.endpoint_count - status.leased_endpoint_count - status.departed_endpoint_count;
+    let mut runtime_counters = sample_sockets("control_socket", sockets);
     runtime_counters.push((
         "membership",
         "refused_messages",
@@ -125,22 +150,45 @@ fn sample_control(control: &ControlLoop) -> Samples {
                 "departed_endpoints",
                 status.departed_endpoint_count as u64,
             ),
+            ("directory", "lapsed_endpoints", lapsed_count as u64),
+            ("control_socket", "queued_bytes", sockets.queued_bytes),
+            (
+                "control_socket",
+                "queue_capacity_bytes",
+                sockets.queue_capacity_bytes,
+            ),
             ("membership", "gateways", status.gateway_count as u64),
         ],
     }
 }
 
 fn sample_worker(state: &WorkerLoop) -> Samples {
-    let gauges = state.worker.get_gauges();
+    let (gauges, sockets) = (state.worker.get_gauges(), state.get_socket_counters());
+    let mut runtime_counters = sample_sockets("data_socket", sockets);
+    if let Some(flow_log) = &state.flow_log {
+        runtime_counters.push(("flow_log", "records", flow_log.record_count));
+        runtime_counters.push(("flow_log", "write_failures", flow_log.failure_count));
+    }
     Samples {
         counters: state.worker.get_counters().clone(),
-        runtime_counters: sample_sockets("data_socket", state.get_socket_counters()),
+        runtime_counters,
         gauges: vec![
             ("cache", "flows", gauges.cached_flow_count as u64),
             ("cache", "bytes", gauges.cache_bytes as u64),
             ("recovery", "sessions", gauges.recovery_count as u64),
             ("recovery", "held_packets", gauges.held_packet_count as u64),
             ("recovery", "held_bytes", gauges.held_bytes as u64),
+            ("data_socket", "queued_bytes", sockets.queued_bytes),
+            (
+                "data_socket",
+                "queue_capacity_bytes",
+                sockets.queue_capacity_bytes,
+            ),
+            (
+                "flow_log",
+                "blocked_workers",
+                state.is_flow_log_blocked().into(),
+            ),
             ("workers", "overloaded", state.is_overloaded().into()),
         ],
     }

@@ -6,7 +6,7 @@ mod settings;
 mod tests;
 mod validate;
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub struct NodeConfig {
     pub revoked_endpoints: Vec<u32>,
     /// The session cache.
     pub cache: CacheConfig,
+    /// The flow log. Without it there is none.
+    pub flow_log: Option<FlowLogConfig>,
     /// The source addresses and ports of translated flows.
     pub public: PublicPoolConfig,
     /// The load-balanced addresses.
@@ -65,6 +67,19 @@ pub struct CacheConfig {
     pub capacity: usize,
     /// How long a session stays cached without a packet.
     pub idle_timeout: ConfigDuration,
+}
+
+/// The `[flow_log]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FlowLogConfig {
+    /// Where the files go. In a file, it is relative to that file's directory.
+    pub directory: PathBuf,
+    /// Whether a record reaches the disk before its SYN-ACK is forwarded, so that it survives a
+    /// power loss and not only a kill. It is off because the worker's other packets wait for the
+    /// disk too. Turn it on where the log is a legal duty; `journal/flow-log.md` has the cost.
+    #[serde(default)]
+    pub sync: bool,
 }
 
 /// The `[public]` table.
@@ -112,6 +127,7 @@ impl Default for NodeConfig {
             drain_timeout: Duration::from_secs(30).into(),
             revoked_endpoints: Vec::new(),
             cache: CacheConfig::default(),
+            flow_log: None,
             public: PublicPoolConfig::default(),
             services: Vec::new(),
             routes: Vec::new(),
@@ -137,12 +153,26 @@ impl Default for PublicPoolConfig {
     }
 }
 
+impl PublicPoolConfig {
+    /// The public addresses with the IP version of `ip`, times the ports.
+    pub(crate) fn count_tuples(&self, ip: IpAddr) -> usize {
+        let addresses = self.addresses.iter().flat_map(Prefix::iter_addresses);
+        addresses
+            .filter(|address| address.is_ipv4() == ip.is_ipv4())
+            .count()
+            * self.ports.0.len()
+    }
+}
+
 impl NodeConfig {
     /// Reads and validates the file at `path`, and resolves the paths in it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = load_toml(path)?;
         config.validate(path)?;
         config.key_file = resolve_path(path, &config.key_file);
+        if let Some(flow_log) = &mut config.flow_log {
+            flow_log.directory = resolve_path(path, &flow_log.directory);
+        }
         if let Some(token_path) = &mut config.admin_token_file {
             *token_path = resolve_path(path, token_path);
         }

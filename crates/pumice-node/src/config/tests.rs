@@ -29,6 +29,11 @@ fn template_comments_are_valid_and_state_the_defaults() {
     let expected = NodeConfig {
         control: Some(template.get_control_address()),
         peers: uncommented.peers.clone(),
+        admin_token_file: Some("admin.token".into()),
+        flow_log: Some(FlowLogConfig {
+            directory: "flow-log".into(),
+            sync: false,
+        }),
         anycast: uncommented.anycast,
         routes: uncommented.routes.clone(),
         ..template

@@ -6,11 +6,12 @@ use std::os::fd::AsFd;
 
 use pumice_gateway::Controller;
 use pumice_io::{UdpSocket, Waker, read_clock, wait_readable};
-use pumice_wire::{GatewayState, Instant};
+use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
 use super::socket_io::{SocketCounters, SocketIo};
 use crate::membership::Membership;
+use crate::monitor::EventLogger;
 
 /// Small datagrams in one turn: about a millisecond of heartbeats between publications.
 const WORK_BUDGET: usize = 256;
@@ -22,7 +23,7 @@ pub(crate) struct ControlLoop {
     membership: Option<Membership>,
     socket: UdpSocket,
     io: SocketIo,
-    logged_state: (GatewayState, usize),
+    event_logger: EventLogger,
 }
 
 impl ControlLoop {
@@ -43,7 +44,7 @@ impl ControlLoop {
             refused_gossip_count: 0,
             socket,
             io: SocketIo::new(),
-            logged_state: (GatewayState::Starting, 0),
+            event_logger: EventLogger::default(),
         }
     }
 
@@ -78,17 +79,6 @@ impl ControlLoop {
         membership.set_state(self.controller.get_state(), now);
         forward_gossip(membership, &mut self.controller);
     }
-
-    fn log_state_change(&mut self) {
-        let (state, gateway_count) = (
-            self.controller.get_state(),
-            self.controller.get_gateways().len(),
-        );
-        if self.logged_state != (state, gateway_count) {
-            self.logged_state = (state, gateway_count);
-            tracing::info!(?state, gateway_count, "gateway state");
-        }
-    }
 }
 
 fn forward_gossip(membership: &mut Membership, controller: &mut Controller) {
@@ -122,7 +112,7 @@ impl EventLoop for ControlLoop {
         }
         self.run_membership(now);
         self.io.send(&self.socket, self.controller.flush(now), now);
-        self.log_state_change();
+        self.event_logger.log_changes(&mut self.controller);
         Ok(())
     }
 }

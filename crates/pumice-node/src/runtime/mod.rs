@@ -23,6 +23,8 @@ pub(crate) use worker_loop::WorkerLoop;
 
 use crate::NodeError;
 use crate::config::NodeConfig;
+use crate::flow_log::FlowLogWriter;
+use crate::monitor::GatewaySummary;
 
 /// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
 const DATA_BUFFER_BYTES: usize = 64 << 20;
@@ -36,6 +38,8 @@ pub(crate) struct Node {
     pub(crate) start_time: Instant,
     /// The configuration in force.
     pub(crate) config: watch::Sender<Arc<NodeConfig>>,
+    /// What this gateway last told its peers.
+    pub(crate) summary: watch::Sender<Option<GatewaySummary>>,
 }
 
 impl Node {
@@ -74,7 +78,11 @@ impl Node {
         let mut workers = Vec::new();
         for (data_sockets, index) in data_group.into_iter().zip(0..=u8::MAX) {
             let worker = controller.create_worker(index, now);
-            let worker_loop = WorkerLoop::new(worker, data_sockets, anycast_sockets.next());
+            let mut worker_loop = WorkerLoop::new(worker, data_sockets, anycast_sockets.next());
+            worker_loop.flow_log = (config.flow_log.as_ref())
+                .map(|flow_log| FlowLogWriter::new(flow_log, &mut worker_loop.worker))
+                .transpose()
+                .map_err(|error| ConfigError::for_key(config_path, "flow_log.directory", error))?;
             workers.push(LoopHandle::spawn(
                 format!("worker-{index}"),
                 worker_loop,
@@ -86,6 +94,7 @@ impl Node {
             control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
             workers,
             start_time: now,
+            summary: watch::Sender::new(None),
             config: watch::Sender::new(Arc::new(config.clone())),
         })
     }

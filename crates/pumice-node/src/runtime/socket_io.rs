@@ -23,6 +23,8 @@ pub(crate) struct SocketCounters {
     pub(crate) send_failure_count: u64,
     /// Dropped by the kernel for a full receive queue.
     pub(crate) overflow_count: u64,
+    pub(crate) queued_bytes: u64,
+    pub(crate) queue_capacity_bytes: u64,
 }
 
 pub(super) struct SocketIo {
@@ -88,7 +90,7 @@ impl SocketIo {
         }
     }
 
-    /// The counters, with the kernel's drops at `sockets`.
+    /// The counters, with the kernel's drops and queues at `sockets`.
     pub(super) fn get_counters<'a>(
         &self,
         sockets: impl IntoIterator<Item = &'a UdpSocket>,
@@ -96,9 +98,12 @@ impl SocketIo {
         let statuses = sockets
             .into_iter()
             .flat_map(UdpSocket::get_receive_queue_status);
-        SocketCounters {
-            overflow_count: statuses.map(|status| u64::from(status.dropped_count)).sum(),
-            ..self.counters
+        let mut counters = self.counters;
+        for status in statuses {
+            counters.overflow_count += u64::from(status.dropped_count);
+            counters.queued_bytes += u64::from(status.queued_bytes);
+            counters.queue_capacity_bytes += u64::from(status.capacity_bytes);
         }
+        counters
     }
 }

@@ -5,10 +5,12 @@ use std::os::fd::AsFd;
 
 use pumice_gateway::Worker;
 use pumice_io::{UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
+use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
 use super::overload::OverloadDetector;
 use super::socket_io::{SocketCounters, SocketIo};
+use crate::flow_log::FlowLogWriter;
 
 /// The work of one turn on an outside socket, in small packets. A longer turn bundles more
 /// packets for each backend, and delays the first of them longer.
@@ -19,6 +21,7 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 
 pub(crate) struct WorkerLoop {
     pub(crate) worker: Worker,
+    pub(crate) flow_log: Option<FlowLogWriter>,
     sockets: Sockets,
     io: SocketIo,
     overload: OverloadDetector,
@@ -61,6 +64,7 @@ impl WorkerLoop {
     pub(super) fn new(worker: Worker, data: WorkerSockets, anycast: Option<WorkerSockets>) -> Self {
         Self {
             worker,
+            flow_log: None,
             sockets: Sockets { data, anycast },
             io: SocketIo::new(),
             overload: OverloadDetector::default(),
@@ -75,12 +79,19 @@ impl WorkerLoop {
         self.overload.is_overloaded()
     }
 
+    pub(crate) fn is_flow_log_blocked(&self) -> bool {
+        self.get_flow_log_retry_time().is_some()
+    }
+
+    fn get_flow_log_retry_time(&self) -> Option<Instant> {
+        self.flow_log.as_ref()?.get_retry_time()
+    }
+
     /// Returns which sockets are readable, in the order of service.
     fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; 4]> {
-        let timeout = self
-            .worker
-            .get_deadline()
-            .map(|deadline| deadline - read_clock());
+        let deadlines = [self.worker.get_deadline(), self.get_flow_log_retry_time()];
+        let timeout =
+            (deadlines.into_iter().flatten().min()).map(|deadline| deadline - read_clock());
         let (priority, outside) = (
             self.sockets.data.priority.as_fd(),
             self.sockets.data.outside.as_fd(),
@@ -129,6 +140,12 @@ impl EventLoop for WorkerLoop {
             .is_some_and(|deadline| deadline <= now)
         {
             self.worker.handle_timeout(now);
+        }
+        // No SYN-ACK leaves before its record is written. The rest of the turn is sent again by TCP.
+        if let Some(flow_log) = &mut self.flow_log
+            && !flow_log.write_events(&mut self.worker, now)
+        {
+            self.worker.flush(now).clear();
         }
         self.io
             .send(&self.sockets.data.priority, self.worker.flush(now), now);

@@ -1,0 +1,95 @@
+//! `pumice flow-log`.
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use jiff::Timestamp;
+use pumice_config::ConfigDuration;
+use pumice_node::flow_log::{Holder, Relation, TupleHistory};
+
+use crate::table::write_table;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Give it the files of every gateway, dead ones included. The exit status is 1 if no flow is found.
+
+Example:
+  pumice flow-log --public 203.0.113.1:40000 --at 2027-01-08T09:30:00+01:00 logs/gateway-*")]
+pub struct Arguments {
+    /// The public address and port, as the other party saw them
+    #[arg(long, value_name = "IP:PORT")]
+    public: SocketAddr,
+    /// The other party's address. Flows to different destinations may share a public port
+    #[arg(long, value_name = "IP:PORT")]
+    destination: Option<SocketAddr>,
+    /// The time, in RFC 3339 with its offset from UTC [default: now]
+    #[arg(long, value_name = "TIME")]
+    at: Option<Timestamp>,
+    /// How far that time may differ from the gateways' clocks
+    #[arg(long, value_name = "DURATION", default_value = "1s")]
+    tolerance: ConfigDuration,
+    /// Print one JSON object for each flow
+    #[arg(long)]
+    json: bool,
+    /// Flow log directories or files
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let history = TupleHistory::load(&arguments.paths, arguments.public)?;
+    if history.damaged_line_count > 0 {
+        eprintln!(
+            "warning: {} lines name {} and are not valid records",
+            history.damaged_line_count, arguments.public
+        );
+    }
+    let time = arguments.at.unwrap_or_else(Timestamp::now);
+    let holders = history.find_holders(time, arguments.destination, arguments.tolerance.0);
+    anyhow::ensure!(
+        !holders.is_empty(),
+        "no flow had {} at or before {time} in {} files",
+        arguments.public,
+        history.file_count
+    );
+    let mut output = io::stdout().lock();
+    if arguments.json {
+        for holder in &holders {
+            writeln!(output, "{}", serde_json::to_string(holder)?)?;
+        }
+    } else {
+        let header = [
+            "RELATION",
+            "OPENER",
+            "SOURCE",
+            "ACCEPTOR",
+            "DESTINATION",
+            "OPENED",
+            "CLOSED",
+        ];
+        write_table(&mut output, header, holders.iter().map(format_holder))?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn format_holder(holder: &Holder) -> [String; 7] {
+    let format_time =
+        |time: Option<Timestamp>| time.map_or("not seen".into(), |time| format!("{time:.3}"));
+    let relation = match holder.relation {
+        Relation::Held => "held",
+        Relation::PossiblyHeld => "possibly held",
+        Relation::ClosedEarlier => "closed earlier",
+    };
+    let flow = &holder.flow;
+    [
+        relation.into(),
+        flow.opener.to_string(),
+        flow.source.to_string(),
+        flow.acceptor.to_string(),
+        flow.public_destination.to_string(),
+        format_time(holder.opened_at),
+        format_time(holder.closed_at),
+    ]
+}

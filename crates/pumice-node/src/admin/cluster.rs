@@ -1,0 +1,178 @@
+//! `/cluster`: every gateway, service and inside endpoint, as one gateway knows them.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use pumice_gateway::{EndpointState, EndpointStatus};
+use pumice_io::read_clock;
+use pumice_wire::{GatewayInfo, ServiceId};
+use serde::{Deserialize, Serialize};
+
+use super::routes::ApiError;
+use crate::monitor::GatewaySummary;
+use crate::runtime::{Node, RequestError};
+
+/// The body of `/cluster`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The data address of the gateway that answered.
+    pub reporter: SocketAddr,
+    /// The gateways that are not down, by data address.
+    pub gateways: Vec<GatewayEntry>,
+    /// The configured services, by name.
+    pub services: Vec<ServiceEntry>,
+    /// The directory, by identifier.
+    pub endpoints: Vec<EndpointEntry>,
+}
+
+/// One gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GatewayEntry {
+    /// Its addresses and state.
+    #[serde(flatten)]
+    pub info: GatewayInfo,
+    /// Its latest figures. Absent during its first second as a member.
+    pub summary: Option<GatewaySummary>,
+    /// The seconds since `summary` arrived. Above 2, the gateway has missed a report.
+    pub summary_age_s: f64,
+}
+
+/// One service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceEntry {
+    /// Its name, in lower case.
+    pub name: String,
+    /// The inner addresses that clients connect to.
+    pub addresses: Vec<SocketAddr>,
+    /// The endpoints in lease that take new flows.
+    pub active_backend_count: usize,
+    /// The other endpoints that may serve it and have not departed: unhealthy, draining or silent.
+    pub inactive_backend_count: usize,
+    /// The flows that all those endpoints hold, for any service.
+    pub flow_count: u64,
+}
+
+/// One inside endpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndpointEntry {
+    /// The identifier in its credential.
+    pub endpoint_id: u32,
+    /// Its newest known incarnation, in hexadecimal.
+    pub incarnation: String,
+    /// `leased`, `lapsed` or `departed`.
+    pub state: String,
+    /// Its UDP address.
+    pub underlay: SocketAddr,
+    /// The inner addresses in its credential.
+    pub inner_addresses: Vec<IpAddr>,
+    /// Its weight in each configured service that it may serve. At 0 it takes no new flows.
+    pub weights: BTreeMap<String, u16>,
+    /// The flows in its latest heartbeat, idle ones included.
+    pub flow_count: u32,
+    /// The backups under each key in its latest heartbeat.
+    pub backup_counts: BTreeMap<u16, u32>,
+}
+
+pub(super) async fn get_cluster(
+    State(node): State<Arc<Node>>,
+) -> Result<Json<ClusterStatus>, ApiError> {
+    Ok(Json(collect_cluster(&node).await?))
+}
+
+pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, RequestError> {
+    let copies = node.control.call(|control| {
+        let controller = &control.controller;
+        (
+            controller.get_info().data_address,
+            controller.get_gateways().to_vec(),
+            controller.get_peer_summaries().clone(),
+            Vec::from_iter(controller.iter_endpoints(read_clock())),
+        )
+    });
+    let (reporter, gateways, summaries, endpoints) = copies.await?;
+    let describe_gateway = |info: GatewayInfo| {
+        let (summary, summary_age_s) = match summaries.get(&info.data_address) {
+            Some((time, bytes)) => (
+                serde_json::from_slice(bytes).ok(),
+                (read_clock() - *time).as_secs_f64(),
+            ),
+            None if info.data_address == reporter => (node.summary.borrow().clone(), 0.0),
+            None => (None, 0.0),
+        };
+        GatewayEntry {
+            info,
+            summary,
+            summary_age_s,
+        }
+    };
+    let mut services = HashMap::new();
+    for service in &node.get_config().services {
+        let entry =
+            (services.entry(ServiceId::from_name(&service.name))).or_insert_with(|| ServiceEntry {
+                name: service.name.to_ascii_lowercase(),
+                addresses: Vec::new(),
+                active_backend_count: 0,
+                inactive_backend_count: 0,
+                flow_count: 0,
+            });
+        entry.addresses.push(service.address);
+    }
+    let endpoints = (endpoints
+        .iter()
+        .map(|endpoint| describe_endpoint(endpoint, &mut services)))
+    .collect();
+    let mut services = Vec::from_iter(services.into_values());
+    services.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(ClusterStatus {
+        reporter,
+        gateways: gateways.into_iter().map(describe_gateway).collect(),
+        services,
+        endpoints,
+    })
+}
+
+/// Also counts `endpoint` in those of `services` that it may serve.
+fn describe_endpoint(
+    endpoint: &EndpointStatus,
+    services: &mut HashMap<ServiceId, ServiceEntry>,
+) -> EndpointEntry {
+    let claims = &endpoint.claims;
+    let mut weights = BTreeMap::new();
+    for service_id in &claims.services {
+        let Some(service) = services.get_mut(service_id) else {
+            continue;
+        };
+        let weight = (endpoint.offers.iter())
+            .find(|offer| {
+                offer.service_id == *service_id && endpoint.state == EndpointState::Leased
+            })
+            .map_or(0, |offer| offer.weight);
+        weights.insert(service.name.clone(), weight);
+        service.active_backend_count += usize::from(weight > 0);
+        service.inactive_backend_count +=
+            usize::from(weight == 0 && endpoint.state != EndpointState::Departed);
+        service.flow_count += u64::from(endpoint.flow_count);
+    }
+    let state = match endpoint.state {
+        EndpointState::Leased => "leased",
+        EndpointState::Lapsed => "lapsed",
+        EndpointState::Departed => "departed",
+    };
+    EndpointEntry {
+        endpoint_id: endpoint.endpoint_id.0,
+        incarnation: endpoint.incarnation.to_string(),
+        state: state.into(),
+        underlay: endpoint.address,
+        inner_addresses: (claims.ipv4.map(IpAddr::from).into_iter())
+            .chain(claims.ipv6.map(IpAddr::from))
+            .collect(),
+        weights,
+        flow_count: endpoint.flow_count,
+        backup_counts: (endpoint.key_usages.iter())
+            .map(|usage| (usage.key_id.0, usage.backup_count))
+            .collect(),
+    }
+}

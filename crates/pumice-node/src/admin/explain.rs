@@ -1,0 +1,205 @@
+//! `/explain`: where a connection would go, and why. The worker's own placement code decides.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use pumice_gateway::Prediction;
+use pumice_io::read_clock;
+use pumice_wire::{EndpointId, RefuseReason, Tuple};
+use serde::{Deserialize, Serialize};
+
+use super::cluster::{ClusterStatus, collect_cluster};
+use super::routes::ApiError;
+use super::{AdminClient, AdminError};
+use crate::config::NodeConfig;
+use crate::flow_description::FlowEnd;
+use crate::runtime::Node;
+
+/// The parameters of `/explain`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExplainQuery {
+    /// The opener's inner address.
+    pub source: SocketAddr,
+    /// The inner address that it connects to.
+    pub destination: SocketAddr,
+    /// The opener's identifier, if it is an inside endpoint.
+    pub endpoint: Option<u32>,
+}
+
+/// The body of `/explain`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Explanation {
+    /// What the gateway would do with the SYN.
+    pub outcome: Outcome,
+    /// One sentence for each step that leads there.
+    pub reasons: Vec<String>,
+}
+
+/// What a gateway does with a SYN.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case")]
+pub enum Outcome {
+    /// It offers the SYN to an acceptor.
+    Forward {
+        /// The acceptor.
+        acceptor: FlowEnd,
+        /// Its inner address.
+        address: SocketAddr,
+    },
+    /// It refuses the connection.
+    Refuse {
+        /// The error that the opener gets.
+        cause: String,
+    },
+    /// It tells the opener to try another gateway.
+    Redirect,
+}
+
+impl AdminClient {
+    /// Fetches `/explain`.
+    pub fn fetch_explanation(&self, query: &ExplainQuery) -> Result<Explanation, AdminError> {
+        self.query_json("/explain", query)
+    }
+}
+
+pub(super) async fn get_explanation(
+    State(node): State<Arc<Node>>,
+    Query(query): Query<ExplainQuery>,
+) -> Result<Json<Explanation>, ApiError> {
+    let tuple = Tuple {
+        source: query.source.into(),
+        destination: query.destination.into(),
+    };
+    if !tuple.has_one_family() {
+        let message =
+            format_args!("expected `source` and `destination` of one IP version, found {tuple}");
+        return Err(ApiError::new(StatusCode::BAD_REQUEST, message));
+    }
+    let opener_id = EndpointId(query.endpoint.unwrap_or(0));
+    let prediction = node.workers[0]
+        .call(move |state| {
+            state
+                .worker
+                .predict_placement(read_clock(), tuple, opener_id)
+        })
+        .await?;
+    let (cluster, config) = (collect_cluster(&node).await?, node.get_config());
+    let mut reasons = vec![
+        describe_opener(&query, opener_id, &cluster),
+        describe_destination(&query, opener_id, &cluster, &config),
+    ];
+    let outcome = match prediction {
+        Prediction::Offered(locator, address) => {
+            reasons.extend(describe_backend(
+                &query,
+                locator.get_endpoint_id(),
+                &cluster,
+            ));
+            reasons.push(format!(
+                "The public source is one of {} with this IP version, drawn with the SYN's random nonce. The acceptor names another if it is in use.",
+                config.public.count_tuples(query.source.ip()),
+            ));
+            Outcome::Forward {
+                acceptor: locator.into(),
+                address: address.into(),
+            }
+        }
+        Prediction::Refused(reason) => {
+            if reason == RefuseReason::Overloaded {
+                reasons.push("The worker has a backlog or too many recoveries, and serves established flows first.".into());
+            }
+            Outcome::Refuse {
+                cause: reason.to_string(),
+            }
+        }
+        Prediction::Redirected => {
+            reasons.push(match node.workers[0].call(|state| state.is_flow_log_blocked()).await? {
+                true => "This gateway cannot write its flow log, so it opens no flow.".into(),
+                false => "This gateway has no lease for the opener or for any backend, and another gateway may have.".into(),
+            });
+            Outcome::Redirect
+        }
+    };
+    Ok(Json(Explanation { outcome, reasons }))
+}
+
+fn describe_opener(query: &ExplainQuery, id: EndpointId, cluster: &ClusterStatus) -> String {
+    match cluster
+        .endpoints
+        .iter()
+        .find(|entry| entry.endpoint_id == id.0)
+    {
+        Some(entry) if entry.inner_addresses.contains(&query.source.ip()) => {
+            format!(
+                "The opener is inside endpoint {id}, which is {} at {}.",
+                entry.state, entry.underlay
+            )
+        }
+        Some(entry) => format!(
+            "The credential of endpoint {id} has the inner addresses {:?}, and not {}.",
+            entry.inner_addresses,
+            query.source.ip()
+        ),
+        None if id.is_inside() => format!("Endpoint {id} is not in this gateway's directory."),
+        None => "The opener is an outside endpoint, which may connect only to services.".into(),
+    }
+}
+
+fn describe_destination(
+    query: &ExplainQuery,
+    opener_id: EndpointId,
+    cluster: &ClusterStatus,
+    config: &NodeConfig,
+) -> String {
+    let destination = query.destination;
+    if let Some(service) =
+        (cluster.services.iter()).find(|service| service.addresses.contains(&destination))
+    {
+        return format!(
+            "{destination} is the service `{}`, with {} active and {} inactive backends.",
+            service.name, service.active_backend_count, service.inactive_backend_count
+        );
+    }
+    let routes = (config.routes.iter()).filter(|route| route.prefix.0.contains(&destination.ip()));
+    match routes.max_by_key(|route| route.prefix.0.prefix_len()) {
+        Some(route) if opener_id.is_inside() => format!(
+            "{destination} is not a service. The longest matching route is {} via {}.",
+            route.prefix.0, route.via
+        ),
+        Some(route) => format!(
+            "{destination} is not a service. The route {} is only for inside endpoints.",
+            route.prefix.0
+        ),
+        None => format!("{destination} is not a service, and no route matches it."),
+    }
+}
+
+fn describe_backend(
+    query: &ExplainQuery,
+    id: EndpointId,
+    cluster: &ClusterStatus,
+) -> Option<String> {
+    let service =
+        (cluster.services.iter()).find(|service| service.addresses.contains(&query.destination))?;
+    let backend = cluster
+        .endpoints
+        .iter()
+        .find(|entry| entry.endpoint_id == id.0)?;
+    let total_weight: u64 = (cluster.endpoints.iter())
+        .filter(|entry| {
+            (entry.inner_addresses.iter()).any(|ip| ip.is_ipv4() == query.destination.is_ipv4())
+        })
+        .filter_map(|entry| Some(u64::from(*entry.weights.get(&service.name)?)))
+        .sum();
+    Some(format!(
+        "The balancer picks endpoint {id} at {} for {}. It has weight {} of {total_weight} and holds {} flows.",
+        backend.underlay,
+        query.source,
+        backend.weights.get(&service.name)?,
+        backend.flow_count
+    ))
+}

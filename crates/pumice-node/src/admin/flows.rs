@@ -1,0 +1,158 @@
+//! `/flows`: the cached flows of one gateway, a page at a time.
+
+use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use pumice_gateway::{ScanCursor, Session};
+use pumice_io::read_clock;
+use serde::{Deserialize, Serialize};
+
+use super::routes::ApiError;
+use super::{AdminClient, AdminError};
+use crate::config::Prefix;
+use crate::flow_description::FlowDescription;
+use crate::runtime::Node;
+
+/// The entries that a worker copies between two turns, which takes tens of microseconds.
+const STEP_LENGTH: usize = 1024;
+/// A page ends with the step that gives it this many flows,
+const MIN_PAGE_LENGTH: usize = 1000;
+/// or after this many steps, so that a filter that matches nothing is answered in bounded time.
+const MAX_STEP_COUNT: usize = 256;
+
+/// The parameters of `/flows`. A flow must match every filter that is present.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FlowQuery {
+    /// One of the flow's four inner addresses is in this prefix.
+    pub address: Option<Prefix>,
+    /// One of them has this port. With `address`, it is the same one.
+    pub port: Option<u16>,
+    /// One of its ends is this inside endpoint.
+    pub endpoint: Option<u32>,
+    /// It was opened to the service with this name.
+    pub service: Option<String>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+/// The body of `/flows`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlowPage {
+    /// The matching flows. A page may be empty without being the last.
+    pub flows: Vec<FlowEntry>,
+    /// Absent on the last page.
+    pub next_cursor: Option<String>,
+}
+
+/// One cached flow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlowEntry {
+    /// Its addresses and ends.
+    #[serde(flatten)]
+    pub flow: FlowDescription,
+    /// The worker that caches it.
+    pub worker: usize,
+    /// The milliseconds since that worker handled one of its packets.
+    pub idle_ms: u64,
+    /// Whether a FIN or a reset has passed.
+    pub is_closing: bool,
+}
+
+impl AdminClient {
+    /// Fetches one page of `/flows`.
+    pub fn fetch_flows(&self, query: &FlowQuery) -> Result<FlowPage, AdminError> {
+        self.query_json("/flows", query)
+    }
+}
+
+impl FlowQuery {
+    fn is_match(&self, session: &Session, service_addresses: &[SocketAddr]) -> bool {
+        let (opener_tuple, public_tuple) = (session.opener_tuple, session.public_tuple);
+        let is_in_prefix = |ip: IpAddr| self.address.is_none_or(|prefix| prefix.0.contains(&ip));
+        [
+            opener_tuple.source,
+            opener_tuple.destination,
+            public_tuple.source,
+            public_tuple.destination,
+        ]
+        .iter()
+        .any(|address| {
+            is_in_prefix(address.ip) && self.port.is_none_or(|port| port == address.port)
+        }) && self.endpoint.is_none_or(|id| {
+            [session.opener, session.acceptor]
+                .iter()
+                .any(|end| end.get_endpoint_id().0 == id)
+        }) && (self.service.is_none()
+            || service_addresses.contains(&opener_tuple.destination.into()))
+    }
+}
+
+/// Written `WORKER.REGION.INDEX`.
+fn parse_cursor(text: &str) -> Option<(usize, ScanCursor)> {
+    let (worker, rest) = text.split_once('.')?;
+    let (region, end_index) = rest.split_once('.')?;
+    let cursor = ScanCursor {
+        region: region.parse().ok()?,
+        end_index: end_index.parse().ok()?,
+    };
+    Some((usize::from_str(worker).ok()?, cursor))
+}
+
+pub(super) async fn get_flows(
+    State(node): State<Arc<Node>>,
+    Query(query): Query<FlowQuery>,
+) -> Result<Json<FlowPage>, ApiError> {
+    let (mut worker, mut cursor) = match &query.cursor {
+        Some(text) => parse_cursor(text).ok_or_else(|| {
+            ApiError::new(
+                StatusCode::BAD_REQUEST,
+                format_args!("expected the `next_cursor` of a page, found {text:?}"),
+            )
+        })?,
+        None => (0, ScanCursor::START),
+    };
+    let mut service_addresses = Vec::new();
+    if let Some(name) = &query.service {
+        let config = node.get_config();
+        let services =
+            (config.services.iter()).filter(|service| service.name.eq_ignore_ascii_case(name));
+        service_addresses.extend(services.map(|service| service.address));
+        if service_addresses.is_empty() {
+            return Err(ApiError::new(
+                StatusCode::BAD_REQUEST,
+                format_args!("no service is named {name:?}"),
+            ));
+        }
+    }
+    let mut flows = Vec::new();
+    for _ in 0..MAX_STEP_COUNT {
+        let Some(handle) = node
+            .workers
+            .get(worker)
+            .filter(|_| flows.len() < MIN_PAGE_LENGTH)
+        else {
+            break;
+        };
+        let step =
+            handle.call(move |state| state.worker.scan_flows(read_clock(), cursor, STEP_LENGTH));
+        let (cached_flows, next_cursor) = step.await?;
+        let matches = (cached_flows.iter())
+            .filter(|cached| query.is_match(&cached.session, &service_addresses));
+        flows.extend(matches.map(|cached| FlowEntry {
+            flow: (&cached.session).into(),
+            worker,
+            idle_ms: cached.idle_time.as_millis() as u64,
+            is_closing: cached.is_closing,
+        }));
+        (worker, cursor) =
+            next_cursor.map_or((worker + 1, ScanCursor::START), |cursor| (worker, cursor));
+    }
+    let next_cursor = (worker < node.workers.len())
+        .then(|| format!("{worker}.{}.{}", cursor.region, cursor.end_index));
+    Ok(Json(FlowPage { flows, next_cursor }))
+}

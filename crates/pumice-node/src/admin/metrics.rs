@@ -1,0 +1,234 @@
+//! `/metrics`, in the OpenMetrics text format.
+//!
+//! A scrape copies a fixed amount from each worker, whatever its number of flows. Label values
+//! are constants, addresses, numbers and validated service names, so none needs escaping.
+
+mod descriptions;
+mod pool_use;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use hdrhistogram::Histogram;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use pumice_wire::GatewayState;
+
+use self::descriptions::find_help;
+use super::cluster::{ClusterStatus, collect_cluster};
+use super::routes::ApiError;
+use super::status::{Status, collect_status};
+use crate::runtime::Node;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// From a round trip in a rack to beyond P4's 2 s.
+const LATENCY_BOUNDS_MICROS: [u64; 13] = [
+    250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000,
+    2_000_000,
+];
+
+type Labels = Vec<(&'static str, String)>;
+
+/// The values of one scrape. Each map is keyed by metric name.
+#[derive(Debug, Default)]
+struct Scrape {
+    counters: BTreeMap<String, Vec<(Labels, f64)>>,
+    gauges: BTreeMap<String, Vec<(Labels, f64)>>,
+    /// One for each worker, in microseconds.
+    recovery_latencies: Vec<Histogram<u64>>,
+}
+
+pub(super) async fn get_metrics(
+    State(node): State<Arc<Node>>,
+) -> Result<impl IntoResponse, ApiError> {
+    let (status, cluster) = (collect_status(&node).await?, collect_cluster(&node).await?);
+    let offer_counts = node
+        .call_workers(|state| Vec::from_iter(state.worker.iter_offer_counts()))
+        .await?;
+    let mut scrape = Scrape {
+        recovery_latencies: node
+            .call_workers(|state| state.worker.get_recovery_latency().clone())
+            .await?,
+        ..Scrape::default()
+    };
+    let config = node.get_config();
+    scrape.add_status(&status);
+    scrape.add_gauge("cache_capacity_flows", [], config.cache.capacity as f64);
+    scrape.add_cluster(&cluster);
+    scrape.add_backend_pool_use(&cluster, &config.public);
+    scrape.add_destination_pool_use(offer_counts.into_iter().flatten());
+    let mut registry = Registry::with_prefix("pumice");
+    registry.register_collector(Box::new(scrape));
+    let mut body = String::new();
+    text::encode(&mut body, &registry)
+        .map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], body))
+}
+
+impl Scrape {
+    fn add_counter<const N: usize>(
+        &mut self,
+        name: &str,
+        labels: [(&'static str, String); N],
+        value: f64,
+    ) {
+        self.counters
+            .entry(name.into())
+            .or_default()
+            .push((labels.into(), value));
+    }
+
+    fn add_gauge<const N: usize>(
+        &mut self,
+        name: &str,
+        labels: [(&'static str, String); N],
+        value: f64,
+    ) {
+        self.gauges
+            .entry(name.into())
+            .or_default()
+            .push((labels.into(), value));
+    }
+
+    fn add_status(&mut self, status: &Status) {
+        for (name, &count) in &status.counters {
+            let (family, label) = match name.split_once('.') {
+                Some(("event", event)) => ("events", ("event", event.into())),
+                Some(("drop", reason)) => ("drops", ("reason", reason.into())),
+                Some(("reset", reason)) => ("resets", ("reason", reason.into())),
+                Some(("refusal", reason)) => ("refusals", ("reason", reason.into())),
+                _ => {
+                    self.add_counter(&name.replace('.', "_"), [], count as f64);
+                    continue;
+                }
+            };
+            self.add_counter(family, [label], count as f64);
+        }
+        for (name, &value) in &status.gauges {
+            self.add_gauge(&name.replace('.', "_"), [], value as f64);
+        }
+        self.add_counter("packets_forwarded", [], status.packets_forwarded as f64);
+        self.add_counter("cpu_seconds", [], status.cpu_s);
+        self.add_gauge("peak_resident_bytes", [], status.peak_rss_bytes as f64);
+        self.add_gauge("uptime_seconds", [], status.uptime_s);
+        self.add_gauge("workers", [], status.worker_count as f64);
+        let labels = [
+            ("version", status.version.clone()),
+            ("gateway", status.data_address.to_string()),
+        ];
+        self.add_gauge("gateway_info", labels, 1.0);
+        for (state, label) in [
+            (GatewayState::Starting, "starting"),
+            (GatewayState::Ready, "ready"),
+            (GatewayState::Draining, "draining"),
+        ] {
+            let member_count = status
+                .members
+                .iter()
+                .filter(|member| member.state == state)
+                .count();
+            self.add_gauge(
+                "gateway_state",
+                [("state", label.into())],
+                (status.state == state).into(),
+            );
+            self.add_gauge("members", [("state", label.into())], member_count as f64);
+        }
+    }
+
+    fn add_cluster(&mut self, cluster: &ClusterStatus) {
+        for service in &cluster.services {
+            let label = ("service", service.name.clone());
+            for (state, count) in [
+                ("active", service.active_backend_count),
+                ("inactive", service.inactive_backend_count),
+            ] {
+                self.add_gauge(
+                    "service_backends",
+                    [label.clone(), ("state", state.into())],
+                    count as f64,
+                );
+            }
+            self.add_gauge("service_flows", [label], service.flow_count as f64);
+        }
+        let flow_counts = cluster
+            .endpoints
+            .iter()
+            .map(|entry| u64::from(entry.flow_count));
+        self.add_gauge("endpoint_flows", [], flow_counts.sum::<u64>() as f64);
+        let reporter =
+            (cluster.gateways.iter()).find(|entry| entry.info.data_address == cluster.reporter);
+        let Some(own) = reporter.and_then(|entry| entry.summary.as_ref()) else {
+            return;
+        };
+        let summaries = cluster.gateways.iter().flat_map(|entry| &entry.summary);
+        let differing_count = summaries
+            .filter(|summary| summary.settings_hash != own.settings_hash)
+            .count();
+        self.add_gauge("members_with_other_settings", [], differing_count as f64);
+        self.add_gauge("sealing_key_id", [], own.sealing_key_id.into());
+        // Endpoints choose the ids that they report, so only this gateway's keys get a series.
+        let mut backup_counts = BTreeMap::from_iter(own.key_ids.iter().map(|&id| (id, 0.0)));
+        let mut unknown_count = 0.0;
+        for (key_id, &count) in cluster
+            .endpoints
+            .iter()
+            .flat_map(|entry| &entry.backup_counts)
+        {
+            *backup_counts.get_mut(key_id).unwrap_or(&mut unknown_count) += f64::from(count);
+        }
+        for (key_id, count) in backup_counts {
+            self.add_gauge("key_backups", [("key_id", key_id.to_string())], count);
+        }
+        self.add_gauge("key_backups", [("key_id", "unknown".into())], unknown_count);
+    }
+
+    fn encode_recovery_latency(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
+        let mut buckets =
+            Vec::from_iter(LATENCY_BOUNDS_MICROS.map(|micros| (micros as f64 / 1e6, 0)));
+        buckets.push((f64::MAX, 0));
+        let (mut sum_s, mut count) = (0.0, 0);
+        for histogram in &self.recovery_latencies {
+            for item in histogram.iter_recorded() {
+                let micros = histogram.median_equivalent(item.value_iterated_to());
+                buckets[LATENCY_BOUNDS_MICROS.partition_point(|&bound| bound < micros)].1 +=
+                    item.count_at_value();
+            }
+            sum_s += histogram.mean() * histogram.len() as f64 / 1e6;
+            count += histogram.len();
+        }
+        let name = "recovery_latency_seconds";
+        (encoder.encode_descriptor(name, find_help(name), None, MetricType::Histogram)?)
+            .encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        for (families, metric_type) in [
+            (&self.counters, MetricType::Counter),
+            (&self.gauges, MetricType::Gauge),
+        ] {
+            for (name, series) in families {
+                let mut family =
+                    encoder.encode_descriptor(name, find_help(name), None, metric_type)?;
+                for (labels, value) in series {
+                    let mut metric = family.encode_family(labels)?;
+                    match metric_type {
+                        MetricType::Counter => {
+                            metric.encode_counter::<NoLabelSet, _, f64>(value, None)?
+                        }
+                        _ => metric.encode_gauge(value)?,
+                    }
+                }
+            }
+        }
+        self.encode_recovery_latency(&mut encoder)
+    }
+}

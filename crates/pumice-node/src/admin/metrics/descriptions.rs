@@ -1,0 +1,75 @@
+//! The help text of each metric.
+
+/// `name` lacks the prefix and, for a counter, the suffix `_total`.
+pub(super) fn find_help(name: &str) -> &'static str {
+    match name {
+        "backend_pool_use_bound_ratio" => {
+            "Upper bound of the share of the public pool that one of the ten fullest backends uses."
+        }
+        "cache_bytes" => "Memory of the session cache.",
+        "cache_capacity_flows" => "The limit of cached flows.",
+        "cache_flows" => "Flows in the session cache.",
+        "control_socket_queue_capacity_bytes" | "data_socket_queue_capacity_bytes" => {
+            "Capacity of the receive queues."
+        }
+        "control_socket_queued_bytes" | "data_socket_queued_bytes" => {
+            "Bytes in the receive queues."
+        }
+        "control_socket_receive_overflows" | "data_socket_receive_overflows" => {
+            "Datagrams that the kernel dropped at a full receive queue."
+        }
+        "control_socket_received" | "data_socket_received" => "Datagrams received.",
+        "control_socket_send_failures" | "data_socket_send_failures" => {
+            "Datagrams that the kernel did not take."
+        }
+        "control_socket_sent" | "data_socket_sent" => "Datagrams sent.",
+        "cpu_seconds" => "User and kernel CPU time of the process.",
+        "destination_pool_use_estimate_ratio" => {
+            "Share of recent first offers to a destination whose public tuple was in use."
+        }
+        "destination_pool_use_samples" => {
+            "The offers behind the estimate, halved every 30 seconds."
+        }
+        "directory_departed_endpoints" => "Directory entries that have departed.",
+        "directory_endpoints" => "Directory entries in any state.",
+        "directory_lapsed_endpoints" => {
+            "Directory entries whose lease has ended without a goodbye."
+        }
+        "directory_leased_endpoints" => "Directory entries in lease.",
+        "drops" => "Datagrams, frames and packets that the gateway dropped.",
+        "endpoint_flows" => {
+            "Flows that all inside endpoints of the cluster report, idle ones included."
+        }
+        "events" => "Steps of forwarding, handshakes, recoveries and the directory.",
+        "flow_log_blocked_workers" => {
+            "Workers that cannot write the flow log, and so open no flow."
+        }
+        "flow_log_records" => "Records for the flow log.",
+        "flow_log_write_failures" => "Failed writes to the flow log.",
+        "gateway_info" => "The version and the data address.",
+        "gateway_state" => "1 for the current state of this gateway.",
+        "key_backups" => "Backups under each sealing key, as inside endpoints report them.",
+        "members" => "Gateways of the cluster in each state, this one included.",
+        "members_with_other_settings" => "Gateways whose shared settings differ from this one's.",
+        "membership_gateways" => "Gateways of the cluster, this one included.",
+        "membership_refused_messages" => "Authenticated gossip that could not be used.",
+        "packets_forwarded" => "Inner packets forwarded.",
+        "peak_resident_bytes" => "The largest resident set of the process.",
+        "pool_tuples" => "Public addresses times ports, which each destination can use in full.",
+        "recovery_held_bytes" => "Memory of the packets that wait for a recovery.",
+        "recovery_held_packets" => "Packets that wait for a recovery.",
+        "recovery_latency_seconds" => "Time from a cache miss to the forwarding of its packet.",
+        "recovery_sessions" => "Recoveries in progress.",
+        "refusals" => "Connections refused.",
+        "resets" => "Resets sent to endpoints.",
+        "sealing_key_id" => "The key that seals new backups.",
+        "service_backends" => {
+            "Backends that take new flows (active), and those that are unhealthy, draining or silent."
+        }
+        "service_flows" => "Flows that the backends of a service report.",
+        "uptime_seconds" => "Time since the start.",
+        "workers" => "Forwarding threads.",
+        "workers_overloaded" => "Workers that refuse new connections because of a backlog.",
+        _ => "A value of the gateway's /status.",
+    }
+}

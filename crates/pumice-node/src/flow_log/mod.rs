@@ -1,0 +1,39 @@
+//! The flow log, which says who held a public tuple at a given time.
+//!
+//! A gateway writes a flow's record before it forwards the SYN-ACK, so the files of all gateways
+//! together have every flow that was ever established. `journal/flow-log.md` has the reasons.
+
+mod query;
+mod writer;
+
+use jiff::Timestamp;
+use pumice_config::FormatVersion;
+use pumice_gateway::FlowEventKind;
+use serde::{Deserialize, Serialize};
+
+pub use query::{Holder, Relation, TupleHistory};
+pub(crate) use writer::FlowLogWriter;
+
+use crate::flow_description::FlowDescription;
+
+const FILE_EXTENSION: &str = "jsonl";
+
+/// One line of a file.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    version: FormatVersion<1>,
+    time: Timestamp,
+    #[serde(with = "EventName")]
+    event: FlowEventKind,
+    flow: FlowDescription,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "FlowEventKind", rename_all = "snake_case")]
+enum EventName {
+    Opened,
+    Recovered,
+    OpenerFinished,
+    AcceptorFinished,
+    Reset,
+}

@@ -1,0 +1,77 @@
+//! Logs the changes of the gateway's state, its members and its directory.
+
+use std::collections::BTreeMap;
+
+use pumice_gateway::{Controller, DirectoryEvent, DirectoryEventKind};
+use pumice_wire::GatewayInfo;
+
+#[derive(Default)]
+pub(crate) struct EventLogger {
+    /// As last logged, this gateway included.
+    gateways: Vec<GatewayInfo>,
+}
+
+impl EventLogger {
+    pub(crate) fn log_changes(&mut self, controller: &mut Controller) {
+        while let Some(event) = controller.poll_directory_event() {
+            log_directory_event(event);
+        }
+        let gateways = controller.get_gateways();
+        if self.gateways == gateways {
+            return;
+        }
+        let own_address = controller.get_info().data_address;
+        let gateway_count = gateways.len();
+        let mut old_states = BTreeMap::from_iter(
+            self.gateways
+                .iter()
+                .map(|info| (info.data_address, info.state)),
+        );
+        for &GatewayInfo {
+            data_address: address,
+            state,
+            ..
+        } in gateways
+        {
+            match old_states.remove(&address) {
+                Some(old_state) if old_state == state => {}
+                _ if address == own_address => {
+                    tracing::info!(?state, gateway_count, "gateway state")
+                }
+                Some(_) => tracing::info!(%address, ?state, "member changed state"),
+                None => tracing::info!(%address, ?state, gateway_count, "member joined"),
+            }
+        }
+        for (address, last_state) in old_states {
+            tracing::info!(%address, ?last_state, gateway_count, "member left");
+        }
+        self.gateways = gateways.to_vec();
+    }
+}
+
+fn log_directory_event(event: DirectoryEvent) {
+    let DirectoryEvent {
+        incarnation,
+        address,
+        ..
+    } = event;
+    let endpoint_id = event.endpoint_id.0;
+    // Each kind has its own call site, and so its own rate limit.
+    match event.kind {
+        DirectoryEventKind::Registered => {
+            tracing::info!(endpoint_id, %incarnation, %address, "endpoint registered")
+        }
+        DirectoryEventKind::Departed => {
+            tracing::info!(endpoint_id, %incarnation, %address, "endpoint departed")
+        }
+        DirectoryEventKind::Fenced => {
+            tracing::warn!(endpoint_id, %incarnation, %address, "endpoint fenced")
+        }
+        DirectoryEventKind::Revoked => {
+            tracing::warn!(endpoint_id, %incarnation, %address, "endpoint revoked")
+        }
+        DirectoryEventKind::Unresponsive => {
+            tracing::warn!(endpoint_id, %incarnation, %address, "endpoint unresponsive")
+        }
+    }
+}

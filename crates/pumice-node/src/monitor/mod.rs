@@ -1,0 +1,86 @@
+//! Samples a gateway once a second, to tell its peers its figures and to log what its counters
+//! show. Workers therefore write no log line for a packet, a flow or a recovery.
+
+mod events;
+mod storm;
+mod summary;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{MissedTickBehavior, interval};
+
+pub(crate) use events::EventLogger;
+pub use summary::GatewaySummary;
+
+use self::storm::StormDetector;
+use crate::admin::{Status, collect_status};
+use crate::runtime::{Node, RequestError};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Losses are logged as one line in this many samples.
+const LOSS_REPORT_SAMPLE_COUNT: u64 = 10;
+/// The half-life of the counts from which pool use is estimated, in samples.
+const OFFER_HALF_LIFE_SAMPLE_COUNT: u64 = 30;
+
+/// Runs until a thread of `node` ends.
+pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError> {
+    let mut ticks = interval(SAMPLE_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut storm = StormDetector::default();
+    let mut previous = collect_status(node).await?;
+    let mut reported = previous.clone();
+    let mut sample_count = 0;
+    loop {
+        ticks.tick().await;
+        let status = collect_status(node).await?;
+        let summary = summary::build_summary(node, &previous, &status).await?;
+        storm.log_transition(&previous, &status);
+        match [&previous, &status].map(|status| status.get_gauge("workers.overloaded") > 0) {
+            [false, true] => {
+                tracing::warn!("overload began; new connections are refused")
+            }
+            [true, false] => tracing::info!("overload ended"),
+            _ => {}
+        }
+        let bytes = serde_json::to_vec(&summary).expect("a summary has only string keys");
+        node.summary.send_replace(Some(summary));
+        (node
+            .control
+            .call(move |control| control.controller.broadcast_summary(&bytes)))
+        .await?;
+        sample_count += 1;
+        if sample_count % LOSS_REPORT_SAMPLE_COUNT == 0 {
+            log_losses(&reported, &status);
+            reported = status.clone();
+        }
+        if sample_count % OFFER_HALF_LIFE_SAMPLE_COUNT == 0 {
+            (node.call_workers(|state| state.worker.halve_offer_counts())).await?;
+        }
+        previous = status;
+    }
+}
+
+/// Logs the resets, refusals and drops between two samples.
+fn log_losses(old: &Status, new: &Status) {
+    // These two are part of a normal close and a normal recovery.
+    let is_routine = |name: &str| ["reset.closed", "drop.stale_answer"].contains(&name);
+    let is_loss = |name: &str| {
+        ["drop.", "reset.", "refusal."]
+            .iter()
+            .any(|family| name.starts_with(family))
+            || name.ends_with(".receive_overflows")
+    };
+    let increases = Vec::from_iter(new.counters.keys().filter_map(|name| {
+        let increase = new.get_increase(old, name);
+        (increase > 0 && is_loss(name) && !is_routine(name)).then(|| format!("{name}={increase}"))
+    }));
+    if !increases.is_empty() {
+        let interval_s = (new.uptime_s - old.uptime_s).round();
+        tracing::warn!(
+            interval_s,
+            counts = increases.join(" "),
+            "packets dropped, flows reset or connections refused"
+        );
+    }
+}
