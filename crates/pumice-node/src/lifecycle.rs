@@ -17,9 +17,6 @@ use crate::config::NodeConfig;
 use crate::monitor::run_monitor;
 use crate::runtime::{ControlLoop, Node, RequestError};
 
-/// A drain ends after this long without flow traffic. It exceeds the usual heartbeat period, so
-/// that idle inside endpoints have also learnt of the drain.
-const DRAIN_QUIET_PERIOD: Duration = Duration::from_millis(1500);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The events that show that an endpoint still uses this gateway.
 const TRAFFIC_EVENTS: [Event; 4] = [
@@ -109,7 +106,7 @@ async fn drain_on_signal(
 
 async fn wait_until_quiet(node: &Node) -> Result<(), RequestError> {
     let (mut previous_counts, mut quiet_time) = (Vec::new(), Duration::ZERO);
-    while quiet_time < DRAIN_QUIET_PERIOD {
+    while quiet_time < node.get_config().drain_quiet_period.0 {
         sleep(DRAIN_POLL_INTERVAL).await;
         let counts = node
             .call_workers(|state| {

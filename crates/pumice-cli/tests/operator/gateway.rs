@@ -213,11 +213,18 @@ fn gateway_with_another_cluster_secret_is_not_a_member() {
 #[test]
 fn readiness_follows_the_state() {
     let directory = create_cluster_directory();
-    let mut gateway = Gateway::start(directory.path(), "a", |_| ());
+    let mut gateway = Gateway::start(directory.path(), "a", |config| {
+        // The drain then lasts until the second signal.
+        config.drain_timeout = Duration::from_secs(3600).into();
+        config.drain_quiet_period = config.drain_timeout;
+    });
     gateway.wait_for_members(1);
     let codes = ["/live", "/ready", "/unknown"].map(|path| gateway.fetch_status_code(path));
     assert_eq!(codes, ["200", "200", "404"]);
     send_signal(&mut gateway.child, Signal::TERM).unwrap();
     gateway.wait_for_status(|status| status.state == GatewayState::Draining);
     assert_eq!(gateway.fetch_status_code("/ready"), "503");
+    assert_eq!(gateway.fetch_status_code("/live"), "200");
+    send_signal(&mut gateway.child, Signal::INT).unwrap();
+    assert_eq!(gateway.child.wait().unwrap().code(), Some(0));
 }

@@ -45,6 +45,9 @@ pub struct NodeConfig {
     pub path_mtu: u16,
     /// The longest time from SIGTERM to exit.
     pub drain_timeout: ConfigDuration,
+    /// A drain ends after this long without flow traffic. The default exceeds the usual heartbeat
+    /// period, so that idle inside endpoints have also learnt of the drain.
+    pub drain_quiet_period: ConfigDuration,
     /// Endpoint identifiers whose credentials are refused.
     pub revoked_endpoints: Vec<u32>,
     /// The session cache.
@@ -125,6 +128,7 @@ impl Default for NodeConfig {
             key_file: "keys.toml".into(),
             path_mtu: 1280,
             drain_timeout: Duration::from_secs(30).into(),
+            drain_quiet_period: Duration::from_millis(1500).into(),
             revoked_endpoints: Vec::new(),
             cache: CacheConfig::default(),
             flow_log: None,

@@ -29,11 +29,8 @@ fn template_comments_are_valid_and_state_the_defaults() {
     let expected = NodeConfig {
         control: Some(template.get_control_address()),
         peers: uncommented.peers.clone(),
-        admin_token_file: Some("admin.token".into()),
-        flow_log: Some(FlowLogConfig {
-            directory: "flow-log".into(),
-            sync: false,
-        }),
+        admin_token_file: uncommented.admin_token_file.clone(),
+        flow_log: uncommented.flow_log.clone(),
         anycast: uncommented.anycast,
         routes: uncommented.routes.clone(),
         ..template

@@ -59,6 +59,11 @@ impl NodeConfig {
             self.drain_timeout,
             Duration::ZERO.into()..=MAX_TIMEOUT,
         )?;
+        check_range(
+            "drain_quiet_period",
+            self.drain_quiet_period,
+            Duration::ZERO.into()..=MAX_TIMEOUT,
+        )?;
         if self.peers.len() > MAX_MEMBER_COUNT {
             return refuse(
                 "peers",
