@@ -50,7 +50,8 @@ pub struct SendBatch {
 struct Message {
     destination: RawAddress,
     segment_length: ControlMessage<u16>,
-    /// The datagrams of this message, as indices into `SendBatch::vectors`.
+    datagram_count: usize,
+    /// Indices into `SendBatch::vectors`. Each vector holds one or more whole datagrams.
     vector_range: Range<usize>,
 }
 
@@ -94,11 +95,19 @@ impl SendBatch {
         for transmit in transmits {
             match (&mut open_run, self.messages.last_mut()) {
                 (Some(run), Some(message)) if run.accepts(&transmit) => {
-                    message.vector_range.end += 1;
+                    message.datagram_count += 1;
                     run.segment_count += 1;
                     if transmit.payload.len() < run.first.payload.len() {
                         open_run = None;
                     }
+                    if let Some(Scratch(vector)) = self.vectors.last_mut()
+                        && vector.iov_base.addr() + vector.iov_len
+                            == transmit.payload.as_ptr().addr()
+                    {
+                        vector.iov_len += transmit.payload.len();
+                        continue;
+                    }
+                    message.vector_range.end += 1;
                 }
                 _ => {
                     if self.messages.len() == MAX_MESSAGE_COUNT {
@@ -127,6 +136,7 @@ impl SendBatch {
         self.messages.push(Message {
             destination: RawAddress::encode(transmit.destination),
             segment_length: ControlMessage::new(libc::SOL_UDP, libc::UDP_SEGMENT, segment_length),
+            datagram_count: 1,
             vector_range: self.vectors.len()..self.vectors.len() + 1,
         });
     }
@@ -138,11 +148,13 @@ impl SendBatch {
     }
 
     fn flush(&mut self, socket: &UdpSocket, report: &mut SendReport) {
-        self.headers.extend(
-            self.messages
-                .iter()
-                .map(|message| build_header(message, &self.vectors[message.vector_range.clone()])),
-        );
+        self.headers.extend(self.messages.iter().map(|message| {
+            build_header(
+                message,
+                &self.vectors[message.vector_range.clone()],
+                message.datagram_count > 1,
+            )
+        }));
         let mut index = 0;
         while let Some(message) = self.messages.get(index) {
             // SAFETY: the headers point into `messages`, `vectors` and the payloads that `send`
@@ -151,7 +163,7 @@ impl SendBatch {
                 Ok(message_count) => {
                     let sent_messages = self.messages[index..][..message_count].iter();
                     report.sent_count += sent_messages
-                        .map(|message| message.vector_range.len())
+                        .map(|message| message.datagram_count)
                         .sum::<usize>();
                     index += message_count;
                 }
@@ -175,14 +187,25 @@ impl SendBatch {
         report: &mut SendReport,
     ) {
         let vectors = &self.vectors[message.vector_range.clone()];
-        if vectors.len() == 1 || error.kind() == io::ErrorKind::WouldBlock {
-            report.dropped_count += vectors.len();
+        if message.datagram_count == 1 || error.kind() == io::ErrorKind::WouldBlock {
+            report.dropped_count += message.datagram_count;
             report.last_error = Some(error);
             return;
         }
-        for vector in vectors.chunks(1) {
+        let segment_length = usize::from(message.segment_length.value);
+        let datagrams = vectors.iter().flat_map(|Scratch(vector)| {
+            (0..vector.iov_len)
+                .step_by(segment_length)
+                .map(move |offset| {
+                    [Scratch(libc::iovec {
+                        iov_base: vector.iov_base.wrapping_byte_add(offset),
+                        iov_len: segment_length.min(vector.iov_len - offset),
+                    })]
+                })
+        });
+        for vector in datagrams {
             // SAFETY: as in `flush`, the only caller.
-            match unsafe { send_messages(socket, &mut [build_header(message, vector)]) } {
+            match unsafe { send_messages(socket, &mut [build_header(message, &vector, false)]) } {
                 Ok(_) => report.sent_count += 1,
                 Err(error) => {
                     report.dropped_count += 1;
@@ -194,14 +217,18 @@ impl SendBatch {
 }
 
 #[inline]
-fn build_header(message: &Message, vectors: &[Scratch<libc::iovec>]) -> Scratch<libc::mmsghdr> {
+fn build_header(
+    message: &Message,
+    vectors: &[Scratch<libc::iovec>],
+    is_segmented: bool,
+) -> Scratch<libc::mmsghdr> {
     let mut result = EMPTY_HEADER;
     let header = &mut result.0.msg_hdr;
     header.msg_name = (&raw const message.destination).cast_mut().cast();
     header.msg_namelen = RawAddress::LENGTH;
     header.msg_iov = vectors.as_ptr().cast_mut().cast();
     header.msg_iovlen = vectors.len() as _;
-    if vectors.len() > 1 {
+    if is_segmented {
         header.msg_control = (&raw const message.segment_length).cast_mut().cast();
         header.msg_controllen = size_of_val(&message.segment_length) as _;
     }
@@ -220,4 +247,48 @@ unsafe fn send_messages(
     let (pointer, count) = (headers.as_mut_ptr().cast(), headers.len() as _);
     // SAFETY: the caller guarantees the inner pointers, and the kernel writes only `msg_len`.
     check_result(unsafe { libc::sendmmsg(socket.as_raw_fd(), pointer, count, 0) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::socket::set_option;
+    use crate::{ReceiveBatch, SocketOptions, wait_readable};
+
+    #[test]
+    fn adjacent_payloads_keep_their_boundaries_with_and_without_gso() {
+        let buffer: Vec<u8> = (0..55)
+            .map(|index| if index % 10 < 4 { 1 } else { index })
+            .collect();
+        // Two vectors: three datagrams before the gap, and a full and a short one after it.
+        let payloads: Vec<_> = buffer[..30]
+            .chunks(10)
+            .chain(buffer[40..].chunks(10))
+            .collect();
+        // The kernel refuses GSO on a socket without UDP checksums.
+        for no_check in [0, 1] {
+            let address = "127.0.0.1:0".parse().unwrap();
+            let socket = UdpSocket::bind_with(address, SocketOptions::default(), |socket| {
+                set_option::<libc::c_int>(socket, libc::SOL_SOCKET, libc::SO_NO_CHECK, &no_check)
+            });
+            let socket = socket.unwrap();
+            let transmits = payloads.iter().map(|payload| Transmit {
+                destination: socket.local_address(),
+                payload,
+                is_coalescible: true,
+            });
+            assert_eq!(SendBatch::new().send(&socket, transmits).sent_count, 5);
+            let (mut batch, mut received) = (ReceiveBatch::new(8, 64), Vec::new());
+            while received.len() < payloads.len() {
+                let timeout = Some(Duration::from_secs(20));
+                assert_eq!(wait_readable([socket.as_fd()], timeout).unwrap(), [true]);
+                batch.receive(&socket).unwrap();
+                received.extend(batch.iter().map(|(_, payload)| payload.to_vec()));
+            }
+            assert_eq!(received, payloads);
+        }
+    }
 }

@@ -45,6 +45,54 @@ struct Slot {
     length: usize,
 }
 
+impl Slot {
+    #[inline]
+    fn accepts(&self, signer: Option<&Signer>, frame_length: usize, datagram_limit: usize) -> bool {
+        let trailer_length = match (self.signer.as_ref(), signer) {
+            (None, None) => 0,
+            (Some(current), Some(new)) if current != new => return false,
+            _ => TRAILER_LENGTH,
+        };
+        self.length + frame_length + trailer_length <= datagram_limit
+    }
+}
+
+type RouteKey = (SocketAddr, DatagramHeader);
+
+/// The index of the newest slot of each bundled route. A run of frames of one route, as a bulk
+/// transfer gives, is served without hashing.
+#[derive(Debug, Default)]
+struct OpenSlots {
+    /// Indices into `slot_indices`.
+    route_indices: HashMap<RouteKey, usize>,
+    last_route: Option<(RouteKey, usize)>,
+    slot_indices: Vec<usize>,
+}
+
+impl OpenSlots {
+    #[inline]
+    fn get_or_insert(&mut self, key: RouteKey, slot_index: usize) -> &mut usize {
+        let route_index = match &self.last_route {
+            Some((last_key, route_index)) if *last_key == key => *route_index,
+            _ => {
+                let route_index = *self.route_indices.entry(key).or_insert_with(|| {
+                    self.slot_indices.push(slot_index);
+                    self.slot_indices.len() - 1
+                });
+                self.last_route = Some((key, route_index));
+                route_index
+            }
+        };
+        &mut self.slot_indices[route_index]
+    }
+
+    fn clear(&mut self) {
+        self.route_indices.clear();
+        self.last_route = None;
+        self.slot_indices.clear();
+    }
+}
+
 /// Pending datagrams in one reused buffer: push frames, [`finish`](Self::finish), send, and
 /// [`clear`](Self::clear). Frames of one bundled route keep their order. The caller bounds the
 /// size by flushing after each bounded batch of input.
@@ -54,8 +102,7 @@ pub struct Outbox {
     buffer: Vec<u8>,
     used_length: usize,
     slots: Vec<Slot>,
-    /// The newest slot of each bundled route.
-    open_slots: HashMap<(SocketAddr, DatagramHeader), usize>,
+    open_slots: OpenSlots,
     last_slot_index: usize,
 }
 
@@ -67,7 +114,7 @@ impl Outbox {
             buffer: Vec::new(),
             used_length: 0,
             slots: Vec::new(),
-            open_slots: HashMap::new(),
+            open_slots: OpenSlots::default(),
             last_slot_index: 0,
         }
     }
@@ -112,9 +159,7 @@ impl Outbox {
         body_length: usize,
     ) -> &mut [u8] {
         let frame_length = FRAME_HEADER_LENGTH + body_length;
-        self.last_slot_index = self
-            .find_open_slot(route, signer, frame_length)
-            .unwrap_or_else(|| self.open_slot(route, frame_length));
+        self.last_slot_index = self.select_slot(route, signer, frame_length);
         let slot = &mut self.slots[self.last_slot_index];
         if signer.is_some() {
             slot.signer = signer.copied();
@@ -125,32 +170,33 @@ impl Outbox {
         output
     }
 
-    fn find_open_slot(
-        &self,
+    #[inline]
+    fn select_slot(
+        &mut self,
         route: &Route<'_>,
         signer: Option<&Signer>,
         frame_length: usize,
-    ) -> Option<usize> {
+    ) -> usize {
+        let trailer_length = signer.map_or(0, |_| TRAILER_LENGTH);
+        let length = HEADER_LENGTH + frame_length + trailer_length;
         if !route.is_bundled {
-            return None;
+            return self.open_slot(route, length);
         }
-        let index = *self.open_slots.get(&(route.address, route.header))?;
-        let slot = &self.slots[index];
-        let trailer_length = match (slot.signer.as_ref(), signer) {
-            (None, None) => 0,
-            (Some(current), Some(new)) if current != new => return None,
-            _ => TRAILER_LENGTH,
-        };
-        (slot.length + frame_length + trailer_length <= self.datagram_limit).then_some(index)
+        let new_index = self.slots.len();
+        let newest_index = self
+            .open_slots
+            .get_or_insert((route.address, route.header), new_index);
+        let slot = self.slots.get(*newest_index);
+        if slot.is_some_and(|slot| slot.accepts(signer, frame_length, self.datagram_limit)) {
+            return *newest_index;
+        }
+        *newest_index = new_index;
+        // Full datagrams are then adjacent in the buffer, and the kernel copies a run in one piece.
+        self.open_slot(route, length.max(self.datagram_limit))
     }
 
-    fn open_slot(&mut self, route: &Route<'_>, frame_length: usize) -> usize {
+    fn open_slot(&mut self, route: &Route<'_>, capacity: usize) -> usize {
         let index = self.slots.len();
-        let mut capacity = HEADER_LENGTH + frame_length + TRAILER_LENGTH;
-        if route.is_bundled {
-            capacity = capacity.max(self.datagram_limit);
-            self.open_slots.insert((route.address, route.header), index);
-        }
         let start = self.used_length;
         self.used_length += capacity;
         if self.buffer.len() < self.used_length {
