@@ -38,6 +38,11 @@ pub struct EndpointConfig {
     pub refresh_interval: ConfigDuration,
     /// The largest underlay IP packet that reaches every gateway unfragmented.
     pub path_mtu: u16,
+    /// How long to poll without sleeping after each datagram. It takes this process's wake-up out
+    /// of a round trip, and keeps a core busy under any traffic, so it is 0 by default. Set it
+    /// above the round-trip time where latency matters and cores are spare. See
+    /// `journal/library-runtime.md`.
+    pub busy_poll: ConfigDuration,
     /// The most flows at one time. Further connections are refused.
     pub max_flows: usize,
 }
@@ -56,6 +61,7 @@ impl Default for EndpointConfig {
             resolve_interval: Duration::from_secs(30).into(),
             refresh_interval: Duration::from_secs(5).into(),
             path_mtu: agent.path_mtu,
+            busy_poll: ConfigDuration::default(),
             max_flows: agent.max_flow_count,
         }
     }

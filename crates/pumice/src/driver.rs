@@ -43,6 +43,9 @@ pub(crate) struct Driver {
     timer: Pin<Box<Sleep>>,
     /// The value of `timer`, which is only moved earlier until it fires.
     timer_deadline: Instant,
+    busy_poll: Duration,
+    /// The driver does not sleep before this.
+    busy_poll_end: Instant,
     wakers: Vec<Waker>,
     close_phase: ClosePhase,
     /// Its receivers see the channel close when the driver has ended.
@@ -53,6 +56,7 @@ impl Driver {
     pub fn new(
         state: Arc<Mutex<State>>,
         socket: UdpSocket,
+        busy_poll: Duration,
         is_ready: watch::Sender<bool>,
     ) -> io::Result<Self> {
         Ok(Self {
@@ -63,6 +67,8 @@ impl Driver {
             send_batch: SendBatch::new(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             timer_deadline: Instant::ZERO,
+            busy_poll,
+            busy_poll_end: Instant::ZERO,
             wakers: Vec::new(),
             close_phase: ClosePhase::Open,
             is_ready,
@@ -102,6 +108,7 @@ impl Driver {
         let now = read_clock();
         state.driver_waker = None;
         if has_datagrams {
+            self.busy_poll_end = now + self.busy_poll;
             for (source, datagram) in self.receive_batch.iter() {
                 state.stack.handle_datagram(now, source, datagram);
             }
@@ -136,6 +143,9 @@ impl Driver {
             self.timer_deadline = Instant::ZERO;
             return Poll::Ready(true);
         }
+        if now < self.busy_poll_end {
+            return Poll::Ready(true);
+        }
         self.readiness.poll_ready(context).map(|_| true)
     }
 
@@ -155,6 +165,7 @@ impl Driver {
 
     fn transmit(&mut self, stack: &mut Stack, now: Instant) {
         stack.flush(now, |transmits| {
+            self.busy_poll_end = now + self.busy_poll;
             let transmits = transmits.map(|transmit| Transmit {
                 destination: transmit.destination,
                 payload: transmit.bytes,

@@ -60,8 +60,13 @@ impl Endpoint {
         );
         let state = Arc::new(Mutex::new(State::new(stack)));
         let (ready_sender, is_ready) = watch::channel(false);
-        let driver = Driver::new(state.clone(), underlay.socket, ready_sender)
-            .map_err(|source| StartError::Bind { address, source })?;
+        let driver = Driver::new(
+            state.clone(),
+            underlay.socket,
+            config.busy_poll.0,
+            ready_sender,
+        )
+        .map_err(|source| StartError::Bind { address, source })?;
         tokio::spawn(driver.run(underlay.resolver));
         Ok(Self {
             shared: Arc::new(SharedState {

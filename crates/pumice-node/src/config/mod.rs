@@ -43,6 +43,11 @@ pub struct NodeConfig {
     pub key_file: PathBuf,
     /// The largest underlay IP packet that reaches every endpoint unfragmented.
     pub path_mtu: u16,
+    /// How long to poll without sleeping after each datagram. It takes this process's wake-up out
+    /// of a round trip, and keeps a core busy under any traffic, so it is 0 by default. Set it
+    /// above the round-trip time where latency matters and cores are spare. See
+    /// `journal/library-runtime.md`.
+    pub busy_poll: ConfigDuration,
     /// The longest time from SIGTERM to exit.
     pub drain_timeout: ConfigDuration,
     /// A drain ends after this long without flow traffic. The default exceeds the usual heartbeat
@@ -127,6 +132,7 @@ impl Default for NodeConfig {
             workers: 1,
             key_file: "keys.toml".into(),
             path_mtu: 1280,
+            busy_poll: ConfigDuration::default(),
             drain_timeout: Duration::from_secs(30).into(),
             drain_quiet_period: Duration::from_millis(1500).into(),
             revoked_endpoints: Vec::new(),

@@ -78,7 +78,12 @@ impl Node {
         let mut workers = Vec::new();
         for (data_sockets, index) in data_group.into_iter().zip(0..=u8::MAX) {
             let worker = controller.create_worker(index, now);
-            let mut worker_loop = WorkerLoop::new(worker, data_sockets, anycast_sockets.next());
+            let mut worker_loop = WorkerLoop::new(
+                worker,
+                data_sockets,
+                anycast_sockets.next(),
+                config.busy_poll.0,
+            );
             worker_loop.flow_log = (config.flow_log.as_ref())
                 .map(|flow_log| FlowLogWriter::new(flow_log, &mut worker_loop.worker))
                 .transpose()

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use pumice_gateway::Worker;
 use pumice_io::{UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
@@ -25,6 +26,9 @@ pub(crate) struct WorkerLoop {
     sockets: Sockets,
     io: SocketIo,
     overload: OverloadDetector,
+    busy_poll: Duration,
+    /// The worker does not sleep before this.
+    busy_poll_end: Instant,
 }
 
 struct Sockets {
@@ -61,13 +65,20 @@ impl Sockets {
 }
 
 impl WorkerLoop {
-    pub(super) fn new(worker: Worker, data: WorkerSockets, anycast: Option<WorkerSockets>) -> Self {
+    pub(super) fn new(
+        worker: Worker,
+        data: WorkerSockets,
+        anycast: Option<WorkerSockets>,
+        busy_poll: Duration,
+    ) -> Self {
         Self {
             worker,
             flow_log: None,
             sockets: Sockets { data, anycast },
             io: SocketIo::new(),
             overload: OverloadDetector::default(),
+            busy_poll,
+            busy_poll_end: Instant::ZERO,
         }
     }
 
@@ -90,8 +101,11 @@ impl WorkerLoop {
     /// Returns which sockets are readable, in the order of service.
     fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; 4]> {
         let deadlines = [self.worker.get_deadline(), self.get_flow_log_retry_time()];
-        let timeout =
-            (deadlines.into_iter().flatten().min()).map(|deadline| deadline - read_clock());
+        let now = read_clock();
+        let timeout = match now < self.busy_poll_end {
+            true => Some(Duration::ZERO),
+            false => (deadlines.into_iter().flatten().min()).map(|deadline| deadline - now),
+        };
         let (priority, outside) = (
             self.sockets.data.priority.as_fd(),
             self.sockets.data.outside.as_fd(),
@@ -134,6 +148,9 @@ impl EventLoop for WorkerLoop {
             }
         }
         let now = read_clock();
+        if readable.contains(&true) {
+            self.busy_poll_end = now + self.busy_poll;
+        }
         if self
             .worker
             .get_deadline()
