@@ -6,9 +6,6 @@
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/endpoints/fixture.rs"]
 mod fixture;
-#[allow(dead_code, reason = "shared with the tests")]
-#[path = "../tests/endpoints/process.rs"]
-mod process;
 
 use std::io;
 use std::net::SocketAddr;
@@ -18,8 +15,8 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use fixture::{Fixture, SERVICE_ADDRESS, SERVICE_NAME, Server, generate_bytes};
-use process::Process;
 use pumice::{Endpoint, EndpointConfig};
+use pumice_testbed::{Process, wait_for_value};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -51,6 +48,9 @@ struct Arguments {
     /// The `path_mtu` of the gateway and the endpoints
     #[arg(long, default_value_t = 1280)]
     path_mtu: u16,
+    /// The `busy_poll` of the gateway and the endpoints
+    #[arg(long, default_value = "0s")]
+    busy_poll: pumice_config::ConfigDuration,
     /// Passed by cargo
     #[arg(long, hide = true)]
     bench: bool,
@@ -90,11 +90,7 @@ fn main() -> anyhow::Result<()> {
     let runtime = create_runtime();
     let mut rows = Vec::new();
     for &path in &arguments.paths {
-        rows.push((
-            path,
-            deploy_path(&runtime, path, arguments.path_mtu)?,
-            Vec::new(),
-        ));
+        rows.push((path, deploy_path(&runtime, path, &arguments)?, Vec::new()));
     }
     for _ in 0..arguments.rounds.get() {
         for (_, deployment, samples) in &mut rows {
@@ -128,13 +124,13 @@ fn create_runtime() -> Runtime {
         .unwrap()
 }
 
-fn deploy_path(runtime: &Runtime, path: Path, path_mtu: u16) -> anyhow::Result<Deployment> {
+fn deploy_path(runtime: &Runtime, path: Path, arguments: &Arguments) -> anyhow::Result<Deployment> {
     let mut deployment = Deployment::default();
     let haproxy_count = match path {
         Path::Direct => 0,
         Path::Haproxy => 1,
         Path::ThreeHaproxies => 3,
-        Path::Library | Path::ProxyPair => return deploy_cluster(runtime, path, path_mtu),
+        Path::Library | Path::ProxyPair => return deploy_cluster(runtime, path, arguments),
     };
     let mut address = spawn_tcp_server()?;
     for _ in 0..haproxy_count {
@@ -146,20 +142,28 @@ fn deploy_path(runtime: &Runtime, path: Path, path_mtu: u16) -> anyhow::Result<D
         );
         std::fs::write(&file, config)?;
         let haproxy = Process::spawn(Command::new("haproxy").args(["-db", "-f"]).arg(file.path()));
-        process::wait_until("haproxy", || std::net::TcpStream::connect(address).ok());
+        wait_for_value("haproxy", || std::net::TcpStream::connect(address).ok());
         deployment.processes.push(haproxy);
     }
     deployment.address = Some(address);
     Ok(deployment)
 }
 
-fn deploy_cluster(runtime: &Runtime, path: Path, path_mtu: u16) -> anyhow::Result<Deployment> {
+fn deploy_cluster(
+    runtime: &Runtime,
+    path: Path,
+    arguments: &Arguments,
+) -> anyhow::Result<Deployment> {
     let mut deployment = Deployment::default();
-    let mut fixture = Fixture::start_with(1, |config| config.path_mtu = path_mtu);
+    let (path_mtu, busy_poll) = (arguments.path_mtu, arguments.busy_poll);
+    let mut fixture = Fixture::start_with(1, |config| {
+        (config.path_mtu, config.busy_poll) = (path_mtu, busy_poll)
+    });
     let credential = fixture.issue_credential();
     let [backend_config, client_config] =
         [Some(credential.as_path()), None].map(|credential| EndpointConfig {
             path_mtu,
+            busy_poll,
             ..fixture.create_config(credential)
         });
     if let Path::Library = path {
@@ -190,7 +194,7 @@ fn deploy_cluster(runtime: &Runtime, path: Path, path_mtu: u16) -> anyhow::Resul
         deployment.processes.push(connect);
     }
     deployment.fixture = Some(fixture);
-    process::wait_until("the backend", || {
+    wait_for_value("the backend", || {
         let connection = runtime
             .block_on(open_connection(&deployment, ECHO_REQUEST))
             .ok()?;
@@ -316,12 +320,7 @@ fn read_cpu_time(deployment: &Deployment) -> anyhow::Result<Duration> {
         .iter()
         .flat_map(|fixture| fixture.cluster.gateways());
     let process_ids = (gateways.flat_map(|gateway| gateway.get_process_id()))
-        .chain(
-            deployment
-                .processes
-                .iter()
-                .map(|process| process.child.id()),
-        )
+        .chain(deployment.processes.iter().map(|process| process.get_id()))
         .chain([std::process::id()]);
     let mut nanoseconds = 0;
     for process_id in process_ids {

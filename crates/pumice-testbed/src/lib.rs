@@ -57,8 +57,17 @@ pub fn skip_test(reason: &str) {
 /// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    wait_for_value(description, || condition().then_some(()));
+}
+
+/// Like [`wait_until`], for the first value that `get_value` returns.
+#[track_caller]
+pub fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
+    loop {
+        if let Some(value) = get_value() {
+            return value;
+        }
         assert!(
             Instant::now() < deadline,
             "timed out after {TIMEOUT:?} waiting until {description}"

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use pumice_io::{Signal, kill_on_parent_exit, send_signal};
 use tempfile::NamedTempFile;
 
-use crate::{TIMEOUT, wait_until};
+use crate::{TIMEOUT, wait_for_value, wait_until};
 
 /// The end of the output that a failed test prints.
 const PRINTED_LINE_COUNT: usize = 40;
@@ -72,6 +72,27 @@ impl Process {
             assert!(is_running || is_printed, "exited before printing {text:?}");
             is_printed
         });
+    }
+
+    /// Waits for a complete line that contains `text`, and returns what follows `text` in it.
+    #[track_caller]
+    pub fn wait_for_line(&self, text: &str) -> String {
+        self.wait_for_nth_line(text, 1)
+    }
+
+    /// Like [`wait_for_line`](Self::wait_for_line), for match number `count`, counted from 1.
+    #[track_caller]
+    pub fn wait_for_nth_line(&self, text: &str, count: usize) -> String {
+        wait_for_value(&format!("{} prints {text:?}", self.description), || {
+            let output = self.read_output();
+            let lines = output
+                .split_inclusive('\n')
+                .filter(|line| line.ends_with('\n'));
+            let (_, rest) = lines
+                .filter_map(|line| line.split_once(text))
+                .nth(count - 1)?;
+            Some(rest.trim_end().to_owned())
+        })
     }
 
     /// Waits for the exit, at most for [`TIMEOUT`].

@@ -62,10 +62,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     });
     let preamble = proxy_protocol.map_or(Vec::new(), |_| encode_local_header());
     let health_check = arguments.health.build_check(&arguments.to, preamble);
-    anyhow::ensure!(
-        arguments.address.is_none() || config.bind.is_some(),
-        "--address needs --bind: the UDP address that the gateways' route names"
-    );
+    if arguments.address.is_some() && config.bind.is_none() {
+        let message = "--address needs --bind: the UDP address that the gateways' route names\n";
+        clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, message).exit();
+    }
     run_until_second_signal(|shutdown| async move {
         let endpoint = start_endpoint(config).await?;
         let listener = match arguments.address {

@@ -4,8 +4,9 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::process::{Command, Stdio};
 
+use pumice_testbed::{Process, wait_for_value};
+
 use crate::fixture::*;
-use crate::process::{Process, wait_until};
 
 const GATEWAY_COUNT: usize = 3;
 
@@ -68,7 +69,7 @@ fn curl_downloads_one_gibibyte_while_every_gateway_is_replaced() {
     io::copy(&mut generate_bytes("content").take(LENGTH), &mut file).unwrap();
     let arguments = ["-u", "-m", "http.server", "--bind", "127.0.0.1", "0"];
     let http_server = Process::spawn(Command::new("python3").args(arguments).current_dir(&root));
-    let banner = http_server.wait_for_output("(http://");
+    let banner = http_server.wait_for_line("(http://");
     let _serve = fixture.spawn_serve(banner.split('/').next().unwrap().parse().unwrap(), "");
     let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
 
@@ -86,7 +87,7 @@ fn curl_downloads_one_gibibyte_while_every_gateway_is_replaced() {
         command.arg(format!("http://{proxy}/{path}"));
         command
     };
-    wait_until("the backend", || {
+    wait_for_value("the backend", || {
         create_curl("")
             .output()
             .unwrap()

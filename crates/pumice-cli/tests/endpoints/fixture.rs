@@ -8,10 +8,10 @@ use std::process::Command;
 use pumice::EndpointConfig;
 use pumice_node::config::NodeConfig;
 use pumice_node::local_cluster::LocalCluster;
+use pumice_testbed::{Process, TIMEOUT, wait_for_value};
 use tempfile::TempDir;
 
-use crate::process::{PROGRAM, Process, TIMEOUT, wait_until};
-
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pumice");
 pub const SERVICE_ADDRESS: SocketAddr = LocalCluster::SERVICE_ADDRESS;
 pub const SERVICE_NAME: &str = LocalCluster::SERVICE_NAME;
 
@@ -63,7 +63,9 @@ impl Fixture {
     /// Runs `pumice ARGUMENTS` with the running gateways, and waits until it is ready.
     pub fn spawn_endpoint(&self, arguments: &str, credential: Option<&Path>) -> Process {
         let mut command = Command::new(PROGRAM);
-        command.args(arguments.split_whitespace());
+        command
+            .args(arguments.split_whitespace())
+            .env("PUMICE_LOG", "info");
         for address in self.cluster.get_data_addresses() {
             command.args(["--gateway", &address.to_string()]);
         }
@@ -71,7 +73,7 @@ impl Fixture {
             command.arg("--credential").arg(path);
         }
         let process = Process::spawn(&mut command);
-        process.wait_for_output("the endpoint is ready");
+        process.wait_for_line("the endpoint is ready");
         process
     }
 
@@ -93,6 +95,13 @@ impl Fixture {
         (process, address)
     }
 
+    pub fn find_gateway(&self, data_address: SocketAddr) -> usize {
+        let mut gateways = self.cluster.gateways().iter();
+        gateways
+            .position(|gateway| gateway.config.listen == data_address)
+            .unwrap()
+    }
+
     /// Kills gateway `index`, and starts another at a new address.
     pub fn replace_gateway(&mut self, index: usize) {
         self.cluster.kill_gateway(index).unwrap();
@@ -101,7 +110,7 @@ impl Fixture {
 }
 
 pub fn read_listen_address(connect: &Process) -> SocketAddr {
-    let fields = connect.wait_for_output("listening address=");
+    let fields = connect.wait_for_line("listening address=");
     fields.split(' ').next().unwrap().parse().unwrap()
 }
 
@@ -127,18 +136,19 @@ impl Server {
     }
 
     pub fn accept(&self) -> TcpStream {
-        wait_until("a connection at the server", || self.try_accept())
+        wait_for_value("a connection at the server", || self.try_accept())
     }
 
     /// Connects to `proxy` until a connection reaches this server, as one does once the gateways
     /// know the backend. Returns the client's and the server's socket.
     pub fn open_connection(&self, proxy: SocketAddr) -> (TcpStream, TcpStream) {
-        wait_until("a connection through the proxy pair", || {
+        wait_for_value("a connection through the proxy pair", || {
             let client = connect_tcp(proxy).ok()?;
-            let accepted = wait_until("a connection or a reset", || match client.take_error() {
-                Ok(None) => self.try_accept().map(Some),
-                _ => Some(None),
-            });
+            let accepted =
+                wait_for_value("a connection or a reset", || match client.take_error() {
+                    Ok(None) => self.try_accept().map(Some),
+                    _ => Some(None),
+                });
             Some((client, accepted?))
         })
     }

@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice::{Endpoint, EndpointConfig, FlowError, Listener, RefuseReason, Stream, get_flow_error};
+use pumice_io::Signal;
 use pumice_node::config::ServiceConfig;
+use pumice_testbed::{TIMEOUT, skip_test, wait_for_value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
 use crate::fixture::*;
-use crate::process::{TIMEOUT, wait_until};
 
 /// A backend and an outside client. Their tasks run on other threads, also between `run` calls.
 struct Endpoints {
@@ -131,10 +132,50 @@ fn idle_outside_endpoint_learns_of_a_new_gateway() {
     let (mut stream, accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
     runtime.spawn(echo_stream(accepted));
     fixture.cluster.add_gateway().unwrap();
-    wait_until("the new list", || {
+    wait_for_value("the new list", || {
         (endpoints.client.get_status().gateway_count == 2).then_some(())
     });
     fixture.cluster.kill_gateway(0).unwrap();
+    run(&runtime, assert_echoed(&mut stream, "after", 64));
+}
+
+#[test]
+fn anycast_stream_survives_a_restart() {
+    let anycast = std::net::UdpSocket::bind("127.0.0.78:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    let mut fixture = Fixture::start_with(1, |config| config.anycast = Some(anycast));
+    let runtime = create_runtime();
+    let configure = |config: &mut EndpointConfig| {
+        (config.gateways, config.anycast) = (Vec::new(), Some(anycast))
+    };
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, configure));
+    let (mut stream, accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
+    runtime.spawn(echo_stream(accepted));
+    run(&runtime, assert_echoed(&mut stream, "before", 1 << 20));
+    fixture.cluster.restart_gateway(0).unwrap();
+    run(&runtime, assert_echoed(&mut stream, "after", 1 << 20));
+}
+
+#[test]
+fn busy_polling_stream_leaves_a_draining_gateway() {
+    let busy_poll = Duration::from_micros(200).into();
+    let mut fixture = Fixture::start_with(2, |config| config.busy_poll = busy_poll);
+    let runtime = create_runtime();
+    let mut endpoints = run(
+        &runtime,
+        Endpoints::start(&mut fixture, |config| config.busy_poll = busy_poll),
+    );
+    let (mut stream, accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
+    runtime.spawn(echo_stream(accepted));
+    let index = fixture.find_gateway(stream.get_gateway().unwrap());
+    fixture.cluster.signal_gateway(index, Signal::TERM).unwrap();
+    let (_, status) = wait_for_value("the end of the drain", || {
+        run(&runtime, assert_echoed(&mut stream, "during", 64));
+        fixture.cluster.reap_gateways().unwrap().pop()
+    });
+    assert!(status.success());
     run(&runtime, assert_echoed(&mut stream, "after", 64));
 }
 
@@ -148,7 +189,7 @@ fn each_inner_ip_version_runs_on_each_underlay() {
         ("127.0.0.1:0", ipv6_service, "2001:db8:9::9"),
     ] {
         if std::net::UdpSocket::bind(underlay).is_err() {
-            eprintln!("skipped the underlay {underlay}: this host has no IPv6 loopback");
+            skip_test(&format!("the underlay {underlay} needs IPv6 loopback"));
             continue;
         }
         let mut fixture = Fixture::start_with(2, |config| {
@@ -175,12 +216,10 @@ fn each_inner_ip_version_runs_on_each_underlay() {
         // More than the buffers of both ends hold, so the writer has to wait for the reader.
         run(&runtime, assert_echoed(&mut stream, "before", 20 << 20));
         let gateway = stream.get_gateway().unwrap();
-        let index = fixture
+        fixture
             .cluster
-            .get_data_addresses()
-            .iter()
-            .position(|address| *address == gateway);
-        fixture.cluster.kill_gateway(index.unwrap()).unwrap();
+            .kill_gateway(fixture.find_gateway(gateway))
+            .unwrap();
         run(&runtime, assert_echoed(&mut stream, "after", 1 << 20));
         assert_ne!(stream.get_gateway(), Some(gateway));
     }

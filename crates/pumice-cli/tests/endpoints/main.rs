@@ -3,7 +3,6 @@
 mod download;
 mod fixture;
 mod library;
-mod process;
 mod proxy;
 mod serve;
 mod up;

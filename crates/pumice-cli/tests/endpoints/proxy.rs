@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use pumice_io::Signal;
 use pumice_node::config::RouteConfig;
+use pumice_testbed::wait_for_value;
 
 use crate::fixture::*;
-use crate::process::wait_until;
 
 fn reset_socket(socket: TcpStream) {
     socket2::SockRef::from(&socket)
@@ -52,11 +52,11 @@ fn half_close_and_reset_pass_through_in_each_direction() {
         first.shutdown(Shutdown::Write).unwrap();
         assert_eq!(read_to_end(&second), b"");
         reset_socket(first);
-        wait_until("the reset", || second.take_error().unwrap());
+        wait_for_value("the reset", || second.take_error().unwrap());
     }
     for process in [serve, connect] {
-        process.wait_for_output("local connection: Connection reset by peer");
-        process.wait_for_output("connection through the cluster: ");
+        process.wait_for_line("local connection: Connection reset by peer");
+        process.wait_for_line("connection through the cluster: ");
     }
 }
 
@@ -65,7 +65,7 @@ fn missing_backend_and_missing_server_reset_the_client() {
     let mut fixture = Fixture::start(1);
     let (connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
     assert_refused(proxy);
-    connect.wait_for_output("the service has no healthy backend");
+    connect.wait_for_line("the service has no healthy backend");
 
     // A socket that is bound and does not listen keeps its port from other tests.
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
@@ -73,7 +73,7 @@ fn missing_backend_and_missing_server_reset_the_client() {
         .bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into())
         .unwrap();
     let serve = fixture.spawn_serve(socket.local_addr().unwrap().as_socket().unwrap(), "");
-    wait_until("the backend's refusal", || {
+    wait_for_value("the backend's refusal", || {
         assert_refused(proxy);
         serve
             .read_output()

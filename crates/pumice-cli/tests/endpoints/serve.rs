@@ -4,9 +4,9 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
 
 use pumice_io::Signal;
+use pumice_testbed::wait_for_value;
 
 use crate::fixture::*;
-use crate::process::wait_until;
 
 const PROXY_SIGNATURE: &[u8] = b"\r\n\r\n\0\r\nQUIT\n";
 
@@ -15,7 +15,7 @@ fn proxy_header_names_the_client_and_the_service_address() {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());
     let (connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
     let underlay_port = connect
-        .wait_for_output("underlay=127.0.0.1:")
+        .wait_for_line("underlay=127.0.0.1:")
         .parse::<u16>()
         .unwrap();
     for source in ["", "underlay"] {
@@ -51,7 +51,7 @@ fn tcp_check_of_a_proxy_protocol_server_sends_a_local_header() {
     let mut bytes = Vec::new();
     server.accept().read_to_end(&mut bytes).unwrap();
     assert_eq!(bytes, [PROXY_SIGNATURE, &[0x20, 0, 0, 0]].concat());
-    serve.wait_for_output("the server is healthy");
+    serve.wait_for_line("the server is healthy");
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
     assert_eq!(answer_check(200), 1);
     let (client, accepted) = server.open_connection(proxy);
     assert_eq!([503; 3].map(&mut answer_check), [1, 1, 2]);
-    serve.wait_for_output("GET /health returned status 503");
+    serve.wait_for_line("GET /health returned status 503");
     assert_refused(proxy);
     assert_connected(&client, &accepted);
     assert_eq!([204; 2].map(&mut answer_check), [2, 3]);
@@ -98,7 +98,7 @@ fn draining_backend_finishes_old_connections_while_new_ones_go_elsewhere() {
     let _new_serve = fixture.spawn_serve(new_server.address, "");
 
     old_serve.send_signal(Signal::TERM);
-    old_serve.wait_for_output("draining connection_count=1");
+    old_serve.wait_for_line("draining connection_count=1");
     for _ in 0..10 {
         let (client, accepted) = new_server.open_connection(proxy);
         assert_connected(&client, &accepted);
@@ -123,7 +123,7 @@ fn drain_timeout_and_second_signal_reset_open_connections() {
             fixture.spawn_serve(server.address, &format!("--drain-timeout {drain_timeout}"));
         let (client, accepted) = server.open_connection(proxy);
         serve.send_signal(Signal::TERM);
-        serve.wait_for_output("draining");
+        serve.wait_for_line("draining");
         if expected_code == 1 {
             serve.send_signal(Signal::INT);
         }
@@ -142,6 +142,6 @@ fn second_process_with_one_credential_stops_the_first() {
     let mut second = fixture.spawn_endpoint(&arguments, Some(&credential));
     assert_eq!(first.wait_for_exit().code(), Some(1));
     let message = pumice::FlowError::Fenced.to_string();
-    wait_until("the cause", || first.read_output().find(&message));
-    assert!(second.child.try_wait().unwrap().is_none());
+    wait_for_value("the cause", || first.read_output().find(&message));
+    assert!(second.is_running());
 }

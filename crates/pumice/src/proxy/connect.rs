@@ -13,6 +13,8 @@ use crate::{Endpoint, Stream};
 
 /// The pause after `accept` fails, as it does while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A handshake continues until `user_timeout`, which is too long to wait for a first message.
+const CONNECT_WARNING_DELAY: Duration = Duration::from_secs(3);
 
 /// Carries each connection of a local TCP listener to one inner address.
 #[derive(Debug)]
@@ -70,7 +72,14 @@ async fn carry_connection(
     destination: SocketAddr,
 ) -> Result<(), ConnectionError> {
     prepare_socket(&socket)?;
-    let stream = open_stream(&endpoint, source, destination).await;
+    let mut opening = pin!(open_stream(&endpoint, source, destination));
+    let stream = match tokio::time::timeout(CONNECT_WARNING_DELAY, &mut opening).await {
+        Ok(stream) => stream,
+        Err(_) => {
+            tracing::warn!(%destination, "no answer yet; check the gateway addresses");
+            opening.await
+        }
+    };
     relay_connection(
         socket,
         stream.map_err(describe_error("connecting through the cluster"))?,
