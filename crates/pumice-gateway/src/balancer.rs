@@ -3,8 +3,13 @@
 //! Each branch splits its backends on one bit of their mixed identifiers. A flow goes left if its
 //! hash for that bit is below the left side's share of the weight. So shares are exact, a pick
 //! takes O(log n), and a change shifts only the thresholds on one path.
+//!
+//! Such a shift also moves some flows between backends that did not change. Source affinity must
+//! not do that, so it uses weighted rendezvous hashing, which takes O(n).
 
 use pumice_wire::EndpointId;
+
+use crate::Algorithm;
 
 /// Independent picks before a scan. With half of the backends unusable, 0.4% of flows scan.
 const PICK_COUNT: u64 = 8;
@@ -16,7 +21,7 @@ pub(crate) struct Backend {
     pub endpoint_id: EndpointId,
     pub port: u16,
     /// Above 0.
-    pub weight: u16,
+    pub weight: u32,
 }
 
 /// The branch between two neighbouring backends.
@@ -41,6 +46,7 @@ impl Default for Node {
 
 /// The backends of one service and IP version.
 pub(crate) struct Balancer {
+    pub algorithm: Algorithm,
     /// Sorted by [`get_trie_key`].
     backends: Vec<Backend>,
     branches: Vec<Branch>,
@@ -49,11 +55,12 @@ pub(crate) struct Balancer {
 
 impl Balancer {
     /// `backends` have distinct identifiers.
-    pub fn new(mut backends: Vec<Backend>) -> Self {
+    pub fn new(mut backends: Vec<Backend>, algorithm: Algorithm) -> Self {
         backends.sort_unstable_by_key(get_trie_key);
         let mut branches = Vec::with_capacity(backends.len());
         let (root, _) = build_node(&backends, 0, &mut branches);
         Self {
+            algorithm,
             backends,
             branches,
             root,
@@ -62,12 +69,45 @@ impl Balancer {
 
     /// The first backend, in an order that depends on `flow_hash`, that `select` accepts.
     pub fn pick<T>(&self, flow_hash: u64, select: impl FnMut(&Backend) -> Option<T>) -> Option<T> {
+        if self.algorithm == Algorithm::SourceAffinity {
+            return self.pick_by_rendezvous(flow_hash, select);
+        }
         let picks = (0..PICK_COUNT).filter_map(|index| self.descend(mix_bits(flow_hash ^ index)));
         let scan_start = (flow_hash as usize).checked_rem(self.backends.len())?;
         let (head, tail) = self.backends.split_at(scan_start);
         picks
             .chain(tail.iter().chain(head).take(MAX_SCAN_LENGTH))
             .find_map(select)
+    }
+
+    /// Whether there is no backend but `endpoint_id`.
+    pub fn has_only(&self, endpoint_id: EndpointId) -> bool {
+        matches!(self.backends[..], [backend] if backend.endpoint_id == endpoint_id)
+    }
+
+    /// Each backend draws an exponential variable with its weight as the rate, and the least wins.
+    fn pick_by_rendezvous<T>(
+        &self,
+        flow_hash: u64,
+        mut select: impl FnMut(&Backend) -> Option<T>,
+    ) -> Option<T> {
+        let (mut best_score, mut best) = (f64::MAX, None);
+        for backend in &self.backends {
+            let bits = mix_bits(flow_hash ^ u64::from(get_trie_key(backend)));
+            let draw = (bits >> 11) as f64 / (1u64 << 53) as f64;
+            let weight = f64::from(backend.weight);
+            // -ln(1 - draw) is at least draw, so most backends lose without a logarithm.
+            if draw >= best_score * weight {
+                continue;
+            }
+            let score = -(-draw).ln_1p() / weight;
+            if score < best_score
+                && let Some(selected) = select(backend)
+            {
+                (best_score, best) = (score, Some(selected));
+            }
+        }
+        best
     }
 
     fn descend(&self, flow_hash: u64) -> Option<&Backend> {
@@ -123,13 +163,19 @@ mod tests {
 
     const FLOW_COUNT: u64 = 200_000;
 
-    fn create_balancer(ids: impl Iterator<Item = u32>, get_weight: fn(u32) -> u16) -> Balancer {
+    const ALGORITHMS: [Algorithm; 2] = [Algorithm::ConsistentHash, Algorithm::SourceAffinity];
+
+    fn create_balancer(
+        algorithm: Algorithm,
+        ids: impl Iterator<Item = u32>,
+        get_weight: fn(u32) -> u32,
+    ) -> Balancer {
         let create_backend = |id| Backend {
             endpoint_id: EndpointId(id),
             port: 80,
             weight: get_weight(id),
         };
-        Balancer::new(ids.map(create_backend).collect())
+        Balancer::new(ids.map(create_backend).collect(), algorithm)
     }
 
     fn pick_all(balancer: &Balancer, is_usable: fn(u32) -> bool) -> Vec<u32> {
@@ -139,36 +185,49 @@ mod tests {
             .collect()
     }
 
+    fn count_moves(algorithm: Algorithm, backend_count: u32) -> (usize, usize) {
+        let [before, after] = [1, 2].map(|first_id| {
+            let balancer = create_balancer(algorithm, first_id..=backend_count, |_| 1);
+            pick_all(&balancer, |_| true)
+        });
+        let moved_count = before.iter().zip(&after).filter(|(a, b)| a != b).count();
+        let orphan_count = before.iter().filter(|&&id| id == 1).count();
+        println!("{algorithm:?}, {backend_count}: {moved_count} moved, {orphan_count} had to");
+        (moved_count, orphan_count)
+    }
+
     #[test]
     fn shares_follow_weights() {
-        let picks = pick_all(&create_balancer(1..=10, |id| id as u16), |_| true);
-        for id in 1..=10 {
-            let count = picks.iter().filter(|&&pick| pick == id).count() as f64;
-            let expected = FLOW_COUNT as f64 * f64::from(id) / 55.0;
-            assert!((count / expected - 1.0).abs() < 0.05, "{id}: {count}");
+        for algorithm in ALGORITHMS {
+            let picks = pick_all(&create_balancer(algorithm, 1..=10, |id| id), |_| true);
+            for id in 1..=10 {
+                let count = picks.iter().filter(|&&pick| pick == id).count() as f64;
+                let expected = FLOW_COUNT as f64 * f64::from(id) / 55.0;
+                assert!((count / expected - 1.0).abs() < 0.05, "{id}: {count}");
+            }
         }
     }
 
     #[test]
     fn removing_one_of_200_backends_moves_few_flows() {
-        let before = pick_all(&create_balancer(1..=200, |_| 1), |_| true);
-        let after = pick_all(&create_balancer(2..=200, |_| 1), |_| true);
-        let moved_count = before.iter().zip(&after).filter(|(a, b)| a != b).count();
-        println!("moved {moved_count} of {FLOW_COUNT} flows");
+        let (moved_count, _) = count_moves(Algorithm::ConsistentHash, 200);
         assert!(moved_count < FLOW_COUNT as usize * 3 / 100);
     }
 
     #[test]
+    fn removing_a_backend_moves_only_its_sources() {
+        let (moved_count, orphan_count) = count_moves(Algorithm::SourceAffinity, 200);
+        assert_eq!(moved_count, orphan_count);
+    }
+
+    #[test]
     fn skipping_a_backend_moves_only_its_flows() {
-        let balancer = create_balancer(1..=20, |_| 1);
-        let before = pick_all(&balancer, |_| true);
-        let after = pick_all(&balancer, |id| id != 7);
-        assert!(
-            before
-                .iter()
-                .zip(&after)
-                .all(|(&a, &b)| (a == 7) == (a != b))
-        );
-        assert!(pick_all(&balancer, |id| id == 7).iter().all(|&id| id == 7));
+        for algorithm in ALGORITHMS {
+            let balancer = create_balancer(algorithm, 1..=20, |_| 1);
+            let before = pick_all(&balancer, |_| true);
+            let after = pick_all(&balancer, |id| id != 7);
+            assert!((before.iter().zip(&after)).all(|(&a, &b)| (a == 7) == (a != b)));
+            assert!(pick_all(&balancer, |id| id == 7).iter().all(|&id| id == 7));
+        }
     }
 }

@@ -1,7 +1,9 @@
 //! The control socket's side of a gateway.
 
+mod backend_pools;
 mod catch_up;
 mod heartbeat;
+mod key_reports;
 mod leases;
 mod peers;
 mod registry;
@@ -18,6 +20,7 @@ use pumice_wire::{
 };
 
 use self::catch_up::CatchUp;
+use self::key_reports::KeyReports;
 use self::peers::Peers;
 use self::registry::Registry;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
@@ -46,6 +49,7 @@ pub struct Controller {
     registry: Registry,
     peers: Peers,
     catch_up: CatchUp,
+    key_reports: KeyReports,
     gateway_list: Arc<GatewayList>,
     publisher: Arc<Publisher>,
     is_snapshot_stale: bool,
@@ -96,6 +100,7 @@ impl Controller {
             registry: Registry::default(),
             peers: Peers::default(),
             catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
+            key_reports: KeyReports::new(now),
             gateway_list: Arc::default(),
             is_snapshot_stale: false,
             state,
@@ -177,6 +182,7 @@ impl Controller {
                 data_address,
                 summary,
             } => self.peers.store_summary(now, data_address, summary),
+            Frame::KeyReport { body } => return self.handle_key_report(now, body),
             Frame::DirectoryRequest {
                 token,
                 requester,
@@ -198,6 +204,9 @@ impl Controller {
                 self.rebuild_gateway_list();
             }
             self.check_leases(now);
+            let interval = self.next_lease_check_at - now;
+            let period_fraction = interval.div_duration_f64(self.heartbeat_period);
+            (self.registry).advance_weights(&self.policy.settings, period_fraction);
         }
         self.next_catch_up_at = now + CATCH_UP_INTERVAL;
         self.advance_catch_up(now);
@@ -208,7 +217,9 @@ impl Controller {
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
     pub fn get_deadline(&self) -> Instant {
-        let deadline = self.next_lease_check_at.min(self.registry.get_deadline());
+        let deadline = self
+            .next_lease_check_at
+            .min(self.registry.pools.get_deadline());
         match self.catch_up.is_active() {
             true => deadline.min(self.next_catch_up_at),
             false => deadline,
@@ -218,10 +229,12 @@ impl Controller {
     /// Publishes this turn's changes, so that workers know an endpoint before it learns that it
     /// is accepted. The caller finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
-        if self.registry.apply_changes(now) | std::mem::take(&mut self.is_snapshot_stale) {
+        if self.registry.apply_changes(now, &self.policy.settings)
+            | std::mem::take(&mut self.is_snapshot_stale)
+        {
             self.publisher.publish(Snapshot {
                 directory: self.registry.directory.clone(),
-                balancers: Arc::clone(&self.registry.balancers),
+                balancers: Arc::clone(&self.registry.pools.balancers),
                 policy: Arc::clone(&self.policy),
                 gateway_list: Arc::clone(&self.gateway_list),
                 state: self.state,
@@ -249,13 +262,20 @@ impl Controller {
     /// Replaces the settings at the next [`Self::flush`]. An error changes nothing.
     pub fn replace_settings(
         &mut self,
-        _now: Instant,
+        now: Instant,
         settings: Settings,
     ) -> Result<(), SettingsError> {
         if settings.keys.cluster_secret != self.policy.settings.keys.cluster_secret {
             return Err(SettingsError::ChangedClusterSecret);
         }
+        let old_key_id = self.policy.sealer.sealing_key_id;
         self.policy = Arc::new(Policy::new(settings)?);
+        if self.policy.sealer.sealing_key_id != old_key_id {
+            self.key_reports.record_disagreement(now);
+        }
+        self.check_sealing_key();
+        self.next_status_at = now;
+        self.registry.pools.invalidate_balancers();
         for &endpoint_id in &self.policy.settings.revoked_endpoints {
             self.registry.remove(endpoint_id);
         }
@@ -298,7 +318,7 @@ impl Controller {
     }
 
     fn update_state(&mut self, now: Instant) {
-        match self.catch_up.is_waiting() || self.is_isolated {
+        match self.catch_up.is_waiting() || self.is_isolated || self.is_sealing_key_retired() {
             true => self.set_state(now, GatewayState::Starting),
             false => self.set_state(now, GatewayState::Ready),
         }

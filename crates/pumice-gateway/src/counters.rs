@@ -188,7 +188,7 @@ impl From<ParseError> for DropReason {
 /// Indexed by [`ResetCause`].
 const RESET_LABELS: [&str; 4] = ["denied", "closed", "peer_departed", "backup_lost"];
 /// Indexed by [`RefuseReason`].
-const REFUSAL_LABELS: [&str; 7] = [
+const REFUSAL_LABELS: [&str; 8] = [
     "missing_option",
     "no_route",
     "no_backend",
@@ -196,6 +196,7 @@ const REFUSAL_LABELS: [&str; 7] = [
     "not_listening",
     "overloaded",
     "forbidden",
+    "own_service",
 ];
 const DROP_OFFSET: usize = Event::ALL.len();
 const RESET_OFFSET: usize = DROP_OFFSET + DropReason::ALL.len();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Claims, Credential, KeyId, MAX_BACKUP_LENGTH, MacKey};
+use pumice_wire::{Claims, Credential, KeyFingerprint, KeyId, MAX_BACKUP_LENGTH, MacKey};
 use siphasher::sip::SipHasher24;
 
 /// 256 random bits.
@@ -48,6 +48,14 @@ impl ClusterKeys {
             .into(),
             sealing_key_id,
         }
+    }
+
+    /// The fingerprints of the sealing keys, oldest first.
+    pub fn iter_fingerprints(&self) -> impl DoubleEndedIterator<Item = KeyFingerprint> {
+        (self.sealing_keys.iter()).map(|(&key_id, key)| KeyFingerprint {
+            key_id,
+            fingerprint: key.derive_hasher("pumice v1 fingerprint").hash(&key_id),
+        })
     }
 }
 

@@ -16,6 +16,7 @@ mod policy;
 mod pool_use;
 mod record;
 mod recovery;
+mod rotation;
 mod sealer;
 mod session_cache;
 mod settings;
@@ -31,6 +32,9 @@ pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{ClusterKeys, Secret, issue_credential};
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
+pub use rotation::{ClusterKeyReports, EndpointCensus, RotationBlocker};
 pub use session_cache::{CachedFlow, ScanCursor};
-pub use settings::{GatewayConfig, OutsideRoute, Service, Settings, SettingsError};
+pub use settings::{
+    Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,
+};
 pub use worker::{Prediction, Worker, WorkerGauges};

@@ -1,6 +1,6 @@
 //! What an operator configures: [`Settings`] can be replaced at run time, [`GatewayConfig`] cannot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -26,6 +26,33 @@ pub struct Settings {
     pub routes: Vec<OutsideRoute>,
     /// The identifiers whose credentials are no longer valid.
     pub revoked_endpoints: BTreeSet<EndpointId>,
+    /// The backends that get no new flows.
+    pub drained_endpoints: BTreeSet<EndpointId>,
+    /// How each service picks its backends. A service without an entry has the default.
+    pub balancing: BTreeMap<ServiceId, Balancing>,
+}
+
+/// How a service's new flows are spread over its backends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balancing {
+    /// What the choice depends on, beside the weights.
+    pub algorithm: Algorithm,
+    /// The time in which a backend's weight rises from 0 after it starts to take flows.
+    pub slow_start: Duration,
+}
+
+/// What the choice of a backend depends on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[cfg_attr(feature = "serde", serde(rename_all = "kebab-case"))]
+pub enum Algorithm {
+    /// The opener's address and port.
+    #[default]
+    ConsistentHash,
+    /// The same, with more weight for the backends that report fewer flows than their share.
+    LeastConnections,
+    /// The opener's inner IP address alone.
+    SourceAffinity,
 }
 
 /// An address whose flows are balanced over the backends of a service.
@@ -78,7 +105,14 @@ impl Settings {
             public_ports: 1024..=u16::MAX,
             routes: Vec::new(),
             revoked_endpoints: BTreeSet::new(),
+            drained_endpoints: BTreeSet::new(),
+            balancing: BTreeMap::new(),
         }
+    }
+
+    /// How `service_id` picks its backends.
+    pub fn get_balancing(&self, service_id: ServiceId) -> Balancing {
+        self.balancing.get(&service_id).copied().unwrap_or_default()
     }
 
     /// Checks that the values are consistent.

@@ -48,6 +48,8 @@ wire_enum! {
         Overloaded = 5,
         #[error("the source address is not the one in the opener's credential")]
         Forbidden = 6,
+        #[error("the opener is the only backend of the service, and cannot connect to itself")]
+        OwnService = 7,
     }
 }
 
@@ -245,6 +247,8 @@ frames! {
     }
     /// Between control addresses: the sender's figures for the operator, as JSON.
     PeerSummary = 26 { data_address: SocketAddr, summary: &'a [u8] }
+    /// Between control addresses: an encoded [`KeyReport`](crate::KeyReport).
+    KeyReport = 27 { body: &'a [u8] }
 }
 
 impl Frame<'_> {

@@ -10,6 +10,7 @@ macro_rules! identifiers {
     ($($(#[$meta:meta])* $name:ident($type:ty, $format:literal);)*) => {$(
         $(#[$meta])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
         pub struct $name(pub $type);
 
         impl Field<'_> for $name {

@@ -14,6 +14,7 @@ mod datagram;
 mod error;
 mod frame;
 mod identifiers;
+mod key_report;
 #[cfg(feature = "std")]
 mod outbox;
 mod packet;
@@ -41,6 +42,7 @@ pub use frame::{
 pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,
 };
+pub use key_report::{KeyFingerprint, KeyReport, MAX_REPORTED_KEYS, MAX_UNREPORTED_IDS};
 #[cfg(feature = "std")]
 pub use outbox::{Outbox, Route, Transmit};
 pub use packet::{Packet, PacketBuilder, SessionOption, translate_packet};

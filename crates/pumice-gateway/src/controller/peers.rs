@@ -37,8 +37,12 @@ impl Peers {
         })
     }
 
+    pub fn is_member(&self, data_address: SocketAddr) -> bool {
+        self.members.contains_key(&data_address)
+    }
+
     pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
-        if self.members.contains_key(&data_address) {
+        if self.is_member(data_address) {
             self.summaries.insert(data_address, (now, summary.to_vec()));
         }
     }
@@ -121,6 +125,7 @@ impl Controller {
         for address in addresses {
             self.send_status(address);
         }
+        self.broadcast_key_report(now);
     }
 
     fn send_status(&mut self, address: SocketAddr) {

@@ -1,24 +1,21 @@
 //! The controller's side of the directory: entries, their offers, and the balancers built of those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, KeyUsage, ServiceOffer};
 
+use super::backend_pools::BackendPools;
 use super::reports::DirectoryEvents;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
-use crate::balancer::{Backend, Balancer};
+use crate::Settings;
 use crate::directory::{Directory, Endpoint};
 use crate::snapshot::BalancerKey;
 
 /// A full directory frees this fraction of its entries at once, so that the scan is amortized.
 const EVICTION_DIVISOR: usize = 16;
-/// A balancer is rebuilt at most once in this time for each of its backends, which keeps a wave of
-/// registrations at about 1% of a core. A pick skips the backends that have left meanwhile.
-const REBUILD_INTERVAL_PER_BACKEND: Duration = Duration::from_micros(10);
 
 /// What only the controller needs of the latest accepted heartbeats.
 #[derive(Clone)]
@@ -41,6 +38,8 @@ pub(super) struct Entry {
     pub challenge_count: u8,
     /// What the balancers have of this endpoint.
     offers: Vec<ServiceOffer>,
+    /// Whether the gateway saw what came before the next offers, and so knows when they began.
+    has_offer_history: bool,
 }
 
 impl Entry {
@@ -70,24 +69,16 @@ impl Entry {
         !self.offers.is_empty()
     }
 
-    fn iter_backends(&self) -> impl Iterator<Item = (BalancerKey, Backend)> {
+    fn iter_keyed_offers(&self) -> impl Iterator<Item = (BalancerKey, ServiceOffer)> {
         let claims = &self.endpoint.credential.claims;
         let families = [claims.ipv4.map(|_| true), claims.ipv6.map(|_| false)];
-        self.offers.iter().flat_map(move |offer| {
-            let (service_id, endpoint_id) = (offer.service_id, claims.endpoint_id);
-            let backend = Backend {
-                endpoint_id,
-                port: offer.port,
-                weight: offer.weight,
-            };
+        self.offers.iter().flat_map(move |&offer| {
             (families.into_iter().flatten()).map(move |is_ipv4| {
-                (
-                    BalancerKey {
-                        service_id,
-                        is_ipv4,
-                    },
-                    backend,
-                )
+                let key = BalancerKey {
+                    service_id: offer.service_id,
+                    is_ipv4,
+                };
+                (key, offer)
             })
         })
     }
@@ -100,11 +91,7 @@ pub(super) struct Registry {
     pub entries: BTreeMap<EndpointId, Entry>,
     pub directory: Directory,
     pub events: DirectoryEvents,
-    pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
-    backends: BTreeMap<BalancerKey, BTreeMap<EndpointId, Backend>>,
-    changed_balancers: BTreeSet<BalancerKey>,
-    /// The earliest time of each existing balancer's next rebuild.
-    rebuild_times: BTreeMap<BalancerKey, Instant>,
+    pub pools: BackendPools,
     is_directory_changed: bool,
 }
 
@@ -120,6 +107,7 @@ impl Registry {
             report,
             challenge_count: 0,
             offers: Vec::new(),
+            has_offer_history: false,
         };
         self.entries.insert(endpoint_id, entry);
         self.is_directory_changed = true;
@@ -169,20 +157,21 @@ impl Registry {
         let services = &entry.endpoint.credential.claims.services;
         let offers = (offers.iter())
             .filter(|offer| offer.weight > 0 && services.contains(&offer.service_id));
+        let has_history = std::mem::replace(&mut entry.has_offer_history, true);
         if offers.clone().eq(&entry.offers) {
             return;
         }
-        for (key, _) in entry.iter_backends() {
-            self.backends.entry(key).or_default().remove(&endpoint_id);
-            self.changed_balancers.insert(key);
-        }
+        // Slow start begins with this heartbeat or, for all that a cold gateway knows, with the process.
+        let ramp_start_micros = entry.report.start_bounds.end()
+            + i128::from(entry.report.uptime_millis) * 1000 * i128::from(has_history);
+        let mut old_keys = Vec::from_iter(entry.iter_keyed_offers().map(|(key, _)| key));
         entry.offers = offers.copied().collect();
-        for (key, backend) in entry.iter_backends() {
-            self.backends
-                .entry(key)
-                .or_default()
-                .insert(endpoint_id, backend);
-            self.changed_balancers.insert(key);
+        for (key, offer) in entry.iter_keyed_offers() {
+            old_keys.retain(|&old_key| old_key != key);
+            (self.pools).insert(key, endpoint_id, offer, ramp_start_micros);
+        }
+        for key in old_keys {
+            self.pools.remove(key, endpoint_id);
         }
     }
 
@@ -202,47 +191,15 @@ impl Registry {
         self.entries.len() < max_count
     }
 
-    fn get_rebuild_time(&self, key: &BalancerKey) -> Instant {
-        self.rebuild_times.get(key).copied().unwrap_or_default()
-    }
-
-    /// When [`Self::apply_changes`] can next rebuild a changed balancer.
-    pub fn get_deadline(&self) -> Instant {
-        let times = self
-            .changed_balancers
-            .iter()
-            .map(|key| self.get_rebuild_time(key));
-        times.min().unwrap_or(Instant::MAX)
+    /// Advances slow starts and load factors by `period_fraction` of a heartbeat period.
+    pub fn advance_weights(&mut self, settings: &Settings, period_fraction: f64) {
+        let get_flow_count =
+            |id| (self.entries.get(&id)).map_or(0, |entry| entry.report.flow_count);
+        (self.pools).advance_weights(settings, period_fraction, get_flow_count);
     }
 
     /// Rebuilds the changed balancers that are due. Returns whether the snapshot must change.
-    pub fn apply_changes(&mut self, now: Instant) -> bool {
-        let mut is_changed = std::mem::take(&mut self.is_directory_changed);
-        for key in std::mem::take(&mut self.changed_balancers) {
-            if now < self.get_rebuild_time(&key) {
-                self.changed_balancers.insert(key);
-                continue;
-            }
-            is_changed = true;
-            let balancers = Arc::make_mut(&mut self.balancers);
-            match self
-                .backends
-                .get(&key)
-                .filter(|backends| !backends.is_empty())
-            {
-                Some(backends) => {
-                    let balancer = Balancer::new(backends.values().copied().collect());
-                    balancers.insert(key, Arc::new(balancer));
-                    let interval = REBUILD_INTERVAL_PER_BACKEND * (backends.len() as u32 - 1);
-                    self.rebuild_times.insert(key, now + interval);
-                }
-                None => {
-                    balancers.remove(&key);
-                    self.backends.remove(&key);
-                    self.rebuild_times.remove(&key);
-                }
-            }
-        }
-        is_changed
+    pub fn apply_changes(&mut self, now: Instant, settings: &Settings) -> bool {
+        self.pools.rebuild_balancers(now, settings) | std::mem::take(&mut self.is_directory_changed)
     }
 }

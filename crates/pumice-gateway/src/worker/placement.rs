@@ -5,10 +5,10 @@ use std::net::IpAddr;
 use pumice_wire::{EndpointId, GatewayState, InnerAddress, Nonce, RefuseReason, Tuple};
 
 use super::Turn;
-use crate::Locator;
 use crate::balancer::Backend;
 use crate::directory::Endpoint;
 use crate::snapshot::BalancerKey;
+use crate::{Algorithm, Locator};
 
 /// The acceptor of a new flow.
 pub(super) struct Placement<'a> {
@@ -48,24 +48,34 @@ impl<'a> Turn<'a> {
             });
         };
         let is_ipv4 = destination.ip.is_ipv4();
-        let Some(balancer) = snapshot.balancers.get(&BalancerKey {
+        // One endpoint cannot hold both ends of a session, which have the same session id.
+        let opener_id = opener.get_endpoint_id();
+        let balancer = snapshot.balancers.get(&BalancerKey {
             service_id,
             is_ipv4,
-        }) else {
+        });
+        let Some(balancer) = balancer.filter(|balancer| !balancer.has_only(opener_id)) else {
             let is_directory_complete =
                 snapshot.state == GatewayState::Ready && self.now >= snapshot.first_lease_end;
             return Err(match is_directory_complete {
+                true if balancer.is_some() => Failure::Refused(RefuseReason::OwnService),
                 true => Failure::Refused(RefuseReason::NoBackend),
                 false => Failure::Unreachable,
             });
         };
-        let flow_hash = snapshot.policy.placement_hasher.hash(&(opener_tuple, salt));
+        let hasher = &snapshot.policy.placement_hasher;
+        let flow_hash = match balancer.algorithm {
+            // Without the salt, a lost SYN does not cost the source its backend.
+            Algorithm::SourceAffinity => hasher.hash(&opener_tuple.source.ip),
+            _ => hasher.hash(&(opener_tuple, salt)),
+        };
         let pick_backend = |allows_overdue: bool| {
             balancer.pick(flow_hash, |backend: &Backend| {
                 let endpoint = snapshot
                     .directory
                     .get_leased(self.now, backend.endpoint_id)?;
                 let is_usable = excluded_id != Some(backend.endpoint_id)
+                    && opener_id != backend.endpoint_id
                     && (allows_overdue || self.now < endpoint.overdue_at.load());
                 let ip = endpoint.credential.claims.get_address_for(destination.ip)?;
                 is_usable.then_some(Placement {

@@ -1,0 +1,160 @@
+//! Decides whether the next phase of a key rotation is safe. `docs/operations.md` has the phases.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::{EndpointId, KeyFingerprint, KeyId, KeyReport};
+
+/// What one gateway knows of the keys of all members.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct ClusterKeyReports {
+    /// The reports of the last lease, sorted by data address.
+    pub reports: Vec<KeyReport>,
+    /// The members without one.
+    pub silent_gateways: Vec<SocketAddr>,
+}
+
+/// Shows that no endpoint is missing from every directory. A gateway keeps nothing on disk, so it
+/// does not know an endpoint that has been silent since before it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndpointCensus {
+    /// The operator knows that this many inside endpoints run.
+    Count(u32),
+    /// No flow outlives this much silence of its endpoint, so a gateway that has run for as long
+    /// has seen every endpoint that matters.
+    MaxSilence(Duration),
+}
+
+/// Why a phase is not safe yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum RotationBlocker {
+    #[error("gateway {0} has not reported its keys")]
+    SilentGateway(SocketAddr),
+    #[error("expected {expected_count} gateways, found {found_count}")]
+    MissingGateways {
+        expected_count: usize,
+        found_count: usize,
+    },
+    #[error("gateway {0} does not have key {1}")]
+    MissingKey(SocketAddr, KeyId),
+    #[error("gateway {0} has a different key with id {1}")]
+    DifferentKey(SocketAddr, KeyId),
+    #[error("gateway {0} still seals with key {1}")]
+    OtherSealingKey(SocketAddr, KeyId),
+    #[error("handshakes under an older key may still be in flight")]
+    Unsettled,
+    #[error("{0} backups are still sealed with an older key")]
+    OldBackups(u64),
+    #[error("at least {count} endpoints have neither reported nor departed: {}", join_ids(.ids))]
+    UnreportedEndpoints {
+        count: u32,
+        ids: BTreeSet<EndpointId>,
+    },
+    #[error("expected reports of {expected_count} endpoints, found {found_count}")]
+    MissingEndpoints {
+        expected_count: u32,
+        found_count: u32,
+    },
+    #[error(
+        "{reported_count} endpoints have reported, but no gateway has run long enough to know one that fell silent earlier"
+    )]
+    ColdGateways { reported_count: u32 },
+}
+
+impl ClusterKeyReports {
+    /// Why `key` may not seal yet. It is empty if at least `min_gateway_count` gateways are
+    /// members, and all of them open backups with `key`.
+    pub fn find_activation_blockers(
+        &self,
+        key: KeyFingerprint,
+        min_gateway_count: usize,
+    ) -> Vec<RotationBlocker> {
+        let silent_gateways = self.silent_gateways.iter().copied();
+        let mut blockers = Vec::from_iter(silent_gateways.map(RotationBlocker::SilentGateway));
+        let found_count = self.reports.len() + self.silent_gateways.len();
+        if found_count < min_gateway_count {
+            blockers.push(RotationBlocker::MissingGateways {
+                expected_count: min_gateway_count,
+                found_count,
+            });
+        }
+        for report in &self.reports {
+            let address = report.data_address;
+            match report.keys.iter().find(|other| other.key_id == key.key_id) {
+                Some(&other) if other == key => {}
+                Some(_) => blockers.push(RotationBlocker::DifferentKey(address, key.key_id)),
+                None => blockers.push(RotationBlocker::MissingKey(address, key.key_id)),
+            }
+        }
+        blockers
+    }
+
+    /// Why the keys below `sealing_key` may not be removed yet. It is empty if no flow needs them.
+    pub fn find_retirement_blockers(
+        &self,
+        sealing_key: KeyFingerprint,
+        min_gateway_count: usize,
+        census: EndpointCensus,
+    ) -> Vec<RotationBlocker> {
+        let mut blockers = self.find_activation_blockers(sealing_key, min_gateway_count);
+        let reports = self.reports.iter();
+        blockers.extend(
+            (reports.clone())
+                .filter(|report| report.sealing_key_id != sealing_key.key_id)
+                .map(|report| {
+                    RotationBlocker::OtherSealingKey(report.data_address, report.sealing_key_id)
+                }),
+        );
+        // Until then the counts refer to another key, or no endpoint can have reported.
+        if !blockers.is_empty() {
+            return blockers;
+        }
+        if !reports.clone().all(|report| report.is_settled) {
+            return vec![RotationBlocker::Unsettled];
+        }
+        // Every gateway counts the same endpoints, so the counts do not add up.
+        let old_backup_count = self.find_maximum(|report| report.old_backup_count);
+        if old_backup_count > 0 {
+            blockers.push(RotationBlocker::OldBackups(old_backup_count));
+        }
+        let count = self.find_maximum(|report| report.unreported_count);
+        if count > 0 {
+            let ids: BTreeSet<_> = (reports.flat_map(|report| &report.unreported_ids))
+                .copied()
+                .collect();
+            let count = count.max(ids.len() as u32);
+            blockers.push(RotationBlocker::UnreportedEndpoints { count, ids });
+        } else {
+            blockers.extend(self.check_census(census));
+        }
+        blockers
+    }
+
+    fn check_census(&self, census: EndpointCensus) -> Option<RotationBlocker> {
+        let reported_count = self.find_maximum(|report| report.reported_count);
+        let uptime = Duration::from_millis(self.find_maximum(|report| report.uptime_millis));
+        match census {
+            EndpointCensus::Count(expected_count) if reported_count < expected_count => {
+                Some(RotationBlocker::MissingEndpoints {
+                    expected_count,
+                    found_count: reported_count,
+                })
+            }
+            EndpointCensus::MaxSilence(max_silence) if uptime < max_silence => {
+                Some(RotationBlocker::ColdGateways { reported_count })
+            }
+            _ => None,
+        }
+    }
+
+    fn find_maximum<T: Ord + Default>(&self, get_value: impl Fn(&KeyReport) -> T) -> T {
+        self.reports.iter().map(get_value).max().unwrap_or_default()
+    }
+}
+
+fn join_ids(ids: &BTreeSet<EndpointId>) -> String {
+    Vec::from_iter(ids.iter().map(EndpointId::to_string)).join(", ")
+}

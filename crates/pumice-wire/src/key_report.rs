@@ -1,0 +1,53 @@
+//! What gateways tell each other about a key rotation.
+
+use core::net::SocketAddr;
+
+use arrayvec::ArrayVec;
+
+use crate::{EndpointId, KeyId, wire_struct};
+
+/// The most keys of one report. A rotation needs two.
+pub const MAX_REPORTED_KEYS: usize = 32;
+/// The most unreported endpoints that one report names.
+pub const MAX_UNREPORTED_IDS: usize = 16;
+
+wire_struct! {
+    /// Identifies a sealing key without revealing it.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+    pub struct KeyFingerprint {
+        /// The key's number.
+        pub key_id: KeyId,
+        /// A hash that the key determines.
+        pub fingerprint: u64,
+    }
+}
+
+wire_struct! {
+    /// One gateway's keys, and its evidence on whether flows need those below `sealing_key_id`.
+    ///
+    /// An endpoint has **reported** if it sent a heartbeat at least one lease after every gateway
+    /// began to seal with that key. No backup under an older key can reach it after that.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+    pub struct KeyReport {
+        /// The gateway.
+        pub data_address: SocketAddr,
+        /// For how long it has seen endpoints.
+        pub uptime_millis: u64,
+        /// The key that seals its backups.
+        pub sealing_key_id: KeyId,
+        /// The keys that open backups, newest first.
+        pub keys: ArrayVec<KeyFingerprint, MAX_REPORTED_KEYS>,
+        /// Whether every gateway has sealed with `sealing_key_id` for one lease.
+        pub is_settled: bool,
+        /// The backups under older keys, in the latest heartbeats.
+        pub old_backup_count: u64,
+        /// The endpoints that have reported.
+        pub reported_count: u32,
+        /// The endpoints that have neither reported nor departed.
+        pub unreported_count: u32,
+        /// The lowest identifiers of those.
+        pub unreported_ids: ArrayVec<EndpointId, MAX_UNREPORTED_IDS>,
+    }
+}
