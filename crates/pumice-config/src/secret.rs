@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -15,7 +15,7 @@ use crate::load::{open_file, parse_toml, read_text};
 pub enum ExistingFile {
     /// Return an error and leave the file unchanged.
     Refuse,
-    /// Replace the file.
+    /// Replace the file, and keep its owner.
     Replace,
 }
 
@@ -58,6 +58,13 @@ fn write_atomically(path: &Path, contents: &str, existing_file: ExistingFile) ->
     let mut file = tempfile::Builder::new()
         .permissions(PermissionsExt::from_mode(0o600))
         .tempfile_in(directory)?;
+    // A file that root replaces must stay readable for the service's user.
+    if existing_file == ExistingFile::Replace
+        && let Ok(old) = path.metadata()
+        && old.uid() != file.as_file().metadata()?.uid()
+    {
+        fchown(file.as_file(), Some(old.uid()), Some(old.gid()))?;
+    }
     file.write_all(contents.as_bytes())?;
     file.as_file().sync_all()?;
     match existing_file {

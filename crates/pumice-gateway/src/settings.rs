@@ -51,7 +51,7 @@ pub enum Algorithm {
     ConsistentHash,
     /// The same, with more weight for the backends that report fewer flows than their share.
     LeastConnections,
-    /// The opener's inner IP address alone.
+    /// The opener's inner IP address and, if it is outside, its underlay IP address.
     SourceAffinity,
 }
 

@@ -7,7 +7,7 @@ use pumice_config::{
     ConfigError, ExistingFile, FormatVersion, SecretBytes, load_secret_toml, write_secret_file,
 };
 use pumice_gateway::{ClusterKeys, Secret};
-use pumice_wire::KeyId;
+use pumice_wire::{KeyId, MAX_REPORTED_KEYS};
 use serde::{Deserialize, Serialize};
 
 const FILE_COMMENT: &str = "\
@@ -38,6 +38,19 @@ pub fn generate_keys() -> ClusterKeys {
         sealing_keys: [(sealing_key_id, Secret(rand::random()))].into(),
         sealing_key_id,
     }
+}
+
+/// Adds a random key with the next id to `keys`, and returns that id. It does not seal yet.
+pub fn add_sealing_key(keys: &mut ClusterKeys) -> Result<KeyId, String> {
+    if keys.sealing_keys.len() >= MAX_REPORTED_KEYS {
+        return Err(format!(
+            "expected fewer than {MAX_REPORTED_KEYS} sealing keys; retire the older ones first"
+        ));
+    }
+    let newest_id = keys.sealing_keys.keys().max().map_or(0, |id| id.0);
+    let key_id = KeyId((newest_id.checked_add(1)).ok_or("key id 65535 has no successor")?);
+    keys.sealing_keys.insert(key_id, Secret(rand::random()));
+    Ok(key_id)
 }
 
 /// Reads the key file at `path`, which only its owner may have access to.

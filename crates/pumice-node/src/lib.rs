@@ -13,8 +13,10 @@ mod lifecycle;
 pub mod local_cluster;
 pub mod membership;
 mod monitor;
+mod reload;
 mod runtime;
 
 pub use error::NodeError;
 pub use flow_description::{FlowDescription, FlowEnd};
 pub use lifecycle::run_gateway;
+pub use reload::ReloadOutcome;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use pumice_gateway::Event;
 use pumice_io::read_clock;
+use pumice_wire::GatewayState;
+use sd_notify::NotifyState;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -15,8 +17,10 @@ use crate::NodeError;
 use crate::admin::AdminServer;
 use crate::config::NodeConfig;
 use crate::monitor::run_monitor;
+use crate::reload::reload_files;
 use crate::runtime::{ControlLoop, Node, RequestError};
 
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The events that show that an endpoint still uses this gateway.
 const TRAFFIC_EVENTS: [Event; 4] = [
@@ -28,8 +32,8 @@ const TRAFFIC_EVENTS: [Event; 4] = [
 
 /// Runs the gateway that the file at `config_path` describes.
 ///
-/// SIGTERM or SIGINT starts a drain. The function returns `Ok` when traffic has moved away, when
-/// `drain_timeout` has passed, or at a second signal.
+/// SIGHUP reloads the file. SIGTERM or SIGINT starts a drain. The function returns `Ok` when traffic
+/// has moved away, when `drain_timeout` has passed, or at a second signal.
 pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
     let config = NodeConfig::load(config_path)?;
     let admin_token = config.load_admin_token()?;
@@ -38,6 +42,7 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
         .build()?;
     runtime.block_on(async {
         let mut stop_signals = StopSignals::register()?;
+        let hangups = signal(SignalKind::hangup())?;
         let (exit_sender, mut exits) = mpsc::unbounded_channel();
         let node = Arc::new(Node::start(&config, config_path, &exit_sender)?);
         let _admin_server = match &config.admin {
@@ -48,10 +53,12 @@ pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
             ),
             None => None,
         };
+        tokio::spawn(reload_on_signal(node.clone(), hangups));
+        tokio::spawn(notify_when_ready(node.clone()));
         tokio::select! {
             Some(thread_name) = exits.recv() => Err(NodeError::ThreadFailed(thread_name)),
             Err(error) = run_monitor(&node) => Err(NodeError::ThreadFailed(error.thread_name)),
-            result = drain_on_signal(&node, &mut stop_signals, config.drain_timeout.0) => {
+            result = drain_on_signal(&node, &mut stop_signals) => {
                 result.map_err(|error| NodeError::ThreadFailed(error.thread_name))
             }
         }
@@ -79,12 +86,34 @@ impl StopSignals {
     }
 }
 
-async fn drain_on_signal(
-    node: &Node,
-    stop_signals: &mut StopSignals,
-    drain_timeout: Duration,
-) -> Result<(), RequestError> {
+async fn reload_on_signal(node: Arc<Node>, mut hangups: Signal) {
+    while hangups.recv().await.is_some() {
+        // The result is logged and counted.
+        let _ = reload_files(node.clone()).await;
+    }
+}
+
+/// A rolling restart under systemd then moves on only after this gateway takes flows.
+async fn notify_when_ready(node: Arc<Node>) -> Result<(), RequestError> {
+    let get_state = |control: &mut ControlLoop| control.controller.get_state();
+    while node.control.call(get_state).await? == GatewayState::Starting {
+        sleep(READY_POLL_INTERVAL).await;
+    }
+    notify_service_manager(NotifyState::Ready);
+    Ok(())
+}
+
+/// Does nothing unless `NOTIFY_SOCKET` is set.
+fn notify_service_manager(state: NotifyState<'_>) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!(%error, "cannot notify the service manager");
+    }
+}
+
+async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<(), RequestError> {
     stop_signals.wait_for_signal().await;
+    notify_service_manager(NotifyState::Stopping);
+    let drain_timeout = node.get_config().drain_timeout.0;
     tracing::info!(
         ?drain_timeout,
         "draining; a second signal stops the gateway at once"

@@ -74,10 +74,10 @@ impl LocalCluster {
             IpAddr::from([203, 0, 113, 1]).into(),
             IpAddr::from([0x2001, 0xdb8, 1, 0, 0, 0, 0, 1]).into(),
         ];
-        template.services.push(ServiceConfig {
-            name: Self::SERVICE_NAME.into(),
-            address: Self::SERVICE_ADDRESS,
-        });
+        template.services.push(ServiceConfig::new(
+            Self::SERVICE_NAME,
+            Self::SERVICE_ADDRESS,
+        ));
         template
     }
 
@@ -123,6 +123,17 @@ impl LocalCluster {
     /// The configuration file of gateway `index`.
     pub fn get_config_path(&self, index: usize) -> PathBuf {
         self.directory.join(format!("gateway-{index}.toml"))
+    }
+
+    /// Applies `edit` to the configuration of every gateway, and of those added later, and rewrites
+    /// their files. A running gateway reads its file at the next reload.
+    pub fn edit_configs(&mut self, edit: impl Fn(&mut NodeConfig)) -> Result<(), ConfigError> {
+        edit(&mut self.template);
+        for index in 0..self.gateways.len() {
+            edit(&mut self.gateways[index].config);
+            (self.gateways[index].config).save(&self.get_config_path(index))?;
+        }
+        Ok(())
     }
 
     /// Starts a gateway at new addresses, waits until it is ready, and returns its index.

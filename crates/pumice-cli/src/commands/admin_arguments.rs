@@ -1,6 +1,6 @@
 //! The options of the commands that use a gateway's admin API.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pumice_config::ConfigError;
@@ -24,6 +24,10 @@ pub struct AdminArguments {
 }
 
 impl AdminArguments {
+    pub fn get_config_path(&self) -> Option<&Path> {
+        self.config.as_deref()
+    }
+
     pub fn create_client(&self) -> Result<AdminClient, ConfigError> {
         let (address, token_path) = match &self.config {
             Some(path) => {

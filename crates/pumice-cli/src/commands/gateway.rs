@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-SIGTERM or Ctrl-C drains the gateway, and a second signal stops it at once.
+SIGHUP reloads the configuration. SIGTERM or Ctrl-C drains the gateway, and a second
+signal stops it at once.
 
 Example:
   pumice init cluster && pumice gateway --config cluster/gateway.toml")]

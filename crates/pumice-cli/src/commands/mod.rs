@@ -11,7 +11,9 @@ mod flow_log;
 mod flows;
 mod gateway;
 mod init;
+mod key;
 mod lab;
+mod reload;
 mod serve;
 mod sim;
 mod status;
@@ -40,10 +42,15 @@ pub enum Command {
     Explain(explain::Arguments),
     /// Find who held a public address and port at a given time
     FlowLog(flow_log::Arguments),
+    /// Make a running gateway read its configuration and key file again
+    Reload(reload::Arguments),
+    /// Rotate the key that seals backups
+    #[command(subcommand)]
+    Key(key::Command),
     /// Manage the credentials of inside endpoints
     #[command(subcommand)]
     Credential(credential::Command),
-    /// Work with a gateway's configuration
+    /// Check configuration, credential and scenario files
     #[command(subcommand)]
     Config(config::Command),
     /// Kill every gateway of a local cluster under load, and check that no flow breaks
@@ -69,6 +76,8 @@ impl Command {
             Self::Flows(arguments) => flows::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::FlowLog(arguments) => flow_log::run(arguments),
+            Self::Reload(arguments) => reload::run(arguments),
+            Self::Key(command) => key::run(command),
             Self::Credential(command) => credential::run(command),
             Self::Config(command) => config::run(command),
             Self::Demo(outputs) => lab::run_demo(outputs),

@@ -194,10 +194,7 @@ fn each_inner_ip_version_runs_on_each_underlay() {
         }
         let mut fixture = Fixture::start_with(2, |config| {
             config.listen = underlay.parse().unwrap();
-            config.services = vec![ServiceConfig {
-                name: SERVICE_NAME.into(),
-                address: service,
-            }];
+            config.services = vec![ServiceConfig::new(SERVICE_NAME, service)];
         });
         let configure =
             |config: &mut EndpointConfig| config.inner_addresses.push(client_ip.parse().unwrap());

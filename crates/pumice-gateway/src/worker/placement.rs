@@ -66,7 +66,11 @@ impl<'a> Turn<'a> {
         let hasher = &snapshot.policy.placement_hasher;
         let flow_hash = match balancer.algorithm {
             // Without the salt, a lost SYN does not cost the source its backend.
-            Algorithm::SourceAffinity => hasher.hash(&opener_tuple.source.ip),
+            Algorithm::SourceAffinity => match opener {
+                // The inner addresses of outside openers need not be unique.
+                Locator::Outside(underlay) => hasher.hash(&(opener_tuple.source.ip, underlay.ip())),
+                Locator::Inside { .. } => hasher.hash(&opener_tuple.source.ip),
+            },
             _ => hasher.hash(&(opener_tuple, salt)),
         };
         let pick_backend = |allows_overdue: bool| {

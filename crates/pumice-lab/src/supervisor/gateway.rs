@@ -60,10 +60,7 @@ impl GatewaySlot {
             workers: cluster.workers as usize,
             key_file: context.spec.key_file.clone(),
             services: (plan.iter_services())
-                .map(|(name, address)| ServiceConfig {
-                    name,
-                    address: address.into(),
-                })
+                .map(|(name, address)| ServiceConfig::new(name, address.into()))
                 .collect(),
             routes: (plan.iter_server_routes())
                 .map(|(address, socket)| RouteConfig {

@@ -6,6 +6,7 @@ mod cluster;
 mod explain;
 mod flows;
 mod metrics;
+mod operations;
 mod routes;
 mod server;
 mod status;

@@ -7,15 +7,18 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use pumice_wire::GatewayState;
 
+use super::operations::{get_keys, post_reload};
 use super::{cluster, explain, flows, metrics, status};
 use crate::runtime::{Node, RequestError};
 
 /// Access is checked before any of these. A route that changes anything uses POST.
 pub(super) fn build_router() -> Router<Arc<Node>> {
     Router::new()
+        .route("/keys", get(get_keys))
+        .route("/reload", post(post_reload))
         .route("/live", get(get_liveness))
         .route("/ready", get(get_readiness))
         .route("/status", get(status::get_status))

@@ -135,6 +135,9 @@ fn sample_control(control: &ControlLoop) -> Samples {
         "refused_messages",
         control.refused_gossip_count,
     ));
+    let reloads = control.reload_counts;
+    runtime_counters.push(("config", "reloads", reloads.success_count));
+    runtime_counters.push(("config", "reload_failures", reloads.failure_count));
     Samples {
         counters: control.controller.get_counters().clone(),
         runtime_counters,
@@ -157,6 +160,7 @@ fn sample_control(control: &ControlLoop) -> Samples {
                 "queue_capacity_bytes",
                 sockets.queue_capacity_bytes,
             ),
+            ("config", "reload_failed", reloads.has_last_failed.into()),
             ("membership", "gateways", status.gateway_count as u64),
         ],
     }

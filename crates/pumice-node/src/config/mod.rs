@@ -10,7 +10,11 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use pumice_config::{ConfigDuration, ConfigError, PortRange, load_toml, resolve_path};
+use pumice_config::{
+    ConfigDuration, ConfigError, PortRange, deserialize_option_ignoring_case, load_toml,
+    resolve_path,
+};
+use pumice_gateway::Algorithm;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::AdminToken;
@@ -55,6 +59,8 @@ pub struct NodeConfig {
     pub drain_quiet_period: ConfigDuration,
     /// Endpoint identifiers whose credentials are refused.
     pub revoked_endpoints: Vec<u32>,
+    /// Identifiers of backends that keep their flows but get no new ones.
+    pub drained_endpoints: Vec<u32>,
     /// The session cache.
     pub cache: CacheConfig,
     /// The flow log. Without it there is none.
@@ -108,6 +114,23 @@ pub struct ServiceConfig {
     pub name: String,
     /// The inner address (VIP) and port that clients connect to.
     pub address: SocketAddr,
+    /// How backends are picked. It applies to every entry with this name.
+    #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
+    pub algorithm: Option<Algorithm>,
+    /// The time in which a new backend reaches its weight. It applies to every entry with this name.
+    pub slow_start: Option<ConfigDuration>,
+}
+
+impl ServiceConfig {
+    /// A service with consistent hashing and no slow start.
+    pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
+        Self {
+            name: name.into(),
+            address,
+            algorithm: None,
+            slow_start: None,
+        }
+    }
 }
 
 /// One `[[routes]]` table. The longest matching prefix wins.
@@ -136,6 +159,7 @@ impl Default for NodeConfig {
             drain_timeout: Duration::from_secs(30).into(),
             drain_quiet_period: Duration::from_millis(1500).into(),
             revoked_endpoints: Vec::new(),
+            drained_endpoints: Vec::new(),
             cache: CacheConfig::default(),
             flow_log: None,
             public: PublicPoolConfig::default(),

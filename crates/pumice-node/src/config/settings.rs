@@ -1,10 +1,11 @@
 //! The conversion of a configuration and its key file to the input of `pumice-gateway`.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 
 use pumice_config::ConfigError;
-use pumice_gateway::{GatewayConfig, OutsideRoute, Service, Settings, SettingsError};
+use pumice_gateway::{Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError};
 use pumice_wire::{EndpointId, ServiceId};
 
 use super::{NodeConfig, Prefix};
@@ -22,6 +23,7 @@ impl NodeConfig {
             prefix: route.prefix.0,
             underlay: route.via,
         });
+        let convert_ids = |ids: &[u32]| ids.iter().copied().map(EndpointId).collect();
         let settings = Settings {
             keys: load_keys(&self.key_file)?,
             services: services.collect(),
@@ -33,17 +35,41 @@ impl NodeConfig {
                 .collect(),
             public_ports: self.public.ports.0.clone(),
             routes: routes.collect(),
-            revoked_endpoints: self
-                .revoked_endpoints
-                .iter()
-                .copied()
-                .map(EndpointId)
-                .collect(),
+            revoked_endpoints: convert_ids(&self.revoked_endpoints),
+            drained_endpoints: convert_ids(&self.drained_endpoints),
+            balancing: self.build_balancing(path)?,
         };
         settings
             .validate()
             .map_err(|error| convert_settings_error(path, error))?;
         Ok(settings)
+    }
+
+    /// Merges the entries of each service name, which must not contradict each other.
+    fn build_balancing(&self, path: &Path) -> Result<BTreeMap<ServiceId, Balancing>, ConfigError> {
+        let mut choices = BTreeMap::<_, (_, _)>::new();
+        for (index, service) in self.services.iter().enumerate() {
+            let service_id = ServiceId::from_name(&service.name);
+            let (algorithm, slow_start) = choices.entry(service_id).or_default();
+            for (key, is_consistent) in [
+                ("algorithm", merge_value(algorithm, service.algorithm)),
+                ("slow_start", merge_value(slow_start, service.slow_start)),
+            ] {
+                if !is_consistent {
+                    let key = format!("services[{index}].{key}");
+                    let cause = "an earlier entry with this name has another value";
+                    return Err(ConfigError::for_key(path, key, cause));
+                }
+            }
+        }
+        let balancing = choices.into_iter().map(|(id, (algorithm, slow_start))| {
+            let balancing = Balancing {
+                algorithm: algorithm.unwrap_or_default(),
+                slow_start: slow_start.map(|duration| duration.0).unwrap_or_default(),
+            };
+            (id, balancing)
+        });
+        Ok(balancing.collect())
     }
 
     /// The parameters of a gateway whose sockets are bound to the two addresses.
@@ -61,6 +87,11 @@ impl NodeConfig {
             ..GatewayConfig::new(data_address, control_address)
         }
     }
+}
+
+/// Sets `merged` if it is unset, and returns whether it agrees with `value`.
+fn merge_value<T: Copy + PartialEq>(merged: &mut Option<T>, value: Option<T>) -> bool {
+    value.is_none_or(|value| *merged.get_or_insert(value) == value)
 }
 
 fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {

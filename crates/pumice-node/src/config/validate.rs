@@ -70,13 +70,15 @@ impl NodeConfig {
                 format!("expected at most {MAX_MEMBER_COUNT} entries"),
             );
         }
-        match self.revoked_endpoints.iter().position(|&id| id == 0) {
-            Some(index) => refuse(
-                format!("revoked_endpoints[{index}]"),
-                "no credential has identifier 0",
-            ),
-            None => Ok(()),
+        for (key, ids) in [
+            ("revoked_endpoints", &self.revoked_endpoints),
+            ("drained_endpoints", &self.drained_endpoints),
+        ] {
+            if let Some(index) = ids.iter().position(|&id| id == 0) {
+                return refuse(format!("{key}[{index}]"), "no credential has identifier 0");
+            }
         }
+        Ok(())
     }
 
     fn check_sockets(&self) -> Check {
@@ -149,6 +151,10 @@ impl NodeConfig {
             let key = format!("services[{index}].address");
             check_unicast(&key, service.address.ip())?;
             check_port(&key, service.address)?;
+            if let Some(slow_start) = service.slow_start {
+                let key = format!("services[{index}].slow_start");
+                check_range(&key, slow_start, Duration::ZERO.into()..=MAX_TIMEOUT)?;
+            }
         }
         Ok(())
     }

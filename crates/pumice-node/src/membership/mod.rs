@@ -82,6 +82,14 @@ impl Membership {
         }
     }
 
+    /// Replaces the control addresses to join through, and announces this gateway to new ones.
+    pub fn set_seeds(&mut self, seeds: &[SocketAddr], now: Instant) {
+        if self.seeds != seeds {
+            self.seeds = seeds.to_vec();
+            (self.join_deadline, self.join_interval) = (now, FIRST_JOIN_INTERVAL);
+        }
+    }
+
     /// Handles an authenticated message from another gateway.
     pub fn handle_message(&mut self, message: &[u8], now: Instant) -> Result<(), MessageError> {
         let (known_version, swim_message) =

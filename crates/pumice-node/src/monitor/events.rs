@@ -20,6 +20,11 @@ impl EventLogger {
         if self.gateways == gateways {
             return;
         }
+        if controller.is_sealing_key_retired() {
+            tracing::error!(
+                "most gateways have retired this one's sealing key; copy the current key file here and reload"
+            );
+        }
         let own_address = controller.get_info().data_address;
         let gateway_count = gateways.len();
         let mut old_states = BTreeMap::from_iter(

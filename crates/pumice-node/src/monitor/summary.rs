@@ -89,6 +89,7 @@ fn hash_shared_settings(config: &NodeConfig) -> String {
         sort_entries(&config.services),
         sort_entries(&config.routes),
         sort_entries(&config.revoked_endpoints),
+        sort_entries(&config.drained_endpoints),
     ]);
     blake3::hash(settings.to_string().as_bytes()).to_hex()[..8].into()
 }

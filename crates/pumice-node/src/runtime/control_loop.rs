@@ -12,6 +12,7 @@ use super::event_loop::EventLoop;
 use super::socket_io::{SocketCounters, SocketIo};
 use crate::membership::Membership;
 use crate::monitor::EventLogger;
+use crate::reload::ReloadCounts;
 
 /// Small datagrams in one turn: about a millisecond of heartbeats between publications.
 const WORK_BUDGET: usize = 256;
@@ -19,6 +20,7 @@ const WORK_BUDGET: usize = 256;
 pub(crate) struct ControlLoop {
     pub(crate) controller: Controller,
     pub(crate) refused_gossip_count: u64,
+    pub(crate) reload_counts: ReloadCounts,
     /// Absent after leaving the cluster.
     membership: Option<Membership>,
     socket: UdpSocket,
@@ -42,6 +44,7 @@ impl ControlLoop {
             )),
             controller,
             refused_gossip_count: 0,
+            reload_counts: ReloadCounts::default(),
             socket,
             io: SocketIo::new(),
             event_logger: EventLogger::default(),
@@ -50,6 +53,12 @@ impl ControlLoop {
 
     pub(crate) fn get_socket_counters(&self) -> SocketCounters {
         self.io.get_counters([&self.socket])
+    }
+
+    pub(crate) fn set_seeds(&mut self, seeds: &[SocketAddr]) {
+        if let Some(membership) = &mut self.membership {
+            membership.set_seeds(seeds, read_clock());
+        }
     }
 
     /// Tells the other gateways that this one is down. The messages are sent on return.

@@ -7,7 +7,7 @@ mod socket_io;
 mod worker_loop;
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use pumice_config::ConfigError;
@@ -35,6 +35,7 @@ const MIN_ADVISED_QUEUE_BYTES: u32 = 8 << 20;
 pub(crate) struct Node {
     pub(crate) control: LoopHandle<ControlLoop>,
     pub(crate) workers: Vec<LoopHandle<WorkerLoop>>,
+    pub(crate) config_path: PathBuf,
     pub(crate) start_time: Instant,
     /// The configuration in force.
     pub(crate) config: watch::Sender<Arc<NodeConfig>>,
@@ -98,6 +99,7 @@ impl Node {
         Ok(Self {
             control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
             workers,
+            config_path: config_path.to_owned(),
             start_time: now,
             summary: watch::Sender::new(None),
             config: watch::Sender::new(Arc::new(config.clone())),

@@ -1,0 +1,171 @@
+//! Replaces the configuration and the keys of a running gateway.
+
+use std::sync::Arc;
+
+use pumice_config::ConfigError;
+use pumice_gateway::{ClusterKeys, Controller, Settings};
+use pumice_io::read_clock;
+use pumice_wire::KeyId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+
+use crate::config::NodeConfig;
+use crate::runtime::{ControlLoop, Node, RequestError};
+
+/// The result of a successful reload, and the body of `POST /reload`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReloadOutcome {
+    /// The configuration keys whose new values are in force.
+    pub changed_keys: Vec<String>,
+    /// The configuration keys that keep their old values until a restart.
+    pub restart_keys: Vec<String>,
+    /// The key that seals backups.
+    pub sealing_key_id: KeyId,
+    /// The keys that open backups.
+    pub key_ids: Vec<KeyId>,
+}
+
+/// The reloads since the start, by result.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReloadCounts {
+    pub(crate) success_count: u64,
+    pub(crate) failure_count: u64,
+    pub(crate) has_last_failed: bool,
+}
+
+/// Why a reload changed nothing.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ReloadError {
+    #[error(transparent)]
+    File(#[from] ConfigError),
+    #[error(transparent)]
+    Thread(#[from] RequestError),
+    #[error(transparent)]
+    Task(#[from] tokio::task::JoinError),
+}
+
+/// Reads the gateway's files again, and applies all of their reloadable values or none.
+pub(crate) async fn reload_files(node: Arc<Node>) -> Result<ReloadOutcome, ReloadError> {
+    /// Keeps a slow reload from overwriting a later one.
+    static RELOAD_LOCK: Mutex<()> = Mutex::const_new(());
+    // As a task, it completes even if the admin client disconnects.
+    let task = tokio::spawn(async move {
+        let _guard = RELOAD_LOCK.lock().await;
+        let result = apply_files(&node).await;
+        log_result(&result);
+        let has_failed = result.is_err();
+        let count_reload = move |control: &mut ControlLoop| {
+            let counts = &mut control.reload_counts;
+            counts.success_count += u64::from(!has_failed);
+            counts.failure_count += u64::from(has_failed);
+            counts.has_last_failed = has_failed;
+        };
+        // This runs after the turn that publishes the settings, so workers have them on return.
+        node.control.call(count_reload).await?;
+        result
+    });
+    task.await?
+}
+
+fn log_result(result: &Result<ReloadOutcome, ReloadError>) {
+    match result {
+        Ok(outcome) => {
+            let (changed_keys, restart_keys) = (&outcome.changed_keys, &outcome.restart_keys);
+            let sealing_key_id = outcome.sealing_key_id.0;
+            tracing::info!(?changed_keys, sealing_key_id, "configuration reloaded");
+            if !restart_keys.is_empty() {
+                tracing::warn!(?restart_keys, "these keys take effect only at a restart");
+            }
+        }
+        Err(error) => {
+            tracing::error!(error = error.to_string(), "reload failed; nothing changed");
+        }
+    }
+}
+
+async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
+    let (path, old_config) = (node.config_path.clone(), node.get_config());
+    let info = (node.control.call(|control| control.controller.get_info())).await?;
+    let (config, settings, outcome) = tokio::task::spawn_blocking(move || {
+        let mut file_config = NodeConfig::load(&path)?;
+        // Writing down a port that the kernel picked is no change.
+        if file_config.get_control_address() == info.control_address {
+            file_config.control = old_config.control;
+        }
+        if file_config.listen == info.data_address {
+            file_config.listen = old_config.listen;
+        }
+        let config = merge_reloadable_keys(&old_config, file_config.clone());
+        config.validate(&path)?;
+        let settings = config.load_settings(&path)?;
+        let outcome = ReloadOutcome {
+            changed_keys: list_different_keys(&old_config, &config),
+            restart_keys: list_different_keys(&config, &file_config),
+            sealing_key_id: settings.keys.sealing_key_id,
+            key_ids: settings.keys.sealing_keys.keys().copied().collect(),
+        };
+        Ok::<_, ConfigError>((Arc::new(config), settings, outcome))
+    })
+    .await??;
+    let new_config = Arc::clone(&config);
+    let apply_config = move |control: &mut ControlLoop| {
+        replace_settings(&mut control.controller, settings)
+            .map_err(|cause| ConfigError::for_file(&new_config.key_file, cause))?;
+        control.set_seeds(&new_config.peers);
+        Ok::<_, ConfigError>(())
+    };
+    node.control.call(apply_config).await??;
+    node.config.send_replace(config);
+    Ok(outcome)
+}
+
+/// Every key that is not named here needs a restart.
+fn merge_reloadable_keys(old: &NodeConfig, new: NodeConfig) -> NodeConfig {
+    NodeConfig {
+        peers: new.peers,
+        key_file: new.key_file,
+        drain_timeout: new.drain_timeout,
+        drain_quiet_period: new.drain_quiet_period,
+        revoked_endpoints: new.revoked_endpoints,
+        drained_endpoints: new.drained_endpoints,
+        public: new.public,
+        services: new.services,
+        routes: new.routes,
+        ..old.clone()
+    }
+}
+
+fn list_different_keys(left: &NodeConfig, right: &NodeConfig) -> Vec<String> {
+    let [left, right] =
+        [left, right].map(|config| serde_json::to_value(config).unwrap_or_default());
+    (left.as_object().into_iter().flatten())
+        .filter(|&(key, value)| right[key] != *value)
+        .map(|(key, _)| key.clone())
+        .collect()
+}
+
+fn replace_settings(controller: &mut Controller, settings: Settings) -> Result<(), String> {
+    if settings.keys.cluster_secret == controller.get_settings().keys.cluster_secret {
+        check_keys_in_use(controller, &settings.keys)?;
+    }
+    (controller.replace_settings(read_clock(), settings)).map_err(|error| error.to_string())
+}
+
+/// A stale or hand-edited key file must not take away a key that flows need.
+fn check_keys_in_use(controller: &Controller, new_keys: &ClusterKeys) -> Result<(), String> {
+    let (old_keys, backup_counts) = (&controller.get_settings().keys, controller.get_key_usage());
+    for (key_id, key) in &old_keys.sealing_keys {
+        let backup_count = backup_counts.get(key_id).copied().unwrap_or(0);
+        let is_sealing = *key_id == old_keys.sealing_key_id && !controller.is_sealing_key_retired();
+        let user = match (backup_count, is_sealing) {
+            _ if new_keys.sealing_keys.get(key_id) == Some(key) => continue,
+            (1.., _) => format!("{backup_count} backups are sealed with it"),
+            (0, true) => "this gateway seals with it".into(),
+            (0, false) => continue,
+        };
+        return Err(format!(
+            "sealing key {key_id} is missing or changed, but {user}; only a restart drops a key in use"
+        ));
+    }
+    Ok(())
+}
