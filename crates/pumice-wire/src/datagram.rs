@@ -144,6 +144,14 @@ impl<'a> Datagram<'a> {
 #[derive(Clone, Debug)]
 pub struct Frames<'a>(&'a [u8]);
 
+impl<'a> Frames<'a> {
+    /// The encoding of the frames that remain.
+    #[inline]
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.0
+    }
+}
+
 impl<'a> Iterator for Frames<'a> {
     type Item = Result<Frame<'a>, ParseError>;
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{Datagram, DatagramFlags, Frame, HEADER_LENGTH};
+use pumice_wire::{Datagram, DatagramFlags, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH};
 
 use super::Turn;
 use super::rejection::Rejection;
@@ -26,8 +26,8 @@ pub(super) enum Sender<'a> {
 pub(super) struct Input<'a> {
     pub source: Source,
     pub sender: Sender<'a>,
-    /// The bytes that answers to probes and list requests may still take.
-    pub reply_budget: usize,
+    /// The bytes of the probes and list requests so far, less those of their answers.
+    pub reply_budget: isize,
     /// Set by a handler that another gateway could serve better, if the source is relayable.
     pub needs_relay: bool,
 }
@@ -58,14 +58,18 @@ impl<'a> Turn<'a> {
                 is_relayable: flags.contains(DatagramFlags::ANYCAST) && !is_relayed,
             },
             sender: self.authenticate(address, &datagram),
-            reply_budget: bytes.len() - HEADER_LENGTH,
+            reply_budget: 0,
             needs_relay: false,
         };
         let is_unverified = matches!(input.sender, Sender::Unverified);
         if is_unverified && self.relay_datagram(&input.source, bytes) {
             return;
         }
-        for frame in datagram.iter_frames() {
+        let mut frames = datagram.iter_frames();
+        let mut rest = frames.as_bytes();
+        while let Some(frame) = frames.next() {
+            let frame_bytes = &rest[..rest.len() - frames.as_bytes().len()];
+            rest = frames.as_bytes();
             let result = match frame {
                 Ok(Frame::Relay { .. }) if is_relayed => Err(DropReason::UnexpectedFrame),
                 Ok(frame) => self.handle_frame(&mut input, frame),
@@ -73,6 +77,14 @@ impl<'a> Turn<'a> {
             };
             if let Err(reason) = result {
                 self.state.counters.count_drop(reason);
+            }
+            // An anonymous source may be spoofed, so none of its frames may be answered twice.
+            if input.needs_relay && datagram.trailer.is_none() {
+                input.needs_relay = false;
+                self.relay_datagram(
+                    &input.source,
+                    &[&bytes[..HEADER_LENGTH], frame_bytes].concat(),
+                );
             }
         }
         // The tag covers the whole datagram, so its other frames are handled twice, as if duplicated.
@@ -102,6 +114,9 @@ impl<'a> Turn<'a> {
 
     #[inline]
     fn handle_frame(&mut self, input: &mut Input<'a>, frame: Frame<'_>) -> Result<(), DropReason> {
+        if matches!(frame, Frame::Probe { .. } | Frame::ListRequest { .. }) {
+            input.reply_budget += (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
+        }
         match frame {
             Frame::Packet { packet } => self.handle_packet(&input.source, packet),
             Frame::Open {

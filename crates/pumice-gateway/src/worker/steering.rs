@@ -39,8 +39,7 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         let list = &self.snapshot.gateway_list;
         let frame_limit = get_datagram_limit(self.state.config.path_mtu) - HEADER_LENGTH;
-        let max_length = input
-            .reply_budget
+        let max_length = (input.reply_budget.max(0) as usize)
             .min(frame_limit)
             .saturating_sub(EMPTY_LIST_LENGTH);
         let frame = Frame::List {
@@ -53,18 +52,20 @@ impl<'a> Turn<'a> {
         self.send_bounded_reply(input, &frame)
     }
 
-    /// Sends `frame` if the replies to this datagram stay no longer than it.
+    /// Sends `frame` if the replies to this datagram stay no longer than its requests.
     fn send_bounded_reply(
         &mut self,
         input: &mut Input<'_>,
         frame: &Frame<'_>,
     ) -> Result<(), DropReason> {
-        let remainder = (input.reply_budget)
-            .checked_sub(FRAME_HEADER_LENGTH + frame.get_body_length())
-            .ok_or(DropReason::InsufficientPadding)?;
+        let remainder =
+            input.reply_budget - (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
+        if remainder < 0 {
+            return Err(DropReason::InsufficientPadding);
+        }
         let route = self.get_outside_route(input.source.address, input.source.is_unbundled);
         // A further reply may need a datagram header of its own.
-        input.reply_budget = remainder.saturating_sub(HEADER_LENGTH);
+        input.reply_budget = remainder - HEADER_LENGTH as isize;
         self.send_frame(&route, frame);
         Ok(())
     }
