@@ -6,7 +6,7 @@ mod quota;
 mod state;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -30,6 +30,9 @@ const MAX_RECOVERIES_PER_SESSION: usize = 4;
 const MAX_BLOCKS_PER_RECOVERY: u32 = 2048;
 /// New connections are refused from this fill level on. One holder alone stays below it.
 const SHEDDING_PERCENT: usize = 90;
+/// A spoofed sender never answers, so only this part of the table may wait for senders. Beyond it
+/// the oldest wait ends: a real sender answers within a round trip, or else retransmits.
+const SENDER_WAIT_PERCENT: usize = 25;
 /// The memory of a storm is released once no recovery has started for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(10);
 /// Bounds the windows of identifiers that have left the directory.
@@ -52,6 +55,8 @@ struct Storage {
     windows: HashMap<EndpointId, QueryWindow>,
     /// The holders whose window has opened while queries were queued.
     scheduled_holders: Vec<EndpointId>,
+    /// The latest recoveries that asked their sender, oldest first. They may have ended since.
+    sender_waits: VecDeque<RecoveryId>,
     held_packets: HeldPackets,
     release_at: Option<Instant>,
 }
@@ -227,6 +232,15 @@ impl RecoveryTable {
         recovery.phase_started_at = now;
         recovery.query_count = 0;
         Some(recovery)
+    }
+
+    /// Notes that `id` starts to wait for its sender. Returns the recovery that must make room.
+    pub fn enqueue_sender_wait(&mut self, id: RecoveryId) -> Option<RecoveryId> {
+        let limit = (self.recovery_quota.limit * SENDER_WAIT_PERCENT).div_ceil(100);
+        let waits = &mut self.storage.sender_waits;
+        waits.push_back(id);
+        let oldest_id = (waits.len() > limit).then(|| waits.pop_front())??;
+        (self.get_mut(oldest_id)?.phase == Phase::AskingSender).then_some(oldest_id)
     }
 
     pub fn get_window(&mut self, holder_id: EndpointId) -> &QueryWindow {

@@ -54,7 +54,9 @@ impl<'a> Turn<'a> {
         let mut result = Ok(());
         if let (Some(packet), Some(recovery)) = (packet, recoveries.get_mut(id)) {
             let frame_length = (FRAME_HEADER_LENGTH + packet.as_bytes().len()) as u32;
-            recovery.reply_budget = recovery.reply_budget.saturating_add(frame_length);
+            // A relayed packet pays at two gateways. The shortest one pays for a query and an answer.
+            let credit = frame_length.div_ceil(2) + 1;
+            recovery.reply_budget = recovery.reply_budget.saturating_add(credit);
             recovery.expects_answer |= !packet.get_flags().contains(TcpFlags::RST);
             result = recoveries.hold_packet(id, packet.as_bytes());
         }
@@ -110,6 +112,11 @@ impl<'a> Turn<'a> {
             && self.now - recovery.phase_started_at >= SILENCE_TIMEOUT
         {
             return self.give_up(id, Event::QueryTimedOut);
+        }
+        if recovery.phase != Phase::AskingSender
+            && let Some(oldest_id) = self.state.recoveries.enqueue_sender_wait(id)
+        {
+            self.abandon_recovery(oldest_id, DropReason::RecoveryFull);
         }
         let route = self.get_source_route(&recovery.source);
         // An outside source may be spoofed, so it never gets more bytes than it sent.
