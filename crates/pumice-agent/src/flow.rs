@@ -141,6 +141,19 @@ impl Flow {
         !matches!(self.phase, Phase::Ended { .. } | Phase::Expired)
     }
 
+    /// Whether a forged SYN, without a completed handshake, could have led to this phase.
+    pub fn may_be_forged(&self) -> bool {
+        !self.is_opener
+            && matches!(
+                self.phase,
+                Phase::Accepting { .. }
+                    | Phase::Ended {
+                        ending: Ending::Aborted,
+                        ..
+                    }
+            )
+    }
+
     /// Whether the flow waits for an answer and may repeat a segment to get it.
     pub fn can_resend(&self) -> bool {
         matches!(self.phase, Phase::Opening { .. } | Phase::Established)

@@ -111,8 +111,12 @@ impl Agent {
         let is_invited =
             !flow.is_opener || (observation.follows_silence && !observation.has_progress);
         let is_searching = flow.liveness.resend_count > 0 && flow.can_resend();
+        // Anyone can send a SYN to an outside acceptor. Only a peer behind a listed gateway may see
+        // the SYN-ACK, and so complete the handshake.
+        let is_sender_unproven = !self.endpoint_id.is_inside() && flow.may_be_forged();
         if let Phase::Accepting { reply_target, .. } = &mut flow.phase {
-            *reply_target = (!is_listed && !is_alternating).then(|| Box::new(arrival.sender));
+            let is_replied_to = !is_listed && !is_alternating && !is_sender_unproven;
+            *reply_target = is_replied_to.then(|| Box::new(arrival.sender));
         }
         let is_followed = is_listed && (observation.is_duplicate || (is_ready && is_invited));
         if !is_searching && (is_alternating || is_followed) {
@@ -134,7 +138,7 @@ impl Agent {
                 let round_trip = flow.liveness.get_round_trip_time();
                 let (view, mut prober) = self.io.get_view(arrival.now, &mut self.view, flow, index);
                 view.sweep_gateways(&mut prober, round_trip);
-                if !is_listed {
+                if !is_listed && !is_sender_unproven {
                     view.probe_last_resort(&mut prober, arrival.sender.address);
                 }
             }

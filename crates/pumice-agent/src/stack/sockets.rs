@@ -162,8 +162,9 @@ impl Sockets {
             return;
         };
         socket.error = Some(error);
-        // Only the peer of a local failure does not know of it yet.
-        if matches!(error, FlowError::TimedOut | FlowError::Aborted) {
+        // Only the peer of a local failure does not know of it yet. The opener of a half-open flow
+        // may be a spoofed address, which gets nothing but the SYN-ACK.
+        if socket.is_announced && matches!(error, FlowError::TimedOut | FlowError::Aborted) {
             socket.connection.abort();
         } else {
             socket.connection.handle_external_reset();

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use pumice_wire::codec::Padding;
 use pumice_wire::{
     Backup, EndpointId, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet,
-    PacketBuilder, RefuseReason, Route, SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
-    get_max_segment_size,
+    PacketBuilder, RefuseReason, ResetCause, Route, SegmentHeader, SessionId, SessionOption,
+    TcpFlags, Tuple, get_max_segment_size,
 };
 
 use super::Turn;
@@ -161,7 +161,9 @@ impl<'a> Turn<'a> {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN | TcpFlags::ACK)?;
-        let (record, opener_route) = self.verify_answer(input, backup, packet.tuple.reverse())?;
+        let (record, opener_route) = self
+            .verify_answer(input, backup, packet.tuple.reverse())
+            .inspect_err(|&reason| self.reset_forged_handshake(input, &packet, reason))?;
         let session = &record.session;
         let option = create_option(session, Side::Acceptor);
         if packet.get_session_option()? != option {
@@ -191,6 +193,28 @@ impl<'a> Turn<'a> {
         );
         self.count_event(Event::AcceptForwarded);
         Ok(())
+    }
+
+    /// Anyone can send an outside acceptor a `Syn`, and only a gateway can tell that its backup is
+    /// forged. The reset frees that half-open flow after one round trip.
+    fn reset_forged_handshake(
+        &mut self,
+        input: &Input<'_>,
+        syn_ack: &Packet<'_>,
+        reason: DropReason,
+    ) {
+        let (Sender::Anonymous, Ok(option)) = (input.sender, syn_ack.get_session_option()) else {
+            return;
+        };
+        let is_forged = match reason {
+            DropReason::InvalidBackup | DropReason::RecordMismatch => true,
+            DropReason::UnknownKey => !self.snapshot.policy.sealer.is_plausible(option.session_id),
+            _ => false,
+        };
+        if is_forged {
+            let route = self.get_outside_route(input.source.address, false);
+            self.send_reset(&route, option.session_id, ResetCause::BackupLost);
+        }
     }
 
     /// Opens the backup that an acceptor returned about `public_tuple`, and finds the opener.
