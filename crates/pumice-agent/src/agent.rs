@@ -276,6 +276,7 @@ impl Agent {
             active_flow_count: self.flows.active_count,
             handshake_count: self.flows.handshake_count,
             tombstone_count: self.tombstones.len(),
+            buffer_bytes: 0,
             gateway_count,
             accepted_gateway_count,
             counters: self.counters,

@@ -31,6 +31,9 @@ pub struct AgentConfig {
     pub path_mtu: u16,
     /// At this many flows, `connect` fails and SYNs are rejected.
     pub max_flow_count: usize,
+    /// The most memory for the buffers of the built-in TCP, beyond 16 KiB for each direction of a
+    /// flow. Near it buffers stop growing, which slows flows and fails none.
+    pub max_buffer_bytes: usize,
 }
 
 impl Default for AgentConfig {
@@ -46,6 +49,7 @@ impl Default for AgentConfig {
             list_refresh_interval: None,
             path_mtu: DEFAULT_PATH_MTU,
             max_flow_count: 16 << 20,
+            max_buffer_bytes: 1 << 30,
         }
     }
 }

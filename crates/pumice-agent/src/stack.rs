@@ -1,6 +1,7 @@
 //! The agent with the built-in TCP above it.
 
 mod application;
+mod buffer_budget;
 mod sockets;
 
 use std::net::SocketAddr;
@@ -74,7 +75,7 @@ impl Stack {
         now: Instant,
     ) -> Self {
         let mut agent = Agent::new(config, random_seed, wall_clock_millis, now);
-        let sockets = Sockets::new(tcp_config, agent.get_config().path_mtu, agent.fork_rng());
+        let sockets = Sockets::new(tcp_config, agent.fork_rng(), agent.get_config());
         Self { agent, sockets }
     }
 
@@ -184,7 +185,10 @@ impl Stack {
 
     /// See [`Agent::get_status`].
     pub fn get_status(&self) -> Status {
-        self.agent.get_status()
+        Status {
+            buffer_bytes: self.sockets.budget.used_bytes,
+            ..self.agent.get_status()
+        }
     }
 
     /// See [`Agent::get_incarnation`].

@@ -67,6 +67,8 @@ pub struct Status {
     pub handshake_count: usize,
     /// Closed sessions that are still remembered.
     pub tombstone_count: usize,
+    /// The memory of the built-in TCP's send and receive buffers.
+    pub buffer_bytes: usize,
     /// Known gateways.
     pub gateway_count: usize,
     /// Gateways that have accepted this inside endpoint within a lease.

@@ -39,6 +39,8 @@ bitflags::bitflags! {
         const FIN_RECEIVED = 1 << 11;
         /// Reset by the peer or aborted.
         const RESET = 1 << 12;
+/// Data was dropped for lack of memory, so the window is zero until the application reads.
+const MEMORY_FULL = 1 << 13;
     }
 }
 
@@ -86,6 +88,8 @@ pub struct Connection {
     last_acknowledgment: SequenceNumber,
     receive_window_scale: u8,
     receive_capacity_hint_log2: u8,
+    /// The data received in order so far. It saturates.
+    received_kibibytes: u16,
     /// Present while there is unread or out-of-order data.
     receiver: Option<Box<ReceiveBuffer>>,
     ack_deadline: Instant,

@@ -40,15 +40,21 @@ impl Stack {
 
     /// Queues a prefix of `data` and returns its length. After a short write, `Writable` follows.
     pub fn write(&mut self, id: FlowId, data: &[u8]) -> Result<usize, FlowError> {
+        let allowance = self.sockets.budget.get_allowance();
         let (socket, config) = self.get_socket(id)?;
+        let allowance = allowance.max(1 << std::mem::take(&mut socket.granted_allowance_log2));
+        let prefix = &data[..data
+            .len()
+            .min(socket.get_writable_length(config, allowance))];
         let length = socket
             .connection
-            .write(config, data)
+            .write(config, prefix)
             .map_err(|error| match error {
                 WriteError::Shutdown => FlowError::Shutdown,
                 WriteError::Reset => socket.error.unwrap_or(FlowError::Aborted),
             })?;
         socket.is_write_blocked |= length < data.len();
+        self.sockets.update_charge(id);
         Ok(length)
     }
 
@@ -74,11 +80,13 @@ impl Stack {
         }
     }
 
-    /// The free space of the send buffer. After 0, `Writable` follows.
+    /// The bytes that the next write will take. After 0, `Writable` follows.
     pub fn poll_writable_length(&mut self, id: FlowId) -> usize {
+        let allowance = self.sockets.budget.get_allowance();
         self.get_socket(id).map_or(0, |(socket, config)| {
-            let length = socket.connection.get_writable_length(config);
+            let length = socket.get_writable_length(config, allowance);
             socket.is_write_blocked |= length == 0;
+            socket.granted_allowance_log2 = allowance.ilog2() as u8;
             length
         })
     }

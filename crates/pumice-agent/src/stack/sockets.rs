@@ -8,15 +8,20 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::EventKind;
+use super::buffer_budget::BufferBudget;
 use crate::flow::Flow;
 use crate::timer_queue::{Timer, TimerQueue};
-use crate::{Agent, Delivery, Ending, FlowError, FlowId};
+use crate::{Agent, AgentConfig, Delivery, Ending, FlowError, FlowId};
 
 #[derive(Debug)]
 pub(super) struct Socket {
     pub connection: Connection,
     timer: Timer,
     serial: u32,
+    /// This connection's part of the [`BufferBudget`].
+    buffer_charge: u16,
+    /// The allowance that was last reported to the writer, which the next write may still use.
+    pub granted_allowance_log2: u8,
     pub error: Option<FlowError>,
     pub is_ipv6: bool,
     /// Whether the application has, or is about to get, the handle.
@@ -29,6 +34,13 @@ pub(super) struct Socket {
 }
 
 impl Socket {
+    /// The bytes that a write may add while the send buffer may hold `allowance`.
+    #[inline]
+    pub fn get_writable_length(&self, config: &Config, allowance: usize) -> usize {
+        let room = allowance.saturating_sub(self.connection.get_unacknowledged_length());
+        room.min(self.connection.get_writable_length(config))
+    }
+
     /// See [`Stack::peek`](super::Stack::peek).
     #[inline]
     pub fn peek(&self) -> Result<Option<&[u8]>, FlowError> {
@@ -62,6 +74,7 @@ pub(super) struct Sockets {
     configs: [Config; 2],
     rng: ChaCha8Rng,
     pub timers: TimerQueue,
+    pub budget: BufferBudget,
     /// The sockets that may have a segment to send.
     dirty_ids: Vec<FlowId>,
     events: VecDeque<(FlowId, PendingEvent)>,
@@ -72,15 +85,16 @@ pub(super) struct Sockets {
 }
 
 impl Sockets {
-    pub fn new(config: Config, path_mtu: u16, rng: ChaCha8Rng) -> Self {
+    pub fn new(config: Config, rng: ChaCha8Rng, agent_config: &AgentConfig) -> Self {
         Self {
             sockets: Vec::new(),
             configs: [true, false].map(|is_ipv4| Config {
-                max_segment_size: get_max_segment_size(path_mtu, is_ipv4),
+                max_segment_size: get_max_segment_size(agent_config.path_mtu, is_ipv4),
                 ..config.clone()
             }),
             rng,
             timers: TimerQueue::default(),
+            budget: BufferBudget::new(agent_config.max_buffer_bytes),
             dirty_ids: Vec::new(),
             events: VecDeque::new(),
             origins: hashbrown::HashMap::new(),
@@ -123,6 +137,8 @@ impl Sockets {
             },
             timer: Timer::STOPPED,
             serial: id.serial,
+            buffer_charge: 0,
+            granted_allowance_log2: 0,
             error: None,
             is_ipv6,
             is_announced: syn.is_none(),
@@ -141,9 +157,20 @@ impl Sockets {
     }
 
     pub fn remove(&mut self, id: FlowId) {
-        if self.get_mut(id).is_some() {
+        if let Some(socket) = self.get(id) {
+            self.budget
+                .update_charge(&mut { socket.buffer_charge }, None);
             self.sockets[id.get_index()] = None;
             self.origins.remove(&id);
+        }
+    }
+
+    /// Charges the budget for the current buffers of `id`. Flushing does so for every dirty socket.
+    #[inline]
+    pub fn update_charge(&mut self, id: FlowId) {
+        if let Some(Some(socket)) = self.sockets.get_mut(id.get_index()) {
+            self.budget
+                .update_charge(&mut socket.buffer_charge, Some(&socket.connection));
         }
     }
 
@@ -180,13 +207,18 @@ impl Sockets {
             let is_ipv6 = delivery.tuple.source.ip.is_ipv6();
             return self.insert(id, is_ipv6, Some(delivery.header), delivery.origin);
         }
+        let allowance = self.budget.get_allowance();
         let Some((socket, config)) = self.get_with_config(id) else {
             return;
         };
-        let changes =
-            socket
-                .connection
-                .handle_segment(config, now, delivery.header, delivery.payload);
+        let changes = socket.connection.handle_segment_within(
+            config,
+            now,
+            delivery.header,
+            delivery.payload,
+            allowance,
+        );
+        self.update_charge(id);
         self.mark_dirty(id);
         if !changes.is_empty() {
             self.queue_events(id, changes);
@@ -289,6 +321,8 @@ impl Sockets {
                 continue;
             };
             socket.is_dirty = false;
+            self.budget
+                .update_charge(&mut socket.buffer_charge, Some(&socket.connection));
             let config = &self.configs[usize::from(socket.is_ipv6)];
             while let Some(segment) = socket.connection.poll_segment(config, now) {
                 agent.send_segment(now, id, &segment.header, segment.payload);

@@ -38,6 +38,7 @@ impl Connection {
             last_acknowledgment: SequenceNumber(0),
             receive_window_scale: config.get_window_scale(),
             receive_capacity_hint_log2: 0,
+            received_kibibytes: 0,
             receiver: None,
             ack_deadline: NO_DEADLINE,
             reset_sequence: SequenceNumber(0),

@@ -18,6 +18,19 @@ impl Connection {
         header: &SegmentHeader,
         payload: &[u8],
     ) -> Events {
+        self.handle_segment_within(config, now, header, payload, usize::MAX)
+    }
+
+    /// Like [`Self::handle_segment`], but the receive buffer does not grow beyond `max_capacity`, a
+    /// power of two. Data that does not fit is dropped, and the window closes until the next read.
+    pub fn handle_segment_within(
+        &mut self,
+        config: &Config,
+        now: Instant,
+        header: &SegmentHeader,
+        payload: &[u8],
+        max_capacity: usize,
+    ) -> Events {
         match self.state {
             State::SynSent => return self.handle_segment_in_syn_sent(config, now, header),
             State::Closed => {
@@ -60,7 +73,7 @@ impl Connection {
         let has_content = !payload.is_empty() || header.flags.contains(TcpFlags::FIN);
         events |= self.handle_acknowledgment(now, header, has_content);
         if has_content {
-            events |= self.handle_content(config, now, header, payload);
+            events |= self.handle_content(config, now, header, payload, max_capacity);
         }
         events | self.advance_closing_state()
     }
@@ -200,6 +213,7 @@ impl Connection {
         now: Instant,
         header: &SegmentHeader,
         payload: &[u8],
+        max_capacity: usize,
     ) -> Events {
         let next = self.receive_next;
         let end = header.get_end_sequence(payload.len());
@@ -213,7 +227,9 @@ impl Connection {
             header.sequence
         };
         let new_payload = &payload[(start - header.sequence) as usize..];
-        let length = new_payload.len().min((self.receive_edge - start) as usize);
+        let length = new_payload
+            .len()
+            .min(self.get_storable_length(start, max_capacity));
         let is_truncated = length < new_payload.len();
         let has_fin = header.flags.contains(TcpFlags::FIN) && !is_truncated;
 
@@ -221,7 +237,7 @@ impl Connection {
             0 => 0,
             _ => length
                 .next_power_of_two()
-                .max(1 << self.receive_capacity_hint_log2),
+                .max(max_capacity.min(1 << self.receive_capacity_hint_log2)),
         };
         let receiver = self
             .receiver
@@ -230,11 +246,18 @@ impl Connection {
         let progress = receiver.insert_segment(next, start, &new_payload[..length], has_fin);
         self.release_empty_receiver();
         self.receive_next += progress.byte_count + u32::from(progress.has_fin);
+        let kibibyte_count = (next.0 % 1024 + progress.byte_count) / 1024;
+        self.received_kibibytes =
+            (self.received_kibibytes).saturating_add(kibibyte_count.try_into().unwrap_or(u16::MAX));
         if progress.has_fin {
             self.flags.insert(Flags::FIN_RECEIVED);
             self.receive_edge += 1;
         }
 
+        let is_window_open = self.get_advertised_window() > 0;
+        if is_truncated && start == next && is_window_open && self.get_readable_length() > 0 {
+            self.flags.insert(Flags::MEMORY_FULL);
+        }
         let is_second_segment =
             self.receive_next - self.last_acknowledgment > self.path.segment_size;
         if is_second_segment || start != next || had_gap || is_truncated || has_fin {

@@ -1,0 +1,92 @@
+//! Outside peers cannot make a backend's TCP buffers exceed `max_buffer_bytes`.
+
+use pumice_sim::{Connection, SECOND, SERVICE};
+
+use super::*;
+use crate::fixtures::*;
+
+const MAX_BUFFER_BYTES: usize = 4 << 20;
+/// What each buffer may hold even when the budget is spent.
+const MIN_BUFFER_BYTES: usize = 16 << 10;
+const FLOW_COUNT: usize = 64;
+
+fn get_buffer_bytes(cluster: &TestCluster, process: ProcessId) -> usize {
+    cluster.get_endpoint(process).unwrap().stack.get_status().buffer_bytes
+}
+
+/// Opens one ordinary flow and `FLOW_COUNT` others to a backend with `max_buffer_bytes`.
+fn open_many_flows(max_buffer_bytes: usize) -> (TestCluster, Connection, Vec<Connection>) {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<1>();
+    let device = cluster.add_device();
+    cluster.agent_config.max_buffer_bytes = max_buffer_bytes;
+    let ordinary = open_inbound_flow(&mut cluster);
+    let connections = open_flows(&mut cluster, device, SERVICE, FLOW_COUNT);
+    exchange_all(&mut cluster, &connections);
+    (cluster, ordinary, connections)
+}
+
+#[test]
+fn one_byte_at_the_end_of_the_window_allocates_no_window() {
+    let (mut cluster, ordinary, connections) = open_many_flows(usize::MAX);
+    for connection in connections {
+        let mut segment = cluster.craft_next_sent(connection.opener);
+        segment.header.sequence += 4_000_000;
+        cluster.inject(0, segment.build_datagram(b"x"));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(get_buffer_bytes(&cluster, ordinary.acceptor.process), 0);
+}
+
+#[test]
+fn gaps_that_are_never_filled_stay_within_the_budget() {
+    let (mut cluster, ordinary, connections) = open_many_flows(MAX_BUFFER_BYTES / 4);
+    for connection in connections {
+        let mut segment = cluster.craft_next_sent(connection.opener);
+        for _ in 0..100 {
+            segment.header.sequence += 1000;
+            cluster.inject(0, segment.build_datagram(b"x"));
+        }
+    }
+    cluster.run_for(SECOND);
+    let buffer_bytes = get_buffer_bytes(&cluster, ordinary.acceptor.process);
+    let expected = MAX_BUFFER_BYTES / 8..=MAX_BUFFER_BYTES / 4 + FLOW_COUNT * MIN_BUFFER_BYTES;
+    assert!(expected.contains(&buffer_bytes), "{buffer_bytes}");
+    cluster.transfer(ordinary.opener, ordinary.acceptor, &[7; 200_000]);
+}
+
+#[test]
+fn unread_data_in_either_direction_stays_within_the_budget_and_is_delivered_later() {
+    for is_upload in [true, false] {
+        let (mut cluster, ordinary, connections) = open_many_flows(MAX_BUFFER_BYTES);
+        cluster.network.is_recording = false;
+        let backend = ordinary.acceptor.process;
+        let bytes: Vec<u8> = (0..300_000).map(|index| (index % 251) as u8).collect();
+        let pairs = connections.iter().map(|flow| match is_upload {
+            true => (flow.opener, flow.acceptor),
+            false => (flow.acceptor, flow.opener),
+        });
+        for (sender, receiver) in pairs.clone() {
+            cluster.set_reading(receiver, false);
+            cluster.send(sender, &bytes);
+        }
+        // For longer than user_timeout: a segment that does not fit is still answered.
+        let (end, mut peak_bytes) = (cluster.now() + 200 * SECOND, 0);
+        while cluster.run_step(end) {
+            peak_bytes = peak_bytes.max(get_buffer_bytes(&cluster, backend));
+        }
+        let expected = MAX_BUFFER_BYTES / 2..=MAX_BUFFER_BYTES + FLOW_COUNT * MIN_BUFFER_BYTES;
+        assert!(expected.contains(&peak_bytes), "{peak_bytes}");
+        cluster.transfer(ordinary.opener, ordinary.acceptor, &bytes);
+        cluster.transfer(ordinary.acceptor, ordinary.opener, &bytes);
+
+        for (_, receiver) in pairs.clone() {
+            cluster.set_reading(receiver, true);
+        }
+        for (_, receiver) in pairs {
+            cluster.wait_until(|cluster| cluster.get_flow(receiver).received.ends_with(&bytes));
+        }
+        cluster.run_for(SECOND);
+        assert_eq!(get_buffer_bytes(&cluster, backend), 0);
+    }
+}
