@@ -5,3 +5,4 @@ mod fixtures;
 mod harness;
 mod seeds;
 mod steering;
+mod trust;

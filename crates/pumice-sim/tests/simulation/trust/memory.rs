@@ -11,7 +11,12 @@ const MIN_BUFFER_BYTES: usize = 16 << 10;
 const FLOW_COUNT: usize = 64;
 
 fn get_buffer_bytes(cluster: &TestCluster, process: ProcessId) -> usize {
-    cluster.get_endpoint(process).unwrap().stack.get_status().buffer_bytes
+    cluster
+        .get_endpoint(process)
+        .unwrap()
+        .stack
+        .get_status()
+        .buffer_bytes
 }
 
 /// Opens one ordinary flow and `FLOW_COUNT` others to a backend with `max_buffer_bytes`.
@@ -89,4 +94,24 @@ fn unread_data_in_either_direction_stays_within_the_budget_and_is_delivered_late
         cluster.run_for(SECOND);
         assert_eq!(get_buffer_bytes(&cluster, backend), 0);
     }
+}
+
+#[test]
+fn write_takes_the_reported_length_although_other_flows_have_spent_the_budget_since() {
+    let (mut cluster, ordinary, connections) = open_many_flows(MAX_BUFFER_BYTES);
+    let length = cluster.update_flow(ordinary.acceptor, |stack, flow, _| {
+        stack.poll_writable_length(flow)
+    });
+    let bytes = vec![0; length];
+    let mut write_bytes =
+        |end| cluster.update_flow(end, |stack, flow, _| stack.write(flow, &bytes).unwrap());
+    let lengths: Vec<_> = connections
+        .iter()
+        .map(|flow| write_bytes(flow.acceptor))
+        .collect();
+    assert_eq!(
+        (lengths[0], lengths[FLOW_COUNT - 1]),
+        (length, MIN_BUFFER_BYTES)
+    );
+    assert_eq!(write_bytes(ordinary.acceptor), length);
 }
