@@ -81,7 +81,7 @@ pub(crate) struct Flow {
     pub is_opener: bool,
     /// Whether `session_id` is the session's id and no longer the opener's nonce.
     pub has_session: bool,
-    /// Whether the opener's final ACK is unconfirmed.
+    /// Whether the last ACK, such as the handshake's final one, is repeated until a segment arrives.
     pub is_unconfirmed: bool,
     /// Whether the flow has changed its gateway during the current silence.
     pub has_moved: bool,

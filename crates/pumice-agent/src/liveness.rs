@@ -32,6 +32,8 @@ bitflags::bitflags! {
 pub(crate) struct Observation {
     /// It answers something that was sent.
     pub has_progress: bool,
+    /// It carries data, a SYN or a FIN, and so will be acknowledged.
+    pub has_content: bool,
     /// The peer repeats itself, so its last answer may have been lost.
     pub is_duplicate: bool,
     /// Nothing had arrived for a silence timeout.
@@ -216,9 +218,14 @@ impl Liveness {
     /// Starts to wait for any segment without SYN.
     pub fn expect_confirmation(&mut self, now: Instant, syn_ack: &SegmentHeader) {
         self.last_acknowledgment = syn_ack.sequence + 1;
+        self.expect_answer(now);
+        self.is_sample_valid = true;
+    }
+
+    /// Starts to wait for any segment, although nothing sent needs an answer.
+    pub fn expect_answer(&mut self, now: Instant) {
         self.is_probing = true;
         self.restart_wait(now);
-        self.is_sample_valid = true;
     }
 
     #[inline]
@@ -250,6 +257,7 @@ impl Liveness {
         let idle_time = self.get_idle_time(now);
         let observation = Observation {
             has_progress,
+            has_content: end != header.sequence,
             is_duplicate,
             follows_silence: idle_time >= self.get_silence_timeout(),
         };

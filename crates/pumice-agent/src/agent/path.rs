@@ -123,10 +123,26 @@ impl Agent {
             flow.view_epoch = view.epoch;
             flow.gateway = if is_alternating {
                 let rank = usize::from(duplicate_count / 2 - 1);
-                view.select_other(flow.flow_key, arrival.key, rank, Candidates::All)
+                let candidates = if rank == 0 {
+                    Candidates::Preferred
+                } else {
+                    Candidates::All
+                };
+                view.select_other(flow.flow_key, arrival.key, rank, candidates)
             } else {
                 arrival.key
             };
+        }
+
+        // The sender may have moved because this flow's gateway is dead. An ACK alone would not
+        // find that out, so it is repeated with a probe until something answers.
+        if !is_listed
+            && observation.has_content
+            && matches!(flow.phase, Phase::Established)
+            && !flow.liveness.is_waiting()
+        {
+            flow.is_unconfirmed = true;
+            flow.liveness.expect_answer(arrival.now);
         }
 
         if !is_listed || (!is_ready && !view.has_usable_gateway()) {
