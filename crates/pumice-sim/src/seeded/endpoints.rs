@@ -9,7 +9,7 @@ use pumice_wire::{Instant, SessionId};
 use pumice_workload::{Host, HostId};
 
 use super::addresses::get_socket_address;
-use super::run::Run;
+use super::run::{Run, Task};
 use super::script::MILLISECOND;
 use crate::{Datagram, Process, ProcessId, Program};
 
@@ -60,6 +60,28 @@ impl Run<'_> {
             .collect()
     }
 
+    /// A host reports only the announced gateways, but one that is still starting forwards too.
+    pub fn poll_registration(&mut self, id: ProcessId, event: usize) {
+        let gateway_count = self.iter_gateways().count().max(1);
+        let is_pending = (self.cluster.get_endpoint(id)).is_some_and(|endpoint| {
+            endpoint
+                .host
+                .get_stack()
+                .get_status()
+                .accepted_gateway_count
+                < gateway_count
+        });
+        let (now, fault) = (
+            self.cluster.now(),
+            self.faults.get_mut(&event).expect("the event is logged"),
+        );
+        fault.finished_at = now;
+        if is_pending {
+            let interval = ((now - fault.started_at) / 8).clamp(MILLISECOND, 100 * MILLISECOND);
+            self.schedule_task(now + interval, Task::PollRegistration { id, event });
+        }
+    }
+
     fn start_host(&mut self, id: HostId) -> ProcessId {
         let (plan, tuning, time) = (self.plan, &self.script.tuning, self.cluster.now());
         let credential = (plan.get_claims(id.endpoint))
@@ -91,11 +113,15 @@ impl Run<'_> {
         let mut host = Host::with_stack((plan, self.tally), id, stack, clock);
         host.start_load(Instant::from_micros(clock.as_micros() - time));
         let address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
-        self.cluster.spawn(
-            Program::Endpoint(LoadEndpoint { host, address }.into()),
-            &[address],
-            clock,
-        )
+        let program = Program::Endpoint(LoadEndpoint { host, address }.into());
+        let process = self.cluster.spawn(program, &[address], clock);
+        let life = plan
+            .find_life(id.endpoint)
+            .filter(|life| life.endpoint_id.is_inside());
+        if let Some(event) = life.and_then(|life| life.start_event) {
+            self.schedule_task(time, Task::PollRegistration { id: process, event });
+        }
+        process
     }
 
     /// Makes the hosts of `target` leave, and returns how long they keep running.

@@ -111,7 +111,16 @@ impl FaultyNetwork {
     }
 
     fn record_fault(&mut self, span: Range<Micros>, datagram: &Datagram) {
-        if is_control(datagram) {
+        let is_discovery = |frame| {
+            matches!(
+                frame,
+                Frame::Probe { .. }
+                    | Frame::ProbeReply { .. }
+                    | Frame::ListRequest { .. }
+                    | Frame::List { .. }
+            )
+        };
+        if is_control(datagram) || datagram.iter_frames().any(is_discovery) {
             for address in [datagram.source, datagram.destination] {
                 let until = self.control_faults.entry(address.ip()).or_default();
                 *until = (*until).max(span.end + self.control_memory);

@@ -27,6 +27,11 @@ pub enum Task {
         target: Target,
         event: usize,
     },
+    /// Ends the fault of this event if the life that it started is registered with every gateway.
+    PollRegistration {
+        id: ProcessId,
+        event: usize,
+    },
     /// The gateway with this index learns the current members.
     SetPeers(u32),
     /// It reloads the current settings.
@@ -232,7 +237,7 @@ impl<'a> Run<'a> {
     }
 
     fn run_task(&mut self, task: Task, limit: Micros) {
-        if !matches!(task, Task::Event(_)) {
+        if !matches!(task, Task::Event(_) | Task::PollRegistration { .. }) {
             self.cluster.trace(format_args!("== {task:?}"));
         }
         match task {
@@ -242,6 +247,7 @@ impl<'a> Run<'a> {
                     self.stop_life(target);
                 }
             }
+            Task::PollRegistration { id, event } => self.poll_registration(id, event),
             Task::SetPeers(index) => self.set_peers(index),
             Task::Reload(index) => self.reload_settings(index),
             Task::Seal { key_id, lag } => self.start_sealing(key_id, lag),

@@ -168,8 +168,9 @@ impl Run<'_> {
         self.history.drops.append(&mut self.cluster.network.drops);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
         log.faults = self.faults.values().cloned().collect();
+        // A goodbye and then a packet may each be delayed.
         log.delivery_allowance =
-            self.script.get_max_delay() + 2 * (tuning.latency + tuning.batch_delay);
+            2 * (self.script.get_max_delay() + tuning.latency + tuning.batch_delay);
         // A gateway that may have missed a goodbye has only the lease as its bound.
         log.scenario.network.inside.loss = self.script.get_max_loss();
 
