@@ -11,9 +11,12 @@ const SILENCE_MARGIN: Duration = Duration::from_millis(35);
 /// The second resend waits at least this long, so that a slow recovery causes no further load.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// Resends continue at this interval whatever TCP's backoff, so a returning path is found at once.
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Four fit the 2 s of a recovery, in which one may meet a dead gateway and one a cold one.
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(450);
+/// The longest wait for an answer on a slow path, and the interval while the window is closed.
+const SLOW_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many resends the outage is a long one, and the interval grows to the one below.
-const LONG_OUTAGE_RESEND_COUNT: u8 = 48;
+const LONG_OUTAGE_RESEND_COUNT: u8 = 100;
 const LONG_OUTAGE_INTERVAL: Duration = Duration::from_secs(2);
 
 bitflags::bitflags! {
@@ -280,7 +283,7 @@ impl Liveness {
             self.restart_wait(now);
             if acknowledged_count == 0 && self.has_unacknowledged_content() {
                 // A closed window: the peer answers, so only TCP's own probes need to continue.
-                self.postpone_resend(now, MAX_REPEAT_INTERVAL);
+                self.postpone_resend(now, SLOW_REPEAT_INTERVAL);
             }
         }
         observation
@@ -342,7 +345,7 @@ impl Liveness {
             .resend_count
             .checked_add(1)
             .unwrap_or(LONG_OUTAGE_RESEND_COUNT);
-        self.postpone_resend(now, interval.max(silence_timeout.min(MAX_REPEAT_INTERVAL)));
+        self.postpone_resend(now, interval.max(silence_timeout.min(SLOW_REPEAT_INTERVAL)));
     }
 
     /// A repetition of the last ACK.

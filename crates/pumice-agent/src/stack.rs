@@ -37,7 +37,7 @@ pub enum EventKind {
     Readable,
     /// A write that found the send buffer full may now continue.
     Writable,
-    /// The peer has acknowledged every byte written so far.
+    /// The peer has acknowledged every byte written so far. It repeats for the first FIN.
     Acknowledged,
     /// Both directions are closed. Unread data stays readable.
     Closed,

@@ -250,12 +250,21 @@ impl View {
         self.advance_epoch();
     }
 
-    /// Replaces the list with `gateways` and the recently heard ones that it omits.
-    pub fn merge_list(&mut self, now: Instant, gateways: impl Iterator<Item = Gateway>) {
+    /// Replaces the list with `gateways` and the recently heard ones that it omits. Unless
+    /// `gateways` is complete, every gateway that is not suspected stays too.
+    pub fn merge_list(
+        &mut self,
+        now: Instant,
+        is_complete: bool,
+        gateways: impl Iterator<Item = Gateway>,
+    ) {
         let recent = self
             .list
             .iter()
-            .filter(|gateway| self.was_heard_within(now, gateway.key, UNLISTED_RETENTION))
+            .filter(|gateway| {
+                self.was_heard_within(now, gateway.key, UNLISTED_RETENTION)
+                    || !is_complete && !self.is_suspected(gateway.key)
+            })
             .map(|gateway| Gateway {
                 is_ready: self.get_class(gateway) == 0,
                 ..*gateway

@@ -53,7 +53,7 @@ bitflags::bitflags! {
         const READABLE = 1 << 1;
         /// Space in the send buffer was freed.
         const WRITABLE = 1 << 2;
-        /// Every byte written so far is now acknowledged.
+        /// Every byte written so far is now acknowledged. It repeats for the first FIN.
         const ACKNOWLEDGED = 1 << 3;
         /// Both FINs are done: the state is now `TimeWait` or `Closed`.
         const CLOSED = 1 << 4;

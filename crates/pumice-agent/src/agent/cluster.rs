@@ -155,8 +155,9 @@ impl Agent {
         let is_inside = self.registration.is_some();
         self.handle_view_answer(arrival, token, |view, prober, round_trip| {
             view.add_round_trip_sample(round_trip);
-            // A starting gateway's list is incomplete, which is harmless only where lists add up.
-            if is_inside || is_ready || !view.has_usable_gateway() {
+            // A starting gateway's list is incomplete, so it is worth a fetch only for news.
+            let is_unlisted = view.get_list().find(arrival.key).is_none();
+            if is_inside || is_ready || is_unlisted || !view.has_usable_gateway() {
                 view.handle_list_version(prober, arrival.sender.address, list_version);
             }
             false
@@ -176,13 +177,18 @@ impl Agent {
         page: ListPage<'_>,
     ) -> Result<(), DropReason> {
         let is_outside = self.registration.is_none();
+        let is_complete = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let mut complete_list = None;
         self.handle_view_answer(arrival, token, |view, prober, _| {
             complete_list = view.handle_list_page(prober, arrival.sender.address, page);
             let gateways = complete_list.as_ref().filter(|_| is_outside);
             gateways
                 .map(|gateways| {
-                    view.merge_list(arrival.now, gateways.iter().map(Gateway::from_info))
+                    view.merge_list(
+                        arrival.now,
+                        is_complete,
+                        gateways.iter().map(Gateway::from_info),
+                    )
                 })
                 .is_some()
         })?;

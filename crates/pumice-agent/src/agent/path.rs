@@ -94,7 +94,10 @@ impl Agent {
     ) {
         self.note_gateway_heard(arrival, Some(index));
         let flow = &mut self.flows[index];
-        flow.has_moved &= !observation.has_progress;
+        if observation.has_progress && std::mem::take(&mut flow.has_moved) {
+            // The search has found a gateway that works for this flow, whatever the view says of it.
+            flow.view_epoch = flow.view.as_ref().unwrap_or(&self.view).epoch;
+        }
         let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let is_settled = flow.gateway == arrival.key && is_ready && !observation.is_duplicate;
         if is_settled || self.config.anycast.is_some() {

@@ -174,6 +174,8 @@ impl Connection {
         if byte_count > 0 {
             sender.bytes.remove_front(byte_count);
             events.insert(Events::WRITABLE);
+        }
+        if acknowledged_count > 0 && (byte_count > 0 || self.state == State::FinWait1) {
             events.set(Events::ACKNOWLEDGED, sender.bytes.is_empty());
         }
         if sender.scoreboard.is_empty() {
