@@ -1,7 +1,7 @@
 //! Requests and responses. Any call here may end its flow, so callers look the index up again.
 
 use pumice_agent::Stack;
-use pumice_check::{ExchangeKind, FlowId, Micros, Outcome, Record, Side, Sweep, to_micros};
+use pumice_check::{ExchangeKind, FlowId, Micros, Outcome, Record, SECOND, Side, Sweep, to_micros};
 
 use super::flow::Exchange;
 use super::framing::{Format, Item, MessageKind, decode_acceptor, encode_acceptor};
@@ -162,7 +162,16 @@ impl Application<'_> {
         };
         self.spare_queues
             .extend(flow.exchanges.take_if(|queue| queue.is_empty()));
-        exchange.acknowledged_at.get_or_insert(self.time);
+        let acknowledged_at = *exchange.acknowledged_at.get_or_insert(self.time);
+        // A gateway that failed during the recovery was no survivor.
+        exchange.first_live.take_if(|first| {
+            let span = first.at..acknowledged_at.min(first.at + 2 * SECOND);
+            !self
+                .plan
+                .routes
+                .has_left(first.gateway, span.start..span.start)
+                && self.plan.routes.has_left(first.gateway, span)
+        });
         let record = flow.build_exchange_record((id, self.side), &exchange, Some(self.time));
         self.records.push(Record::Exchange(record));
         self.progress.exchange_count += 1;

@@ -90,6 +90,11 @@ impl Application<'_> {
                     stack.close(self.now, handle);
                 }
             }
+            EventKind::Acknowledged
+                if flow.is_shut_down && !stack.is_awaiting_answer(flow.handle) =>
+            {
+                flow.first_unanswered = None;
+            }
             EventKind::Acknowledged | EventKind::Failed(_) => {}
         }
     }
@@ -158,10 +163,7 @@ impl Application<'_> {
         index: usize,
         outcome: Outcome,
     ) -> pumice_agent::FlowId {
-        let mut flow = self.flows.remove(index);
-        // The acknowledgement of a FIN raises no event.
-        flow.first_unanswered
-            .take_if(|_| flow.is_shut_down && !stack.is_awaiting_answer(flow.handle));
+        let flow = self.flows.remove(index);
         if let Some((id, queue)) = flow.id.zip(flow.exchanges.as_ref()) {
             self.records.extend(queue.iter().map(|exchange| {
                 Record::Exchange(flow.build_exchange_record((id, self.side), exchange, None))
