@@ -119,6 +119,12 @@ impl Namespace {
             }
             namespace.run(&format!("ip link set {device} up"));
         }
+        for (namespace, device, _) in ends {
+            let command_line = format!("ip link show {device}");
+            crate::wait_until("the link has carrier", || {
+                namespace.run(&command_line).contains("state UP")
+            });
+        }
     }
 }
 
