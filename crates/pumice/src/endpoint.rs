@@ -19,8 +19,8 @@ use crate::{EndpointBuilder, EndpointConfig, Listener, StartError, Stream};
 /// The inner sources of an outside endpoint that has none configured: the IPv4 dummy address
 /// (RFC 7600) and an address of the IPv6 discard prefix (RFC 6666). Gateways tell such endpoints
 /// apart by their underlay addresses.
-const DEFAULT_INNER_IPV4: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
-const DEFAULT_INNER_IPV6: Ipv6Addr = Ipv6Addr::new(0x100, 0, 0, 0, 0, 0, 0, 8);
+pub(crate) const DEFAULT_INNER_IPV4: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
+pub(crate) const DEFAULT_INNER_IPV6: Ipv6Addr = Ipv6Addr::new(0x100, 0, 0, 0, 0, 0, 0, 8);
 /// Service listeners take inner ports from here up. Gateways translate to them.
 const FIRST_SERVICE_PORT: u16 = 1;
 

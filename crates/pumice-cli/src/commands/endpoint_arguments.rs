@@ -53,7 +53,7 @@ impl EndpointArguments {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Health")]
 pub struct HealthArguments {
     /// Take new connections only while the server passes a check: `tcp`, or an HTTP path such as /health

@@ -1,6 +1,7 @@
 //! One module for each command group.
 
 mod admin_arguments;
+mod agent;
 mod completions;
 mod config;
 mod connect;
@@ -34,6 +35,8 @@ pub enum Command {
     Connect(connect::Arguments),
     /// Carry connections from the cluster to a local TCP server
     Serve(serve::Arguments),
+    /// Carry the connections of unmodified programs through a TUN device
+    Agent(Box<agent::Arguments>),
     /// Show the gateways, services and backends of a cluster
     Status(status::Arguments),
     /// List the flows that a gateway has cached
@@ -72,6 +75,7 @@ impl Command {
             Self::Up(arguments) => up::run(arguments),
             Self::Connect(arguments) => connect::run(arguments),
             Self::Serve(arguments) => serve::run(arguments),
+            Self::Agent(arguments) => agent::run(*arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Flows(arguments) => flows::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),

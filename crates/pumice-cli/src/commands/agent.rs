@@ -1,0 +1,176 @@
+//! `pumice agent`.
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use pumice::DEFAULT_WEIGHT;
+use pumice::tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
+use pumice_config::ConfigDuration;
+use pumice_node::config::Prefix;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use super::endpoint_arguments::{EndpointArguments, HealthArguments};
+
+#[derive(clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    subcommand_negates_reqs = true,
+    after_help = "\
+Both ends of a connection need the agent, the proxy pair or the library.
+
+SIGTERM or Ctrl-C lets open connections finish and removes the device. A second signal resets them.
+To restart or upgrade the agent without breaking them, send SIGKILL and start it again.
+
+Examples:
+  pumice agent --gateway 10.1.0.1:7400 --credential db-1.toml --service db=5432 --health-check tcp
+  pumice agent --gateway 10.1.0.1:7400 --route 192.0.2.1"
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    query: Option<Query>,
+    /// Send connections to this address or prefix through the cluster. Repeatable
+    #[arg(long = "route", short, value_name = "PREFIX", value_parser = parse_prefix,
+          required_unless_present_any = ["services", "ports"])]
+    routes: Vec<Prefix>,
+    /// Be a backend of the service NAME, with the local server on PORT. Repeatable
+    #[arg(long = "service", short, value_name = "NAME=PORT", value_parser = parse_service)]
+    services: Vec<(String, NonZeroU16)>,
+    /// Be the outside server on this port of --inner-address, which the gateways route to --bind
+    #[arg(long = "accept", value_name = "PORT", conflicts_with = "services")]
+    ports: Vec<NonZeroU16>,
+    /// An outside endpoint's address on the device [default: 192.0.0.8, 100::8]
+    #[arg(long = "inner-address", value_name = "IP")]
+    inner_addresses: Vec<IpAddr>,
+    /// This backend's share of new connections
+    #[arg(long, default_value_t = DEFAULT_WEIGHT)]
+    weight: u16,
+    /// Queues of the device. With several, each has a thread, which raises throughput and latency
+    #[arg(long, value_name = "COUNT", default_value_t = 1,
+          value_parser = clap::value_parser!(u8).range(1..=64))]
+    queues: u8,
+    /// How long connections may continue after SIGTERM
+    #[arg(long, value_name = "DURATION", default_value = "30s")]
+    drain_timeout: ConfigDuration,
+    #[command(flatten)]
+    instance: InstanceArguments,
+    #[command(flatten)]
+    endpoint: EndpointArguments,
+    #[command(flatten)]
+    health: HealthArguments,
+}
+
+#[derive(clap::Args)]
+struct InstanceArguments {
+    /// The name of the TUN device
+    #[arg(long, short, value_name = "NAME", default_value = "pumice0")]
+    device: String,
+    /// The file that lets a restarted agent continue its flows [default: /run/pumice/DEVICE.state]
+    #[arg(long, value_name = "FILE")]
+    state_file: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Query {
+    /// Print the state and counters of a running agent as JSON
+    Status(InstanceArguments),
+    /// Print the original client of a connection that a local server has accepted, as JSON
+    Lookup {
+        /// The peer address that the server sees
+        #[arg(value_name = "IP:PORT")]
+        peer: SocketAddr,
+        /// The server's own address of that connection, needed only if several services match
+        #[arg(long, value_name = "IP:PORT")]
+        local: Option<SocketAddr>,
+        #[command(flatten)]
+        instance: InstanceArguments,
+    },
+    /// Remove the device, routes and files that a killed agent has left. Its connections end
+    Cleanup(InstanceArguments),
+}
+
+impl From<InstanceArguments> for TunInstance {
+    fn from(InstanceArguments { device, state_file }: InstanceArguments) -> Self {
+        Self { device, state_file }
+    }
+}
+
+fn parse_prefix(text: &str) -> Result<Prefix, String> {
+    text.to_owned().try_into()
+}
+
+fn parse_service(text: &str) -> Result<(String, NonZeroU16), &'static str> {
+    text.split_once('=')
+        .and_then(|(name, port)| Some((name.trim().to_owned(), port.trim().parse().ok()?)))
+        .ok_or("expected NAME=PORT with a port from 1 to 65535, such as db=5432")
+}
+
+pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments.query.take() {
+        None => run_agent(build_config(arguments)?)?,
+        Some(Query::Status(instance)) => {
+            let status = TunInstance::from(instance).fetch_status()?;
+            println!("{}", serde_json::to_string_pretty(&status)?);
+        }
+        Some(Query::Lookup {
+            peer,
+            local,
+            instance,
+        }) => match TunInstance::from(instance).look_up_client(peer, local)?[..] {
+            [] => anyhow::bail!("the agent has accepted no connection from {peer}"),
+            [client] => println!("{}", serde_json::to_string_pretty(&client)?),
+            _ => anyhow::bail!("several services have a connection from {peer}; add --local"),
+        },
+        Some(Query::Cleanup(instance)) => remove_instance(&instance.into())?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
+    let mut endpoint = arguments.endpoint.load_config()?;
+    if !arguments.inner_addresses.is_empty() {
+        endpoint.inner_addresses = arguments.inner_addresses;
+    }
+    let mut config = TunConfig {
+        endpoint,
+        instance: arguments.instance.into(),
+        routes: arguments.routes.iter().map(|prefix| prefix.0).collect(),
+        listeners: Vec::new(),
+        queue_count: arguments.queues,
+        drain_timeout: arguments.drain_timeout.0,
+    };
+    let addresses = config.get_inner_addresses()?;
+    let services = (arguments.services.into_iter()).map(|(name, port)| (Some(name), port));
+    for (service, port) in services.chain(arguments.ports.iter().map(|port| (None, *port))) {
+        let ip = addresses
+            .first()
+            .context("--service needs --credential, and --accept needs --inner-address")?;
+        let server = SocketAddr::new(*ip, port.get()).into();
+        config.listeners.push(TunListener {
+            port: port.get(),
+            service,
+            weight: arguments.weight,
+            health_check: arguments.health.clone().build_check(&server, Vec::new()),
+        });
+    }
+    Ok(config)
+}
+
+fn run_agent(config: TunConfig) -> anyhow::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().build()?.block_on(async {
+        let (sender, stop_count) = watch::channel(0u8);
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            let (mut signals, sender) = (signal(kind)?, sender.clone());
+            tokio::spawn(async move {
+                while signals.recv().await.is_some() {
+                    sender.send_modify(|count| *count = count.saturating_add(1));
+                }
+            });
+        }
+        Ok(TunAgent::start(config).await?.run(stop_count).await?)
+    })
+}

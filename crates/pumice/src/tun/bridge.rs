@@ -1,0 +1,135 @@
+//! Joins the kernel's TCP to the [`Agent`]. Its only I/O is the state file.
+
+mod inbound;
+mod lifecycle;
+mod outbound;
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use pumice_agent::{Agent, FlowId};
+use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
+use serde::{Deserialize, Serialize};
+
+use super::connection::{Connection, Stage};
+use super::records::FlowRecord;
+use super::state_file::StateFile;
+
+/// Totals of the TUN side since the process started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TunCounters {
+    /// Flows continued from the state file.
+    pub restored_flows: u64,
+    /// Slots of the state file that were damaged.
+    pub lost_slots: u64,
+    /// Sockets that were reset at the start because the state file had no flow for them.
+    pub orphaned_sockets: u64,
+    /// Failed writes to the state file. Each resets its flow.
+    pub state_file_errors: u64,
+    /// Handshakes repeated toward the kernel because the final ACK came late.
+    pub replayed_handshakes: u64,
+    /// Packets from the kernel that were dropped because they are not plain TCP.
+    pub unsupported_packets: u64,
+    /// Datagrams and packets that the kernel did not take.
+    pub write_errors: u64,
+}
+
+/// The connections, by the index of their flow. `max_flows` bounds them.
+#[derive(Debug, Default)]
+struct Connections(Vec<Option<Connection>>);
+
+impl Connections {
+    #[inline]
+    fn get_mut(&mut self, id: FlowId) -> Option<&mut Connection> {
+        let connection = self.0.get_mut(id.get_index())?.as_mut();
+        connection.filter(|connection| connection.id == id)
+    }
+
+    fn insert(&mut self, connection: Connection) -> &mut Connection {
+        let index = connection.id.get_index();
+        if self.0.len() <= index {
+            self.0.resize_with(index + 1, || None);
+        }
+        self.0[index].insert(connection)
+    }
+
+    fn remove(&mut self, id: FlowId) {
+        if self.get_mut(id).is_some() {
+            self.0[id.get_index()] = None;
+        }
+    }
+}
+
+/// Each call that takes a `Coalescer` may add packets to it, and datagrams to `agent`.
+#[derive(Debug)]
+pub(super) struct Bridge {
+    pub agent: Agent,
+    pub state_file: StateFile,
+    pub counters: TunCounters,
+    inner_addresses: Vec<IpAddr>,
+    connections: Connections,
+    /// Each connection's `check_time`, if it has one.
+    checks: BTreeSet<(Instant, FlowId)>,
+    /// The segments of the current datagram whose handling needs `agent`.
+    deferred_segments: Vec<inbound::DeferredSegment>,
+}
+
+impl Bridge {
+    pub fn new(agent: Agent, state_file: StateFile, inner_addresses: Vec<IpAddr>) -> Self {
+        Self {
+            agent,
+            state_file,
+            counters: TunCounters::default(),
+            inner_addresses,
+            connections: Connections::default(),
+            checks: BTreeSet::new(),
+            deferred_segments: Vec::new(),
+        }
+    }
+
+    /// The opener of the accepted flow with this tuple, whose source is the local end.
+    pub fn find_origin(&mut self, tuple: &Tuple) -> Option<Origin> {
+        let id = self.agent.find_flow_by_tuple(tuple)?;
+        self.connections.get_mut(id)?.origin.as_deref().copied()
+    }
+
+    /// The largest payload that fits the path.
+    fn get_segment_limit(&self, tuple: &Tuple) -> u16 {
+        get_max_segment_size(self.agent.get_config().path_mtu, tuple.source.ip.is_ipv4())
+    }
+
+    /// Writes a flow to the state file. If that fails it fails the flow and returns `false`.
+    fn save_flow(&mut self, now: Instant, id: FlowId) -> bool {
+        let (Some(connection), Some(info)) =
+            (self.connections.get_mut(id), self.agent.get_flow_info(id))
+        else {
+            return false;
+        };
+        let record = FlowRecord {
+            tuple: info.tuple,
+            session_id: info.session_id.unwrap_or_default(),
+            peer_id: info.peer_id,
+            handshake: connection.handshake,
+            is_confirmed: matches!(
+                connection.stage,
+                Stage::Established | Stage::Closed | Stage::Failed
+            ),
+            origin: connection.origin.as_deref().copied(),
+        };
+        let backup = Backup(self.agent.get_backup(id));
+        let result = (self.state_file).write_flow(&mut connection.slot, record, backup);
+        if let Err(error) = &result {
+            self.count_state_file_error(error);
+            self.abort_connection(now, id);
+        }
+        result.is_ok()
+    }
+
+    pub fn count_state_file_error(&mut self, error: &std::io::Error) {
+        self.counters.state_file_errors += 1;
+        let count = self.counters.state_file_errors;
+        if count.is_power_of_two() {
+            tracing::error!(%error, count, "cannot write the state file");
+        }
+    }
+}

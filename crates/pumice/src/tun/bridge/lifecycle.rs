@@ -1,0 +1,234 @@
+//! Restoring flows, the agent's notices, and ending a flow once its socket is gone.
+
+use std::io;
+use std::time::Duration;
+
+use pumice_agent::{Ending, FlowError, FlowId, NoticeKind, SavedFlow, SavedPhase};
+use pumice_wire::{Instant, Tuple};
+
+use super::Bridge;
+use crate::tun::coalescer::Coalescer;
+use crate::tun::connection::{Connection, Stage};
+use crate::tun::records::Handshake;
+
+/// A SYN cookie is valid for up to 128 s, during which a flow may have no socket yet.
+const HANDSHAKE_WINDOW: Duration = Duration::from_secs(130);
+/// Finds the sockets that time out without sending a segment.
+const OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// The wait after the first check of an ended flow. It doubles up to 6.4 s.
+const FIRST_ENDED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_DOUBLING_COUNT: u8 = 6;
+
+impl Bridge {
+    /// Continues the flows of the state file.
+    pub fn restore_flows(&mut self, now: Instant) -> io::Result<()> {
+        let mut restored_ids = Vec::new();
+        let lost_count = self.state_file.read_flows(|slot, record, backup| {
+            let handshake = record.handshake;
+            let (syn_ack, final_ack) = (handshake.build_syn_ack(), handshake.build_final_ack());
+            let (stage, phase) = match (record.is_confirmed, handshake.is_opener) {
+                (true, _) => (Stage::Established, SavedPhase::Established),
+                (false, true) => (Stage::Unconfirmed, SavedPhase::Unconfirmed(&final_ack)),
+                (false, false) => (
+                    Stage::Accepting { replay_time: now },
+                    SavedPhase::Accepting(&syn_ack),
+                ),
+            };
+            let saved = SavedFlow {
+                tuple: record.tuple,
+                session_id: record.session_id,
+                peer_id: record.peer_id,
+                is_opener: handshake.is_opener,
+                flow_key: handshake.syn.sequence,
+                phase,
+                backup,
+            };
+            let Some(id) = self.agent.restore_flow(now, saved) else {
+                return false;
+            };
+            let connection =
+                (self.connections).insert(Connection::new(id, record.tuple, stage, handshake));
+            (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
+            restored_ids.push(id);
+            true
+        })?;
+        self.counters.lost_slots = lost_count as u64;
+        self.counters.restored_flows = restored_ids.len() as u64;
+        for id in restored_ids {
+            self.start_socket_checks(now, id);
+        }
+        Ok(())
+    }
+
+    /// Resets each of the kernel's sockets on an inner address that has no flow, and holds its
+    /// tuple until it is gone. Connections between inner addresses do not use the device.
+    pub fn reset_orphaned_sockets(&mut self, now: Instant, tuples: Vec<Tuple>) {
+        for tuple in tuples {
+            if self.inner_addresses.contains(&tuple.source.ip)
+                && !self.inner_addresses.contains(&tuple.destination.ip)
+                && !tuple.destination.ip.is_loopback()
+                && self.agent.find_flow_by_tuple(&tuple).is_none()
+                && let Ok(id) = self.agent.open_flow(now, tuple, 0)
+            {
+                let connection = Connection::new(id, tuple, Stage::Opening, Handshake::default());
+                self.connections.insert(connection);
+                self.fail_connection(now, id);
+                self.counters.orphaned_sockets += 1;
+            }
+        }
+    }
+
+    pub fn handle_notices(&mut self, now: Instant, output: &mut Coalescer) {
+        while let Some(notice) = self.agent.poll_notice() {
+            let id = notice.flow;
+            let Some(connection) = self.connections.get_mut(id) else {
+                continue;
+            };
+            match notice.kind {
+                NoticeKind::Resend if connection.stage == Stage::Opening => {
+                    (self.agent).send_segment(
+                        now,
+                        id,
+                        &connection.handshake.build_syn(),
+                        [&[], &[]],
+                    );
+                }
+                NoticeKind::Resend => {
+                    if let Some((header, payload)) = connection.build_resend() {
+                        self.agent.send_segment(now, id, &header, [payload, &[]]);
+                    }
+                }
+                NoticeKind::Failed(_) if connection.stage == Stage::Released => {}
+                NoticeKind::Failed(error) => {
+                    tracing::debug!(tuple = %connection.tuple, %error, "a flow has failed");
+                    connection.check_count = 0;
+                    connection.reset_kernel(output);
+                    // Only the peer of a local failure does not know of it yet.
+                    match error {
+                        FlowError::TimedOut | FlowError::Aborted => self.abort_connection(now, id),
+                        _ => self.fail_connection(now, id),
+                    }
+                }
+                NoticeKind::BackupReplaced if connection.slot.is_some() => {
+                    self.save_flow(now, id);
+                }
+                NoticeKind::BackupReplaced => {}
+                NoticeKind::Expired => self.remove_connection(id),
+            }
+        }
+    }
+
+    /// Removes up to `limit` due checks, and returns their flows and tuples.
+    pub fn take_due_checks(&mut self, now: Instant, limit: usize) -> (Vec<FlowId>, Vec<Tuple>) {
+        let (mut ids, mut tuples) = (Vec::new(), Vec::new());
+        while let Some(&(_, id)) = self
+            .checks
+            .first()
+            .filter(|(time, _)| *time <= now && ids.len() < limit)
+        {
+            self.checks.pop_first();
+            if let Some(connection) = self.connections.get_mut(id) {
+                ids.push(id);
+                tuples.push(connection.tuple);
+            }
+        }
+        (ids, tuples)
+    }
+
+    /// Takes the result of a check that [`Self::take_due_checks`] has returned.
+    pub fn handle_check_result(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        has_socket: bool,
+        output: &mut Coalescer,
+    ) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        let interval = match connection.stage {
+            Stage::Unconfirmed | Stage::Established | Stage::Closed | Stage::Failed
+                if !has_socket =>
+            {
+                return self.release_connection(now, id);
+            }
+            Stage::Unconfirmed | Stage::Established => OPEN_CHECK_INTERVAL,
+            Stage::Closed | Stage::Failed => {
+                let factor = 1 << connection.check_count.min(MAX_DOUBLING_COUNT);
+                connection.check_count = connection.check_count.wrapping_add(1);
+                if connection.stage == Stage::Failed {
+                    connection.reset_kernel(output);
+                }
+                FIRST_ENDED_CHECK_INTERVAL * factor
+            }
+            // The agent's own timeout ends a handshake.
+            _ => return,
+        };
+        self.schedule_check(id, now + interval);
+    }
+
+    pub(super) fn start_socket_checks(&mut self, now: Instant, id: FlowId) {
+        self.schedule_check(id, now + HANDSHAKE_WINDOW);
+    }
+
+    fn schedule_check(&mut self, id: FlowId, time: Instant) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            self.checks.remove(&(connection.check_time, id));
+            connection.check_time = time;
+            if time != Instant::MAX {
+                self.checks.insert((time, id));
+            }
+        }
+    }
+
+    pub(super) fn check_close(&mut self, now: Instant, id: FlowId) {
+        let connection = self.connections.get_mut(id);
+        if connection.is_some_and(|open| open.stage == Stage::Established && open.is_closed()) {
+            self.hold_connection(now, id, Stage::Closed, Ending::TimeWait);
+        }
+    }
+
+    /// Resets the peer, and fails the connection.
+    pub(super) fn abort_connection(&mut self, now: Instant, id: FlowId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            (self.agent).send_segment(now, id, &connection.build_reset_for_peer(), [&[], &[]]);
+        }
+        self.fail_connection(now, id);
+    }
+
+    /// From now on the peer's segments are denied, and the kernel's are answered with resets.
+    pub(super) fn fail_connection(&mut self, now: Instant, id: FlowId) {
+        self.hold_connection(now, id, Stage::Failed, Ending::Aborted);
+    }
+
+    fn hold_connection(&mut self, now: Instant, id: FlowId, stage: Stage, ending: Ending) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.stage = stage;
+            self.agent.hold_flow(id, ending);
+            self.schedule_check(id, now);
+        }
+    }
+
+    /// Ends a flow whose socket is gone. Its slot is cleared first, so that a restarted agent
+    /// cannot give its session to the next socket on the tuple.
+    pub(super) fn release_connection(&mut self, now: Instant, id: FlowId) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        connection.stage = Stage::Released;
+        if let Some(Err(error)) =
+            (connection.slot.take()).map(|slot| self.state_file.clear_flow(slot))
+        {
+            self.count_state_file_error(&error);
+        }
+        self.schedule_check(id, Instant::MAX);
+        // A flow that has closed keeps that ending.
+        self.agent.end_flow(now, id, Ending::Aborted);
+    }
+
+    /// Removes a connection that has neither a slot nor a check.
+    pub(super) fn remove_connection(&mut self, id: FlowId) {
+        self.connections.remove(id);
+        self.agent.remove_flow(id);
+    }
+}

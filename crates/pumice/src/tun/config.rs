@@ -1,0 +1,151 @@
+//! The settings of a TUN agent.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use pumice_agent::AgentConfig;
+
+use super::TunError;
+use crate::EndpointConfig;
+use crate::endpoint::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6};
+use crate::health::HealthCheck;
+
+/// The device's name and the files that belong to it.
+#[derive(Clone, Debug)]
+pub struct TunInstance {
+    /// The name of the TUN device.
+    pub device: String,
+    /// The state file. The default is `/run/pumice/DEVICE.state`.
+    pub state_file: Option<PathBuf>,
+}
+
+impl TunInstance {
+    /// The configured or default state file.
+    pub fn get_state_path(&self) -> PathBuf {
+        let build_default = || format!("/run/pumice/{}.state", self.device).into();
+        self.state_file.clone().unwrap_or_else(build_default)
+    }
+
+    /// The Unix socket for queries: the state file's path with `.sock` appended.
+    pub fn get_socket_path(&self) -> PathBuf {
+        self.get_state_path().with_added_extension("sock")
+    }
+
+    pub(super) fn validate_device_name(&self) -> Result<(), TunError> {
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        if (1..=15).contains(&self.device.len()) && self.device.bytes().all(is_name_byte) {
+            return Ok(());
+        }
+        Err(TunError::InvalidSetting(format!(
+            "device {:?}: expected 1 to 15 letters, digits, `-` or `_`",
+            self.device
+        )))
+    }
+}
+
+/// A local port that takes flows from the cluster.
+#[derive(Clone, Debug)]
+pub struct TunListener {
+    /// The port on which a program listens, at an inner address or a wildcard.
+    pub port: u16,
+    /// The service that it is a backend of. An outside server has none.
+    pub service: Option<String>,
+    /// Its share of new flows.
+    pub weight: u16,
+    /// While this check fails, it takes no new flows.
+    pub health_check: Option<HealthCheck>,
+}
+
+/// The settings of [`TunAgent`](super::TunAgent). `docs/agent.md` describes them.
+#[derive(Clone, Debug)]
+pub struct TunConfig {
+    /// The cluster and the identity.
+    pub endpoint: EndpointConfig,
+    /// The device and its files.
+    pub instance: TunInstance,
+    /// Destinations whose connections go through the cluster.
+    pub routes: Vec<IpNet>,
+    /// The ports that accept flows.
+    pub listeners: Vec<TunListener>,
+    /// The device's queues, from 1 to 64.
+    pub queue_count: u8,
+    /// How long flows may continue after a request to stop.
+    pub drain_timeout: Duration,
+}
+
+impl TunConfig {
+    /// The addresses of the device. An outside endpoint gets a default one for each IP version of
+    /// `routes` that it has none for.
+    pub fn get_inner_addresses(&self) -> Result<Vec<IpAddr>, TunError> {
+        if let Some(path) = &self.endpoint.credential {
+            let credential =
+                pumice_config::load_credential(path).map_err(crate::StartError::from)?;
+            let claims = credential.claims;
+            let addresses = [claims.ipv4.map(IpAddr::from), claims.ipv6.map(IpAddr::from)];
+            return Ok(addresses.into_iter().flatten().collect());
+        }
+        let mut addresses = self.endpoint.inner_addresses.clone();
+        for default in [IpAddr::from(DEFAULT_INNER_IPV4), DEFAULT_INNER_IPV6.into()] {
+            let is_needed = self
+                .routes
+                .iter()
+                .any(|route| find_source(&[default], route).is_some());
+            if is_needed && addresses.iter().all(|ip| ip.is_ipv4() != default.is_ipv4()) {
+                addresses.push(default);
+            }
+        }
+        Ok(addresses)
+    }
+
+    pub(super) fn validate_settings(
+        &self,
+        agent: &AgentConfig,
+        addresses: &[IpAddr],
+    ) -> Result<(), TunError> {
+        let fail = |cause: String| Err(TunError::InvalidSetting(cause));
+        if !(1..=64).contains(&self.queue_count) {
+            return fail(format!(
+                "queues: expected 1 to 64, found {}",
+                self.queue_count
+            ));
+        }
+        if agent.credential.is_none() && !self.listeners.is_empty() {
+            let has_port = self
+                .endpoint
+                .bind
+                .is_some_and(|address| address.port() != 0);
+            if self
+                .listeners
+                .iter()
+                .any(|listener| listener.service.is_some())
+            {
+                return fail("a backend of a service needs a credential".into());
+            } else if !has_port || self.endpoint.inner_addresses.is_empty() {
+                return fail(
+                    "an outside server needs an inner address, and the bind address that the \
+                     gateways' route names"
+                        .into(),
+                );
+            }
+        }
+        for route in &self.routes {
+            let mut gateways = agent.seeds.iter().chain(&agent.anycast);
+            if let Some(gateway) = gateways.find(|gateway| route.contains(&gateway.ip())) {
+                return fail(format!("route {route} contains the gateway {gateway}"));
+            } else if find_source(addresses, route).is_none() {
+                return fail(format!(
+                    "route {route}: the credential has no address of that IP version"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The one of `addresses` that has the IP version of `route`.
+pub(super) fn find_source(addresses: &[IpAddr], route: &IpNet) -> Option<IpAddr> {
+    let is_ipv4 = route.addr().is_ipv4();
+    addresses.iter().copied().find(|ip| ip.is_ipv4() == is_ipv4)
+}

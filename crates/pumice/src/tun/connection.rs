@@ -1,0 +1,253 @@
+//! What the agent knows of one kernel connection. Sequence numbers are those that the peer sees.
+
+use pumice_agent::FlowId;
+use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, TcpFlags, Tuple};
+
+use super::coalescer::Coalescer;
+use super::records::Handshake;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// The kernel has sent a SYN.
+    Opening,
+    /// The kernel has the SYN-ACK, and no other segment has come.
+    Unconfirmed,
+    /// The kernel has the peer's SYN and has not answered.
+    Offered,
+    /// The peer has been sent the SYN-ACK. The kernel has had nothing but the SYN.
+    Accepting {
+        /// From this time on the kernel may have forgotten the SYN.
+        replay_time: Instant,
+    },
+    /// The final ACK came late, and the kernel has been given the SYN again.
+    Replaying,
+    Established,
+    /// Both FINs are acknowledged. The kernel may be in TIME_WAIT.
+    Closed,
+    /// The kernel gets resets until its socket is gone.
+    Failed,
+    /// The socket is gone, and another may have the tuple. Nothing reaches the kernel.
+    Released,
+}
+
+/// The progress of one direction's close.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Fin {
+    #[default]
+    Absent,
+    /// The value is the sequence number after the FIN.
+    Sent(SequenceNumber),
+    Acknowledged,
+}
+
+impl Fin {
+    fn note_segment(&mut self, header: &SegmentHeader, payload_length: usize) {
+        if *self == Self::Absent && header.flags.contains(TcpFlags::FIN) {
+            *self = Self::Sent(header.get_end_sequence(payload_length));
+        }
+    }
+
+    fn note_acknowledgment(&mut self, header: &SegmentHeader) {
+        if *self == Self::Sent(header.acknowledgment) {
+            *self = Self::Acknowledged;
+        }
+    }
+}
+
+/// The latest header fields that the kernel has sent.
+#[derive(Clone, Copy, Debug)]
+struct KernelPosition {
+    send_next: SequenceNumber,
+    receive_next: SequenceNumber,
+    window: u16,
+}
+
+/// The last segment that took sequence space, until it is acknowledged.
+#[derive(Debug)]
+struct KeptSegment {
+    sequence: SequenceNumber,
+    flags: TcpFlags,
+    payload: Box<[u8]>,
+}
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    pub id: FlowId,
+    /// From the local end to the remote one.
+    pub tuple: Tuple,
+    pub stage: Stage,
+    pub handshake: Handshake,
+    pub origin: Option<Box<Origin>>,
+    /// Its slot in the state file.
+    pub slot: Option<u32>,
+    /// The queue that the kernel last used for it. Writing there keeps the kernel's choice.
+    pub queue_index: u8,
+    /// When to ask whether the socket still exists, and how often that was asked in this stage.
+    pub check_time: Instant,
+    pub check_count: u8,
+    local_fin: Fin,
+    remote_fin: Fin,
+    /// Unknown from a restart until the kernel's next segment.
+    position: Option<KernelPosition>,
+    peer_acknowledgment: Option<SequenceNumber>,
+    kept_segment: Option<KeptSegment>,
+}
+
+impl Connection {
+    pub fn new(id: FlowId, tuple: Tuple, stage: Stage, handshake: Handshake) -> Self {
+        Self {
+            id,
+            tuple,
+            stage,
+            handshake,
+            origin: None,
+            slot: None,
+            queue_index: id.get_index() as u8,
+            check_time: Instant::MAX,
+            check_count: 0,
+            local_fin: Fin::Absent,
+            remote_fin: Fin::Absent,
+            position: None,
+            peer_acknowledgment: None,
+            kept_segment: None,
+        }
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.local_fin != Fin::Absent
+    }
+
+    pub fn is_closed(&self) -> bool {
+        (self.local_fin, self.remote_fin) == (Fin::Acknowledged, Fin::Acknowledged)
+    }
+
+    /// Records the last segment of a packet from the kernel, which has neither SYN nor RST.
+    #[inline]
+    pub fn note_sent(&mut self, header: &SegmentHeader, payload: &[u8]) {
+        let end = header.get_end_sequence(payload.len());
+        let known_end = self.position.map(|position| position.send_next);
+        self.position = Some(KernelPosition {
+            send_next: known_end.filter(|known| known.is_after(end)).unwrap_or(end),
+            receive_next: header.acknowledgment,
+            window: header.window,
+        });
+        self.local_fin.note_segment(header, payload.len());
+        self.remote_fin.note_acknowledgment(header);
+        if end != header.sequence {
+            self.kept_segment = Some(KeptSegment {
+                sequence: header.sequence,
+                flags: header.flags,
+                payload: payload.into(),
+            });
+        }
+    }
+
+    /// Passes on a segment from the peer, which has neither SYN nor RST.
+    #[inline]
+    pub fn deliver_segment(
+        &mut self,
+        header: &SegmentHeader,
+        payload: &[u8],
+        output: &mut Coalescer,
+    ) {
+        self.remote_fin.note_segment(header, payload.len());
+        self.local_fin.note_acknowledgment(header);
+        self.peer_acknowledgment = Some(header.acknowledgment);
+        self.kept_segment.take_if(|kept| {
+            let fin_count = u32::from(kept.flags.contains(TcpFlags::FIN));
+            let end = kept.sequence + kept.payload.len() as u32 + fin_count;
+            !end.is_after(header.acknowledgment)
+        });
+        self.write_to_kernel(header, payload, output);
+    }
+
+    #[inline]
+    pub fn write_to_kernel(&self, header: &SegmentHeader, payload: &[u8], output: &mut Coalescer) {
+        let offset = self.handshake.sequence_offset;
+        let mut header = header.clone();
+        header.acknowledgment = header.acknowledgment - offset;
+        for block in &mut header.sack_blocks {
+            (block.start, block.end) = (block.start - offset, block.end - offset);
+        }
+        output.push_segment(
+            self.queue_index.into(),
+            self.tuple.reverse(),
+            &header,
+            payload,
+        );
+    }
+
+    /// A segment that the peer must answer. The last one sent acts as a tail loss probe: its SACK
+    /// makes the kernel retransmit all that was lost before it.
+    pub fn build_resend(&self) -> Option<(SegmentHeader, &[u8])> {
+        let position = self.position?;
+        let (sequence, flags, payload) = match &self.kept_segment {
+            Some(kept) => (kept.sequence, kept.flags, &*kept.payload),
+            None => (self.peer_acknowledgment? - 1, TcpFlags::ACK, &[][..]),
+        };
+        let header = SegmentHeader {
+            window: position.window,
+            ..build_header(sequence, position.receive_next, flags)
+        };
+        Some((header, payload))
+    }
+
+    pub fn build_reset_for_peer(&self) -> SegmentHeader {
+        let sequence = match self.position {
+            Some(position) => position.send_next,
+            None if self.handshake.is_opener => self.handshake.syn.get_end(),
+            None => self.handshake.syn_ack.get_end(),
+        };
+        build_header(sequence, SequenceNumber(0), TcpFlags::RST)
+    }
+
+    /// Resets the kernel's socket. Linux accepts only the exact sequence number, so a probe follows
+    /// whose answer, if the socket has survived, gets an exact reset (RFC 5961, 3.2).
+    pub fn reset_kernel(&self, output: &mut Coalescer) {
+        let Handshake { syn, syn_ack, .. } = self.handshake;
+        let peer_syn = if self.handshake.is_opener {
+            syn_ack
+        } else {
+            syn
+        };
+        let sequence = (self.position).map_or(peer_syn.get_end(), |position| position.receive_next);
+        // In SYN-SENT only the acknowledgment counts.
+        let reset = build_header(sequence, syn.get_end(), TcpFlags::RST | TcpFlags::ACK);
+        self.write_to_kernel(&reset, &[], output);
+        if self.position.is_none() || self.check_count > 0 {
+            // One of any two consecutive probes is outside the window.
+            let distance = u32::from(self.check_count) << 31;
+            let probe = build_header(sequence - 1 + distance, SequenceNumber(0), TcpFlags::ACK);
+            self.write_to_kernel(&probe, &[], output);
+        }
+    }
+}
+
+fn build_header(
+    sequence: SequenceNumber,
+    acknowledgment: SequenceNumber,
+    flags: TcpFlags,
+) -> SegmentHeader {
+    SegmentHeader {
+        sequence,
+        acknowledgment,
+        flags,
+        ..SegmentHeader::default()
+    }
+}
+
+/// The reset that answers a segment of no connection (RFC 9293, 3.10.7.1).
+pub(super) fn build_reset_reply(header: &SegmentHeader) -> Option<SegmentHeader> {
+    let zero = SequenceNumber(0);
+    match header.flags {
+        flags if flags.contains(TcpFlags::RST) => None,
+        flags if flags.contains(TcpFlags::ACK) => {
+            Some(build_header(header.acknowledgment, zero, TcpFlags::RST))
+        }
+        _ => Some(build_header(
+            zero,
+            header.sequence + 1,
+            TcpFlags::RST | TcpFlags::ACK,
+        )),
+    }
+}

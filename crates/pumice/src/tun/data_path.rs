@@ -1,0 +1,225 @@
+//! The threads that move packets. They share one lock, and make no packet system call under it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::{Builder, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pumice_io::tun::{OFFLOAD_HEADER_LENGTH, TunQueue};
+use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, Waker, read_clock, wait_readable};
+use pumice_wire::Instant;
+
+use super::bridge::Bridge;
+use super::coalescer::Coalescer;
+
+/// The messages of one `recvmmsg`, each up to 64 KiB.
+const RECEIVE_BATCH_LENGTH: usize = 32;
+const MAX_PACKET_LENGTH: usize = OFFLOAD_HEADER_LENGTH + (1 << 16) + 40;
+/// A batch from a queue ends at this many packets or bytes.
+const MAX_READ_COUNT: usize = 64;
+const READ_BATCH_BYTES: usize = 1 << 16;
+
+pub(super) struct DataPath {
+    pub bridge: Mutex<Bridge>,
+    socket: UdpSocket,
+    queues: Vec<TunQueue>,
+    /// When the receiver thread runs the timers next, in microseconds. Changed under the lock.
+    planned_timeout: AtomicU64,
+    timer_waker: Waker,
+    stop_waker: Waker,
+    is_stopping: AtomicBool,
+}
+
+/// One thread's pending output.
+#[derive(Default)]
+pub(super) struct Output {
+    packets: Coalescer,
+    datagram_bytes: Vec<u8>,
+    datagrams: Vec<(SocketAddr, Range<usize>)>,
+    send_batch: SendBatch,
+}
+
+/// One thread's batch of packets from a queue.
+struct PacketReader {
+    buffer: Vec<u8>,
+    packets: Vec<Range<usize>>,
+}
+
+impl DataPath {
+    pub fn new(bridge: Bridge, socket: UdpSocket, queues: Vec<TunQueue>) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            bridge: Mutex::new(bridge),
+            socket,
+            queues,
+            planned_timeout: AtomicU64::new(0),
+            timer_waker: Waker::new()?,
+            stop_waker: Waker::new()?,
+            is_stopping: AtomicBool::new(false),
+        }))
+    }
+
+    /// Starts the receiver thread, which also reads a sole queue, and one for each of several.
+    pub fn spawn_threads(self: &Arc<Self>) -> io::Result<Vec<JoinHandle<io::Result<()>>>> {
+        let path = self.clone();
+        let builder = Builder::new().name("receiver".into());
+        let mut threads = vec![builder.spawn(move || path.run_receiver())?];
+        for index in (0..self.queues.len()).filter(|_| self.queues.len() > 1) {
+            let (path, builder) = (self.clone(), Builder::new().name(format!("queue-{index}")));
+            threads.push(builder.spawn(move || path.run_queue(index))?);
+        }
+        Ok(threads)
+    }
+
+    pub fn stop_threads(&self) {
+        self.is_stopping.store(true, Ordering::Release);
+        self.stop_waker.wake();
+    }
+
+    /// Calls `action` under the lock, and then sends all that it has caused.
+    pub fn update_bridge<T>(
+        &self,
+        output: &mut Output,
+        action: impl FnOnce(&mut Bridge, Instant, &mut Coalescer) -> T,
+    ) -> T {
+        let mut bridge = self.bridge.lock();
+        let now = read_clock();
+        let result = action(&mut bridge, now, &mut output.packets);
+        bridge.handle_notices(now, &mut output.packets);
+        bridge.agent.flush(|transmits| {
+            for transmit in transmits {
+                let start = output.datagram_bytes.len();
+                output.datagram_bytes.extend_from_slice(transmit.bytes);
+                let range = start..output.datagram_bytes.len();
+                output.datagrams.push((transmit.destination, range));
+            }
+        });
+        let deadline = bridge
+            .agent
+            .get_deadline()
+            .unwrap_or(Instant::MAX)
+            .as_micros();
+        let is_earlier = deadline < self.planned_timeout.fetch_min(deadline, Ordering::Relaxed);
+        drop(bridge);
+        self.write_output(output);
+        if is_earlier {
+            self.timer_waker.wake();
+        }
+        result
+    }
+
+    fn write_output(&self, output: &mut Output) {
+        let transmits = output
+            .datagrams
+            .drain(..)
+            .map(|(destination, range)| Transmit {
+                destination,
+                payload: &output.datagram_bytes[range],
+                is_coalescible: true,
+            });
+        let mut error_count = output
+            .send_batch
+            .send(&self.socket, transmits)
+            .dropped_count;
+        output.datagram_bytes.clear();
+        output.packets.flush(|queue_index, bytes| {
+            let queue = &self.queues[queue_index % self.queues.len()];
+            error_count += usize::from(queue.write_packet(bytes).is_err());
+        });
+        if error_count > 0 {
+            self.bridge.lock().counters.write_errors += error_count as u64;
+        }
+    }
+
+    fn run_receiver(&self) -> io::Result<()> {
+        let (mut output, mut reader) = (Output::default(), PacketReader::new());
+        let mut batch = ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH);
+        let other_source = match &self.queues[..] {
+            [queue] => queue.as_fd(),
+            _ => self.stop_waker.as_fd(),
+        };
+        let sources = [
+            self.socket.as_fd(),
+            other_source,
+            self.timer_waker.as_fd(),
+            self.stop_waker.as_fd(),
+        ];
+        while !self.is_stopping.load(Ordering::Acquire) {
+            let planned_timeout = self.planned_timeout.load(Ordering::Relaxed);
+            let timeout =
+                Duration::from_micros(planned_timeout.saturating_sub(read_clock().as_micros()));
+            let [has_datagrams, has_packets, is_woken, _] = wait_readable(sources, Some(timeout))?;
+            if is_woken {
+                self.timer_waker.reset();
+            }
+            if has_datagrams && batch.receive(&self.socket)? > 0 {
+                self.update_bridge(&mut output, |bridge, now, packets| {
+                    for (source, bytes) in batch.iter() {
+                        bridge.handle_datagram(now, source, bytes, packets);
+                    }
+                });
+            }
+            if has_packets && self.queues.len() == 1 {
+                self.forward_packets(0, &mut reader, &mut output)?;
+            }
+            if timeout.is_zero() {
+                self.update_bridge(&mut output, |bridge, now, _| {
+                    bridge.agent.handle_timeout(now);
+                    let deadline = bridge.agent.get_deadline().unwrap_or(Instant::MAX);
+                    (self.planned_timeout).store(deadline.as_micros(), Ordering::Relaxed);
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn run_queue(&self, index: usize) -> io::Result<()> {
+        let (mut output, mut reader) = (Output::default(), PacketReader::new());
+        while !self.is_stopping.load(Ordering::Acquire) {
+            wait_readable([self.queues[index].as_fd(), self.stop_waker.as_fd()], None)?;
+            self.forward_packets(index, &mut reader, &mut output)?;
+        }
+        Ok(())
+    }
+
+    fn forward_packets(
+        &self,
+        index: usize,
+        reader: &mut PacketReader,
+        output: &mut Output,
+    ) -> io::Result<()> {
+        reader.read_batch(&self.queues[index])?;
+        self.update_bridge(output, |bridge, now, packets| {
+            for range in reader.packets.drain(..) {
+                bridge.handle_packet(now, index as u8, &reader.buffer[range], packets);
+            }
+        });
+        Ok(())
+    }
+}
+
+impl PacketReader {
+    fn new() -> Self {
+        Self {
+            buffer: vec![0; READ_BATCH_BYTES + MAX_PACKET_LENGTH],
+            packets: Vec::new(),
+        }
+    }
+
+    fn read_batch(&mut self, queue: &TunQueue) -> io::Result<()> {
+        let mut end = 0;
+        while end < READ_BATCH_BYTES && self.packets.len() < MAX_READ_COUNT {
+            let Some(packet) = queue.read_packet(&mut self.buffer[end..])? else {
+                break;
+            };
+            let start = end + OFFLOAD_HEADER_LENGTH;
+            end = start + packet.len();
+            self.packets.push(start..end);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,49 @@
+//! Why a TUN agent cannot start or continue.
+
+use std::io;
+use std::path::PathBuf;
+
+use crate::StartError;
+
+/// Why a TUN agent cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum TunError {
+    /// The endpoint's configuration, credential or socket is unusable.
+    #[error(transparent)]
+    Start(#[from] StartError),
+    /// A setting of the agent is invalid.
+    #[error("{0}")]
+    InvalidSetting(String),
+    /// Another process has locked the state file.
+    #[error("another agent is running with the state file {}", .0.display())]
+    StateFileLocked(PathBuf),
+    /// The file is not a state file of the given version, and was left unchanged.
+    #[error("{} is not a state file of version {}; move it away or name another file", .0.display(), .1)]
+    UnknownStateFile(PathBuf, u16),
+    /// The device is open in another process, or is no TUN device.
+    #[error("the device {0} is in use; each agent needs a device of its own")]
+    DeviceInUse(String),
+    /// A newer process has the same credential.
+    #[error("a newer process has taken over this credential")]
+    Fenced,
+    /// The gateways refuse the credential.
+    #[error("the credential is revoked")]
+    Revoked,
+    /// A system call has failed.
+    #[error("cannot {action}")]
+    System {
+        /// What the agent was doing.
+        action: String,
+        /// The kernel's error.
+        source: io::Error,
+    },
+}
+
+impl TunError {
+    /// A conversion for the errors of `action`.
+    pub(super) fn describe(action: impl Into<String>) -> impl FnOnce(io::Error) -> Self {
+        let action = action.into();
+        |source| Self::System { action, source }
+    }
+}

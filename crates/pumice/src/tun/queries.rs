@@ -1,0 +1,199 @@
+//! The Unix socket on which an agent answers queries: one line of JSON in, one out.
+
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::Tuple;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
+
+use super::bridge::Bridge;
+use super::data_path::DataPath;
+use super::{TunCounters, TunError, TunInstance};
+
+const MAX_REQUEST_BYTES: u64 = 512;
+/// Further clients wait in the socket's backlog.
+const MAX_CLIENT_COUNT: usize = 256;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "query", rename_all = "lowercase", deny_unknown_fields)]
+enum Request {
+    Status,
+    Lookup {
+        peer: SocketAddr,
+        local: Option<SocketAddr>,
+    },
+}
+
+/// The opener of an accepted connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientInfo {
+    /// The local address of the accepted socket.
+    pub local: SocketAddr,
+    /// The opener's inner address. An outside opener chooses it freely.
+    pub client: SocketAddr,
+    /// The service address that it connected to.
+    pub service: SocketAddr,
+    /// Its underlay address, which the handshake proves.
+    pub underlay: SocketAddr,
+}
+
+/// A snapshot of a running agent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TunStatus {
+    /// `joining`, `ready`, `fenced`, `revoked` or `departed`.
+    pub state: String,
+    /// It stays the same while restarts continue the flows.
+    pub incarnation: String,
+    /// Flows that hold a tuple, those in TIME_WAIT included.
+    pub flows: usize,
+    /// Flows that have not ended.
+    pub active_flows: usize,
+    /// Accepted SYNs whose final ACK has not arrived.
+    pub handshakes: usize,
+    /// Data addresses of the gateways that flows may use.
+    pub gateways: Vec<SocketAddr>,
+    /// Segments repeated ahead of the kernel's timer.
+    pub resends: u64,
+    /// Times that a silent flow changed its gateway.
+    pub moves: u64,
+    /// SYNs rejected because their tuple was taken.
+    pub conflicts: u64,
+    /// The totals of the TUN side.
+    #[serde(flatten)]
+    pub counters: TunCounters,
+}
+
+impl TunInstance {
+    /// Asks the running agent for its status. It blocks.
+    pub fn fetch_status(&self) -> Result<TunStatus, TunError> {
+        self.send_request(&Request::Status)
+    }
+
+    /// Asks the running agent who opened the accepted connections from `peer`. Several match only
+    /// if the agent has several listeners and `local` is `None`. It blocks.
+    pub fn look_up_client(
+        &self,
+        peer: SocketAddr,
+        local: Option<SocketAddr>,
+    ) -> Result<Vec<ClientInfo>, TunError> {
+        self.send_request(&Request::Lookup { peer, local })
+    }
+
+    fn send_request<T: DeserializeOwned>(&self, request: &Request) -> Result<T, TunError> {
+        let path = self.get_socket_path();
+        let send = || {
+            let mut stream = std::os::unix::net::UnixStream::connect(&path)?;
+            stream.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+            stream.write_all(&encode_line(request)?)?;
+            Ok(serde_json::from_reader(io::BufReader::new(stream))?)
+        };
+        send().map_err(TunError::describe(format!(
+            "query an agent at {}",
+            path.display()
+        )))
+    }
+}
+
+fn encode_line(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    Ok((serde_json::to_string(value)? + "\n").into_bytes())
+}
+
+/// Replaces a stale socket. The caller holds the state file's lock.
+pub(super) fn bind_query_socket(path: &Path) -> Result<UnixListener, TunError> {
+    let bind = || {
+        let _ = fs::remove_file(path);
+        let listener = UnixListener::bind(path)?;
+        // Queries change nothing, and the program that asks is not root.
+        fs::set_permissions(path, Permissions::from_mode(0o666))?;
+        Ok(listener)
+    };
+    bind().map_err(TunError::describe(format!("bind {}", path.display())))
+}
+
+/// Answers queries for ever. `local_addresses` are those of the listeners.
+pub(super) async fn serve_queries(
+    listener: UnixListener,
+    path: Arc<DataPath>,
+    local_addresses: Arc<[SocketAddr]>,
+) {
+    let mut clients = JoinSet::new();
+    loop {
+        while clients.try_join_next().is_some() {}
+        if clients.len() >= MAX_CLIENT_COUNT {
+            clients.join_next().await;
+        }
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let answer = answer_client(stream, path.clone(), local_addresses.clone());
+                clients.spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer));
+            }
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await,
+        }
+    }
+}
+
+async fn answer_client(
+    mut stream: UnixStream,
+    path: Arc<DataPath>,
+    local_addresses: Arc<[SocketAddr]>,
+) -> io::Result<()> {
+    let mut line = Vec::new();
+    let mut reader = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES));
+    reader.read_until(b'\n', &mut line).await?;
+    let answer = match serde_json::from_slice(&line) {
+        Ok(Request::Status) => encode_line(&build_status(&path.bridge.lock())),
+        Ok(Request::Lookup { peer, local }) => {
+            let candidates = local
+                .as_ref()
+                .map_or(&*local_addresses, std::slice::from_ref);
+            let find = |local: &SocketAddr| find_client(&mut path.bridge.lock(), *local, peer);
+            encode_line(&candidates.iter().filter_map(find).collect::<Vec<_>>())
+        }
+        Err(error) => encode_line(&serde_json::json!({ "error": error.to_string() })),
+    };
+    stream.write_all(&answer?).await
+}
+
+fn find_client(bridge: &mut Bridge, local: SocketAddr, peer: SocketAddr) -> Option<ClientInfo> {
+    // A dual-stack socket reports IPv4-mapped addresses.
+    let convert =
+        |address: SocketAddr| SocketAddr::new(IpAddr::to_canonical(&address.ip()), address.port());
+    let origin = bridge.find_origin(&Tuple {
+        source: convert(local).into(),
+        destination: convert(peer).into(),
+    })?;
+    Some(ClientInfo {
+        local,
+        client: origin.client.into(),
+        service: origin.service.into(),
+        underlay: origin.underlay,
+    })
+}
+
+fn build_status(bridge: &Bridge) -> TunStatus {
+    let status = bridge.agent.get_status();
+    TunStatus {
+        state: format!("{:?}", status.state).to_lowercase(),
+        incarnation: bridge.agent.get_incarnation().to_string(),
+        flows: status.flow_count,
+        active_flows: status.active_flow_count,
+        handshakes: status.handshake_count,
+        gateways: bridge.agent.iter_gateways().collect(),
+        resends: status.counters.resend_count,
+        moves: status.counters.move_count,
+        conflicts: status.counters.conflict_count,
+        counters: bridge.counters,
+    }
+}

@@ -1,0 +1,301 @@
+//! The file from which a restarted agent continues its flows.
+//!
+//! It is an array of slots, each `magic (4) | version (2) | length (2) | body | CRC-32 (4)` or all
+//! zeros. Nothing is synchronized to disk, because the kernel's sockets end with its page cache.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use pumice_wire::Backup;
+use pumice_wire::codec::{Field, read_bytes};
+
+use super::TunError;
+use super::records::{ClusterRecord, FlowRecord, IdentityRecord};
+
+const SLOT_LENGTH: usize = 512;
+const MAGIC: [u8; 4] = *b"PUMA";
+const VERSION: u16 = 1;
+const IDENTITY_SLOT: u32 = 0;
+const CLUSTER_SLOT: u32 = 1;
+const FIRST_FLOW_SLOT: u32 = 2;
+
+type SlotBytes = [u8; SLOT_LENGTH];
+
+/// An open state file, which no other process can open. Free slots are reused, so its length
+/// follows the largest number of simultaneous flows.
+#[derive(Debug)]
+pub(super) struct StateFile {
+    file: File,
+    path: PathBuf,
+    slot_count: u32,
+    free_slots: Vec<u32>,
+}
+
+impl StateFile {
+    /// Opens or creates the file at `path`, and locks it.
+    pub fn open(path: &Path) -> Result<Self, TunError> {
+        let describe = || TunError::describe(format!("open the state file {}", path.display()));
+        if let Some(directory) = path.parent() {
+            fs::create_dir_all(directory).map_err(describe())?;
+        }
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        let file = options.open(path).map_err(describe())?;
+        match file.try_lock() {
+            Err(TryLockError::Error(error)) => return Err(describe()(error)),
+            // Without a link, the previous holder has deleted the file since it was opened.
+            Ok(()) if file.metadata().map_err(describe())?.nlink() > 0 => {}
+            _ => return Err(TunError::StateFileLocked(path.to_owned())),
+        }
+        let mut prefix = Vec::new();
+        (&file)
+            .take(6)
+            .read_to_end(&mut prefix)
+            .map_err(describe())?;
+        match Field::read(&mut prefix.as_slice()) {
+            _ if prefix.is_empty() => {}
+            Ok((MAGIC, VERSION)) => {}
+            _ => return Err(TunError::UnknownStateFile(path.to_owned(), VERSION)),
+        }
+        Ok(Self {
+            file,
+            path: path.to_owned(),
+            slot_count: FIRST_FLOW_SLOT,
+            free_slots: Vec::new(),
+        })
+    }
+
+    pub fn read_identity(&self) -> Option<IdentityRecord> {
+        self.read_record(IDENTITY_SLOT)
+    }
+
+    pub fn read_cluster(&self) -> Option<ClusterRecord> {
+        self.read_record(CLUSTER_SLOT)
+    }
+
+    /// Passes each intact flow and its slot to `restore`, which returns whether it keeps the flow.
+    /// Returns the number of slots that were damaged or not kept, and frees them.
+    pub fn read_flows(
+        &mut self,
+        mut restore: impl FnMut(u32, FlowRecord, Backup<'_>) -> bool,
+    ) -> io::Result<usize> {
+        let mut file = self.file.try_clone()?;
+        let slot_count = u32::try_from(file.metadata()?.len() / SLOT_LENGTH as u64);
+        self.slot_count = slot_count.map_err(io::Error::other)?.max(FIRST_FLOW_SLOT);
+        io::Seek::seek(&mut file, io::SeekFrom::Start(get_offset(FIRST_FLOW_SLOT)))?;
+        let (mut reader, mut bytes) = (BufReader::new(file), [0; SLOT_LENGTH]);
+        let mut lost_count = 0;
+        for slot in FIRST_FLOW_SLOT..self.slot_count {
+            reader.read_exact(&mut bytes)?;
+            if bytes == [0; SLOT_LENGTH] {
+                self.free_slots.push(slot);
+            } else if !decode_slot(&bytes).is_some_and(|(flow, backup)| restore(slot, flow, backup))
+            {
+                lost_count += 1;
+                self.clear_flow(slot)?;
+            }
+        }
+        Ok(lost_count)
+    }
+
+    /// Discards the contents, and starts those of `identity`.
+    pub fn reset(&mut self, identity: &IdentityRecord) -> io::Result<()> {
+        self.file.set_len(0)?;
+        (self.slot_count, self.free_slots) = (FIRST_FLOW_SLOT, Vec::new());
+        self.write_record(IDENTITY_SLOT, identity)
+    }
+
+    pub fn write_cluster(&self, record: &ClusterRecord) -> io::Result<()> {
+        self.write_record(CLUSTER_SLOT, record)
+    }
+
+    /// Writes a flow to its `slot`, which is allocated if it is `None`.
+    pub fn write_flow(
+        &mut self,
+        slot: &mut Option<u32>,
+        record: FlowRecord,
+        backup: Backup<'_>,
+    ) -> io::Result<()> {
+        let slot = *slot.get_or_insert_with(|| {
+            self.free_slots.pop().unwrap_or_else(|| {
+                self.slot_count += 1;
+                self.slot_count - 1
+            })
+        });
+        self.write_record(slot, &(record, backup))
+    }
+
+    pub fn clear_flow(&mut self, slot: u32) -> io::Result<()> {
+        self.free_slots.push(slot);
+        self.file.write_all_at(&[0; SLOT_LENGTH], get_offset(slot))
+    }
+
+    /// Deletes the file, so that the next agent starts a new incarnation.
+    pub fn delete(&self) -> io::Result<()> {
+        fs::remove_file(&self.path)
+    }
+
+    fn read_record<T: for<'a> Field<'a>>(&self, slot: u32) -> Option<T> {
+        let mut bytes = [0; SLOT_LENGTH];
+        self.file.read_exact_at(&mut bytes, get_offset(slot)).ok()?;
+        decode_slot(&bytes)
+    }
+
+    fn write_record<'a>(&self, slot: u32, record: &impl Field<'a>) -> io::Result<()> {
+        let mut bytes = [0; SLOT_LENGTH];
+        let output = &mut bytes.as_mut_slice();
+        (MAGIC, (VERSION, record.get_length() as u16)).write(output);
+        record.write(output);
+        let length = SLOT_LENGTH - output.len();
+        crc32fast::hash(&bytes[..length]).write(&mut &mut bytes[length..]);
+        self.file.write_all_at(&bytes, get_offset(slot))
+    }
+}
+
+fn get_offset(slot: u32) -> u64 {
+    u64::from(slot) * SLOT_LENGTH as u64
+}
+
+fn decode_slot<'a, T: Field<'a>>(bytes: &'a SlotBytes) -> Option<T> {
+    let input = &mut bytes.as_slice();
+    let (MAGIC, (VERSION, length)): (_, (_, u16)) = Field::read(input).ok()? else {
+        return None;
+    };
+    let mut body = read_bytes(input, length.into()).ok()?;
+    let checksum = crc32fast::hash(&bytes[..SLOT_LENGTH - input.len()]);
+    (u32::read(input) == Ok(checksum)).then(|| T::read(&mut body).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use pumice_wire::{EndpointId, Incarnation, MAX_BACKUP_LENGTH, Origin, SessionId, Tuple};
+
+    use super::super::records::{Handshake, KernelId, MAX_SAVED_GATEWAYS, SynFields};
+    use super::*;
+
+    const BACKUP: Backup<'_> = Backup(&[7; MAX_BACKUP_LENGTH]);
+
+    fn get_address() -> SocketAddr {
+        "[2001:db8::1]:80".parse().unwrap()
+    }
+
+    /// A record of the greatest length.
+    fn build_flow(number: u64) -> FlowRecord {
+        let (underlay, client) = (get_address(), get_address().into());
+        let syn = SynFields {
+            max_segment_size: Some(1169),
+            window_scale: Some(7),
+            ..SynFields::default()
+        };
+        FlowRecord {
+            tuple: Tuple {
+                source: client,
+                destination: client,
+            },
+            session_id: SessionId(number),
+            peer_id: EndpointId(1),
+            handshake: Handshake {
+                syn,
+                syn_ack: syn,
+                ..Handshake::default()
+            },
+            is_confirmed: true,
+            origin: Some(Origin {
+                client,
+                service: client,
+                underlay,
+            }),
+        }
+    }
+
+    fn create_file(path: &Path, flow_count: u64) -> StateFile {
+        let mut file = StateFile::open(path).unwrap();
+        let identity = IdentityRecord {
+            kernel_id: KernelId {
+                boot_id: [1; 36],
+                namespace_cookie: 2,
+            },
+            endpoint_id: EndpointId(3),
+            incarnation: Incarnation(4),
+            start_micros: 5,
+            underlay_address: get_address(),
+        };
+        file.reset(&identity).unwrap();
+        assert_eq!(file.read_identity(), Some(identity));
+        for number in 0..flow_count {
+            file.write_flow(&mut None, build_flow(number), BACKUP)
+                .unwrap();
+        }
+        file
+    }
+
+    fn read_session_numbers(path: &Path) -> Vec<u64> {
+        let mut numbers = Vec::new();
+        let restore = |_, flow: FlowRecord, backup: Backup<'_>| {
+            assert_eq!((flow, backup), (build_flow(flow.session_id.0), BACKUP));
+            numbers.push(flow.session_id.0);
+            true
+        };
+        StateFile::open(path).unwrap().read_flows(restore).unwrap();
+        numbers
+    }
+
+    #[test]
+    fn torn_or_damaged_slot_loses_no_other_flow() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        drop(create_file(&path, 3));
+        let intact = fs::read(&path).unwrap();
+        let start = get_offset(FIRST_FLOW_SLOT + 1) as usize;
+        for offset in start..start + 12 + (build_flow(1), BACKUP).get_length() {
+            let mut damaged = intact.clone();
+            damaged[offset] ^= 0x10;
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(read_session_numbers(&path), [0, 2], "offset {offset}");
+            fs::write(&path, &intact[..offset]).unwrap();
+            assert_eq!(read_session_numbers(&path), [0], "length {offset}");
+        }
+    }
+
+    #[test]
+    fn length_follows_the_simultaneous_flows() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let mut file = create_file(&path, 1);
+        for number in 1..100 {
+            let mut slot = None;
+            file.write_flow(&mut slot, build_flow(number), BACKUP)
+                .unwrap();
+            file.clear_flow(slot.unwrap()).unwrap();
+        }
+        let cluster = ClusterRecord {
+            counter: Some(1),
+            gateways: [get_address(); MAX_SAVED_GATEWAYS].into(),
+        };
+        file.write_cluster(&cluster).unwrap();
+        assert_eq!(file.read_cluster(), Some(cluster));
+        drop(file);
+        assert_eq!(fs::metadata(&path).unwrap().len(), 4 * SLOT_LENGTH as u64);
+        assert_eq!(read_session_numbers(&path), [0]);
+    }
+
+    #[test]
+    fn locked_foreign_or_newer_file_is_refused_and_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let file = create_file(&path, 0);
+        let result = StateFile::open(&path);
+        assert!(matches!(result, Err(TunError::StateFileLocked(_))));
+        drop(file);
+        for contents in [&b"notes"[..], b"PUMA\0\x02"] {
+            fs::write(&path, contents).unwrap();
+            let result = StateFile::open(&path);
+            assert!(matches!(result, Err(TunError::UnknownStateFile(..))));
+            assert_eq!(fs::read(&path).unwrap(), contents);
+        }
+    }
+}
