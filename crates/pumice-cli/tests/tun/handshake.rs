@@ -1,0 +1,178 @@
+//! Handshakes and the lifetime of tuples, where Linux's TCP and the protocol differ.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use pumice_config::PortRange;
+use pumice_testbed::{Fate, LinkFilter, wait_until};
+use pumice_wire::{Datagram, Frame};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::fixture::{CLIENT_IP, Network, SERVICE_IPV4, accept_stream, set_timeouts};
+use crate::streams::{Transfer, assert_reset, exchange_messages};
+
+/// Drops each datagram on the client's link that has a frame for which `should_drop` holds.
+fn filter_frames(
+    network: &Network,
+    mut should_drop: impl FnMut(Frame<'_>) -> bool + Send + 'static,
+) -> LinkFilter {
+    LinkFilter::start(&network.router, CLIENT_IP, move |bytes| {
+        let frames = Datagram::parse(bytes).unwrap().iter_frames();
+        match frames.map(Result::unwrap).any(&mut should_drop) {
+            true => Fate::Drop,
+            false => Fate::Pass,
+        }
+    })
+}
+
+fn count_sockets(network: &Network, state: &str) -> usize {
+    let output = network.backend.run(&format!("ss -Htn state {state}"));
+    output.lines().count()
+}
+
+#[test]
+fn one_syn_gets_one_syn_ack_and_survives_the_kernel_forgetting_it() {
+    let Some(network) = Network::start(&["ss"]) else {
+        return;
+    };
+    network
+        .backend
+        .set_sysctl("net/ipv4/tcp_synack_retries", "1");
+    let [_client_agent, mut agent] = network.start_agents();
+    let (is_blocked, surplus_count) = (
+        Arc::new(AtomicBool::new(true)),
+        Arc::new(AtomicUsize::new(0)),
+    );
+    let (is_filtering, count) = (is_blocked.clone(), surplus_count.clone());
+    let mut unanswered_count = 0usize;
+    let _filter = filter_frames(&network, move |frame| {
+        match frame {
+            Frame::Open { .. } => unanswered_count += 1,
+            Frame::Accept { .. } if unanswered_count == 0 => drop(count.fetch_add(1, Relaxed)),
+            Frame::Accept { .. } => unanswered_count -= 1,
+            _ => {}
+        }
+        matches!(frame, Frame::Packet { .. }) && is_filtering.load(Relaxed)
+    });
+    let listener = network.listen();
+    for is_restarted in [false, true] {
+        is_blocked.store(true, Relaxed);
+        let client = network.connect(SERVICE_IPV4).unwrap();
+        wait_until("the kernel gives up", || {
+            count_sockets(&network, "syn-recv") == 0
+        });
+        assert_eq!(surplus_count.load(Relaxed), 0);
+        if is_restarted {
+            agent.restart(&network.backend);
+        }
+        is_blocked.store(false, Relaxed);
+        let server = accept_stream(&listener);
+        exchange_messages(&server, &client);
+        assert_eq!(agent.get_status().counters.replayed_handshakes, 1);
+        // The offset between the two initial sequence numbers is saved too.
+        agent.restart(&network.backend);
+        Transfer::start((client, server)).finish();
+    }
+}
+
+#[test]
+fn syn_cookies_carry_a_flow() {
+    let Some(mut network) = Network::start(&[]) else {
+        return;
+    };
+    network.backend.set_sysctl("net/ipv4/tcp_syncookies", "2");
+    let agents = network.start_agents();
+    let transfer = Transfer::start(network.open_pair(&network.listen(), SERVICE_IPV4));
+    network.replace_gateways(&agents);
+    transfer.finish();
+}
+
+#[test]
+fn refusals_and_resets_reach_the_kernel() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let agents = network.start_agents();
+    for address in ["192.0.2.99:80", SERVICE_IPV4] {
+        let error = network.connect(address).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionRefused, "{address}");
+    }
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    SockRef::from(&server)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    drop(server);
+    assert_reset(&client);
+    wait_until("the tuples are free", || {
+        agents.iter().all(|agent| agent.get_status().flows == 0)
+    });
+}
+
+#[test]
+fn tuple_is_held_until_the_kernel_has_no_socket_on_it() {
+    let Some(network) = Network::start_with(&["ss"], |config| {
+        config.public.ports = PortRange(5000..=5000)
+    }) else {
+        return;
+    };
+    network.backend.set_sysctl("net/ipv4/tcp_fin_timeout", "2");
+    let [_client_agent, agent] = network.start_agents();
+    let listener = network.listen();
+    let close_pair = |first: TcpStream, mut second: TcpStream| {
+        drop(first);
+        assert_eq!(second.read(&mut [0]).unwrap(), 0);
+    };
+    // The client closes first, so the backend's socket is gone at once.
+    let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
+    close_pair(client, server);
+    wait_until("the tuple is free", || agent.get_status().flows == 0);
+
+    let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
+    close_pair(server, client);
+    wait_until("the flow has ended", || {
+        agent.get_status().active_flows == 0
+    });
+    // Past the linger and several checks.
+    std::thread::sleep(Duration::from_millis(2500));
+    assert_eq!(count_sockets(&network, "time-wait"), 1);
+    let error = network.connect(SERVICE_IPV4).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionRefused);
+    assert!(agent.get_status().conflicts > 0);
+}
+
+#[test]
+fn new_socket_on_an_old_tuple_gets_a_new_session() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [mut client_agent, _agent] = network.start_agents();
+    let listener = network.listen();
+    let connect = || {
+        let socket = network
+            .client
+            .call(|| Socket::new(Domain::IPV4, Type::STREAM, None))
+            .unwrap();
+        socket
+            .bind(&SocketAddr::from(([192, 0, 0, 8], 4000)).into())
+            .unwrap();
+        socket.set_linger(Some(Duration::ZERO)).unwrap();
+        socket
+            .connect(&SERVICE_IPV4.parse::<SocketAddr>().unwrap().into())
+            .unwrap();
+        (set_timeouts(socket.into()), accept_stream(&listener))
+    };
+    let (old_client, mut old_server) = connect();
+    exchange_messages(&old_client, &old_server);
+    // Its reset is lost with the agent, so the state file still has the flow.
+    client_agent.process.kill();
+    drop(old_client);
+    client_agent.restart(&network.client);
+    let (client, server) = connect();
+    client_agent.restart(&network.client);
+    old_server.write_all(b"stale").unwrap();
+    assert_reset(&old_server);
+    exchange_messages(&server, &client);
+}

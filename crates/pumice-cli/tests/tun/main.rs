@@ -1,0 +1,10 @@
+//! `pumice agent` with Linux's TCP and real programs, in network namespaces. These tests need root.
+
+mod fixture;
+mod handshake;
+mod interoperation;
+mod network;
+mod operation;
+mod programs;
+mod restart;
+mod streams;

@@ -1,0 +1,139 @@
+//! Killing and restarting the agent.
+
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+use pumice_testbed::{Namespace, wait_until};
+
+use crate::fixture::{Network, SERVICE_IPV4, SERVICE_IPV6};
+use crate::streams::{Transfer, assert_reset, exchange_messages};
+
+#[test]
+fn busy_and_idle_flows_survive_restarts_of_agents_and_gateways() {
+    let Some(mut network) = Network::start(&[]) else {
+        return;
+    };
+    let mut agents = [
+        network.start_client_agent("--queues 4"),
+        network.start_backend_agent(""),
+    ];
+    let incarnation = agents[1].get_status().incarnation;
+    let listener = network.listen();
+    let addresses = [SERVICE_IPV4, SERVICE_IPV6];
+    let idle_pairs = addresses.map(|address| network.open_pair(&listener, address));
+    let transfers = addresses.map(|address| Transfer::start(network.open_pair(&listener, address)));
+    for round in 0..3 {
+        transfers.iter().for_each(Transfer::wait_for_progress);
+        agents[0].restart(&network.client);
+        transfers.iter().for_each(Transfer::wait_for_progress);
+        agents[1].restart(&network.backend);
+        if round == 0 {
+            // The later restarts find none of the configured gateways.
+            network.replace_gateways(&agents);
+        }
+    }
+    transfers.into_iter().for_each(Transfer::finish);
+    exchange_messages(&idle_pairs[0].0, &idle_pairs[0].1);
+    exchange_messages(&idle_pairs[1].1, &idle_pairs[1].0);
+    let status = agents[1].get_status();
+    assert_eq!(
+        (status.incarnation, status.counters.restored_flows),
+        (incarnation, 4)
+    );
+    let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
+    exchange_messages(&client, &server);
+}
+
+#[test]
+fn sockets_see_no_error_while_no_agent_runs() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let mut agents = network.start_agents();
+    let listener = network.listen();
+    let pairs = [SERVICE_IPV4, SERVICE_IPV6].map(|address| network.open_pair(&listener, address));
+    agents.iter_mut().for_each(|agent| agent.process.kill());
+    for (client, server) in &pairs {
+        for mut stream in [client, server] {
+            stream.write_all(b"queued").unwrap();
+        }
+    }
+    // Longer than a lease, and several retransmission timeouts.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    agents[0].restart(&network.client);
+    agents[1].restart(&network.backend);
+    for (client, server) in &pairs {
+        for mut stream in [client, server] {
+            let mut message = [0; 6];
+            std::io::Read::read_exact(&mut stream, &mut message).unwrap();
+            assert_eq!(&message, b"queued");
+        }
+        exchange_messages(client, server);
+    }
+}
+
+#[test]
+fn torn_slot_resets_only_its_own_flow() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [_client_agent, mut agent] = network.start_agents();
+    let listener = network.listen();
+    let [lost, kept] = [(); 2].map(|()| network.open_pair(&listener, SERVICE_IPV4));
+    exchange_messages(&lost.0, &lost.1);
+    agent.process.kill();
+    let file = std::fs::File::options()
+        .write(true)
+        .open(agent.instance.get_state_path());
+    file.unwrap().write_all_at(&[0; 400], 2 * 512 + 64).unwrap();
+    agent.restart(&network.backend);
+    let counters = agent.get_status().counters;
+    assert_eq!(
+        (
+            counters.restored_flows,
+            counters.lost_slots,
+            counters.orphaned_sockets
+        ),
+        (1, 1, 1)
+    );
+    assert_reset(&lost.1);
+    (&lost.0).write_all(b"late").unwrap();
+    assert_reset(&lost.0);
+    exchange_messages(&kept.0, &kept.1);
+}
+
+#[test]
+fn gateway_reset_reaches_an_idle_socket_after_a_restart() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [mut client_agent, mut agent] = network.start_agents();
+    let listener = network.listen();
+    let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    client_agent.restart(&network.client);
+    agent.process.kill();
+    std::fs::remove_file(agent.instance.get_state_path()).unwrap();
+    agent.restart(&network.backend);
+    assert_reset(&server);
+    (&client).write_all(b"late").unwrap();
+    assert_reset(&client);
+    wait_until("both tuples are free", || {
+        agent.get_status().flows + client_agent.get_status().flows == 0
+    });
+}
+
+#[test]
+fn state_file_of_another_namespace_starts_a_new_incarnation() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [_client_agent, mut agent] = network.start_agents();
+    let _pair = network.open_pair(&network.listen(), SERVICE_IPV4);
+    let incarnation = agent.get_status().incarnation;
+    let other_namespace = Namespace::create("other");
+    agent.restart(&other_namespace);
+    let status = agent.get_status();
+    assert_ne!(status.incarnation, incarnation);
+    assert_eq!(status.flows, 0);
+}
