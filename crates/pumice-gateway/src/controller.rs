@@ -16,7 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    Datagram, Frame, GatewayInfo, GatewayState, Instant, Outbox, get_datagram_limit,
+    Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo, GatewayState, Instant, Outbox,
+    get_datagram_limit,
 };
 
 use self::catch_up::CatchUp;
@@ -29,7 +30,7 @@ use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
 use crate::policy::Policy;
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
-use crate::{Counters, DropReason, GatewayConfig, Secret, Settings, SettingsError, Worker};
+use crate::{Counters, DropReason, GatewayConfig, Lease, Secret, Settings, SettingsError, Worker};
 
 const LEASE_PERIOD_COUNT: u32 = 3;
 /// The passes over the directory in each configured heartbeat period.
@@ -242,6 +243,25 @@ impl Controller {
             });
         }
         &mut self.outbox
+    }
+
+    /// The leases that changed since the last [`Self::flush`], for a copy of the directory. `None`
+    /// means that the identifier must not be served. An identifier may appear more than once.
+    pub fn iter_lease_changes(&self) -> impl Iterator<Item = (EndpointId, Option<Lease>)> {
+        self.registry.changed_ids.iter().map(|&endpoint_id| {
+            let endpoint = self.registry.directory.get(endpoint_id);
+            let lease = (endpoint.filter(|endpoint| !endpoint.is_departed)).map(|endpoint| Lease {
+                incarnation: endpoint.get_incarnation(),
+                address: endpoint.address,
+                end: endpoint.lease_end.load(),
+            });
+            (endpoint_id, lease)
+        })
+    }
+
+    /// The flags of the datagrams that workers send after the next [`Self::flush`].
+    pub fn get_datagram_flags(&self) -> DatagramFlags {
+        self.config.get_datagram_flags(self.state)
     }
 
     /// Takes an authenticated membership message, with the control address that sent it.

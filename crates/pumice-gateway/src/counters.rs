@@ -245,7 +245,8 @@ impl Counters {
         self.add_events(event, 1);
     }
 
-    pub(crate) fn add_events(&mut self, event: Event, count: usize) {
+    /// Counts `event` `count` times.
+    pub fn add_events(&mut self, event: Event, count: usize) {
         self.0[event as usize] += count as u64;
     }
 

@@ -12,6 +12,7 @@ mod directory;
 mod flow_events;
 mod gateway_list;
 mod keys;
+mod offload;
 mod policy;
 mod pool_use;
 mod record;
@@ -30,6 +31,7 @@ pub use controller::{
 pub use counters::{Counters, DropReason, Event};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{ClusterKeys, Secret, issue_credential};
+pub use offload::{Lease, SessionOffload};
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCensus, RotationBlocker};

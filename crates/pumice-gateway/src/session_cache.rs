@@ -12,7 +12,8 @@ use pumice_wire::{Instant, SessionId};
 
 use self::packing::Ipv4Session;
 use self::table::Table;
-use crate::Session;
+use crate::offload::NoOffload;
+use crate::{Session, SessionOffload};
 
 /// A position in a table is 31 bits.
 const MAX_CAPACITY: usize = 1 << 30;
@@ -60,6 +61,7 @@ pub(crate) struct SessionCache {
     capacity: usize,
     idle_timeout: Duration,
     seed: u64,
+    pub offload: Box<dyn SessionOffload>,
 }
 
 impl SessionCache {
@@ -71,11 +73,17 @@ impl SessionCache {
             capacity,
             idle_timeout,
             seed,
+            offload: Box::new(NoOffload),
         }
     }
 
     pub fn clear(&mut self) {
-        *self = Self::new(self.capacity, self.idle_timeout, self.seed);
+        let mut offload = std::mem::replace(&mut self.offload, Box::new(NoOffload));
+        self.iter().for_each(|session| offload.remove(&session));
+        *self = Self {
+            offload,
+            ..Self::new(self.capacity, self.idle_timeout, self.seed)
+        };
     }
 
     pub fn len(&self) -> usize {
@@ -99,8 +107,12 @@ impl SessionCache {
     ) -> (Vec<CachedFlow>, Option<ScanCursor>) {
         let (region, end_index) = (usize::from(cursor.region), cursor.end_index as usize);
         let (flows, start_index) = match region {
-            0..2 => self.ipv4_table.scan(now, region, end_index, max_count),
-            2..4 => self.ipv6_table.scan(now, region - 2, end_index, max_count),
+            0..2 => self
+                .ipv4_table
+                .scan(now, region, end_index, max_count, &*self.offload),
+            2..4 => self
+                .ipv6_table
+                .scan(now, region - 2, end_index, max_count, &*self.offload),
             _ => return (Vec::new(), None),
         };
         let next_cursor = match start_index {
@@ -141,6 +153,7 @@ impl SessionCache {
 
     /// Adds `session` unless it is cached. Returns whether another one was evicted for it.
     pub fn insert(&mut self, now: Instant, session: &Session) -> bool {
+        self.offload.insert(now, session);
         let select_equal = |cached| (cached == *session).then_some(());
         if self
             .touch(now, session.session_id, Usage::Open, select_equal)
@@ -150,9 +163,9 @@ impl SessionCache {
         }
         let is_full = self.len() >= self.capacity;
         if is_full && self.ipv4_table.len() >= self.ipv6_table.len() {
-            self.ipv4_table.evict(now);
+            self.ipv4_table.evict(now, &mut *self.offload);
         } else if is_full {
-            self.ipv6_table.evict(now);
+            self.ipv6_table.evict(now, &mut *self.offload);
         }
         match Ipv4Session::pack(session) {
             Some(packed) => self.ipv4_table.insert(now, session.session_id, packed),
@@ -172,8 +185,8 @@ impl SessionCache {
     /// Removes a bounded number of expired entries, and returns that number.
     pub fn sweep(&mut self, now: Instant) -> usize {
         let old_length = self.len();
-        self.ipv4_table.sweep(now);
-        self.ipv6_table.sweep(now);
+        self.ipv4_table.sweep(now, &mut *self.offload);
+        self.ipv6_table.sweep(now, &mut *self.offload);
         old_length - self.len()
     }
 }

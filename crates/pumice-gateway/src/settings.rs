@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, InnerAddress, KeyId, ServiceId};
+use pumice_wire::{
+    DEFAULT_PATH_MTU, DatagramFlags, EndpointId, GatewayState, InnerAddress, KeyId, ServiceId,
+};
 
 use crate::ClusterKeys;
 
@@ -174,6 +176,8 @@ pub struct GatewayConfig {
     pub catch_up_timeout: Duration,
     /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
     pub expects_peers: bool,
+    /// Whether endpoints are asked to send one packet a datagram, as the XDP program needs.
+    pub requests_unbundled: bool,
 }
 
 impl GatewayConfig {
@@ -192,7 +196,17 @@ impl GatewayConfig {
             max_endpoint_count: 100_000,
             catch_up_timeout: Duration::from_secs(2),
             expects_peers: false,
+            requests_unbundled: false,
         }
+    }
+
+    /// The flags of the datagrams that workers send in `state`.
+    #[inline]
+    pub(crate) fn get_datagram_flags(&self, state: GatewayState) -> DatagramFlags {
+        let mut flags = DatagramFlags::empty();
+        flags.set(DatagramFlags::NOT_READY, state != GatewayState::Ready);
+        flags.set(DatagramFlags::UNBUNDLED, self.requests_unbundled);
+        flags
     }
 
     /// One worker's part of `limit`, at least 1.

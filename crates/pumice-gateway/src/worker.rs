@@ -23,7 +23,7 @@ use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
 use crate::session_cache::SessionCache;
 use crate::snapshot::{Snapshot, Subscriber};
-use crate::{Counters, Event, FlowEventKind, GatewayConfig, Session};
+use crate::{Counters, Event, FlowEventKind, GatewayConfig, Session, SessionOffload};
 
 /// The most recovery timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
 const MAX_TIMERS_PER_TURN: usize = 1024;
@@ -147,6 +147,11 @@ impl Worker {
         }
         self.state.recoveries.discard_stale_timers();
         &mut self.state.outbox
+    }
+
+    /// Shares the sessions cached from now on with `offload`, whose uses count as this worker's.
+    pub fn set_offload(&mut self, offload: Box<dyn SessionOffload>) {
+        self.state.cache.offload = offload;
     }
 
     /// While `is_overloaded`, new connections are refused so that established flows keep up.

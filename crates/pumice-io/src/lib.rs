@@ -33,6 +33,8 @@ mod send;
 mod socket;
 mod socket_group;
 pub mod tun;
+#[cfg(feature = "xdp")]
+pub mod xdp;
 
 pub use clock::read_clock;
 pub use poll::{Poller, Waker, wait_readable};

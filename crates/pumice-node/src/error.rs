@@ -20,6 +20,11 @@ pub enum NodeError {
         /// The kernel's answer.
         source: io::Error,
     },
+    /// The kernel refused the XDP program or an interface.
+    #[error(
+        "cannot start the XDP path (key `xdp.interfaces`), which needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN"
+    )]
+    Xdp(#[source] io::Error),
     /// The operating system refused a thread, a file descriptor or a signal handler.
     #[error("cannot acquire a system resource")]
     System(#[from] io::Error),

@@ -134,7 +134,7 @@ async fn drain_on_signal(node: &Node, stop_signals: &mut StopSignals) -> Result<
 }
 
 async fn wait_until_quiet(node: &Node) -> Result<(), RequestError> {
-    let (mut previous_counts, mut quiet_time) = (Vec::new(), Duration::ZERO);
+    let (mut previous_counts, mut quiet_time) = (None, Duration::ZERO);
     while quiet_time < node.get_config().drain_quiet_period.0 {
         sleep(DRAIN_POLL_INTERVAL).await;
         let counts = node
@@ -142,6 +142,10 @@ async fn wait_until_quiet(node: &Node) -> Result<(), RequestError> {
                 TRAFFIC_EVENTS.map(|event| state.worker.get_counters().get_event(event))
             })
             .await?;
+        let xdp_count = node
+            .control
+            .call(|control| control.read_xdp_samples().forwarded_count);
+        let counts = Some((counts, xdp_count.await?));
         quiet_time = if counts == previous_counts {
             quiet_time + DRAIN_POLL_INTERVAL
         } else {

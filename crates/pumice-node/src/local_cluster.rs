@@ -110,6 +110,16 @@ impl LocalCluster {
         Ok(cluster)
     }
 
+    /// The configuration of the gateways that are added from now on.
+    pub fn get_template_mut(&mut self) -> &mut NodeConfig {
+        &mut self.template
+    }
+
+    /// The cluster's keys.
+    pub fn get_keys(&self) -> &ClusterKeys {
+        &self.keys
+    }
+
     /// Every gateway that was ever added, by index.
     pub fn gateways(&self) -> &[LocalGateway] {
         &self.gateways

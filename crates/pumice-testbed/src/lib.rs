@@ -14,6 +14,7 @@
 mod filter;
 mod namespace;
 mod process;
+pub mod scripted;
 
 use std::io::Write;
 use std::sync::LazyLock;

@@ -96,6 +96,11 @@ impl Namespace {
         self.set_sysctl("net/ipv6/conf/all/forwarding", "1");
     }
 
+    /// Gives the veth `device` a receive ring, without which it drops the frames of its peer's XDP program.
+    pub fn enable_napi(&self, device: &str) {
+        self.run(&format!("ethtool --offload {device} gro on"));
+    }
+
     /// Joins this namespace and `peer` with a veth pair. Each address has a prefix length.
     pub fn connect(
         &self,

@@ -4,7 +4,7 @@
 
 /// The unfolded sum of `bytes`, which start at an even offset of the checksummed data.
 #[inline(always)]
-pub(crate) fn sum_bytes(bytes: &[u8]) -> u64 {
+pub fn sum_bytes(bytes: &[u8]) -> u64 {
     let (words, remainder) = bytes.as_chunks::<4>();
     let mut last_word = [0; 4];
     for (target, byte) in last_word.iter_mut().zip(remainder) {
@@ -14,19 +14,18 @@ pub(crate) fn sum_bytes(bytes: &[u8]) -> u64 {
     words.iter().map(widen).sum::<u64>() + widen(&last_word)
 }
 
-/// Folds `sum` to 16 bits with end-around carry.
+/// Folds `sum` to 16 bits with end-around carry. It has no branch, since BPF has no carry flag.
 #[inline(always)]
-fn fold_sum(sum: u64) -> u16 {
-    let (low, carry) = (sum as u32).overflowing_add((sum >> 32) as u32);
-    let sum = low + u32::from(carry);
-    let (low, carry) = (sum as u16).overflowing_add((sum >> 16) as u16);
-    low + u16::from(carry)
+pub(crate) fn fold_sum(sum: u64) -> u16 {
+    // The upper half of a value plus its rotation is the one's complement sum of its halves.
+    let sum = (sum.wrapping_add(sum.rotate_left(32)) >> 32) as u32;
+    (sum.wrapping_add(sum.rotate_left(16)) >> 16) as u16
 }
 
 /// The checksum field for data whose other fields add up to `sum`. It is zero if `sum` includes
 /// a correct checksum.
 #[inline(always)]
-pub(crate) fn finish_checksum(sum: u64) -> [u8; 2] {
+pub fn finish_checksum(sum: u64) -> [u8; 2] {
     (!fold_sum(sum)).to_ne_bytes()
 }
 

@@ -7,7 +7,7 @@
 #[cfg(feature = "std")]
 mod authentication;
 mod backup;
-mod checksum;
+pub mod checksum;
 pub mod codec;
 mod control;
 mod datagram;
@@ -45,6 +45,9 @@ pub use identifiers::{
 pub use key_report::{KeyFingerprint, KeyReport, MAX_REPORTED_KEYS, MAX_UNREPORTED_IDS};
 #[cfg(feature = "std")]
 pub use outbox::{Outbox, Route, Transmit};
-pub use packet::{Packet, PacketBuilder, SessionOption, translate_packet};
+pub use packet::{
+    Packet, PacketBuilder, SessionOption, get_base_header_length, sum_valid_packet,
+    translate_packet,
+};
 pub use segment::{MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TcpFlags};
 pub use time::Instant;

@@ -3,7 +3,7 @@
 use core::net::IpAddr;
 use core::ops::Range;
 
-use crate::checksum::{finish_checksum, sum_bytes, update_checksum};
+use crate::checksum::{finish_checksum, fold_sum, sum_bytes, update_checksum};
 use crate::codec::{Field, write_bytes};
 use crate::tcp_options::{get_options_length, read_options, write_options};
 use crate::{
@@ -40,7 +40,7 @@ wire_struct! {
 }
 
 /// The IP and TCP headers and the session option of a segment without other options.
-pub(crate) const fn get_base_header_length(is_ipv4: bool) -> usize {
+pub const fn get_base_header_length(is_ipv4: bool) -> usize {
     get_ip_header_length(is_ipv4) + TCP_HEADER_LENGTH + SESSION_OPTION_LENGTH
 }
 
@@ -60,14 +60,33 @@ fn sum_segment(packet: &[u8], is_ipv4: bool) -> u64 {
 
 #[inline]
 fn sum_pseudo_header(packet: &[u8], is_ipv4: bool) -> u64 {
-    // In both IP versions the addresses directly precede the TCP header.
-    let addresses = if is_ipv4 {
+    let addresses = get_address_range(is_ipv4);
+    sum_protocol_and_length(packet.len() - addresses.end) + sum_bytes(&packet[addresses])
+}
+
+/// In both IP versions the addresses directly precede the TCP header.
+const fn get_address_range(is_ipv4: bool) -> Range<usize> {
+    if is_ipv4 {
         IPV4_ADDRESSES
     } else {
         IPV6_ADDRESSES
-    };
-    let [high, low] = ((packet.len() - addresses.end) as u16).to_be_bytes();
-    sum_bytes(&packet[addresses]) + sum_bytes(&[0, PROTOCOL_TCP, high, low])
+    }
+}
+
+/// The sum of the pseudo-header without its addresses.
+#[inline(always)]
+fn sum_protocol_and_length(segment_length: usize) -> u64 {
+    let [high, low] = (segment_length as u16).to_be_bytes();
+    sum_bytes(&[0, PROTOCOL_TCP, high, low])
+}
+
+/// The folded sum of all of `packet` if its TCP checksum is correct. It reads only the IP header,
+/// since the addresses and the segment then cancel the rest of the pseudo-header.
+#[inline(always)]
+pub fn sum_valid_packet(packet: &[u8], is_ipv4: bool) -> u16 {
+    let addresses = get_address_range(is_ipv4);
+    let pseudo_header_sum = sum_protocol_and_length(packet.len() - addresses.end);
+    fold_sum(sum_bytes(&packet[..addresses.start]) + u64::from(!fold_sum(pseudo_header_sum)))
 }
 
 /// A view of an inner packet whose lengths have been validated.
@@ -86,8 +105,15 @@ impl<'a> Packet<'a> {
     /// Validates the lengths in `bytes`, but neither checksums nor options.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, ParseError> {
+        Self::parse_version(bytes, bytes.first().is_none_or(|byte| byte >> 4 != 6))
+    }
+
+    /// Like [`Self::parse`], for one IP version. If `is_ipv4` is a constant, so is the offset of
+    /// every byte read, as the BPF verifier requires.
+    #[inline(always)]
+    pub fn parse_version(bytes: &'a [u8], is_ipv4: bool) -> Result<Self, ParseError> {
         let mut input = bytes;
-        let (source_ip, destination_ip) = read_ip_header(&mut input)?;
+        let (source_ip, destination_ip) = read_ip_header(&mut input, is_ipv4)?;
         let (tcp_header, rest) = input.split_first_chunk().ok_or(ParseError::Truncated)?;
         let options_length = (usize::from(tcp_header[12] >> 4) * 4)
             .checked_sub(TCP_HEADER_LENGTH)
@@ -164,15 +190,15 @@ impl<'a> Packet<'a> {
 }
 
 /// Consumes the IP header of the packet `input`, and returns its source and destination.
-#[inline]
-fn read_ip_header(input: &mut &[u8]) -> Result<(IpAddr, IpAddr), ParseError> {
+#[inline(always)]
+fn read_ip_header(input: &mut &[u8], is_ipv4: bool) -> Result<(IpAddr, IpAddr), ParseError> {
     let packet_length = input.len();
     let (declared_length, is_supported, source, destination);
-    if input.first().is_some_and(|byte| byte >> 4 == 6) {
+    if !is_ipv4 {
         let fields: [u8; IPV6_ADDRESSES.start] = Field::read(input)?;
         declared_length =
             IPV6_HEADER_LENGTH + usize::from(u16::from_be_bytes([fields[4], fields[5]]));
-        is_supported = fields[6] == PROTOCOL_TCP;
+        is_supported = fields[0] >> 4 == 6 && fields[6] == PROTOCOL_TCP;
         source = IpAddr::V6(Field::read(input)?);
         destination = IpAddr::V6(Field::read(input)?);
     } else {
@@ -192,13 +218,17 @@ fn read_ip_header(input: &mut &[u8]) -> Result<(IpAddr, IpAddr), ParseError> {
     Ok((source, destination))
 }
 
-#[inline]
+#[inline(always)]
 fn write_addresses(tuple: &Tuple, output: &mut &mut [u8]) {
-    for address in [tuple.source.ip, tuple.destination.ip] {
-        match address {
-            IpAddr::V4(address) => address.write(output),
-            IpAddr::V6(address) => address.write(output),
-        }
+    write_ip(tuple.source.ip, output);
+    write_ip(tuple.destination.ip, output);
+}
+
+#[inline(always)]
+fn write_ip(ip: IpAddr, output: &mut &mut [u8]) {
+    match ip {
+        IpAddr::V4(ip) => ip.write(output),
+        IpAddr::V6(ip) => ip.write(output),
     }
 }
 
@@ -290,7 +320,7 @@ fn write_checksums(packet: &mut [u8], is_ipv4: bool, tcp_checksum: [u8; 2]) {
 /// Rewrites the tuple and the session option of `packet`, updating checksums incrementally so
 /// that a corrupt packet stays corrupt. `packet` has the session option and `tuple`'s IP version,
 /// and may be cut off after that option.
-#[inline]
+#[inline(always)]
 pub fn translate_packet(packet: &mut [u8], tuple: &Tuple, session: SessionOption) {
     let (segment, old_address_sum, new_address_sum);
     if tuple.source.ip.is_ipv4() {

@@ -160,6 +160,7 @@ impl Controller {
             return Ok(Verdict::Accepted);
         };
         endpoint.lease_end.advance(lease_end);
+        self.registry.changed_ids.push(endpoint_id);
         endpoint.overdue_at.advance(now + period * 3 / 2);
         Ok(if must_raise_counter(endpoint) {
             Verdict::RaiseCounter

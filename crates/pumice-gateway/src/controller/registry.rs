@@ -93,6 +93,8 @@ pub(super) struct Registry {
     pub events: DirectoryEvents,
     pub pools: BackendPools,
     is_directory_changed: bool,
+    /// The identifiers whose entry or lease changed since the last [`Self::apply_changes`].
+    pub changed_ids: Vec<EndpointId>,
 }
 
 impl Registry {
@@ -111,6 +113,7 @@ impl Registry {
         };
         self.entries.insert(endpoint_id, entry);
         self.is_directory_changed = true;
+        self.changed_ids.push(endpoint_id);
     }
 
     pub fn remove(&mut self, endpoint_id: EndpointId) {
@@ -118,6 +121,7 @@ impl Registry {
         if self.entries.remove(&endpoint_id).is_some() {
             self.directory.remove(endpoint_id);
             self.is_directory_changed = true;
+            self.changed_ids.push(endpoint_id);
         }
     }
 
@@ -200,6 +204,7 @@ impl Registry {
 
     /// Rebuilds the changed balancers that are due. Returns whether the snapshot must change.
     pub fn apply_changes(&mut self, now: Instant, settings: &Settings) -> bool {
+        self.changed_ids.clear();
         self.pools.rebuild_balancers(now, settings) | std::mem::take(&mut self.is_directory_changed)
     }
 }

@@ -10,7 +10,7 @@ use pumice_wire::{Instant, SessionId};
 use super::chunked_vec::ChunkedVec;
 use super::packing::Layout;
 use super::{CachedFlow, Usage};
-use crate::Session;
+use crate::{Session, SessionOffload};
 
 /// The most entries of an index shard at full capacity. It bounds the time of one rehash.
 const SHARD_LENGTH: usize = 2048;
@@ -35,7 +35,18 @@ struct Entry<L> {
     layout: L,
 }
 
-impl<L> Entry<L> {
+impl<L: Layout> Entry<L> {
+    /// Takes the offload's latest use as this entry's if it is later, and returns the new age.
+    fn refresh_age_millis(&mut self, now: Instant, offload: &dyn SessionOffload) -> u32 {
+        if let Some(idle_time) = offload.get_idle_time(now, &self.layout.unpack(self.session_id))
+            && idle_time.as_millis() < self.get_age_millis(now).into()
+        {
+            self.last_used_millis =
+                (now.as_millis() as u32).wrapping_sub(idle_time.as_millis() as u32);
+        }
+        self.get_age_millis(now)
+    }
+
     fn get_age_millis(&self, now: Instant) -> u32 {
         (now.as_millis() as u32).wrapping_sub(self.last_used_millis)
     }
@@ -142,15 +153,16 @@ impl<L: Layout> Table<L> {
         region: usize,
         end_index: usize,
         max_count: usize,
+        offload: &dyn SessionOffload,
     ) -> (Vec<CachedFlow>, usize) {
         let entries = &self.regions[region].entries;
         let end_index = end_index.min(entries.len());
         let start_index = end_index.saturating_sub(max_count);
         let flows = (start_index..end_index).rev().map(|index| {
-            let entry = &entries[index];
+            let mut entry = entries[index];
             CachedFlow {
                 session: entry.layout.unpack(entry.session_id),
-                idle_time: Duration::from_millis(entry.get_age_millis(now).into()),
+                idle_time: Duration::from_millis(entry.refresh_age_millis(now, offload).into()),
                 is_closing: region == CLOSING,
             }
         });
@@ -234,18 +246,21 @@ impl<L: Layout> Table<L> {
     }
 
     /// Removes a closing session if there is one, and otherwise one that was not used recently.
-    pub fn evict(&mut self, now: Instant) {
+    pub fn evict(&mut self, now: Instant, offload: &mut dyn SessionOffload) {
         let has_closing = self.regions[CLOSING].entries.len() > 0;
         let region_index = if has_closing { CLOSING } else { OPEN };
         let region = &mut self.regions[region_index];
         let oldest = (0..EVICTION_SAMPLE_COUNT)
             .filter_map(|_| {
                 let index = region.advance_cursor()?;
-                Some((region.entries[index].get_age_millis(now), index))
+                Some((
+                    region.entries[index].refresh_age_millis(now, offload),
+                    index,
+                ))
             })
             .max_by_key(|&(age_millis, _)| age_millis);
         if let Some((_, index)) = oldest {
-            self.remove(Position::new(region_index, index));
+            self.remove(Position::new(region_index, index), offload);
         }
     }
 
@@ -254,10 +269,10 @@ impl<L: Layout> Table<L> {
     }
 
     /// Runs one step of each sweep that is due.
-    pub fn sweep(&mut self, now: Instant) {
+    pub fn sweep(&mut self, now: Instant, offload: &mut dyn SessionOffload) {
         for region_index in [OPEN, CLOSING] {
             if (self.regions[region_index].get_deadline()).is_some_and(|deadline| deadline <= now) {
-                self.sweep_region(now, region_index);
+                self.sweep_region(now, region_index, offload);
             }
         }
         if self.len() == 0 {
@@ -266,7 +281,12 @@ impl<L: Layout> Table<L> {
         }
     }
 
-    fn sweep_region(&mut self, now: Instant, region_index: usize) {
+    fn sweep_region(
+        &mut self,
+        now: Instant,
+        region_index: usize,
+        offload: &mut dyn SessionOffload,
+    ) {
         self.regions[region_index].last_sweep_at = now;
         let timeout_millis = self.regions[region_index].timeout.as_millis() as u32;
         for _ in 0..self.regions[region_index]
@@ -277,8 +297,9 @@ impl<L: Layout> Table<L> {
             let region = &mut self.regions[region_index];
             if let Some(index) = region.advance_cursor()
                 && region.entries[index].get_age_millis(now) >= timeout_millis
+                && region.entries[index].refresh_age_millis(now, offload) >= timeout_millis
             {
-                self.remove(Position::new(region_index, index));
+                self.remove(Position::new(region_index, index), offload);
             }
         }
         self.release_empty_chunks();
@@ -290,8 +311,10 @@ impl<L: Layout> Table<L> {
         }
     }
 
-    fn remove(&mut self, position: Position) {
-        let (hash, shard_index) = self.locate(get_entry(&self.regions, position).session_id);
+    fn remove(&mut self, position: Position, offload: &mut dyn SessionOffload) {
+        let entry = get_entry(&self.regions, position);
+        offload.remove(&entry.layout.unpack(entry.session_id));
+        let (hash, shard_index) = self.locate(entry.session_id);
         let shard = &mut self.shards[shard_index];
         if let Ok(entry) = shard.find_entry(hash, |&other| other == position) {
             entry.remove();

@@ -2,9 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{
-    DatagramFlags, DatagramHeader, Frame, GatewayState, ResetCause, Route, SessionId,
-};
+use pumice_wire::{DatagramHeader, Frame, ResetCause, Route, SessionId};
 
 use super::Turn;
 use crate::directory::Endpoint;
@@ -16,10 +14,7 @@ impl<'a> Turn<'a> {
     /// A route without a signer.
     #[inline]
     pub(super) fn get_outside_route(&self, address: SocketAddr, is_unbundled: bool) -> Route<'a> {
-        let flags = match self.snapshot.state {
-            GatewayState::Ready => DatagramFlags::empty(),
-            GatewayState::Starting | GatewayState::Draining => DatagramFlags::NOT_READY,
-        };
+        let flags = self.state.config.get_datagram_flags(self.snapshot.state);
         Route {
             address,
             header: DatagramHeader {

@@ -34,7 +34,7 @@ pub struct Status {
     pub cpu_s: f64,
     /// The largest resident set of the process.
     pub peak_rss_bytes: u64,
-    /// Inner packets forwarded by all workers.
+    /// Inner packets forwarded by all workers and the XDP program.
     pub packets_forwarded: u64,
     /// Every gateway that is not down, this one included.
     pub members: Vec<GatewayInfo>,
@@ -138,10 +138,14 @@ fn sample_control(control: &ControlLoop) -> Samples {
     let reloads = control.reload_counts;
     runtime_counters.push(("config", "reloads", reloads.success_count));
     runtime_counters.push(("config", "reload_failures", reloads.failure_count));
+    let xdp = control.read_xdp_samples();
+    let mut counters = control.controller.get_counters().clone();
+    counters.add_events(Event::PacketForwarded, xdp.forwarded_count as usize);
+    runtime_counters.extend(xdp.counters);
     Samples {
-        counters: control.controller.get_counters().clone(),
+        counters,
         runtime_counters,
-        gauges: vec![
+        gauges: [
             ("directory", "endpoints", status.endpoint_count as u64),
             (
                 "directory",
@@ -162,7 +166,10 @@ fn sample_control(control: &ControlLoop) -> Samples {
             ),
             ("config", "reload_failed", reloads.has_last_failed.into()),
             ("membership", "gateways", status.gateway_count as u64),
-        ],
+        ]
+        .into_iter()
+        .chain(xdp.gauges)
+        .collect(),
     }
 }
 

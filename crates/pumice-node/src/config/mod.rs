@@ -5,6 +5,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 mod validate;
+mod xdp;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ use crate::admin::AdminToken;
 
 pub use addresses::{AdminAddress, Prefix};
 pub use validate::parse_service_name;
+pub use xdp::XdpConfig;
 
 /// The file that `pumice init` writes.
 pub const CONFIG_TEMPLATE: &str = include_str!("template.toml");
@@ -65,6 +67,8 @@ pub struct NodeConfig {
     pub cache: CacheConfig,
     /// The flow log. Without it there is none.
     pub flow_log: Option<FlowLogConfig>,
+    /// In-kernel forwarding.
+    pub xdp: XdpConfig,
     /// The source addresses and ports of translated flows.
     pub public: PublicPoolConfig,
     /// The load-balanced addresses.
@@ -162,6 +166,7 @@ impl Default for NodeConfig {
             drained_endpoints: Vec::new(),
             cache: CacheConfig::default(),
             flow_log: None,
+            xdp: XdpConfig::default(),
             public: PublicPoolConfig::default(),
             services: Vec::new(),
             routes: Vec::new(),

@@ -84,6 +84,7 @@ impl NodeConfig {
             cache_capacity: self.cache.capacity,
             cache_idle_timeout: self.cache.idle_timeout.0,
             expects_peers: self.peers.iter().any(|&peer| peer != control_address),
+            requests_unbundled: self.xdp.is_enabled() && self.xdp.request_unbundled,
             ..GatewayConfig::new(data_address, control_address)
         }
     }

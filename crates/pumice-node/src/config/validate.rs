@@ -18,6 +18,8 @@ const PATH_MTU_RANGE: RangeInclusive<u16> = 1280..=9000;
 const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
 /// With the default ports, 4 billion flows to each destination.
 const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
+/// The larger of the two tables is then under 4 GiB.
+const MAX_XDP_CAPACITY: u32 = 32_000_000;
 const MAX_SERVICE_NAME_BYTES: usize = 63;
 const MAX_TIMEOUT: ConfigDuration = ConfigDuration(Duration::from_secs(24 * 3600));
 
@@ -34,6 +36,7 @@ impl NodeConfig {
     pub fn validate(&self, path: &Path) -> Result<(), ConfigError> {
         (self.check_limits())
             .and_then(|()| self.check_sockets())
+            .and_then(|()| self.check_xdp())
             .and_then(|()| self.check_public_pool())
             .and_then(|()| self.check_services())
             .and_then(|()| self.check_routes())
@@ -124,6 +127,25 @@ impl NodeConfig {
             }
             _ => Ok(()),
         }
+    }
+
+    fn check_xdp(&self) -> Check {
+        if self.xdp.is_enabled() && !cfg!(feature = "xdp") {
+            return refuse(
+                "xdp.interfaces",
+                "this program was built without `--features xdp`",
+            );
+        }
+        check_range(
+            "xdp.ipv4_capacity",
+            self.xdp.ipv4_capacity,
+            1..=MAX_XDP_CAPACITY,
+        )?;
+        check_range(
+            "xdp.ipv6_capacity",
+            self.xdp.ipv6_capacity,
+            1..=MAX_XDP_CAPACITY,
+        )
     }
 
     fn check_public_pool(&self) -> Check {

@@ -8,8 +8,10 @@ use pumice_gateway::Controller;
 use pumice_io::{UdpSocket, Waker, read_clock, wait_readable};
 use pumice_wire::Instant;
 
+use super::XdpSamples;
 use super::event_loop::EventLoop;
 use super::socket_io::{SocketCounters, SocketIo};
+use super::xdp::XdpPath;
 use crate::membership::Membership;
 use crate::monitor::EventLogger;
 use crate::reload::ReloadCounts;
@@ -26,12 +28,14 @@ pub(crate) struct ControlLoop {
     socket: UdpSocket,
     io: SocketIo,
     event_logger: EventLogger,
+    xdp: Option<XdpPath>,
 }
 
 impl ControlLoop {
     pub(super) fn new(
         controller: Controller,
         socket: UdpSocket,
+        xdp: Option<XdpPath>,
         peers: &[SocketAddr],
         now: Instant,
     ) -> Self {
@@ -48,6 +52,7 @@ impl ControlLoop {
             socket,
             io: SocketIo::new(),
             event_logger: EventLogger::default(),
+            xdp,
         }
     }
 
@@ -59,6 +64,10 @@ impl ControlLoop {
         if let Some(membership) = &mut self.membership {
             membership.set_seeds(seeds, read_clock());
         }
+    }
+
+    pub(crate) fn read_xdp_samples(&self) -> XdpSamples {
+        (self.xdp.as_ref().map(XdpPath::read_samples)).unwrap_or_default()
     }
 
     /// Tells the other gateways that this one is down. The messages are sent on return.
@@ -120,6 +129,9 @@ impl EventLoop for ControlLoop {
             self.controller.handle_timeout(now);
         }
         self.run_membership(now);
+        if let Some(xdp) = &mut self.xdp {
+            xdp.publish_changes(now, &self.controller)?;
+        }
         self.io.send(&self.socket, self.controller.flush(now), now);
         self.event_logger.log_changes(&mut self.controller);
         Ok(())

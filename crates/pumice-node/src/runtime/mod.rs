@@ -5,6 +5,8 @@ mod event_loop;
 mod overload;
 mod socket_io;
 mod worker_loop;
+#[cfg_attr(not(feature = "xdp"), path = "xdp_absent.rs")]
+mod xdp;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -30,6 +32,14 @@ use crate::monitor::GatewaySummary;
 const DATA_BUFFER_BYTES: usize = 64 << 20;
 /// A receive queue below this holds under 10,000 small datagrams, so a storm overflows it.
 const MIN_ADVISED_QUEUE_BYTES: u32 = 8 << 20;
+
+/// The XDP program's counters and gauges, each a family, a label and a value.
+#[derive(Default)]
+pub(crate) struct XdpSamples {
+    pub(crate) forwarded_count: u64,
+    pub(crate) counters: Vec<(&'static str, &'static str, u64)>,
+    pub(crate) gauges: Vec<(&'static str, &'static str, u64)>,
+}
 
 /// The threads of a gateway. They end when this is dropped.
 pub(crate) struct Node {
@@ -75,10 +85,16 @@ impl Node {
             .map_err(|error| ConfigError::for_file(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
 
+        let xdp = (config.xdp.is_enabled())
+            .then(|| xdp::XdpPath::start(config, data_address, exit_sender))
+            .transpose()?;
         let mut anycast_sockets = anycast_group.into_iter().flatten();
         let mut workers = Vec::new();
         for (data_sockets, index) in data_group.into_iter().zip(0..=u8::MAX) {
-            let worker = controller.create_worker(index, now);
+            let mut worker = controller.create_worker(index, now);
+            if let Some(xdp) = &xdp {
+                worker.set_offload(xdp.create_offload());
+            }
             let mut worker_loop = WorkerLoop::new(
                 worker,
                 data_sockets,
@@ -95,7 +111,7 @@ impl Node {
                 exit_sender,
             )?);
         }
-        let control_loop = ControlLoop::new(controller, control_socket, &config.peers, now);
+        let control_loop = ControlLoop::new(controller, control_socket, xdp, &config.peers, now);
         Ok(Self {
             control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
             workers,

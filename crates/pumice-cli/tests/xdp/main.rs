@@ -1,0 +1,5 @@
+//! The XDP path in network namespaces. These tests need root and the feature `xdp`.
+
+mod fixture;
+mod lifetime;
+mod translation;

@@ -1,0 +1,155 @@
+//! Loads and attaches the program of `pumice-xdp`, and gives access to its maps.
+
+mod next_hops;
+mod routing_table;
+mod shared_table;
+
+use std::io;
+use std::net::SocketAddr;
+
+use aya::maps::{Array, Map, MapData, PerCpuArray};
+use aya::programs::links::FdLink;
+use aya::programs::{Xdp, XdpMode};
+use aya::{Ebpf, EbpfLoader};
+use pumice_wire::DatagramFlags;
+use pumice_xdp::{
+    EndpointEntry, Ipv4FlowEntry, Outcome, PROBE_COUNT, PackedIp, Parameters, WideFlowEntry,
+};
+
+pub use self::next_hops::NextHopTable;
+pub use self::shared_table::SharedTable;
+
+static OBJECT: &[u8] = aya::include_bytes_aligned!(env!("PUMICE_XDP_OBJECT"));
+
+/// What [`attach_program`] needs to know of the gateway.
+#[derive(Clone, Debug)]
+pub struct XdpOptions<'a> {
+    /// The interfaces on which the program receives, and the only ones through which it sends.
+    pub interfaces: &'a [String],
+    /// Whether to run in the kernel's stack, for drivers without XDP.
+    pub is_generic: bool,
+    /// The data address.
+    pub data_address: SocketAddr,
+    /// A second address to receive on, of the same IP version.
+    pub anycast_address: Option<SocketAddr>,
+    /// The lane count in sent datagrams.
+    pub worker_count: u8,
+    /// Longer IP packets are left to the kernel's stack.
+    pub path_mtu: u16,
+    /// The capacity of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 2^30.
+    pub ipv4_flow_capacity: u32,
+    /// The capacity of [`XdpMaps::wide_flows`].
+    pub wide_flow_capacity: u32,
+    /// The capacity of [`XdpMaps::endpoints`].
+    pub endpoint_capacity: u32,
+}
+
+/// The attached program. The kernel detaches it when this is dropped or the process dies.
+pub struct XdpProgram {
+    _links: Vec<FdLink>,
+    flags: Array<MapData, u8>,
+    counters: PerCpuArray<MapData, u64>,
+}
+
+/// The tables that the program reads. All are empty at first, so that it passes everything.
+pub struct XdpMaps {
+    /// The flows whose inner and underlay addresses are all IPv4.
+    pub ipv4_flows: SharedTable<Ipv4FlowEntry>,
+    /// The other flows.
+    pub wide_flows: SharedTable<WideFlowEntry>,
+    /// The directory.
+    pub endpoints: SharedTable<EndpointEntry>,
+    /// The copy of the kernel's routes and neighbours.
+    pub next_hops: NextHopTable,
+}
+
+/// Marks a type of `pumice-xdp` as plain data.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+struct Plain<T>(T);
+
+// SAFETY: the fields are integers without padding.
+unsafe impl aya::Pod for Plain<Parameters> {}
+
+/// Loads the program and attaches it to the interfaces. It needs `CAP_BPF`, `CAP_PERFMON` and
+/// `CAP_NET_ADMIN`.
+pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)> {
+    let addresses = [Some(options.data_address), options.anycast_address]
+        .map(|address| address.unwrap_or(options.data_address));
+    let parameters = Plain(Parameters {
+        ips: addresses.map(|address| PackedIp::pack(address.ip())),
+        ports: addresses.map(|address| address.port()),
+        path_mtu: options.path_mtu.into(),
+        ipv4_flow_capacity: options.ipv4_flow_capacity,
+        wide_flow_capacity: options.wide_flow_capacity,
+        endpoint_capacity: options.endpoint_capacity,
+        worker_count: options.worker_count.into(),
+    });
+    let mut object = EbpfLoader::new()
+        .btf(None)
+        .override_global("PARAMETERS", &parameters, true)
+        .map_max_entries("IPV4_FLOWS", options.ipv4_flow_capacity + PROBE_COUNT)
+        .map_max_entries("WIDE_FLOWS", options.wide_flow_capacity + PROBE_COUNT)
+        .map_max_entries("ENDPOINTS", options.endpoint_capacity + PROBE_COUNT)
+        .map_max_entries("NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
+        .load(OBJECT)
+        .map_err(io::Error::other)?;
+    let links = attach_to_interfaces(&mut object, options)?;
+    let mut take_map = |name| object.take_map(name).expect("pumice-xdp defines the map");
+    let is_ipv4 = options.data_address.is_ipv4();
+    let maps = XdpMaps {
+        ipv4_flows: SharedTable::map(&take_map("IPV4_FLOWS"), options.ipv4_flow_capacity)?,
+        wide_flows: SharedTable::map(&take_map("WIDE_FLOWS"), options.wide_flow_capacity)?,
+        endpoints: SharedTable::map(&take_map("ENDPOINTS"), options.endpoint_capacity)?,
+        next_hops: NextHopTable::new(take_map("NEXT_HOPS"), options.interfaces, is_ipv4)?,
+    };
+    let program = XdpProgram {
+        _links: links,
+        flags: convert_map(take_map("FLAGS"))?,
+        counters: convert_map(take_map("COUNTERS"))?,
+    };
+    Ok((program, maps))
+}
+
+fn attach_to_interfaces(object: &mut Ebpf, options: &XdpOptions<'_>) -> io::Result<Vec<FdLink>> {
+    let name = match options.data_address {
+        SocketAddr::V4(_) => "pumice_ipv4",
+        SocketAddr::V6(_) => "pumice_ipv6",
+    };
+    let program = object.program_mut(name).expect("pumice-xdp defines it");
+    let program: &mut Xdp = program.try_into().map_err(io::Error::other)?;
+    program.load().map_err(io::Error::other)?;
+    let mode = match options.is_generic {
+        true => XdpMode::Skb,
+        false => XdpMode::Driver,
+    };
+    let mut attach = |interface: &str| -> Result<FdLink, Box<dyn std::error::Error>> {
+        let link_id = program.attach(interface, mode)?;
+        // This refuses the fallback to netlink, whose attachment would outlive the process.
+        Ok(program.take_link(link_id)?.try_into()?)
+    };
+    let attach_with_context = |interface: &String| {
+        attach(interface).map_err(|error| {
+            let cause = error.source().unwrap_or(&*error);
+            io::Error::other(format!("cannot attach to interface `{interface}`: {cause}"))
+        })
+    };
+    options.interfaces.iter().map(attach_with_context).collect()
+}
+
+fn convert_map<T: TryFrom<Map, Error = aya::maps::MapError>>(map: Map) -> io::Result<T> {
+    map.try_into().map_err(io::Error::other)
+}
+
+impl XdpProgram {
+    /// Sets the flags of the datagrams that the program sends.
+    pub fn set_flags(&mut self, flags: DatagramFlags) -> io::Result<()> {
+        (self.flags.set(0, flags.bits(), 0)).map_err(io::Error::other)
+    }
+
+    /// The datagrams with `outcome` since the program was loaded.
+    pub fn read_counter(&self, outcome: Outcome) -> io::Result<u64> {
+        let values = self.counters.get(&(outcome as u32), 0);
+        Ok(values.map_err(io::Error::other)?.iter().sum())
+    }
+}

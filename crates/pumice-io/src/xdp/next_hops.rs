@@ -1,0 +1,162 @@
+//! Keeps the program's longest-prefix-match map equal to the kernel's routes and neighbours.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::io;
+use std::net::IpAddr;
+
+use aya::maps::lpm_trie::Key;
+use aya::maps::{LpmTrie, Map, MapData};
+use ipnet::IpNet;
+use pumice_xdp::{IPV6_WORD_COUNT, NextHop, PackedIp};
+
+use super::routing_table::RoutingTable;
+use super::{Plain, convert_map};
+
+/// The most routes, and the most neighbours. A host with more forwards through its workers.
+const MAX_TABLE_LENGTH: usize = 65_536;
+/// The map allocates only the entries that it has.
+pub(super) const MAX_PREFIX_COUNT: usize = 4 * MAX_TABLE_LENGTH;
+
+// SAFETY: the fields are integers without padding.
+unsafe impl aya::Pod for Plain<NextHop> {}
+
+/// The link-layer headers of the program's frames, by destination prefix.
+pub struct NextHopTable {
+    map: LpmTrie<MapData, [u32; IPV6_WORD_COUNT], Plain<NextHop>>,
+    /// What `map` has.
+    entries: HashMap<IpNet, NextHop>,
+    interface_names: Vec<String>,
+    is_ipv4: bool,
+}
+
+impl NextHopTable {
+    pub(super) fn new(map: Map, interface_names: &[String], is_ipv4: bool) -> io::Result<Self> {
+        Ok(Self {
+            map: convert_map(map)?,
+            entries: HashMap::new(),
+            interface_names: interface_names.to_vec(),
+            is_ipv4,
+        })
+    }
+
+    /// The prefixes in the map.
+    pub fn get_entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Applies the kernel's changes since the last call. If its tables cannot be read, the map
+    /// is emptied, so that the program passes everything.
+    pub fn refresh(&mut self) -> io::Result<()> {
+        let table = RoutingTable::read(&self.interface_names, self.is_ipv4, MAX_TABLE_LENGTH);
+        let entries = table.as_ref().map(resolve_next_hops).unwrap_or_default();
+        let create_key =
+            |prefix: &IpNet| Key::new(prefix.prefix_len().into(), PackedIp::pack(prefix.addr()).0);
+        let mut changes: Vec<_> = (entries.iter())
+            .filter(|&(prefix, next_hop)| self.entries.get(prefix) != Some(next_hop))
+            .collect();
+        // In these orders, a short prefix never takes the frames of a longer one in between.
+        changes.sort_by_key(|(prefix, _)| Reverse(prefix.prefix_len()));
+        for (prefix, next_hop) in changes {
+            let result = self.map.insert(&create_key(prefix), Plain(*next_hop), 0);
+            result.map_err(io::Error::other)?;
+            self.entries.insert(*prefix, *next_hop);
+        }
+        let mut removals: Vec<_> = (self.entries.keys().copied())
+            .filter(|prefix| !entries.contains_key(prefix))
+            .collect();
+        removals.sort_by_key(IpNet::prefix_len);
+        for prefix in removals {
+            (self.map.remove(&create_key(&prefix))).map_err(io::Error::other)?;
+            self.entries.remove(&prefix);
+        }
+        table.map(drop)
+    }
+}
+
+/// An entry for each route, and for each neighbour whose best route is on-link. A route that the
+/// program cannot use gets the default value, so that it still hides shorter prefixes.
+fn resolve_next_hops(table: &RoutingTable) -> HashMap<IpNet, NextHop> {
+    let resolve = |interface_index: u32, ip: IpAddr| {
+        let destination = *table.neighbours.get(&(interface_index, ip))?;
+        let macs = [destination, *table.interfaces.get(&interface_index)?];
+        let (words, _) = macs.as_flattened().as_chunks();
+        Some(NextHop {
+            interface_index,
+            mac_addresses: std::array::from_fn(|index| u32::from_ne_bytes(words[index])),
+        })
+    };
+    let mut routes: Vec<_> = table.routes.iter().rev().collect();
+    routes.sort_by_key(|route| Reverse(route.priority));
+    // The last of equal keys stays: the lowest priority, and of those the kernel's first.
+    let best_paths: HashMap<_, _> = (routes.iter())
+        .map(|route| (route.prefix, &route.paths))
+        .collect();
+    let mut entries = HashMap::new();
+    for (prefix, paths) in &best_paths {
+        let next_hop = (paths.iter()).find_map(|&(index, router)| resolve(index, router?));
+        entries.insert(*prefix, next_hop.unwrap_or_default());
+    }
+    for &(interface_index, ip) in table.neighbours.keys() {
+        let paths = std::iter::successors(Some(IpNet::from(ip)), IpNet::supernet)
+            .find_map(|prefix| best_paths.get(&prefix));
+        if paths.is_some_and(|paths| paths.contains(&(interface_index, None))) {
+            entries.extend(resolve(interface_index, ip).map(|next_hop| (ip.into(), next_hop)));
+        }
+    }
+    entries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::routing_table::Route;
+    use super::*;
+
+    #[test]
+    fn routes_and_neighbours_resolve_as_in_the_kernel() {
+        let parse_ip = |text: &str| text.parse::<IpAddr>().unwrap();
+        let create_route = |prefix: &str, priority, paths: &[(u32, Option<&str>)]| Route {
+            prefix: prefix.parse().unwrap(),
+            priority,
+            paths: (paths.iter().map(|&(index, ip)| (index, ip.map(parse_ip)))).collect(),
+        };
+        let neighbours = [
+            (2, "10.0.0.1"),
+            (2, "10.0.0.2"),
+            (2, "10.0.0.130"),
+            (3, "10.1.0.1"),
+        ];
+        let table = RoutingTable {
+            interfaces: [(2, [0xff; 6])].into(),
+            neighbours: (neighbours.iter().zip(1..))
+                .map(|(&(index, ip), byte)| ((index, parse_ip(ip)), [byte; 6]))
+                .collect(),
+            routes: vec![
+                create_route("0.0.0.0/0", 1, &[(2, Some("10.0.0.1"))]),
+                create_route("0.0.0.0/0", 2, &[(2, Some("10.0.0.2"))]),
+                create_route("10.0.0.0/24", 0, &[(2, None)]),
+                create_route(
+                    "10.0.0.128/25",
+                    0,
+                    &[(2, Some("10.0.0.9")), (2, Some("10.0.0.2"))],
+                ),
+                create_route("10.2.0.0/16", 0, &[(3, Some("10.1.0.1"))]),
+                create_route("10.3.0.0/16", 0, &[]),
+            ],
+        };
+        let mut actual: Vec<_> = (resolve_next_hops(&table).iter())
+            .map(|(prefix, next_hop)| format!("{prefix} {}", next_hop.mac_addresses[0] as u8))
+            .collect();
+        actual.sort();
+        let expected = [
+            "0.0.0.0/0 1",
+            "10.0.0.0/24 0",
+            "10.0.0.1/32 1",
+            "10.0.0.128/25 2",
+            "10.0.0.2/32 2",
+            "10.2.0.0/16 0",
+            "10.3.0.0/16 0",
+        ];
+        assert_eq!(actual, expected);
+    }
+}

@@ -1,0 +1,182 @@
+//! Reads the kernel's links, neighbours and routes over netlink.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use ipnet::IpNet;
+use netlink_packet_core::{
+    Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
+};
+use netlink_packet_route::link::{LinkAttribute, LinkMessage};
+use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteNextHopAttribute,
+    RouteNextHopFlags, RouteType,
+};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
+use netlink_sys::Socket;
+
+/// The kernel fills at most this much of a buffer with one part of a dump.
+const DUMP_BUFFER_BYTES: usize = 32 << 10;
+
+pub(super) type MacAddress = [u8; 6];
+
+/// What decides the link-layer header of a datagram of one IP version.
+#[derive(Debug, Default)]
+pub(super) struct RoutingTable {
+    /// The address of each of the program's interfaces, by index.
+    pub interfaces: HashMap<u32, MacAddress>,
+    /// The resolved neighbours, by interface index and IP address.
+    pub neighbours: HashMap<(u32, IpAddr), MacAddress>,
+    /// The routes of the tables `local` and `main`.
+    pub routes: Vec<Route>,
+}
+
+#[derive(Debug)]
+pub(super) struct Route {
+    pub prefix: IpNet,
+    /// The lowest wins among the routes of one prefix.
+    pub priority: u32,
+    /// Each is an interface index and a router, which an on-link route lacks. There is no path
+    /// if the route is not plain unicast.
+    pub paths: Vec<(u32, Option<IpAddr>)>,
+}
+
+impl RoutingTable {
+    /// Fails if one table has more than `max_count` entries.
+    pub fn read(interface_names: &[String], is_ipv4: bool, max_count: usize) -> io::Result<Self> {
+        let (mut neighbour, mut route) = (NeighbourMessage::default(), RouteMessage::default());
+        neighbour.header.family = match is_ipv4 {
+            true => AddressFamily::Inet,
+            false => AddressFamily::Inet6,
+        };
+        route.header.address_family = neighbour.header.family;
+        let requests = [
+            RouteNetlinkMessage::GetLink(LinkMessage::default()),
+            RouteNetlinkMessage::GetNeighbour(neighbour),
+            RouteNetlinkMessage::GetRoute(route),
+        ];
+        let (socket, mut table) = (Socket::new(libc::NETLINK_ROUTE)?, Self::default());
+        for request in requests {
+            dump_table(&socket, request, max_count, |message| match message {
+                RouteNetlinkMessage::NewLink(link) => {
+                    table.interfaces.extend(parse_link(&link, interface_names));
+                }
+                RouteNetlinkMessage::NewNeighbour(neighbour) => {
+                    table.neighbours.extend(parse_neighbour(&neighbour));
+                }
+                RouteNetlinkMessage::NewRoute(route) => table.routes.extend(parse_route(&route)),
+                _ => {}
+            })?;
+        }
+        Ok(table)
+    }
+}
+
+fn dump_table(
+    socket: &Socket,
+    request: RouteNetlinkMessage,
+    max_count: usize,
+    mut handle_message: impl FnMut(RouteNetlinkMessage),
+) -> io::Result<()> {
+    let mut header = NetlinkHeader::default();
+    header.flags = NLM_F_REQUEST | NLM_F_DUMP;
+    let mut buffer = Vec::new();
+    (NetlinkMessage::new(header, request.into()).emit(&mut buffer)).map_err(io::Error::other)?;
+    socket.send(&buffer, 0)?;
+    buffer.resize(DUMP_BUFFER_BYTES, 0);
+    let mut unread = 0..0;
+    for _ in 0..=max_count {
+        if unread.is_empty() {
+            unread = 0..socket.recv(&mut buffer, 0)?.min(buffer.len());
+        }
+        let message = NetlinkMessage::deserialize(&buffer[unread.clone()]);
+        let (header, payload) = message.map_err(io::Error::other)?.into_parts();
+        unread.start += (header.length as usize).next_multiple_of(4);
+        match payload {
+            NetlinkPayload::InnerMessage(message) => handle_message(message),
+            NetlinkPayload::Error(error) => return Err(error.to_io()),
+            NetlinkPayload::Done(_) => return Ok(()),
+            _ => {}
+        }
+    }
+    let message = format!("more than {max_count} links, neighbours or routes");
+    Err(io::Error::other(message))
+}
+
+fn parse_link(link: &LinkMessage, interface_names: &[String]) -> Option<(u32, MacAddress)> {
+    let (mut is_listed, mut mac) = (false, None);
+    for attribute in &link.attributes {
+        match attribute {
+            LinkAttribute::IfName(name) => is_listed = interface_names.contains(name),
+            LinkAttribute::Address(bytes) => mac = bytes.as_slice().try_into().ok(),
+            _ => {}
+        }
+    }
+    is_listed.then_some((link.header.index, mac?))
+}
+
+/// The kernel reports a link-layer address only while it would use it.
+fn parse_neighbour(neighbour: &NeighbourMessage) -> Option<((u32, IpAddr), MacAddress)> {
+    let (mut ip, mut mac) = (None, None);
+    for attribute in &neighbour.attributes {
+        match attribute {
+            NeighbourAttribute::Destination(NeighbourAddress::Inet(v4)) => ip = Some((*v4).into()),
+            NeighbourAttribute::Destination(NeighbourAddress::Inet6(v6)) => ip = Some((*v6).into()),
+            NeighbourAttribute::LinkLayerAddress(bytes) => mac = bytes.as_slice().try_into().ok(),
+            _ => {}
+        }
+    }
+    Some(((neighbour.header.ifindex, ip?), mac?))
+}
+
+fn parse_route(route: &RouteMessage) -> Option<Route> {
+    let header = &route.header;
+    if ![RouteHeader::RT_TABLE_MAIN, libc::RT_TABLE_LOCAL].contains(&header.table) {
+        return None;
+    }
+    let mut destination = match header.address_family {
+        AddressFamily::Inet => Ipv4Addr::UNSPECIFIED.into(),
+        AddressFamily::Inet6 => Ipv6Addr::UNSPECIFIED.into(),
+        _ => return None,
+    };
+    let mut is_plain =
+        header.kind == RouteType::Unicast && header.tos == 0 && header.source_prefix_length == 0;
+    let (mut interface_index, mut router, mut priority, mut paths) = (None, None, 0, Vec::new());
+    for attribute in &route.attributes {
+        match attribute {
+            RouteAttribute::Destination(address) => destination = convert_address(address)?,
+            RouteAttribute::Oif(index) => interface_index = Some(*index),
+            RouteAttribute::Gateway(address) => router = convert_address(address),
+            RouteAttribute::Priority(value) => priority = *value,
+            RouteAttribute::Via(_) | RouteAttribute::Encap(_) => is_plain = false,
+            RouteAttribute::MultiPath(hops) => {
+                let unusable = RouteNextHopFlags::Dead | RouteNextHopFlags::LinkDown;
+                let live_hops = hops.iter().filter(|hop| !hop.flags.intersects(unusable));
+                paths.extend(live_hops.filter_map(|hop| match &hop.attributes[..] {
+                    [RouteNextHopAttribute::Gateway(address)] => {
+                        Some((hop.interface_index, Some(convert_address(address)?)))
+                    }
+                    _ => None,
+                }));
+            }
+            _ => {}
+        }
+    }
+    paths.extend(interface_index.map(|index| (index, router)));
+    paths.retain(|_| is_plain);
+    Some(Route {
+        prefix: IpNet::new(destination, header.destination_prefix_length).ok()?,
+        priority,
+        paths,
+    })
+}
+
+fn convert_address(address: &RouteAddress) -> Option<IpAddr> {
+    match *address {
+        RouteAddress::Inet(ip) => Some(ip.into()),
+        RouteAddress::Inet6(ip) => Some(ip.into()),
+        _ => None,
+    }
+}

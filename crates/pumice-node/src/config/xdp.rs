@@ -1,0 +1,39 @@
+//! The `[xdp]` table.
+
+use serde::{Deserialize, Serialize};
+
+/// In-kernel forwarding of cache hits. It needs the cargo feature `xdp`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct XdpConfig {
+    /// The interfaces on which the program receives and sends. Without any, it is off.
+    pub interfaces: Vec<String>,
+    /// Whether the program runs in the kernel's stack instead of the driver. That works on every
+    /// interface but saves less (`journal/xdp.md`), so turn it on only if the driver lacks XDP.
+    pub generic: bool,
+    /// Slots of 64 bytes, for flows whose inner and underlay addresses are all IPv4.
+    pub ipv4_capacity: u32,
+    /// Slots of 128 bytes, for all other flows.
+    pub ipv6_capacity: u32,
+    /// Whether endpoints are asked not to bundle packets, since a bundle goes to a worker.
+    pub request_unbundled: bool,
+}
+
+impl Default for XdpConfig {
+    fn default() -> Self {
+        Self {
+            interfaces: Vec::new(),
+            generic: false,
+            ipv4_capacity: 1_000_000,
+            ipv6_capacity: 250_000,
+            request_unbundled: true,
+        }
+    }
+}
+
+impl XdpConfig {
+    /// Whether the program is loaded.
+    pub fn is_enabled(&self) -> bool {
+        !self.interfaces.is_empty()
+    }
+}

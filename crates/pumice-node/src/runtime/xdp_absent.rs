@@ -1,0 +1,32 @@
+//! The interface of `xdp.rs` in a build without the feature `xdp`.
+
+use std::io;
+use std::net::SocketAddr;
+
+use pumice_gateway::{Controller, SessionOffload};
+use pumice_wire::Instant;
+
+use super::{ExitSender, XdpSamples};
+use crate::NodeError;
+use crate::config::NodeConfig;
+
+/// It has no value: [`NodeConfig::validate`] refuses `xdp.interfaces` in this build.
+pub(crate) enum XdpPath {}
+
+impl XdpPath {
+    pub(super) fn start(_: &NodeConfig, _: SocketAddr, _: &ExitSender) -> Result<Self, NodeError> {
+        Err(NodeError::Xdp(io::ErrorKind::Unsupported.into()))
+    }
+
+    pub(super) fn create_offload(&self) -> Box<dyn SessionOffload> {
+        match *self {}
+    }
+
+    pub(super) fn publish_changes(&mut self, _: Instant, _: &Controller) -> io::Result<()> {
+        match *self {}
+    }
+
+    pub(super) fn read_samples(&self) -> XdpSamples {
+        match *self {}
+    }
+}

@@ -1,0 +1,189 @@
+//! Endpoints without TCP and without I/O, for tests and benchmarks that choose every packet.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::time::Instant;
+
+use pumice_gateway::{ClusterKeys, issue_credential};
+use pumice_wire::codec::{Field, Padding, encode};
+use pumice_wire::{
+    Claims, Credential, DEFAULT_PATH_MTU, DatagramFlags, DatagramHeader, EndpointId, Frame,
+    Heartbeat, HeartbeatAck, Incarnation, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH,
+    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Outbox, Packet, PacketBuilder, Route, SegmentHeader,
+    SequenceNumber, ServiceId, ServiceOffer, SessionId, SessionOption, Signer, TcpFlags, Tuple,
+    Verdict, get_datagram_limit,
+};
+
+/// The header of a datagram from an outside device.
+pub fn create_device_header(lane: u8) -> DatagramHeader {
+    DatagramHeader {
+        flags: DatagramFlags::UNBUNDLED,
+        lane,
+        lane_count: 0,
+    }
+}
+
+/// The header of a datagram from an inside endpoint.
+pub fn create_inside_header(lane: u8) -> DatagramHeader {
+    DatagramHeader {
+        flags: DatagramFlags::PRIORITY,
+        ..create_device_header(lane)
+    }
+}
+
+/// One datagram of `frames`, which must fit the default path MTU.
+pub fn encode_datagram(
+    header: DatagramHeader,
+    signer: Option<&Signer>,
+    frames: &[Frame<'_>],
+) -> Vec<u8> {
+    let mut outbox = Outbox::new(get_datagram_limit(DEFAULT_PATH_MTU));
+    let route = Route {
+        address: (Ipv4Addr::UNSPECIFIED, 0).into(),
+        header,
+        is_bundled: true,
+        signer,
+    };
+    for frame in frames {
+        outbox.push_frame(&route, frame);
+    }
+    assert_eq!(outbox.len(), 1, "the frames exceed one datagram");
+    outbox
+        .finish()
+        .flat_map(|datagram| datagram.bytes.to_vec())
+        .collect()
+}
+
+/// An inner packet with valid checksums.
+pub fn encode_packet(
+    tuple: Tuple,
+    option: SessionOption,
+    header: &SegmentHeader,
+    payload: &[u8],
+) -> Vec<u8> {
+    let builder = PacketBuilder {
+        tuple,
+        session: Some(option),
+        header,
+        payload: [payload, &[]],
+    };
+    let mut packet = vec![0; builder.get_length()];
+    builder.write(&mut packet);
+    packet
+}
+
+/// A TCP header without options.
+pub fn create_segment_header(flags: TcpFlags, sequence: u32) -> SegmentHeader {
+    SegmentHeader {
+        flags,
+        sequence: SequenceNumber(sequence),
+        ..SegmentHeader::default()
+    }
+}
+
+/// The datagram with which a device opens a flow. `number` is its nonce and its SYN's sequence number.
+pub fn encode_open(lane: u8, tuple: Tuple, number: u32) -> Vec<u8> {
+    let option = SessionOption {
+        endpoint_id: EndpointId::OUTSIDE,
+        session_id: SessionId(number.into()),
+    };
+    let packet = &encode_packet(
+        tuple,
+        option,
+        &create_segment_header(TcpFlags::SYN, number),
+        &[],
+    );
+    let frame = Frame::Open {
+        retransmission_count: 0,
+        cookie: 0,
+        padding: Padding((MIN_OUTSIDE_OPEN_LENGTH - packet.len()) as u16),
+        packet,
+    };
+    encode_datagram(create_device_header(lane), None, &[frame])
+}
+
+/// One incarnation of a backend, which registers and accepts every SYN.
+#[derive(Clone, Debug)]
+pub struct ScriptedBackend {
+    /// Signs its datagrams.
+    pub signer: Signer,
+    credential: Credential,
+    start: Instant,
+}
+
+impl ScriptedBackend {
+    /// A backend of `service_name`. Of two with one `number`, the later needs the higher `incarnation`.
+    pub fn new(keys: &ClusterKeys, service_name: &str, number: u16, incarnation: u32) -> Self {
+        let [high_byte, low_byte] = number.to_be_bytes();
+        let claims = Claims {
+            endpoint_id: EndpointId(number.into()),
+            ipv4: Some(Ipv4Addr::new(10, 0, high_byte, low_byte)),
+            ipv6: Some(Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, number)),
+            services: [ServiceId::from_name(service_name)].into_iter().collect(),
+        };
+        let credential = issue_credential(&keys.cluster_secret, claims);
+        Self {
+            signer: Signer {
+                endpoint_id: EndpointId(number.into()),
+                incarnation: Incarnation(incarnation),
+                key: credential.endpoint_key,
+            },
+            credential,
+            start: Instant::now(),
+        }
+    }
+
+    /// A heartbeat. With the default `nonce`, it asks for a challenge.
+    pub fn encode_heartbeat(&self, nonce: LeaseNonce, is_goodbye: bool) -> Vec<u8> {
+        let claims = &self.credential.claims;
+        let create_offer = |&service_id| ServiceOffer {
+            service_id,
+            port: 80,
+            weight: 100,
+        };
+        let mut body = encode(&Heartbeat {
+            claims: claims.clone(),
+            counter: self.signer.incarnation.0.into(),
+            uptime_millis: self.start.elapsed().as_millis() as u64,
+            nonce,
+            is_goodbye,
+            flow_count: 0,
+            offers: claims.services.iter().map(create_offer).collect(),
+            key_usages: Default::default(),
+        });
+        body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
+        self.encode_signed(0, Frame::Heartbeat { body: &body })
+    }
+
+    /// A datagram of `frame` with this backend's trailer.
+    pub fn encode_signed(&self, lane: u8, frame: Frame<'_>) -> Vec<u8> {
+        encode_datagram(create_inside_header(lane), Some(&self.signer), &[frame])
+    }
+
+    /// The answer to `frame`, which came from `lane`, if it is a challenge or a SYN.
+    pub fn answer_frame(&self, lane: u8, frame: &Frame<'_>) -> Option<Vec<u8>> {
+        match *frame {
+            Frame::HeartbeatAck { mut body } => {
+                let ack = HeartbeatAck::read(&mut body).ok()?;
+                (ack.verdict == Verdict::Challenge).then(|| self.encode_heartbeat(ack.nonce, false))
+            }
+            Frame::Syn { backup, packet, .. } => {
+                let syn = Packet::parse(packet).ok()?;
+                let option = SessionOption {
+                    endpoint_id: self.signer.endpoint_id,
+                    ..syn.get_session_option().ok()?
+                };
+                let header = SegmentHeader {
+                    acknowledgment: syn.parse_header().ok()?.sequence + 1,
+                    ..create_segment_header(TcpFlags::SYN | TcpFlags::ACK, 0)
+                };
+                let accept = Frame::Accept {
+                    nonce: Nonce(0),
+                    backup,
+                    packet: &encode_packet(syn.tuple.reverse(), option, &header, &[]),
+                };
+                Some(self.encode_signed(lane, accept))
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! The XDP program that forwards cache hits, and the layout of the maps that the gateway writes.
+//!
+//! For the host this crate is only the layout, and needs no special toolchain. The program is
+//! compiled for `bpfel-unknown-none` by the build script of `pumice-io`, with the feature `xdp`.
+//! `docs/xdp.md` describes the whole path.
+#![no_std]
+#![cfg_attr(target_arch = "bpf", feature(asm_experimental_arch))]
+#![allow(unsafe_code)]
+
+mod entries;
+#[cfg(target_arch = "bpf")]
+mod program;
+mod slot;
+
+pub use entries::{
+    EndpointEntry, FlowEnd, FlowEntry, FlowValue, IPV4_WORD_COUNT, IPV6_WORD_COUNT, Ipv4FlowEntry,
+    NextHop, Outcome, PackedIp, Parameters, WideFlowEntry,
+};
+pub use slot::{PROBE_COUNT, Slot, SlotValue, Tick, get_first_index};

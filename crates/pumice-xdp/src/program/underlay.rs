@@ -1,0 +1,189 @@
+//! The Ethernet, IP and UDP headers around a datagram.
+
+use aya_ebpf::programs::XdpContext;
+use pumice_wire::checksum::{finish_checksum, sum_bytes};
+use pumice_wire::codec::Field;
+use pumice_wire::sum_valid_packet;
+
+use super::PACKET_OFFSET;
+use super::maps::get_parameters;
+use crate::{IPV6_WORD_COUNT, NextHop, PackedIp};
+
+const PROTOCOL_UDP: u8 = 17;
+const ETHERNET_HEADER_LENGTH: usize = 14;
+const UDP_HEADER_LENGTH: usize = 8;
+const HOP_LIMIT: u8 = 64;
+const DONT_FRAGMENT: u16 = 0x4000;
+
+/// An address of the gateway's underlay IP version.
+pub(super) struct UnderlayAddress {
+    pub ip: PackedIp<IPV6_WORD_COUNT>,
+    pub port: u16,
+}
+
+/// An unfragmented UDP datagram, without IP options, for the data or the anycast address.
+pub(super) struct Underlay<'a, const IS_IPV4: bool> {
+    context: &'a XdpContext,
+    start: usize,
+    end: usize,
+}
+
+impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
+    const ETHER_TYPE: u16 = if IS_IPV4 { 0x0800 } else { 0x86dd };
+    const IP_WORD_COUNT: usize = if IS_IPV4 { 1 } else { IPV6_WORD_COUNT };
+    const SOURCE_OFFSET: usize = ETHERNET_HEADER_LENGTH + if IS_IPV4 { 12 } else { 8 };
+    const DESTINATION_OFFSET: usize = Self::SOURCE_OFFSET + 4 * Self::IP_WORD_COUNT;
+    const UDP_OFFSET: usize = Self::DESTINATION_OFFSET + 4 * Self::IP_WORD_COUNT;
+    const PAYLOAD_OFFSET: usize = Self::UDP_OFFSET + UDP_HEADER_LENGTH;
+
+    #[inline(always)]
+    pub fn parse(context: &'a XdpContext) -> Option<Self> {
+        let (start, end) = (context.data(), context.data_end());
+        if start + Self::PAYLOAD_OFFSET > end {
+            return None;
+        }
+        let underlay = Self {
+            context,
+            start,
+            end,
+        };
+        let ip_header = &underlay.get_headers()[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
+        let read_ip_field = |offset| underlay.read_u16(ETHERNET_HEADER_LENGTH + offset);
+        let is_udp = underlay.read_u16(12) == Self::ETHER_TYPE
+            && if IS_IPV4 {
+                (ip_header[0], ip_header[9]) == (0x45, PROTOCOL_UDP)
+                    && read_ip_field(2) == underlay.get_ip_length()
+                    && read_ip_field(6) & !DONT_FRAGMENT == 0
+                    && u16::from_ne_bytes(finish_checksum(sum_bytes(ip_header))) == 0
+            } else {
+                (ip_header[0] >> 4, ip_header[6]) == (6, PROTOCOL_UDP)
+                    && read_ip_field(4) == underlay.get_udp_length()
+            }
+            && underlay.read_u16(Self::UDP_OFFSET + 4) == underlay.get_udp_length();
+        let parameters = get_parameters();
+        let is_destination = |index: usize| {
+            underlay.read_u16(Self::UDP_OFFSET + 2) == parameters.ports[index]
+                && underlay.has_ip(Self::DESTINATION_OFFSET, &parameters.ips[index])
+        };
+        (is_udp && (is_destination(0) || is_destination(1))).then_some(underlay)
+    }
+
+    #[inline(always)]
+    pub fn get_context(&self) -> &XdpContext {
+        self.context
+    }
+
+    #[inline(always)]
+    pub fn get_ip_length(&self) -> u16 {
+        (self.get_frame_length() - ETHERNET_HEADER_LENGTH) as u16
+    }
+
+    #[inline(always)]
+    pub fn has_source(&self, address: &UnderlayAddress) -> bool {
+        self.read_u16(Self::UDP_OFFSET) == address.port
+            && self.has_ip(Self::SOURCE_OFFSET, &address.ip)
+    }
+
+    /// The whole UDP payload, if it has `min_length` bytes. The verifier refuses a program that
+    /// accesses more than those.
+    #[inline(always)]
+    pub fn get_payload(&mut self, min_length: usize) -> Option<&mut [u8]> {
+        let length = self.get_frame_length().wrapping_sub(Self::PAYLOAD_OFFSET);
+        // The first comparison is for the verifier, and the second for the compiler.
+        if self.start + Self::PAYLOAD_OFFSET + min_length > self.end || length < min_length {
+            return None;
+        }
+        let pointer = (self.start + Self::PAYLOAD_OFFSET) as *mut u8;
+        // SAFETY: the range ends with the frame, which only this invocation accesses.
+        Some(unsafe { core::slice::from_raw_parts_mut(pointer, length) })
+    }
+
+    /// Writes the headers that a worker's socket would, for a payload with `payload_sum`.
+    #[inline(always)]
+    pub fn write_headers(
+        &mut self,
+        hop: &NextHop,
+        destination: &UnderlayAddress,
+        payload_sum: u64,
+    ) {
+        let (parameters, ip_length) = (get_parameters(), self.get_ip_length());
+        let udp_length = self.get_udp_length();
+        // SAFETY: `parse` checked the length, and `self` is borrowed exclusively.
+        let headers =
+            unsafe { core::slice::from_raw_parts_mut(self.start as *mut u8, Self::PAYLOAD_OFFSET) };
+        let output = &mut &mut *headers;
+        for word in hop.mac_addresses {
+            word.to_ne_bytes().write(output);
+        }
+        Self::ETHER_TYPE.write(output);
+        if IS_IPV4 {
+            (([0x45, 0], ip_length), (0u16, DONT_FRAGMENT)).write(output);
+            [HOP_LIMIT, PROTOCOL_UDP, 0, 0].write(output);
+        } else {
+            (([0x60, 0, 0, 0], udp_length), [PROTOCOL_UDP, HOP_LIMIT]).write(output);
+        }
+        for index in 0..Self::IP_WORD_COUNT {
+            parameters.ips[0].0[index].to_ne_bytes().write(output);
+        }
+        for index in 0..Self::IP_WORD_COUNT {
+            destination.ip.0[index].to_ne_bytes().write(output);
+        }
+        ((parameters.ports[0], destination.port), (udp_length, 0u16)).write(output);
+
+        if IS_IPV4 {
+            let ip_header = &mut headers[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
+            finish_checksum(sum_bytes(ip_header)).write(&mut &mut ip_header[10..]);
+        }
+        let [high, low] = udp_length.to_be_bytes();
+        let header_sum =
+            sum_bytes(&headers[Self::SOURCE_OFFSET..]) + sum_bytes(&[0, PROTOCOL_UDP, high, low]);
+        // A zero field means that there is no checksum (RFC 768).
+        let checksum = match u16::from_ne_bytes(finish_checksum(header_sum + payload_sum)) {
+            0 => u16::MAX,
+            checksum => checksum,
+        };
+        (checksum.to_ne_bytes()).write(&mut &mut headers[Self::UDP_OFFSET + 6..]);
+    }
+
+    #[inline(always)]
+    fn get_frame_length(&self) -> usize {
+        self.end.wrapping_sub(self.start)
+    }
+
+    #[inline(always)]
+    fn get_udp_length(&self) -> u16 {
+        (self.get_frame_length() - Self::UDP_OFFSET) as u16
+    }
+
+    #[inline(always)]
+    fn get_headers(&self) -> &[u8] {
+        // SAFETY: `parse` checked the length.
+        unsafe { core::slice::from_raw_parts(self.start as *const u8, Self::PAYLOAD_OFFSET) }
+    }
+
+    #[inline(always)]
+    fn read_u16(&self, offset: usize) -> u16 {
+        let headers = self.get_headers();
+        u16::from_be_bytes([headers[offset], headers[offset + 1]])
+    }
+
+    #[inline(always)]
+    fn has_ip(&self, offset: usize, ip: &PackedIp<IPV6_WORD_COUNT>) -> bool {
+        let (words, _) = self.get_headers()[offset..].as_chunks();
+        (0..Self::IP_WORD_COUNT).all(|index| u32::from_ne_bytes(words[index]) == ip.0[index])
+    }
+}
+
+/// The checksum sum of a `datagram` of one packet, from its headers alone.
+///
+/// An incremental update cannot be used: on a virtual interface, the arriving checksum field may
+/// hold only the sender's partial sum for a device to finish.
+#[inline(always)]
+pub(super) fn sum_datagram(datagram: &[u8], is_inner_ipv4: bool) -> u64 {
+    let (headers, packet) = datagram.split_at(PACKET_OFFSET);
+    // With whole words, the compiler leaves no loop that the verifier cannot bound.
+    let headers: [u8; 8] = core::array::from_fn(|index| headers.get(index).copied().unwrap_or(0));
+    // The packet starts at an odd offset, which swaps the bytes of its sum (RFC 1071 section 2).
+    const { assert!(PACKET_OFFSET % 2 == 1) };
+    sum_bytes(&headers) + u64::from(sum_valid_packet(packet, is_inner_ipv4).swap_bytes())
+}
