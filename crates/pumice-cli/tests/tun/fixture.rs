@@ -73,10 +73,10 @@ impl Network {
         });
         let mut template = LocalCluster::create_template();
         template.listen = "10.9.3.2:0".parse().unwrap();
-        template.services.push(ServiceConfig {
-            name: LocalCluster::SERVICE_NAME.into(),
-            address: SERVICE_IPV6.parse().unwrap(),
-        });
+        template.services.push(ServiceConfig::new(
+            LocalCluster::SERVICE_NAME,
+            SERVICE_IPV6.parse().unwrap(),
+        ));
         template.routes.push(RouteConfig {
             prefix: OUTSIDE_SERVER_IP.to_owned().try_into().unwrap(),
             via: format!("{CLIENT_IP}:7500").parse().unwrap(),
