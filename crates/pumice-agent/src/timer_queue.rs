@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use pumice_wire::Instant;
 
 const TICK_MICROS: u64 = 1000;
+/// The most entries of one `handle_timeout`. The deadline stays due while more remain, so a late
+/// host reads the answers that would cancel them instead of resending for all of its flows.
+const TURN_BUDGET: usize = 512;
 
 /// The bucket in which a flow has its live entry. Its entries in other buckets are stale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,11 +51,20 @@ impl TimerQueue {
             })
     }
 
-    /// Removes the earliest bucket if it is due.
-    pub fn pop_due(&mut self, now: Instant) -> Option<(Timer, Vec<u32>)> {
-        let bucket = self.buckets.first_entry()?;
-        (*bucket.key() <= now.as_micros() / TICK_MICROS)
-            .then(|| (Timer(*bucket.key()), bucket.remove()))
+    /// Removes entries of the earliest bucket if it is due, and adds their number to `spent_count`,
+    /// which starts at 0 in each turn. Returns `None` once that reaches [`TURN_BUDGET`].
+    pub fn pop_due(&mut self, now: Instant, spent_count: &mut usize) -> Option<(Timer, Vec<u32>)> {
+        let mut bucket = self.buckets.first_entry()?;
+        let (tick, budget) = (*bucket.key(), TURN_BUDGET - *spent_count);
+        if tick > now.as_micros() / TICK_MICROS || budget == 0 {
+            return None;
+        }
+        let indexes = match bucket.get().len().saturating_sub(budget) {
+            0 => bucket.remove(),
+            remaining_count => bucket.get_mut().split_off(remaining_count),
+        };
+        *spent_count += indexes.len();
+        Some((Timer(tick), indexes))
     }
 
     /// The entries due before `limit`, stale ones included.

@@ -13,6 +13,11 @@ use crate::steering::{Candidates, get_lane};
 
 /// From this resend on, every second one may try a suspected or draining gateway.
 const UNRESTRICTED_RESEND_COUNT: u8 = 5;
+/// A flow probes every gateway at this resend, about 0.7 s into a silence, and at every
+/// [`SWEEP_PERIOD`]th after it. Each sweep costs every gateway a datagram each way, so earlier or
+/// more frequent ones keep an overloaded cluster overloaded: see `journal/bugs/storm-collapse.md`.
+const FIRST_SWEEP_RESEND_COUNT: u8 = 2;
+const SWEEP_PERIOD: u8 = 4;
 /// After this many resends, `Unreachable` no longer hastens the next one.
 const MAX_HASTENED_RESEND_COUNT: u8 = 8;
 /// The flows of a dead gateway move in batches of this size, one a millisecond.
@@ -164,8 +169,8 @@ impl Agent {
         }
     }
 
-    /// Handles a flow whose answer is overdue. Its first two resends include one move: a slow
-    /// recovery must not cause further misses.
+    /// Handles a flow whose answer is overdue. Its first two resends include at most one move, and
+    /// none while its gateway is heard: a slow recovery must not cause further misses.
     pub(super) fn handle_silence(&mut self, now: Instant, index: u32) {
         if self.config.anycast.is_some() {
             return self.resend_segment(now, index);
@@ -184,16 +189,26 @@ impl Agent {
         match resend_count {
             _ if !is_gateway_silent => {}
             0 if is_sole_flow => view.suspect_gateway(now, key),
-            0 => view.start_probing(now, key),
-            _ => view.sweep_gateways(&mut prober, round_trip),
+            0 | 1 if !is_sole_flow => view.start_probing(now, key),
+            _ if resend_count % SWEEP_PERIOD == FIRST_SWEEP_RESEND_COUNT => {
+                view.sweep_gateways(&mut prober, round_trip);
+            }
+            _ => {}
         }
         let should_move = match resend_count {
             0 => is_gateway_silent,
-            1 => !has_moved,
+            1 => is_gateway_silent && !has_moved,
             _ => true,
         };
+        let is_opening = matches!(self.flows[index].phase, Phase::Opening { .. });
+        let liveness = &mut self.flows[index].liveness;
         if should_move {
             self.move_flow(index);
+        } else if liveness.has_unacknowledged_content() && !is_opening {
+            // On an unchanged path TCP's own retransmission is enough. The likely cause of the
+            // silence is a queue, which further copies would lengthen.
+            liveness.handle_resend(now);
+            return self.schedule_flow(index);
         }
         self.resend_segment(now, index);
     }

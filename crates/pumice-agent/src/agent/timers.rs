@@ -56,7 +56,8 @@ impl Agent {
         if !self.is_silenced() {
             self.handle_cluster_timeouts(now);
         }
-        while let Some((entry, indexes)) = self.timers.pop_due(now) {
+        let mut spent_count = 0;
+        while let Some((entry, indexes)) = self.timers.pop_due(now, &mut spent_count) {
             for index in indexes {
                 if self
                     .flows

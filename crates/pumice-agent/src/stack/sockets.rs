@@ -298,7 +298,8 @@ impl Sockets {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        while let Some((entry, indexes)) = self.timers.pop_due(now) {
+        let mut spent_count = 0;
+        while let Some((entry, indexes)) = self.timers.pop_due(now, &mut spent_count) {
             for index in indexes {
                 if let Some(socket) = &mut self.sockets[index as usize]
                     && socket.timer.take_if_live(entry)
