@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 const LAST_PORT: u16 = 32_767;
 /// Fewer inbound flows than this do not justify another thread.
 const MIN_FLOWS_PER_DEVICE_SHARD: u64 = 10_000;
-/// A sweep exchange costs about 40 µs over all processes, so this takes a fifth of each core.
-const SWEEP_RATE_PER_CORE: u64 = 5000;
+/// A sweep exchange costs about 80 µs over all processes, so this takes a quarter of each core.
+const SWEEP_RATE_PER_CORE: u64 = 3000;
 
 /// One machine of a run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use crate::network::{find_packet_bytes, iter_frames};
 use crate::{Application, HostId, Link, Plan, Progress, StrayDetector, Tally};
 
 /// How long a backlog of input can defer the stack's timers.
-const MAX_TIMER_DEFERRAL: Duration = Duration::from_millis(100);
+const MAX_TIMER_DEFERRAL: Duration = Duration::from_millis(500);
 /// The bytes of the session option, which plain TCP does not send.
 const SESSION_OPTION_LENGTH: u64 = 16;
 /// The underlay's IPv4 and UDP headers.

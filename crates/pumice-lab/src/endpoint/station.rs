@@ -14,7 +14,7 @@ use super::{Process, send_update};
 use crate::message::Update;
 
 /// The most `recvmmsg` calls on one socket in one turn.
-const MAX_RECEIVE_COUNT: usize = 8;
+const MAX_RECEIVE_COUNT: usize = 32;
 /// How long a draining endpoint runs, beyond its link's delay, to send its resets and goodbyes.
 const LEAVE_TIME: Micros = 150_000;
 

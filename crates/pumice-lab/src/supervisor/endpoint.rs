@@ -145,6 +145,10 @@ impl EndpointSlot {
         command
             .stdin(Stdio::piped())
             .stdout(context.update_pipe.try_clone()?);
+        if life.is_none() {
+            // Large flow tables get transparent huge pages, which shortens every lookup.
+            command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+        }
         let name = get_process_name(&context.placement.groups[self.group].get_name(), generation);
         let file_name = get_stream_file_name(&name);
         let mut process = ChildProcess::spawn(&mut command, name, &context.spec.history_directory)?;

@@ -20,8 +20,8 @@ pub(super) struct Selection<'a> {
     burst: Option<(usize, &'a Burst)>,
     /// The next flow index to examine, until the scan is complete.
     scan_index: Option<usize>,
-    /// With `via`: the tokens of the matching flows, in random order. Those beyond this host's
-    /// share stand in for flows that end before their turn.
+    /// With `via`: the tokens of the matching flows. From `at` on, this host's share is at the
+    /// end, and the others stand in for flows that end before their turn.
     candidates: Vec<u64>,
     published_count: u64,
     /// With `via`, from `at` on: this host's share, and how much of it has started.
@@ -158,9 +158,7 @@ impl<'a> Application<'a> {
             Side::Acceptor => flow.path.receive,
         };
         if burst.via.contains(&gateway.into()) {
-            let last = selection.candidates.len();
             selection.candidates.push(self.get_token(index));
-            (selection.candidates).swap(last, self.random.random_range(0..=last));
         }
     }
 
@@ -175,7 +173,9 @@ impl<'a> Application<'a> {
                 let position = self.tally.get_position(event, self.get_tally_key());
                 position.get_share(selection.published_count, count)
             });
-            share.unwrap_or(selection.candidates.len() as u64)
+            let share = share.unwrap_or(selection.candidates.len() as u64);
+            move_share_to_end(&mut selection.candidates, share);
+            share
         });
         for _ in 0..TURN_BUDGET {
             if selection.started_count == share {
@@ -204,4 +204,21 @@ impl<'a> Application<'a> {
     fn get_tally_key(&self) -> u64 {
         self.plan.hash_with_seed(self.host)
     }
+}
+
+/// Moves `share` evenly spaced `candidates` to the end. They stay in table order, which is
+/// unrelated to any other party's and lets this host read its own tables sequentially.
+fn move_share_to_end(candidates: &mut Vec<u64>, share: u64) {
+    let candidate_count = candidates.len() as u64;
+    let mut remainder = 0;
+    let (selected, spares): (Vec<u64>, Vec<u64>) = candidates.iter().partition(|_| {
+        remainder += share;
+        let is_selected = remainder >= candidate_count;
+        remainder %= candidate_count;
+        is_selected
+    });
+    *candidates = spares
+        .into_iter()
+        .chain(selected.into_iter().rev())
+        .collect();
 }

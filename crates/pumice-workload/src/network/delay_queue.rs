@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use pumice_wire::{HEADER_LENGTH, Instant};
+use pumice_wire::{DatagramHeader, HEADER_LENGTH, Instant};
 
 /// 1 GiB is 10 ms of 800 Gbit/s, or 1 s of 8 Gbit/s. Past it, datagrams are dropped and counted.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
@@ -13,8 +13,8 @@ const MAX_SPARE_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     address: SocketAddr,
-    /// Entries with different ranks leave in the order of their ranks.
-    rank: u32,
+    /// Sixteen bits each: the rank and the gateway, and once sorted the header and the length.
+    order: u64,
     start: u32,
     length: u16,
     is_bundled: bool,
@@ -36,13 +36,21 @@ impl Bucket {
         })
     }
 
-    /// Makes the datagrams that segmentation offload can merge adjacent.
-    pub fn sort_for_offload(&mut self) {
-        self.entries.sort_unstable_by_key(|entry| {
-            let header = self.bytes[entry.start as usize..].first_chunk::<HEADER_LENGTH>();
-            let header = header.map_or(0, |&header| u32::from_ne_bytes(header));
-            (entry.rank, entry.address, header, !entry.length)
-        });
+    /// Makes the datagrams that segmentation offload can merge adjacent, and their headers equal:
+    /// each lane is reduced modulo `worker_count`, as the gateway would reduce it.
+    pub fn sort_for_offload(&mut self, worker_count: u8) {
+        for entry in &mut self.entries {
+            let bytes = self.bytes[entry.start as usize..].first_chunk_mut::<HEADER_LENGTH>();
+            if let Some(bytes) = bytes
+                && let Ok(mut header) = DatagramHeader::from_bytes(*bytes)
+            {
+                header.lane %= worker_count;
+                *bytes = header.to_bytes();
+                let lane_and_flags = u16::from_be_bytes([header.lane, header.flags.bits()]);
+                entry.order |= u64::from(lane_and_flags) << 16 | u64::from(!entry.length);
+            }
+        }
+        self.entries.sort_unstable_by_key(|entry| entry.order);
     }
 }
 
@@ -57,13 +65,14 @@ pub(super) struct DelayQueue {
 }
 
 impl DelayQueue {
+    /// Datagrams of one bucket that have different ranks leave in the order of their ranks.
     pub fn push_datagram(
         &mut self,
         due: Instant,
         address: SocketAddr,
         bytes: &[u8],
         is_bundled: bool,
-        rank: u32,
+        (rank, gateway): (u16, u16),
     ) {
         if self.queued_bytes + bytes.len() > MAX_QUEUED_BYTES {
             self.overflow_count += 1;
@@ -74,7 +83,7 @@ impl DelayQueue {
             (self.buckets.entry(due)).or_insert_with(|| self.spares.pop().unwrap_or_default());
         bucket.entries.push(Entry {
             address,
-            rank,
+            order: u64::from(rank) << 48 | u64::from(gateway) << 32,
             start: bucket.bytes.len() as u32,
             length: bytes.len() as u16,
             is_bundled,

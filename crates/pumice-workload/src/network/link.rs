@@ -19,6 +19,8 @@ const REORDER_DELAY: Micros = 10_000;
 /// Delays are rounded up to a tick of a twentieth of the mean delay, within this range, so that
 /// one wake-up and one system call serve many datagrams.
 const TICK_RANGE: Range<Micros> = 50..500;
+/// One call of [`Link::deliver_due`] starts no further tick once it has passed on this many.
+const DELIVERY_BUDGET: usize = 1024;
 /// The entries of [`Link::ranks`]. Devices that share one only merge into fewer offloaded runs.
 const RANK_TABLE_LENGTH: usize = 4096;
 
@@ -36,7 +38,7 @@ pub struct Link<'a> {
     host_hash: u64,
     /// For a hash of each device: the last due time of its datagrams, and how many share it. This
     /// keeps each device's datagrams in order when a bucket is sorted. Empty for other hosts.
-    ranks: Vec<(Instant, u32)>,
+    ranks: Vec<(Instant, u16)>,
     outbound: DelayQueue,
     inbound: DelayQueue,
 }
@@ -102,7 +104,14 @@ impl<'a> Link<'a> {
             let due = self.draw_due_time(now);
             let rank = match self.ranks.get_mut(token as usize % RANK_TABLE_LENGTH) {
                 Some(entry) => {
-                    *entry = (due, if entry.0 == due { entry.1 + 1 } else { 0 });
+                    *entry = (
+                        due,
+                        if entry.0 == due {
+                            entry.1.saturating_add(1)
+                        } else {
+                            0
+                        },
+                    );
                     entry.1
                 }
                 None => 0,
@@ -112,7 +121,7 @@ impl<'a> Link<'a> {
                 destination,
                 transmit.bytes,
                 transmit.is_bundled,
-                rank,
+                (rank, gateway),
             );
         }
         Some(gateway)
@@ -139,23 +148,29 @@ impl<'a> Link<'a> {
         for _ in 0..copy_count {
             match self.draw_due_time(now) {
                 due if due == now && !is_immediate => is_immediate = true,
-                due => self.inbound.push_datagram(due, source, bytes, false, 0),
+                due => self
+                    .inbound
+                    .push_datagram(due, source, bytes, false, (0, 0)),
             }
         }
         is_immediate
     }
 
-    /// Passes the earliest batch of received datagrams, if it is due, to `deliver`.
+    /// Passes a bounded number of the received datagrams that are due to `deliver`.
     pub fn deliver_due(&mut self, now: Instant, mut deliver: impl FnMut(SocketAddr, &[u8])) {
-        if let Some(bucket) = self.inbound.pop_due_bucket(now) {
+        let mut delivered_count = 0;
+        while delivered_count < DELIVERY_BUDGET
+            && let Some(bucket) = self.inbound.pop_due_bucket(now)
+        {
             for (source, bytes, _) in bucket.iter_datagrams() {
+                delivered_count += 1;
                 deliver(source, bytes);
             }
             self.inbound.recycle_bucket(bucket);
         }
     }
 
-    /// Whether [`deliver_due`](Self::deliver_due) has a batch at `now`.
+    /// Whether [`deliver_due`](Self::deliver_due) has work at `now`.
     pub fn has_due_input(&self, now: Instant) -> bool {
         self.inbound.get_deadline().is_some_and(|due| due <= now)
     }
@@ -168,7 +183,7 @@ impl<'a> Link<'a> {
     ) {
         while let Some(mut bucket) = self.outbound.pop_due_bucket(now) {
             if !self.ranks.is_empty() {
-                bucket.sort_for_offload();
+                bucket.sort_for_offload(self.plan.schedule.scenario().cluster.workers as u8);
             }
             let datagrams = bucket.iter_datagrams();
             send(
