@@ -18,6 +18,9 @@ const UNRESTRICTED_RESEND_COUNT: u8 = 5;
 /// more frequent ones keep an overloaded cluster overloaded: see `journal/bugs/storm-collapse.md`.
 const FIRST_SWEEP_RESEND_COUNT: u8 = 2;
 const SWEEP_PERIOD: u8 = 4;
+/// From this many gateways on, a flow also sweeps at its second resend. One failure's storm is
+/// then spread over so many survivors that silence after a move means a second failure.
+const LARGE_CLUSTER_SIZE: usize = 16;
 /// After this many resends, `Unreachable` no longer hastens the next one.
 const MAX_HASTENED_RESEND_COUNT: u8 = 8;
 /// The flows of a dead gateway move in batches of this size, one a millisecond.
@@ -189,6 +192,9 @@ impl Agent {
         match resend_count {
             _ if !is_gateway_silent => {}
             0 if is_sole_flow => view.suspect_gateway(now, key),
+            1 if view.get_list().len() >= LARGE_CLUSTER_SIZE => {
+                view.sweep_gateways(&mut prober, round_trip);
+            }
             0 | 1 if !is_sole_flow => view.start_probing(now, key),
             _ if resend_count % SWEEP_PERIOD == FIRST_SWEEP_RESEND_COUNT => {
                 view.sweep_gateways(&mut prober, round_trip);
