@@ -11,7 +11,7 @@ use pumice_workload::{Host, HostId};
 use super::addresses::get_socket_address;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
-use crate::{Datagram, Process, ProcessId, Program};
+use crate::{Datagram, Gateway, Process, ProcessId, Program};
 
 const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
 
@@ -62,15 +62,17 @@ impl Run<'_> {
 
     /// A host reports only the announced gateways, but one that is still starting forwards too.
     pub fn poll_registration(&mut self, id: ProcessId, event: usize) {
-        let gateway_count = self.iter_gateways().count().max(1);
-        let is_pending = (self.cluster.get_endpoint(id)).is_some_and(|endpoint| {
-            endpoint
-                .host
-                .get_stack()
-                .get_status()
-                .accepted_gateway_count
-                < gateway_count
-        });
+        let is_pending =
+            self.cluster
+                .get_endpoint(id)
+                .is_some_and(|LoadEndpoint { host, address }| {
+                    let has_accepted = |(.., gateway): (_, _, &Gateway)| {
+                        let link = (gateway.get_addresses()[0].ip(), *address);
+                        self.cluster.network.acceptances.get(&link)
+                            == Some(&host.get_stack().get_incarnation())
+                    };
+                    self.iter_gateways().next().is_none() || !self.iter_gateways().all(has_accepted)
+                });
         let (now, fault) = (
             self.cluster.now(),
             self.faults.get_mut(&event).expect("the event is logged"),

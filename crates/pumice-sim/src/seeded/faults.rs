@@ -4,9 +4,12 @@
 //! each, where one with all of them would break most flows early.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::ops::Range;
 
-use pumice_check::{Action, DamageMode, Event, Initiator, Micros, Role, SECOND, Sides, Target};
+use pumice_check::{
+    Action, DamageMode, Event, Initiator, Micros, NEVER, Role, SECOND, Sides, Steering, Target,
+};
 
 use super::addresses::get_host_address;
 use super::network::{Disturbance, Effect, Scope};
@@ -35,6 +38,9 @@ const ENDPOINT_EPISODES: [Episode; 9] = [
     (Action::Move, None),
     (Action::Replace, None),
 ];
+
+/// Whether a partition cuts the traffic from the gateways, and whether it cuts that to them.
+const DIRECTIONS: [[bool; 2]; 3] = [[true, true], [true, false], [false, true]];
 
 struct FaultGenerator<'a> {
     script: &'a mut Script,
@@ -67,6 +73,7 @@ pub fn add_faults(script: &mut Script, generator: &mut Generator, windows: &[Ran
         faults.window = window.clone();
         faults.fill_window();
     }
+    faults.repeat(0.15, 1, FaultGenerator::add_lasting_partition);
 }
 
 impl FaultGenerator<'_> {
@@ -268,35 +275,62 @@ impl FaultGenerator<'_> {
     /// Cuts one or both directions between some gateways and some other hosts.
     fn add_partition(&mut self) {
         let gateways = self.list_targets(&[Role::Gateway]);
-        let mut others =
-            self.list_targets(&[Role::Gateway, Role::Backend, Role::Client, Role::Server]);
-        others.push(Target::new(Role::Device, 0));
-        let [sources, destinations] = [(gateways, 2), (others, 4)].map(|(targets, max_count)| {
-            let count = self.generator.draw_count(1..=max_count);
-            let is_ipv6 = self.script.tuning.is_underlay_ipv6;
-            (0..count)
-                .map(|_| get_host_address(self.generator.draw_item(&targets), is_ipv6))
-                .collect::<Vec<_>>()
-        });
-        let span = self.draw_span();
-        let links = [
-            (sources.clone(), destinations.clone()),
-            (destinations, sources),
+        let hosts = [
+            self.draw_hosts(&gateways, 2),
+            self.draw_hosts(&self.list_hosts(), 4),
         ];
-        let directions = self
-            .generator
-            .draw_item(&[[true, true], [true, false], [false, true]]);
+        let span = self.draw_span();
+        let directions = self.generator.draw_item(&DIRECTIONS);
+        self.push_partition(span, hosts, directions);
+    }
+
+    /// Cuts one gateway off from some hosts until the sweep is over, if another gateway remains.
+    fn add_lasting_partition(&mut self) {
+        let mut gateways = self.list_targets(&[Role::Gateway]);
+        gateways.retain(|gateway| self.idle_from[gateway].is_some());
+        if gateways.len() < 2 {
+            return;
+        }
+        // Routers do not react, so only a relay around a lapsed lease leaves a path under ECMP.
+        let (others, directions) = match self.script.scenario.cluster.steering {
+            Steering::Endpoint => (self.list_hosts(), self.generator.draw_item(&DIRECTIONS)),
+            _ => (
+                self.list_targets(&[Role::Backend, Role::Client]),
+                [true, false],
+            ),
+        };
+        let (gateway, span) = (self.generator.draw_item(&gateways), self.draw_time()..NEVER);
+        let hosts = [self.draw_hosts(&[gateway], 1), self.draw_hosts(&others, 4)];
+        self.push_partition(span, hosts, directions);
+    }
+
+    fn list_hosts(&self) -> Vec<Target> {
+        (self.idle_from.keys().copied())
+            .chain([Target::new(Role::Device, 0)])
+            .collect()
+    }
+
+    fn draw_hosts(&mut self, targets: &[Target], max_count: u32) -> Vec<IpAddr> {
+        let is_ipv6 = self.script.tuning.is_underlay_ipv6;
+        (0..self.generator.draw_count(1..=max_count))
+            .map(|_| get_host_address(self.generator.draw_item(targets), is_ipv6))
+            .collect()
+    }
+
+    fn push_partition(
+        &mut self,
+        span: Range<Micros>,
+        [first, second]: [Vec<IpAddr>; 2],
+        directions: [bool; 2],
+    ) {
+        let links = [(first.clone(), second.clone()), (second, first)];
         for ((sources, destinations), _) in links.into_iter().zip(directions).filter(|link| link.1)
         {
-            self.script.disturbances.push(Disturbance {
-                span: span.clone(),
-                scope: Scope::Links {
-                    sources,
-                    destinations,
-                },
-                effect: Effect::Drop,
-                probability: 1.0,
-            });
+            (self.script.disturbances).push(Disturbance::cut_links(
+                span.clone(),
+                sources,
+                destinations,
+            ));
         }
     }
 

@@ -1,11 +1,12 @@
 //! The network of a seeded run, which also records the evidence that exempts a flow from P4.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 use hashbrown::HashMap;
 use pumice_check::{DropRecord, Micros};
-use pumice_wire::Frame;
+use pumice_wire::codec::Field;
+use pumice_wire::{Frame, HeartbeatAck, Incarnation, Verdict};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -48,6 +49,18 @@ pub struct Disturbance {
 }
 
 impl Disturbance {
+    pub fn cut_links(span: Range<Micros>, sources: Vec<IpAddr>, destinations: Vec<IpAddr>) -> Self {
+        Self {
+            span,
+            scope: Scope::Links {
+                sources,
+                destinations,
+            },
+            effect: Effect::Drop,
+            probability: 1.0,
+        }
+    }
+
     fn applies_to(&self, now: Micros, datagram: &Datagram) -> bool {
         self.span.contains(&now)
             && match &self.scope {
@@ -84,6 +97,8 @@ pub struct FaultyNetwork {
     control_faults: HashMap<IpAddr, Micros>,
     /// The datagrams with flow traffic that arrived where no process was bound, with the time.
     pub unbound: Vec<(Micros, Datagram)>,
+    /// For each gateway host and endpoint address, the incarnation that it last accepted.
+    pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
     /// A hash of every datagram sent, and of its time.
     pub digest: crc32fast::Hasher,
     pub datagram_count: u64,
@@ -104,6 +119,7 @@ impl FaultyNetwork {
             drops: Vec::new(),
             control_faults: HashMap::new(),
             unbound: Vec::new(),
+            acceptances: HashMap::new(),
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -130,6 +146,17 @@ impl FaultyNetwork {
             let session = session.0;
             self.drops
                 .extend([span.start, span.end].map(|at| DropRecord { session, at }));
+        }
+    }
+
+    fn record_acceptance(&mut self, datagram: &Datagram) {
+        if let Ok(parsed) = pumice_wire::Datagram::parse(&datagram.bytes)
+            && let Some(Ok(Frame::HeartbeatAck { mut body })) = parsed.iter_frames().next()
+            && HeartbeatAck::read(&mut body).is_ok_and(|ack| ack.verdict == Verdict::Accepted)
+            && let Some(trailer) = parsed.trailer
+        {
+            let link = (datagram.source.ip(), datagram.destination);
+            self.acceptances.insert(link, trailer.incarnation);
         }
     }
 
@@ -167,6 +194,9 @@ impl Network for FaultyNetwork {
         self.digest.update(&now.to_be_bytes());
         self.digest.update(&datagram.bytes);
         self.record_unreachable_holders(now, &datagram);
+        if is_control_address(datagram.source) {
+            self.record_acceptance(&datagram);
+        }
         let mut extra_delay = 0;
         for index in 0..self.disturbances.len() {
             let disturbance = &self.disturbances[index];

@@ -12,7 +12,7 @@ use pumice_workload::{GatewayAddresses, HostId, MemoryTally, Plan, PlanOptions};
 
 use super::addresses::{CONTROL_PORT, DATA_PORT, get_host_address, get_socket_address};
 use super::endpoints::LoadEndpoint;
-use super::network::{Disturbance, Effect, FaultyNetwork, Scope};
+use super::network::{Disturbance, FaultyNetwork};
 use super::script::{Generator, Script, Step};
 use crate::{Cluster, ProcessId};
 
@@ -137,15 +137,7 @@ fn list_gateway_isolations(plan: &Plan) -> Vec<Disturbance> {
             for (sources, destinations) in
                 [(vec![host], hosts.clone()), (hosts.clone(), vec![host])]
             {
-                disturbances.push(Disturbance {
-                    span: span.clone(),
-                    scope: Scope::Links {
-                        sources,
-                        destinations,
-                    },
-                    effect: Effect::Drop,
-                    probability: 1.0,
-                });
+                disturbances.push(Disturbance::cut_links(span.clone(), sources, destinations));
             }
         }
     }

@@ -22,14 +22,16 @@ impl Run<'_> {
             self.finish_host(id, Outcome::Open);
         }
         let mut result = self.judge_history();
+        self.cluster.network.disturbances.clear();
 
-        // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts.
+        // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts, and
+        // a last gateway that has lost most of its endpoints is not ready for ten leases.
         let scenario = &self.script.scenario;
         let limit = self.cluster.now()
             + self.script.get_max_delay()
             + 2 * to_micros(scenario.get_user_timeout())
             + 2 * scenario.cluster.cache_idle_timeout.map_or(0, to_micros)
-            + 5 * SECOND;
+            + 12 * self.history.log.lease;
         self.poll_until(limit, |run| {
             run.list_leaks().is_empty() && run.list_divergences().is_empty()
         });
