@@ -140,6 +140,7 @@ impl RecoveryTable {
             packets: PacketQueue::default(),
             phase: Phase::New,
             phase_started_at: now,
+            blocked_at: Instant::MAX,
             query_count: 0,
             deadline: Instant::MAX,
             serial,
@@ -227,6 +228,9 @@ impl RecoveryTable {
             }
             Phase::Queued(holder_id) => windows.entry(holder_id).or_default().queue.push_back(id),
             _ => {}
+        }
+        if phase == Phase::Blocked {
+            recovery.blocked_at = recovery.blocked_at.min(now);
         }
         recovery.phase = phase;
         recovery.phase_started_at = now;

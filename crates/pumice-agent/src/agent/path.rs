@@ -116,7 +116,8 @@ impl Agent {
         let is_listed = view.get_list().find(arrival.key).is_some();
         let duplicate_count = flow.liveness.duplicate_count;
         // Repeated duplicates show that answers through their gateway are lost, so every second
-        // answer tries another one.
+        // answer avoids the previous answer's. The sender may alternate too, so avoiding the one
+        // that delivered the duplicate could pick the same gateway every time.
         let is_alternating = duplicate_count >= 2 && duplicate_count.is_multiple_of(2);
         // Two ends that both followed each segment would swap gateways forever.
         let is_invited =
@@ -139,7 +140,7 @@ impl Agent {
                 } else {
                     Candidates::All
                 };
-                view.select_other(flow.flow_key, arrival.key, rank, candidates)
+                view.select_other(flow.flow_key, flow.gateway, rank, candidates)
             } else {
                 arrival.key
             };

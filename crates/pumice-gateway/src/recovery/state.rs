@@ -104,6 +104,8 @@ pub(crate) struct Recovery {
     pub packets: PacketQueue,
     pub phase: Phase,
     pub phase_started_at: Instant,
+    /// When it was first blocked. An eviction may send it back to its holder in between.
+    pub blocked_at: Instant,
     /// The queries sent in this phase.
     pub query_count: u8,
     /// When the timer fires.

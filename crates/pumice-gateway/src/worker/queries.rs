@@ -136,7 +136,7 @@ impl<'a> Turn<'a> {
             return self.give_up(id, event);
         }
         match recoveries.set_phase(self.now, id, Phase::Blocked) {
-            Some(recovery) if self.now - recovery.phase_started_at < BLOCKED_TIMEOUT => {
+            Some(recovery) if self.now - recovery.blocked_at < BLOCKED_TIMEOUT => {
                 recoveries.set_timer(id, self.now + POLL_INTERVAL);
             }
             _ => self.give_up(id, event),
