@@ -1,0 +1,63 @@
+//! Fuzz targets. Each takes any bytes, and panics only if the product has a bug.
+//!
+//! `fuzz/run` drives them with libFuzzer, and this crate's tests with seeded random input.
+
+mod cluster;
+mod files;
+mod tampering;
+mod tcp;
+mod wire;
+
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// A function under test and its first inputs.
+#[derive(Clone, Copy)]
+pub struct Target {
+    /// The name on the command line of `fuzz/run`.
+    pub name: &'static str,
+    /// Runs one input.
+    pub run_input: fn(&[u8]),
+    /// Inputs that reach deep into the code, for a fuzzer to mutate.
+    pub create_corpus: fn() -> Vec<Vec<u8>>,
+}
+
+macro_rules! targets {
+    ($($name:literal: $run_input:expr, $create_corpus:expr;)*) => {
+        /// Every target.
+        pub const TARGETS: &[Target] = &[
+            $(Target { name: $name, run_input: $run_input, create_corpus: $create_corpus },)*
+        ];
+    };
+}
+
+targets! {
+    "wire": wire::parse_datagram, cluster::record_traffic;
+    "gossip": wire::parse_gossip, wire::create_gossip_corpus;
+    "history": files::parse_history, files::create_history_corpus;
+    "config": files::parse_config, files::create_config_corpus;
+    "tcp": tcp::run_connection_pair, create_random_corpus;
+    "record": cluster::run_with_edited_records, create_random_corpus;
+    "gateway": cluster::run_against_gateways, create_random_corpus;
+    "agent": cluster::run_against_endpoints, create_random_corpus;
+    "outsider": cluster::run_as_outsider, create_random_corpus;
+}
+
+/// The target named `name`.
+pub fn find_target(name: &str) -> Option<&'static Target> {
+    TARGETS.iter().find(|target| target.name == name)
+}
+
+/// For the targets that decode their input as a list of steps.
+fn create_random_corpus() -> Vec<Vec<u8>> {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut corpus = vec![vec![0; 1024]; 64];
+    corpus.iter_mut().for_each(|input| random.fill_bytes(input));
+    corpus
+}
+
+/// Decodes values until `input` is used up.
+fn decode_steps<'a, T: arbitrary::Arbitrary<'a>>(input: &'a [u8]) -> impl Iterator<Item = T> {
+    let mut input = arbitrary::Unstructured::new(input);
+    std::iter::from_fn(move || (!input.is_empty()).then(|| input.arbitrary().ok())?)
+}
