@@ -1,7 +1,7 @@
 //! `pumice explain`.
 
 use std::io::{self, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::process::ExitCode;
 
 use pumice_node::admin::{ExplainQuery, Outcome};
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// The opener's identifier, if it is an inside endpoint
     #[arg(long, value_name = "ID")]
     endpoint: Option<u32>,
+    /// An outside opener's underlay address, which source affinity uses [default: that of --from]
+    #[arg(long, value_name = "IP", conflicts_with = "endpoint")]
+    underlay: Option<IpAddr>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -38,6 +41,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         source: arguments.from,
         destination: arguments.to,
         endpoint: arguments.endpoint,
+        underlay: arguments.underlay,
     };
     let explanation = arguments.admin.create_client()?.fetch_explanation(&query)?;
     let (verdict, exit_code) = match &explanation.outcome {

@@ -3,6 +3,7 @@
 mod download;
 mod fixture;
 mod library;
+mod operations;
 mod proxy;
 mod serve;
 mod up;

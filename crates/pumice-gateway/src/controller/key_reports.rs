@@ -113,6 +113,8 @@ impl Controller {
         if self.peers.is_member(report.data_address) {
             let expires_at = now + self.get_lease_duration();
             (self.key_reports.received).insert(report.data_address, (expires_at, report));
+            self.check_sealing_key();
+            self.update_state(now);
         }
         Ok(())
     }

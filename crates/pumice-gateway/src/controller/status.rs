@@ -97,9 +97,12 @@ impl Controller {
 
     /// The directory, in identifier order.
     pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
-        self.registry
-            .entries
-            .values()
-            .map(move |entry| entry.get_status(now))
+        self.registry.entries.values().map(move |entry| {
+            let mut status = entry.get_status(now);
+            if (self.policy.settings.drained_endpoints).contains(&status.endpoint_id) {
+                status.offers.clear();
+            }
+            status
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! What a worker tells the operator. Each call takes a bounded time.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use pumice_wire::{EndpointId, InnerAddress, Instant, RefuseReason, Tuple};
 
@@ -21,18 +21,20 @@ pub enum Prediction {
 
 impl Worker {
     /// What this worker would now do with a first SYN that has `tuple`, from `opener_id`.
+    /// Only source affinity uses `underlay_ip`, an outside opener's underlay IP address.
     pub fn predict_placement(
         &mut self,
         now: Instant,
         tuple: Tuple,
         opener_id: EndpointId,
+        underlay_ip: IpAddr,
     ) -> Prediction {
         let turn = self.start_turn(now);
         let endpoint = turn.snapshot.directory.get(opener_id);
         let opener = match endpoint {
             Some(endpoint) => endpoint.get_locator(),
             None if opener_id.is_inside() => return Prediction::Redirected,
-            None => Locator::Outside(SocketAddr::from(tuple.source)),
+            None => Locator::Outside(SocketAddr::new(underlay_ip, 0)),
         };
         match (turn.check_admission(endpoint, tuple, opener_id))
             .and_then(|()| turn.place_flow(tuple, opener, 0, None))

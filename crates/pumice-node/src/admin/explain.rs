@@ -1,6 +1,6 @@
 //! `/explain`: where a connection would go, and why. The worker's own placement code decides.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Json;
@@ -28,6 +28,8 @@ pub struct ExplainQuery {
     pub destination: SocketAddr,
     /// The opener's identifier, if it is an inside endpoint.
     pub endpoint: Option<u32>,
+    /// The underlay IP address of an outside opener. The default is that of `source`.
+    pub underlay: Option<IpAddr>,
 }
 
 /// The body of `/explain`.
@@ -80,11 +82,12 @@ pub(super) async fn get_explanation(
         return Err(ApiError::new(StatusCode::BAD_REQUEST, message));
     }
     let opener_id = EndpointId(query.endpoint.unwrap_or(0));
+    let underlay_ip = query.underlay.unwrap_or(query.source.ip());
     let prediction = node.workers[0]
         .call(move |state| {
             state
                 .worker
-                .predict_placement(read_clock(), tuple, opener_id)
+                .predict_placement(read_clock(), tuple, opener_id, underlay_ip)
         })
         .await?;
     let (cluster, config) = (collect_cluster(&node).await?, node.get_config());

@@ -9,6 +9,7 @@ use pumice_wire::GatewayInfo;
 pub(crate) struct EventLogger {
     /// As last logged, this gateway included.
     gateways: Vec<GatewayInfo>,
+    is_sealing_key_retired: bool,
 }
 
 impl EventLogger {
@@ -16,14 +17,18 @@ impl EventLogger {
         while let Some(event) = controller.poll_directory_event() {
             log_directory_event(event);
         }
-        let gateways = controller.get_gateways();
-        if self.gateways == gateways {
-            return;
-        }
-        if controller.is_sealing_key_retired() {
+        let was_retired = std::mem::replace(
+            &mut self.is_sealing_key_retired,
+            controller.is_sealing_key_retired(),
+        );
+        if self.is_sealing_key_retired && !was_retired {
             tracing::error!(
                 "most gateways have retired this one's sealing key; copy the current key file here and reload"
             );
+        }
+        let gateways = controller.get_gateways();
+        if self.gateways == gateways {
+            return;
         }
         let own_address = controller.get_info().data_address;
         let gateway_count = gateways.len();

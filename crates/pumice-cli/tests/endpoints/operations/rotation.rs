@@ -1,0 +1,149 @@
+//! Key rotation with `pumice key`. The gateways share one key file, so a reload distributes it.
+
+use std::fs;
+use std::path::PathBuf;
+
+use pumice_gateway::{ClusterKeyReports, ClusterKeys};
+use pumice_io::Signal;
+use pumice_node::admin::AdminClient;
+use pumice_node::keys::load_keys;
+use pumice_testbed::{TIMEOUT, wait_until};
+use pumice_wire::{GatewayState, KeyId};
+use tokio::net::TcpListener;
+
+use super::load::echo_bytes;
+use super::{Site, start_site};
+
+fn get_key_path(site: &Site) -> PathBuf {
+    (site.fixture.cluster.get_config_path(0)).with_file_name("keys.toml")
+}
+
+fn read_keys(site: &Site) -> ClusterKeys {
+    load_keys(&get_key_path(site)).unwrap()
+}
+
+/// Repeats `pumice key ARGUMENTS`, which must fail and leave the file, until it names each cause.
+#[track_caller]
+fn wait_for_refusal(site: &Site, arguments: &str, causes: &[&str]) {
+    let keys = read_keys(site);
+    wait_until(causes[0], || {
+        let output = site.run_command(0, &format!("key {arguments} --wait 0s"), 1);
+        causes.iter().all(|cause| output.contains(cause))
+    });
+    assert_eq!(read_keys(site), keys);
+}
+
+fn add_and_activate_key(site: &Site) {
+    for arguments in ["key add", "key activate --wait 80s --gateway-count 3"] {
+        site.run_command(0, arguments, 0);
+        site.reload_gateways();
+    }
+}
+
+#[test]
+fn each_phase_waits_for_every_gateway_and_no_flow_breaks() {
+    let mut site = start_site(2, |_| {});
+    let load = site.start_load();
+    site.run_command(0, "key add", 0);
+    site.run_command(0, "key add", 0);
+    site.run_command(0, "reload", 0);
+    wait_for_refusal(&site, "activate", &["does not have key 2"]);
+    site.replace_last_gateway();
+    site.reload_gateways();
+    wait_for_refusal(&site, "activate --gateway-count 5", &["expected 5 gate"]);
+    site.run_command(0, "key activate --wait 80s --gateway-count 3", 0);
+
+    site.run_command(0, "reload", 0);
+    let retire = "retire --endpoint-count 2";
+    wait_for_refusal(&site, retire, &["still seals with key 1"]);
+    site.replace_last_gateway();
+    site.reload_gateways();
+    wait_for_refusal(&site, "retire", &["no gateway has run long enough"]);
+    site.run_command(0, &format!("key {retire} --wait 80s"), 0);
+    site.reload_gateways();
+    assert!(read_keys(&site).sealing_keys.keys().eq([&KeyId(2)]));
+    let output = site.run_command(0, "key status", 0);
+    assert!(
+        output.contains("keys 2; seals with 2; 0 backups"),
+        "{output}"
+    );
+    site.finish_load(load);
+}
+
+#[test]
+fn idle_flows_of_a_paused_backend_block_retirement_also_at_cold_gateways() {
+    let mut site = Site::start(|_| {});
+    let server = site.run(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let mut backend = site.fixture.spawn_serve(server.local_addr().unwrap(), "");
+    site.runtime.spawn(async move {
+        while let Ok((socket, _)) = server.accept().await {
+            tokio::spawn(echo_bytes(socket, 1));
+        }
+    });
+    wait_until("every gateway to know the backend", || {
+        (0..3).all(|index| site.run_command(index, "status", 0).contains("web=1"))
+    });
+    let mut flows = site.open_flows(20);
+    let admin = site.fixture.cluster.gateways()[0].config.admin.clone();
+    let client = AdminClient::new(admin.unwrap(), TIMEOUT);
+    wait_until("a heartbeat that counts the flows", || {
+        let cluster: pumice_node::admin::ClusterStatus = client.fetch_json("/cluster").unwrap();
+        cluster.endpoints[0].flow_count == 20
+    });
+    backend.send_signal(Signal::STOP);
+    add_and_activate_key(&site);
+    let retire = "retire --endpoint-count 1";
+    let causes = ["20 backups are", "neither reported nor departed: 1"];
+    wait_for_refusal(&site, retire, &causes);
+
+    let key_file = fs::read(get_key_path(&site)).unwrap();
+    site.run_command(0, "key retire --force", 0);
+    let output = site.run_command(0, "reload", 2);
+    assert!(output.contains("20 backups are sealed with it"), "{output}");
+    fs::write(get_key_path(&site), key_file).unwrap();
+
+    for index in 0..3 {
+        site.fixture.cluster.restart_gateway(index).unwrap();
+    }
+    wait_for_refusal(&site, "retire", &["0 endpoints have reported, but no"]);
+    wait_for_refusal(&site, retire, &["expected reports of 1 endpoints, found 0"]);
+
+    backend.send_signal(Signal::CONT);
+    site.run_command(0, &format!("key {retire} --wait 80s"), 0);
+    site.reload_gateways();
+    wait_until("the retirement in every report", || {
+        let cluster: ClusterKeyReports = client.fetch_json("/keys").unwrap();
+        cluster.reports.iter().all(|report| report.keys.len() == 1)
+    });
+    for flow in &mut flows {
+        site.run(flow.exchange()).unwrap();
+    }
+}
+
+#[test]
+fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
+    let mut site = start_site(1, |_| {});
+    let stale_path = get_key_path(&site).with_file_name("stale-keys.toml");
+    fs::copy(get_key_path(&site), &stale_path).unwrap();
+    add_and_activate_key(&site);
+    site.run_command(0, "key retire --endpoint-count 1 --wait 80s", 0);
+    site.reload_gateways();
+
+    let config_path = site.fixture.cluster.get_config_path(2);
+    site.fixture.cluster.kill_gateway(2).unwrap();
+    let text = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, text.replace("keys.toml", "stale-keys.toml")).unwrap();
+    let mut command = std::process::Command::new(crate::fixture::PROGRAM);
+    let mut process =
+        pumice_testbed::Process::spawn(command.args(["gateway", "-c"]).arg(config_path));
+    process.wait_for_output("have retired this one's sealing key");
+    let get_state = |index: usize| {
+        let status = site.fixture.cluster.gateways()[index].fetch_status();
+        status.unwrap().state
+    };
+    assert_eq!(get_state(2), GatewayState::Starting);
+    assert_eq!(get_state(0), GatewayState::Ready);
+    fs::copy(get_key_path(&site), &stale_path).unwrap();
+    site.run_command(2, "reload", 0);
+    wait_until("readiness", || get_state(2) == GatewayState::Ready);
+}
