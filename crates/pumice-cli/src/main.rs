@@ -22,7 +22,13 @@ const EXIT_BAD_INPUT: u8 = 2;
 #[command(
     name = "pumice",
     version,
-    after_help = "Logs go to standard error. Set PUMICE_LOG to error, warn, info (default) or debug."
+    after_help = "\
+Logs go to standard error. Set PUMICE_LOG to error, warn, info (default) or debug.
+The exit status is 0 on success, 1 on failure, and 2 for bad arguments or a bad input file.
+
+Examples:
+  pumice demo
+  pumice init cluster && pumice gateway --config cluster/gateway.toml"
 )]
 struct Arguments {
     #[command(subcommand)]
@@ -60,4 +66,41 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{CommandFactory, Parser};
+
+    use super::Arguments;
+
+    /// The `pumice` command lines in `help`.
+    fn list_examples(help: &str) -> Vec<Vec<String>> {
+        (help.replace("\\\n", " ").lines())
+            .flat_map(|line| line.split(['&', '|', '>', '(', ')']))
+            .filter(|part| part.starts_with(' ') || part.starts_with("pumice completions"))
+            .filter_map(shlex::split)
+            .filter(|words| words.first().is_some_and(|word| word == "pumice"))
+            .collect()
+    }
+
+    #[test]
+    fn every_command_has_examples_that_parse() {
+        let mut problems = Vec::new();
+        let mut commands = vec![(String::from("pumice"), Arguments::command())];
+        while let Some((name, command)) = commands.pop() {
+            let help = command.get_after_help().map(ToString::to_string);
+            let examples = list_examples(&help.unwrap_or_default());
+            if examples.is_empty() {
+                problems.push(format!("`{name}` has no example"));
+            }
+            let errors = examples.iter().map(Arguments::try_parse_from);
+            problems.extend(errors.filter_map(|result| Some(format!("{name}: {}", result.err()?))));
+            let children = command
+                .get_subcommands()
+                .filter(|child| !child.is_hide_set());
+            commands.extend(children.map(|child| (format!("{name} {child}"), child.clone())));
+        }
+        assert!(problems.is_empty(), "{}", problems.join("\n"));
+    }
 }

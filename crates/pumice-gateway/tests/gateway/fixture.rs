@@ -77,6 +77,7 @@ pub struct Peer {
     pub started_at: Instant,
     pub nonce: LeaseNonce,
     pub weight: u16,
+    pub flow_count: u32,
     pub is_goodbye: bool,
 }
 
@@ -91,6 +92,7 @@ impl Peer {
             started_at: Instant::ZERO,
             nonce: LeaseNonce::default(),
             weight: 1,
+            flow_count: 3,
             is_goodbye: false,
         }
     }
@@ -164,7 +166,7 @@ impl Peer {
             uptime_millis: (now - self.started_at).as_millis() as u64,
             nonce: self.nonce,
             is_goodbye: self.is_goodbye,
-            flow_count: 3,
+            flow_count: self.flow_count,
             offers: [ServiceOffer {
                 service_id: SERVICE_ID,
                 port: 8080,

@@ -1,5 +1,6 @@
 //! Scripted frames into a gateway, and the frames that must come out.
 
+mod balancing;
 mod directory;
 mod fixture;
 mod handshake;

@@ -1,0 +1,57 @@
+# Key rotation and reload
+
+## The problem
+
+A flow may be silent for hours, and its backup is all there is of it. Removing a key that one backup still needs resets that flow much later, far from the cause.
+There is no coordinator, and a gateway forgets everything when it restarts.
+
+## Who distributes keys
+
+| option | verdict |
+|---|---|
+| Gateways pass new keys to each other and write their key files | The peer key derives from the secret in the same file, so whoever stole the old file would read the new key. Gateways would need a writable disk. |
+| Derive key N from the cluster secret | Nothing to distribute, and nothing gained after a leak. |
+| **A command edits one file, and the operator copies it** | Chosen. The commands only decide whether the next phase is safe. |
+
+The command asks one gateway, because admin APIs are on loopback. Each gateway sends a `KeyReport` to its peers once a period. It has fingerprints, since two operators
+who each run `key add` get different keys with one id.
+
+## When a key is unused
+
+"Every count is 0" is not enough. Each case below defeats it. They were found by reasoning unless a test is named.
+
+| case | rule |
+|---|---|
+| One gateway still seals with the old key, and endpoints reseal as fast as it seals, so the counts touch 0. | Every member reports the new sealing key. |
+| A `Syn` under the old key is in flight when the acceptor reports 0. | A report counts only if its lease nonce was issued one lease after the last disagreement. The nonce dates a heartbeat on the gateway's own clock. A paused endpoint reads that nonce after the `Syn`, from the same socket. |
+| An outside acceptor holds an old backup in a half-open flow, and returns it to an inside opener that has reported 0. | The gateway reseals the backup in an `Accept`. |
+| An endpoint is paused or cut off, and its last report was 0 or under the old key. | An entry without a dated report blocks, until it reports, departs or is revoked. |
+| That endpoint fell silent before every current gateway started, so nobody knows it. | See below. |
+| A gateway was down during the rotation, and returns sealing with the retired key. | It is not ready while most peers lack that key. With "any peer", one wrong key file would take the whole cluster out of service. |
+| A deployment tool puts back an old key file. | A reload refuses to drop or change a key that is in use. |
+
+The rule assumes that no datagram is delayed by more than a lease. A later `Syn` costs at most a connection that is not established yet, or one that is resealed a heartbeat later.
+
+### Cold gateways
+
+| option | verdict |
+|---|---|
+| Pass lapsed entries on in the directory transfer | It survives rolling restarts, but not a restart of all gateways. It also makes every crashed endpoint immortal. |
+| Keep a roster on each gateway's disk | Against the invariant that safety needs no gateway disk. |
+| Require a list of all credentials | Exact, but nothing else needs such a list, and a stale one fails silently. |
+| **Require one gateway older than keepalive + `user_timeout`, or a stated endpoint count** | Chosen. After that much silence the flows have timed out at their peers. In a cluster that has run for two hours it needs no input. |
+
+A gap remains: an endpoint that only ever reached gateways that have since died. `--endpoint-count` closes it. The process test pauses a backend with 20 idle flows, restarts all three gateways,
+and sees both refusals. It then resumes the backend, retires the key and uses the flows.
+
+## What it costs
+
+A phase waits for one report period, and `retire` for about one lease and two heartbeats more. Outside endpoints are never resealed: they are untrusted and uncounted, and there are
+millions. Their copies become useless at retirement, which loses only the repair of a damaged inside copy and some precision in resets.
+
+The simulator rotates keys in one seed of five. SIMULATOR
+
+## Reload
+
+A file may mix reloadable keys with ones that need a restart. Refusing it whole was the first plan, but then a pending change of `workers` would block an urgent revocation. The reload applies
+the reloadable keys and names the others. The code lists the reloadable keys, so a new key needs a restart until someone decides otherwise.
