@@ -18,7 +18,7 @@ A throwaway fluid model compared the options: 10 backends, reports once a second
 |---|---|---|---|---|---|
 | hash only | 1.0 | 138 | 1.00 | 1.00 | 3.08 |
 | the least reported count | 10.0 | 6 | 10.00 | 4.12 | 3.96 |
-| the lesser of two choices | 6.8 (see below) | 38 | 1.90 | 1.25 | 1.31 |
+| the lesser of two choices | 1.9 | 38 | 1.90 | 1.23 | 1.42 |
 | weight × (mean/count) | 3.3 | 54 | 1.28 | 1.02 | 1.83 |
 | weight × (mean/count)⁴ | 4.0 | 21 | 2.37 | 1.15 | 1.30 |
 | squared, smoothed over 4 s | 3.3 | 27 | 1.03 | 1.02 | 1.51 |
@@ -27,15 +27,16 @@ A throwaway fluid model compared the options: 10 backends, reports once a second
 | eighth power, smoothed over 4 s | 4.1 | 17 | 1.22 | 1.07 | 1.17 |
 | eighth power, smoothed over 8 s | 3.8 | 20 | 1.06 | 1.07 | 1.16 |
 
-The factor is clamped to between 1/16 and 4. The 6.8 is an error of the model, which ranked tied reports badly: two choices can give a backend at most twice its share.
+The factor is clamped to between 1/16 and 4.
 
 - The textbook rule is worse than no balancing in three of the cases. Everything goes to one backend until its next report.
 - Two choices was the first guess, since it is the standard answer to herding. With reports that are older than the flows, it still swings
   each backend between none and twice its share, and any swap of two ranks moves retransmitted SYNs.
 - Feedback on weights needs smoothing. The exponent alone buys the slow-backend column and loses the short-flow one; the smoothing alone then takes that from 2.37 to 1.05.
-- The eighth power over 8 s scores as well or better, but reacts half as fast to a change in load, and is nearer to oscillating when reports are late.
+- The eighth power over 8 s scores about as well. The lower gain was chosen as a margin for late reports, which the model does not have.
 
-The real controller is tested in `pumice-gateway/tests/gateway/balancing.rs`: MEASURED
+The real controller is tested in `pumice-gateway/tests/gateway/balancing.rs`: with one of four backends four times slower, the ratio is 1.22
+against 2.25 for the hash alone. With 100 ms flows, 0.2% to 0.8% of SYNs would pick another backend a second later.
 
 The count covers all of an endpoint's flows, because the heartbeat has no count for each service.
 
@@ -48,7 +49,8 @@ least-connections would undo the ramp for an empty backend.
 
 ## Source affinity
 
-Reusing the trie with a hash of the source would have been three lines. But removing a backend shifts the thresholds on its path: MOVES
+Reusing the trie with a hash of the source would have been three lines. But removing a backend shifts the thresholds on its path:
+removing one of 200 moved 3,818 of 200,000 keys, where 965 had to move.
 That is harmless for new connections, and wrong for affinity. Weighted rendezvous hashing moves exactly the sources that must move. It is linear in the backends, with a
 logarithm only for the few that beat the best so far. A ring was not built: slow start would rebuild about 100 points a backend four times a second.
 

@@ -76,8 +76,10 @@ struct InstanceArguments {
 #[derive(clap::Subcommand)]
 enum Query {
     /// Print the state and counters of a running agent as JSON
+    #[command(after_help = "Example:\n  pumice agent status --device pumice0")]
     Status(InstanceArguments),
     /// Print the original client of a connection that a local server has accepted, as JSON
+    #[command(after_help = "Example:\n  pumice agent lookup 203.0.113.1:40000")]
     Lookup {
         /// The peer address that the server sees
         #[arg(value_name = "IP:PORT")]
@@ -89,6 +91,7 @@ enum Query {
         instance: InstanceArguments,
     },
     /// Remove the device, routes and files that a killed agent has left. Its connections end
+    #[command(after_help = "Example:\n  pumice agent cleanup --device pumice0")]
     Cleanup(InstanceArguments),
 }
 

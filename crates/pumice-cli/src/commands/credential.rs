@@ -13,6 +13,9 @@ use pumice_node::keys::load_keys;
 use pumice_wire::{Claims, EndpointId, MAX_SERVICES, ServiceId};
 
 #[derive(clap::Subcommand)]
+#[command(
+    after_help = "Example:\n  pumice credential issue --id 1 --address 10.0.0.1 --output client-1.toml"
+)]
 pub enum Command {
     /// Write the credential of a backend or of an outbound client
     Issue(IssueArguments),

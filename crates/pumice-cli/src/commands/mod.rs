@@ -57,8 +57,10 @@ pub enum Command {
     #[command(subcommand)]
     Config(config::Command),
     /// Kill every gateway of a local cluster under load, and check that no flow breaks
+    #[command(after_help = "Example:\n  pumice demo --html report.html")]
     Demo(lab::RunOutputs),
     /// Rehearse failures on real processes
+    #[command(after_help = "Example:\n  pumice lab run scenarios/smoke.toml")]
     Lab(lab::Arguments),
     /// Check the promises on simulated clusters with random faults
     Sim(sim::Arguments),

@@ -8,8 +8,8 @@ use pumice_sim::{SeedResult, run_seeds, trace_seed};
 /// Runs whole clusters on a virtual clock, with the faults that each seed picks.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  pumice sim --count 100000      run the seeds 0 to 99999 on every core
-  pumice sim --seed 42 --trace   replay one seed, and print every datagram")]
+  pumice sim --count 100000      # run the seeds 0 to 99999 on every core
+  pumice sim --seed 42 --trace   # replay one seed, and print every datagram")]
 pub struct Arguments {
     /// The first seed
     #[arg(long, default_value_t = 0)]

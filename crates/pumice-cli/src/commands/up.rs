@@ -19,7 +19,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 #[command(after_help = "\
 It prints the commands that put a server behind the cluster and connect to it. Kill any of its
-gateways: connections carry on, and the gateway is restarted empty.")]
+gateways: connections carry on, and the gateway is restarted empty.
+
+Example:
+  pumice up --gateways 3")]
 pub struct Arguments {
     /// The number of gateway processes
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
