@@ -1,6 +1,7 @@
 //! Runs the operator's commands as real processes.
 
 mod gateway;
+mod lab;
 mod setup;
 
 use std::path::Path;

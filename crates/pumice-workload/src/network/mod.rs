@@ -4,6 +4,8 @@ mod delay_queue;
 mod link;
 mod routes;
 mod stray;
+#[cfg(test)]
+mod tests;
 
 use pumice_wire::{Datagram, Frame, Packet, SessionId};
 

@@ -1,0 +1,119 @@
+//! `pumice lab`.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Stdio};
+
+use pumice_io::{Signal, send_signal};
+use pumice_testbed::wait_until;
+use serde_json::Value;
+
+use crate::{build_command, expect_exit};
+
+const SMALL_SCENARIO: &str = r#"
+duration = "1s"
+cluster = { gateways = 2, backends = 2, user_timeout = "5s" }
+flows = [{ name = "device", direction = "inbound", count = 20, stop = "200ms" }]
+"#;
+
+/// Runs `pumice lab ARGUMENTS`, checks its exit status, and returns its report.
+#[track_caller]
+fn run_lab(directory: &Path, arguments: &str, expected_code: i32) -> Value {
+    let mut command = build_command(directory, &format!("lab {arguments} --report report.json"));
+    let output = command.output().unwrap();
+    let [summary, log] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert_eq!(output.status.code(), Some(expected_code), "{log}{summary}");
+    serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
+}
+
+fn create_directory(scenario: &str) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    directory
+}
+
+#[test]
+fn smoke_passes_and_its_history_gives_the_same_report() {
+    let directory = create_directory(include_str!("../../../../scenarios/smoke.toml"));
+    let report = run_lab(directory.path(), "run scenario.toml --history history", 0);
+    assert_eq!(report["flows"]["swept"], 4050);
+    assert!(report["stall_ms"]["count"].as_u64().unwrap() > 0);
+    assert!(report["gateways"]["packets_forwarded"].as_u64().unwrap() > 0);
+    assert_eq!(run_lab(directory.path(), "check history", 0), report);
+
+    fs::write(directory.path().join("history/backend-0.0.records"), "").unwrap();
+    assert_eq!(
+        run_lab(directory.path(), "check history", 1)["valid"],
+        false
+    );
+}
+
+#[test]
+fn every_fault_passes_in_shared_processes() {
+    let scenario = include_str!("../../../../scenarios/every-fault.toml");
+    let scenario = scenario.replace("[cluster]", "[cluster]\nendpoints_per_process = 5");
+    let report = run_lab(create_directory(&scenario).path(), "run scenario.toml", 0);
+    for class in ["device", "outbound", "internal"] {
+        assert!(
+            report["classes"][class]["flows"]["reset"].as_u64().unwrap() > 0,
+            "{class}"
+        );
+    }
+}
+
+#[test]
+fn run_whose_burst_finds_too_few_flows_exits_with_1() {
+    let burst = r#"events = [
+        { at = "900ms", action = "burst", flows = "device", via = ["gateway:0"], count = 20 }]"#;
+    let directory = create_directory(&format!("{SMALL_SCENARIO}{burst}"));
+    let report = run_lab(directory.path(), "run scenario.toml", 1);
+    assert_eq!([&report["passed"], &report["valid"]], [true, false]);
+}
+
+#[test]
+fn bad_scenario_exits_with_2() {
+    let directory = create_directory(&SMALL_SCENARIO.replace("backends", "backend"));
+    expect_exit(
+        directory.path(),
+        "lab run scenario.toml",
+        2,
+        "cluster.backend",
+    );
+    expect_exit(directory.path(), "lab run absent.toml", 2, "absent.toml");
+}
+
+/// Starts a long run, and returns its supervisor and the `/proc` entries of its children.
+fn start_long_run(directory: &Path) -> (Child, Vec<String>) {
+    let mut command = build_command(directory, "lab run scenario.toml");
+    let mut supervisor = command
+        .env("TMPDIR", directory)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(supervisor.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("load starts")));
+    let parent_line = format!("\nPPid:\t{}\n", supervisor.id());
+    let children: Vec<_> = (fs::read_dir("/proc").unwrap())
+        .map(|entry| format!("{}/status", entry.unwrap().path().display()))
+        .filter(|path| fs::read_to_string(path).is_ok_and(|text| text.contains(&parent_line)))
+        .collect();
+    assert_eq!(children.len(), 5);
+    (supervisor, children)
+}
+
+#[test]
+fn no_process_outlives_an_interrupted_or_killed_supervisor() {
+    let directory = create_directory(&SMALL_SCENARIO.replace("\"1s\"", "\"60s\""));
+    for (signal, expected_code) in [(Signal::INT, Some(1)), (Signal::KILL, None)] {
+        let (mut supervisor, children) = start_long_run(directory.path());
+        send_signal(&mut supervisor, signal).unwrap();
+        assert_eq!(
+            supervisor.wait_with_output().unwrap().status.code(),
+            expected_code
+        );
+        let is_running =
+            |path: &String| fs::read_to_string(path).is_ok_and(|text| !text.contains("(zombie)"));
+        wait_until("every child has ended", || !children.iter().any(is_running));
+    }
+}

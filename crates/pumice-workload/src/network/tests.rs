@@ -1,0 +1,202 @@
+//! The routers, the link and the stray detector against small schedules.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use pumice_check::{Endpoint, Record, Role, SECOND, Scenario, Schedule, Target};
+use pumice_wire::{
+    DatagramHeader, EndpointId, Frame, Instant, Outbox, PacketBuilder, Route, SegmentHeader,
+    SessionId, SessionOption, Transmit, Tuple,
+};
+
+use crate::{GatewayAddresses, HostId, Link, Plan, PlanOptions, StrayDetector};
+
+const SESSION_ID: SessionId = SessionId(7);
+const BACKEND: HostId = HostId {
+    endpoint: Endpoint {
+        target: Target::new(Role::Backend, 0),
+        generation: 0,
+    },
+    profile: 0,
+};
+
+fn get_address(port: u32) -> SocketAddr {
+    ([127, 0, 0, 1], port as u16).into()
+}
+
+fn create_plan(steering: &str, rest: &str) -> Plan {
+    let text = format!(
+        "duration = '20s'\ncluster = {{ gateways = 4, backends = 1, steering = '{steering}' }}\n{rest}"
+    );
+    let schedule = Schedule::new(Scenario::parse(&text, Path::new("test.toml")).unwrap());
+    let gateways = (0..5).map(|index| {
+        let (data, control) = (get_address(100 + index), get_address(200 + index));
+        (index, GatewayAddresses { data, control })
+    });
+    let options = PlanOptions {
+        gateways: gateways.collect(),
+        anycast: get_address(1),
+        device_shard_count: 1,
+        sweep_rate: 1000,
+    };
+    Plan::new(schedule.unwrap(), options)
+}
+
+fn format_events(events: &[(u64, &str, &str)]) -> String {
+    let format_event = |(at, action, target): &(u64, &str, &str)| {
+        format!("[[events]]\nat = '{at}s'\naction = '{action}'\ntargets = ['{target}']\n")
+    };
+    events.iter().map(format_event).collect()
+}
+
+/// Returns a datagram with one segment for the backend's first identity.
+fn build_datagram(plan: &Plan) -> Vec<u8> {
+    let destination = plan.find_listen_address(BACKEND).unwrap();
+    let builder = PacketBuilder {
+        tuple: Tuple {
+            source: destination,
+            destination,
+        },
+        session: Some(SessionOption {
+            endpoint_id: EndpointId::OUTSIDE,
+            session_id: SESSION_ID,
+        }),
+        header: &SegmentHeader::default(),
+        payload: [&[], &[]],
+    };
+    let mut packet = vec![0; builder.get_length()];
+    builder.write(&mut packet);
+    let route = Route {
+        address: get_address(1),
+        header: DatagramHeader::default(),
+        is_bundled: false,
+        signer: None,
+    };
+    let mut outbox = Outbox::new(1232);
+    outbox.push_frame(&route, &Frame::Packet { packet: &packet });
+    outbox.finish().next().unwrap().bytes.to_vec()
+}
+
+#[test]
+fn announcements_follow_failures_late_and_drains_at_once() {
+    let events = [
+        (2, "kill", "gateway:0"),
+        (4, "add", "gateway:4"),
+        (6, "drain", "gateway:1"),
+        (8, "restart", "gateway:2"),
+    ];
+    let routes = create_plan("ecmp", &format_events(&events)).routes;
+    let expected_sets: [(u64, &[u16]); 7] = [
+        (2999, &[0, 1, 2, 3]),
+        (3000, &[1, 2, 3]),
+        (4500, &[1, 2, 3, 4]),
+        (6000, &[2, 3, 4]),
+        (8999, &[2, 3, 4]),
+        (9000, &[3, 4]),
+        (9500, &[2, 3, 4]),
+    ];
+    for (millis, expected) in expected_sets {
+        assert_eq!(
+            routes.get_announced_gateways(millis * 1000),
+            expected,
+            "at {millis} ms"
+        );
+    }
+    assert!(routes.is_live(0, 2 * SECOND - 1) && !routes.is_live(0, 2 * SECOND));
+    assert!(routes.has_left(2, 7 * SECOND..9 * SECOND) && !routes.has_left(3, 0..9 * SECOND));
+}
+
+#[test]
+fn only_modulo_routers_move_the_senders_of_surviving_gateways() {
+    for (steering, expected_range) in [("ecmp", 0..1), ("ecmp-modulo", 400..700)] {
+        let routes = create_plan(steering, &format_events(&[(2, "kill", "gateway:0")])).routes;
+        let choices =
+            (0..1000).map(|hash| [0, 5 * SECOND].map(|time| routes.select_gateway(hash, time)));
+        let moved_count = choices
+            .filter(|[before, after]| *before != Some(0) && before != after)
+            .count();
+        assert!(
+            expected_range.contains(&moved_count),
+            "{steering}: {moved_count}"
+        );
+    }
+}
+
+#[test]
+fn link_delays_and_drops_and_records_only_drops_toward_live_gateways() {
+    let events = format_events(&[(0, "kill", "gateway:1")]);
+    let plan = create_plan(
+        "endpoint",
+        &format!("network.inside = {{ rtt = '20ms', loss = 0.25 }}\n{events}"),
+    );
+    let (mut link, bytes) = (Link::new(&plan, BACKEND), build_datagram(&plan));
+    for (port, is_live) in [(100, true), (101, false)] {
+        let transmit = Transmit {
+            destination: get_address(port),
+            bytes: &bytes,
+            is_bundled: true,
+        };
+        let (mut records, mut sent_count) = (Vec::new(), 0);
+        for _ in 0..1000 {
+            link.send_datagram((Instant::ZERO, 0), transmit, 0, &mut records);
+        }
+        link.send_due(Instant::from_micros(9999), |_| {
+            panic!("sent before half the round trip")
+        });
+        link.send_due(Instant::from_micros(10_000), |transmits| {
+            sent_count += transmits.count()
+        });
+        assert!(
+            (700..800).contains(&sent_count),
+            "sent_count = {sent_count}"
+        );
+        assert_eq!(records.len(), if is_live { 1000 - sent_count } else { 0 });
+        assert!(
+            records
+                .iter()
+                .all(|record| matches!(record, Record::Drop(drop) if drop.session == SESSION_ID.0))
+        );
+    }
+}
+
+#[test]
+fn traffic_is_stray_only_while_its_identity_is_gone_from_the_address() {
+    let events = [
+        (2, "kill", "backend:0"),
+        (4, "restart", "backend:0"),
+        (6, "replace", "backend:0"),
+    ];
+    let plan = create_plan("endpoint", &format_events(&events));
+    let (detector, bytes) = (
+        StrayDetector::new(&plan, plan.get_socket(BACKEND)),
+        build_datagram(&plan),
+    );
+    let get_life = |generation| Endpoint {
+        generation,
+        ..BACKEND.endpoint
+    };
+    for (seconds, holder, has_session, expected) in [
+        (1, Some(0), true, None),
+        (3, None, false, Some((0, None))),
+        (4, None, false, None),
+        (5, Some(1), false, None),
+        (7, Some(2), false, Some((1, None))),
+        (7, Some(2), true, Some((1, Some(2)))),
+    ] {
+        let strays = detector.find_strays(seconds * SECOND, &bytes, holder.map(get_life), |_| {
+            has_session
+        });
+        let found = strays.map(|stray| {
+            (
+                stray.departed.generation,
+                stray.accepted_by.map(|life| life.generation),
+            )
+        });
+        assert_eq!(
+            found.collect::<BTreeSet<_>>(),
+            expected.into_iter().collect(),
+            "at {seconds} s"
+        );
+    }
+}
