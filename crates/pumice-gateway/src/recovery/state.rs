@@ -17,6 +17,8 @@ pub(crate) struct Source {
     pub is_unbundled: bool,
     /// Whether the sender cannot choose its gateway, and no gateway has relayed the datagram yet.
     pub is_relayable: bool,
+    /// Whether the sender says that it is inside, and so ignores a `Reset` without a tag.
+    pub requires_tag: bool,
 }
 
 /// Why a record is needed.

@@ -60,7 +60,7 @@ impl<'a> Turn<'a> {
 
     pub(super) fn handle_deny(
         &mut self,
-        input: &Input<'a>,
+        input: &mut Input<'a>,
         session_id: SessionId,
         peer_id: EndpointId,
         reason: DenyReason,
@@ -75,6 +75,14 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         let cause = cause.ok_or(DropReason::StaleAnswer)?;
+        // A denial goes to the gateway that delivered the segment, so its sender has no choice.
+        let peer = self.snapshot.directory.get_leased(self.now, peer_id);
+        if peer_id.is_inside()
+            && peer.is_none()
+            && self.snapshot.policy.sealer.is_plausible(session_id)
+        {
+            (input.needs_relay, input.source.is_relayable) = (true, !input.is_relayed);
+        }
         if self.reset_peer(session_id, locator, cause) {
             return Ok(());
         }

@@ -30,6 +30,8 @@ pub(super) struct Input<'a> {
     pub reply_budget: isize,
     /// Set by a handler that another gateway could serve better, if the source is relayable.
     pub needs_relay: bool,
+    /// Whether a peer has relayed the datagram.
+    pub is_relayed: bool,
 }
 
 impl Input<'_> {
@@ -56,10 +58,12 @@ impl<'a> Turn<'a> {
                 lane: datagram.header.lane,
                 is_unbundled: flags.contains(DatagramFlags::UNBUNDLED),
                 is_relayable: flags.contains(DatagramFlags::ANYCAST) && !is_relayed,
+                requires_tag: flags.contains(DatagramFlags::PRIORITY),
             },
             sender: self.authenticate(address, &datagram),
             reply_budget: 0,
             needs_relay: false,
+            is_relayed,
         };
         let is_unverified = matches!(input.sender, Sender::Unverified);
         if is_unverified && self.relay_datagram(&input.source, bytes) {

@@ -197,6 +197,13 @@ impl<'a> Turn<'a> {
     }
 
     pub(super) fn reset_sender(&mut self, id: RecoveryId, event: Event, cause: ResetCause) {
+        // Only a gateway at which an inside sender has a lease can tell it.
+        if let Some(&mut Recovery { source, .. }) = self.state.recoveries.get_mut(id)
+            && source.requires_tag
+            && self.get_source_route(&source).signer.is_none()
+        {
+            return self.give_up(id, Event::LeaseLapsed);
+        }
         let Some(recovery) = self.drop_packets(id, DropReason::RecoveryFailed) else {
             return;
         };
