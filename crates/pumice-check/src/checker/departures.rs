@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Checker;
+use super::faults::Life;
 use crate::histogram::to_millis;
 use crate::{Action, Endpoint, IdentityRecord, Micros, Promise, Role, StrayRecord, to_micros};
 
@@ -48,6 +49,13 @@ impl Checker<'_> {
             .faults
             .get_lives(departed.target)
             .get(departed.generation as usize + 1);
+        // A process that stops before it is registered tells the gateways nothing.
+        let was_registered = |life: &Life| {
+            life.stop
+                .is_none_or(|stop| stop.started_at >= life.start.finished_at)
+        };
+        let is_successor_registered = successor.is_some_and(was_registered);
+        let own_life = &self.faults.get_lives(departed.target)[departed.generation as usize];
         let successor = successor
             .map(|life| life.start)
             .filter(|start| start.started_at <= arrived_at);
@@ -57,7 +65,8 @@ impl Checker<'_> {
         let log = &self.summary.log;
         let link = log.scenario.get_inside_link();
         let lease_end = stop.finished_at + log.lease;
-        let goodbye = (stop.action == Action::Drain).then_some(stop);
+        let goodbye = (stop.action == Action::Drain && was_registered(own_life)).then_some(stop);
+        let successor = successor.filter(|_| is_successor_registered);
         // A gateway that may have missed the goodbye or the successor has only the lease.
         let announced_at = goodbye.or(successor).and_then(|announcement| {
             let window = announcement.started_at..arrived_at;
