@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pumice_gateway::{Controller, Counters, GatewayConfig, Settings, SettingsError, Worker};
+use pumice_gateway::{
+    Controller, Counters, DropReason, GatewayConfig, Settings, SettingsError, Worker,
+};
 use pumice_wire::{Instant, Outbox};
 
 use crate::{Datagram, Process};
@@ -14,6 +16,8 @@ pub struct Gateway {
     pub controller: Controller,
     /// Share the data address.
     pub workers: Vec<Worker>,
+    /// If set, collects each datagram of which a full recovery table dropped a packet.
+    pub overflows: Option<Vec<(Instant, Datagram)>>,
     data_address: SocketAddr,
     control_address: SocketAddr,
 }
@@ -35,6 +39,7 @@ impl Gateway {
         Ok(Self {
             controller,
             workers,
+            overflows: None,
             data_address,
             control_address,
         })
@@ -87,7 +92,13 @@ impl Process for Gateway {
             for datagram in iter_inbox(self.data_address) {
                 let lane = datagram.bytes.get(2).copied().unwrap_or(0);
                 if usize::from(lane) % worker_count == index {
+                    let overflow_count = count_overflows(worker);
                     worker.handle_datagram(now, datagram.source, &datagram.bytes);
+                    if let Some(overflows) = &mut self.overflows
+                        && count_overflows(worker) > overflow_count
+                    {
+                        overflows.push((now, datagram.clone()));
+                    }
                     is_due = true;
                 }
             }
@@ -102,6 +113,11 @@ impl Process for Gateway {
         let deadlines = self.workers.iter().filter_map(Worker::get_deadline);
         deadlines.chain([self.controller.get_deadline()]).min()
     }
+}
+
+fn count_overflows(worker: &Worker) -> u64 {
+    let counters = worker.get_counters();
+    counters.get_drop(DropReason::RecoveryFull) + counters.get_drop(DropReason::HoldFull)
 }
 
 fn drain_outbox(pending: &mut Outbox, source: SocketAddr, outbox: &mut Vec<Datagram>) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_check::{Action, Micros, Operation, Role, SECOND, Target};
+use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
 use pumice_gateway::{EndpointState, GatewayConfig, Secret, Worker};
 use pumice_wire::{Instant, KeyId};
 
@@ -32,13 +32,17 @@ impl Run<'_> {
             ..defaults
         };
         let clock = self.draw_clock();
-        let gateway = Gateway::new(
+        let mut gateway = Gateway::new(
             config,
             self.settings.clone(),
             self.generator.draw_seed(),
             clock,
         )
         .expect("generated settings are valid");
+        gateway.overflows = tuning
+            .max_recovery_count
+            .or(tuning.max_held_bytes)
+            .map(|_| Vec::new());
         self.schedule_task(
             self.cluster.now() + 2 * tuning.latency,
             Task::SetPeers(index),
@@ -48,6 +52,20 @@ impl Run<'_> {
             &[addresses.data, addresses.control],
             clock,
         )
+    }
+
+    /// A table that the seed has shrunk to a few entries is an injected loss: P4's bound cannot hold
+    /// for the packets that it drops. Every other promise must.
+    pub fn record_overflows(&mut self, id: ProcessId) {
+        let overflows = self
+            .cluster
+            .update_gateway(id, |gateway, now| (now, gateway.overflows.take()));
+        if let Some((clock, Some(overflows))) = overflows {
+            for (instant, datagram) in overflows {
+                let at = self.cluster.now() - to_micros(clock - instant);
+                self.cluster.network.record_fault(at..at, &datagram);
+            }
+        }
     }
 
     /// Starts a drain, and returns the time after which the gateway exits.

@@ -83,6 +83,8 @@ fn is_control(datagram: &Datagram) -> bool {
 
 /// A delay up to this is ordinary reordering, and exempts nothing.
 const MAX_HARMLESS_DELAY: Micros = 20_000;
+/// The least time between two of an endpoint's searches for a gateway.
+const SWEEP_INTERVAL: Micros = 500_000;
 /// No load needs nearly this many, so reaching it shows a loop of answers.
 const MAX_DATAGRAM_COUNT: u64 = 100_000;
 
@@ -93,7 +95,7 @@ pub struct FaultyNetwork {
     pub control_memory: Micros,
     /// The sessions whose datagrams were lost or much delayed, or whose holder was cut off.
     pub drops: Vec<DropRecord>,
-    /// For each host, until when its lost or delayed control traffic has an effect.
+    /// For each host, the last time at which its control traffic was lost or late.
     control_faults: HashMap<IpAddr, Micros>,
     /// The datagrams with flow traffic that arrived where no process was bound, with the time.
     pub unbound: Vec<(Micros, Datagram)>,
@@ -126,7 +128,7 @@ impl FaultyNetwork {
         }
     }
 
-    fn record_fault(&mut self, span: Range<Micros>, datagram: &Datagram) {
+    pub fn record_fault(&mut self, span: Range<Micros>, datagram: &Datagram) {
         let is_discovery = |frame| {
             matches!(
                 frame,
@@ -139,7 +141,7 @@ impl FaultyNetwork {
         if is_control(datagram) || datagram.iter_frames().any(is_discovery) {
             for address in [datagram.source, datagram.destination] {
                 let until = self.control_faults.entry(address.ip()).or_default();
-                *until = (*until).max(span.end + self.control_memory);
+                *until = (*until).max(span.end);
             }
         }
         for session in datagram.list_sessions() {
@@ -147,6 +149,10 @@ impl FaultyNetwork {
             self.drops
                 .extend([span.start, span.end].map(|at| DropRecord { session, at }));
         }
+    }
+
+    fn has_control_fault(&self, address: SocketAddr, now: Micros, memory: Micros) -> bool {
+        (self.control_faults.get(&address.ip())).is_some_and(|&until| now < until + memory)
     }
 
     fn record_acceptance(&mut self, datagram: &Datagram) {
@@ -162,11 +168,7 @@ impl FaultyNetwork {
 
     /// `Unreachable` from a gateway whose control traffic was disturbed shows a holder cut off.
     fn record_unreachable_holders(&mut self, now: Micros, datagram: &Datagram) {
-        if self
-            .control_faults
-            .get(&datagram.source.ip())
-            .is_some_and(|&until| now < until)
-        {
+        if self.has_control_fault(datagram.source, now, self.control_memory) {
             for frame in datagram.iter_frames() {
                 if let Frame::Unreachable { session_id } = frame {
                     self.drops.push(DropRecord {
@@ -224,6 +226,10 @@ impl Network for FaultyNetwork {
 
     fn handle_unbound(&mut self, now: Micros, datagram: Datagram) {
         if datagram.iter_packets().next().is_some() {
+            // A host whose probes are being lost cannot find a live gateway.
+            if self.has_control_fault(datagram.source, now, SWEEP_INTERVAL) {
+                self.record_fault(now..now, &datagram);
+            }
             self.unbound.push((now, datagram));
         }
     }

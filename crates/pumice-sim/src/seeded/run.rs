@@ -328,6 +328,7 @@ impl<'a> Run<'a> {
     fn stop_life(&mut self, target: Target) {
         for id in self.iter_processes(target) {
             self.finish_host(id, pumice_check::Outcome::Died);
+            self.record_overflows(id);
             if let Some(gateway) = self.cluster.get_gateway(id) {
                 self.counters += &gateway.sum_counters();
             }

@@ -136,6 +136,7 @@ impl Script {
             disturbances: Vec::new(),
             steps: Vec::new(),
         };
+        script.limit_load_to_window();
         let mut windows = vec![100 * MILLISECOND..fault_span];
         if has_silence {
             let resume_at = generator.draw_number(DAY / 8..=30 * DAY);
@@ -151,6 +152,20 @@ impl Script {
         add_faults(&mut script, generator, &windows);
         script.steps.sort_by_key(|step| step.0);
         script
+    }
+
+    /// The load is open-loop, so it must fit what a tiny TCP window carries in a round trip.
+    fn limit_load_to_window(&mut self) {
+        let Some(window) = self.tuning.tcp_buffer_bytes.map(u64::from) else {
+            return;
+        };
+        for class in &mut self.scenario.flows {
+            if class.request_bytes.max(class.response_bytes) > 2 * window {
+                class.request_bytes = class.request_bytes.min(4 * window);
+                class.response_bytes = class.response_bytes.min(4 * window);
+                class.interval = None;
+            }
+        }
     }
 
     /// The longest extra delay that the network can give a datagram.

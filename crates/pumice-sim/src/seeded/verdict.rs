@@ -1,6 +1,9 @@
 //! The healed phase that ends a run, and the verdict on it.
 
-use pumice_check::{Micros, NEVER, Outcome, Record, Role, SECOND, check_history, to_micros};
+use pumice_check::{
+    Action, DropRecord, Micros, NEVER, Operation, Outcome, Record, Role, SECOND, Steering,
+    check_history, to_micros,
+};
 use pumice_gateway::EndpointState;
 use pumice_wire::GatewayState;
 use pumice_workload::StrayDetector;
@@ -125,7 +128,7 @@ impl Run<'_> {
     /// A `connect` may be delayed or refused, but only an acceptor that is gone leaves it unanswered.
     fn list_unanswered_connects(&self) -> Vec<String> {
         let timeline = &self.plan.timeline;
-        let has_acceptor = |flow| {
+        let has_acceptor = |flow, ended_at| {
             let acceptors = timeline
                 .iter_targets()
                 .filter(|&target| self.plan.is_destination(target, flow));
@@ -133,7 +136,9 @@ impl Run<'_> {
             acceptors
                 .filter_map(|target| timeline.get_lives(target).last())
                 .any(|life| {
-                    life.end == NEVER && (life.endpoint_id.is_inside() || life.address_index == 0)
+                    life.end == NEVER
+                        && life.start + self.history.log.lease < ended_at
+                        && (life.endpoint_id.is_inside() || life.address_index == 0)
                 })
         };
         (self.history.ends.iter())
@@ -141,7 +146,12 @@ impl Run<'_> {
                 end.established_at.is_none()
                     && matches!(end.outcome, Outcome::Open | Outcome::TimedOut)
             })
-            .filter_map(|end| Some((end.flow.filter(|&flow| has_acceptor(flow))?, end.opened_at)))
+            .filter_map(|end| {
+                Some((
+                    end.flow.filter(|&flow| has_acceptor(flow, end.ended_at))?,
+                    end.opened_at,
+                ))
+            })
             .map(|(flow, at)| format!("the connect of flow {flow} at {at} µs was never answered"))
             .collect()
     }
@@ -165,8 +175,40 @@ impl Run<'_> {
         }
     }
 
+    /// Routers blackhole a failed gateway's share for `detection_delay`, and endpoints cannot avoid
+    /// it. P4 must hold through one such failure, but several in a row leave it no time.
+    fn record_router_outages(&mut self) {
+        let cluster = &self.script.scenario.cluster;
+        let failure_times: Vec<_> = (self.faults.values())
+            .filter_map(|fault| match fault.operation {
+                Operation::Process {
+                    action: Action::Kill | Action::Restart | Action::Pause | Action::Isolate,
+                    target,
+                } => (target.role == Role::Gateway && cluster.steering != Steering::Endpoint)
+                    .then_some(fault.started_at),
+                _ => None,
+            })
+            .collect();
+        for (index, &at) in failure_times.iter().enumerate() {
+            let count = failure_times[..=index]
+                .iter()
+                .filter(|&&time| at - time < 2 * SECOND)
+                .count() as u64;
+            if count > 1 && count * to_micros(cluster.detection_delay) > SECOND {
+                let sessions = self.history.ends.iter().map(|end| end.session);
+                self.history
+                    .drops
+                    .extend(sessions.map(|session| DropRecord { session, at }));
+            }
+        }
+    }
+
     fn judge_history(&mut self) -> SeedResult {
         self.record_strays();
+        self.record_router_outages();
+        for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
+            self.record_overflows(id);
+        }
         self.history.drops.append(&mut self.cluster.network.drops);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
         log.faults = self.faults.values().cloned().collect();

@@ -3,6 +3,7 @@
 mod failure_cases;
 mod fixtures;
 mod harness;
+mod regressions;
 mod seeds;
 mod steering;
 mod trust;

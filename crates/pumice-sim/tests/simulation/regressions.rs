@@ -1,0 +1,196 @@
+//! The bugs in `journal/bugs/` that the simulator found, scripted so that no change of the
+//! generator or of a timer can make a test miss its case.
+
+use pumice_agent::FlowError;
+use pumice_gateway::{Event, Secret};
+use pumice_sim::{
+    ANYCAST, Connection, Datagram, Fate, ProcessId, SECOND, SERVER, SERVICE, TestCluster,
+};
+use pumice_wire::{Backup, Frame, KeyId, RefuseReason, ResetCause, TcpFlags};
+
+fn has_accept(datagram: &Datagram) -> bool {
+    datagram
+        .iter_frames()
+        .any(|frame| matches!(frame, Frame::Accept { .. }))
+}
+
+fn has_payload(datagram: &Datagram) -> bool {
+    datagram
+        .iter_packets()
+        .any(|packet| !packet.payload.is_empty())
+}
+
+fn reload_settings(cluster: &mut TestCluster, gateway: ProcessId) {
+    let settings = cluster.settings.clone();
+    let result = cluster.update_gateway(gateway, |gateway, now| {
+        gateway.controller.replace_settings(now, settings)
+    });
+    result.unwrap().unwrap();
+}
+
+#[test]
+fn full_pool_is_searched_once() {
+    let mut cluster = TestCluster::new();
+    cluster
+        .settings
+        .public_addresses
+        .push([203, 0, 113, 2].into());
+    cluster.settings.public_ports = 2000..=2000;
+    cluster.add_gateways::<1>();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    cluster.connect(device, SERVICE);
+    cluster.connect(device, SERVICE);
+
+    let offer_count = cluster.sum_counters().get_event(Event::SynForwarded);
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    assert_eq!(
+        cluster.wait_for_error(opener),
+        FlowError::Refused(RefuseReason::PortsExhausted)
+    );
+    assert_eq!(
+        cluster.sum_counters().get_event(Event::SynForwarded),
+        offer_count + 2
+    );
+}
+
+#[test]
+fn handshake_with_an_outside_acceptor_outlives_its_key() {
+    for is_retired in [false, true] {
+        let mut cluster = TestCluster::new();
+        let [gateway] = cluster.add_gateways();
+        let client = cluster.add_client(1);
+        cluster.add_server();
+        cluster.wait_until_ready();
+        let rule = cluster.network.add_filter(Fate::Hold, has_accept);
+        let opener = cluster.start_connect(client, 0, SERVER);
+        cluster.wait_until(|cluster| !cluster.network.held.is_empty());
+
+        let keys = &mut cluster.settings.keys;
+        keys.sealing_keys.retain(|_, _| !is_retired);
+        keys.sealing_keys.insert(KeyId(2), Secret([2; 32]));
+        keys.sealing_key_id = KeyId(2);
+        reload_settings(&mut cluster, gateway);
+        cluster.network.remove_rule(rule);
+        cluster.release_held();
+        cluster.finish_connect(opener);
+        let backup = cluster.update_flow(opener, |stack, flow, _| stack.get_backup(flow).to_vec());
+        assert_eq!(Backup(&backup).parse().unwrap().key_id, KeyId(2));
+    }
+}
+
+#[test]
+fn closed_flow_stops_waiting_for_a_vanished_peer() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<1>();
+    let backend = cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let connection = cluster.connect(device, SERVICE);
+    cluster.update_flow(connection.opener, |stack, flow, now| stack.close(now, flow));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_flow(connection.acceptor).has_reached_end);
+    cluster.kill(backend);
+    let duration = cluster.wait_until(|cluster| {
+        cluster
+            .get_endpoint(device)
+            .unwrap()
+            .stack
+            .get_status()
+            .flow_count
+            == 0
+    });
+    assert!(
+        (115 * SECOND..125 * SECOND).contains(&duration),
+        "{duration} µs"
+    );
+}
+
+#[test]
+fn outage_of_the_handshake_does_not_slow_a_later_failover() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<2>();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let rule = cluster.network.add_filter(Fate::Drop, |datagram| {
+        datagram
+            .iter_packets()
+            .any(|packet| !packet.get_flags().contains(TcpFlags::SYN))
+    });
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    cluster.run_for(3 * SECOND);
+    cluster.network.remove_rule(rule);
+    let Connection { acceptor, .. } = cluster.finish_connect(opener);
+    cluster.run_for(SECOND);
+
+    let (gateway, start) = (cluster.find_gateway(acceptor).unwrap(), cluster.now());
+    cluster.kill(gateway);
+    cluster.transfer(acceptor, opener, b"request");
+    assert!(
+        cluster.now() - start < SECOND,
+        "{} µs",
+        cluster.now() - start
+    );
+}
+
+#[test]
+fn silent_receiver_follows_its_peer_to_an_unlisted_gateway() {
+    let mut cluster = TestCluster::new();
+    let gateways = cluster.add_gateways::<2>();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let Connection { opener, acceptor } = cluster.connect(device, SERVICE);
+    cluster.run_for(SECOND);
+    cluster.add_gateways::<1>();
+    cluster.wait_until_ready();
+    let current = cluster.find_gateway(opener).unwrap();
+    let addresses = gateways.map(|gateway| cluster.get_address(gateway));
+    cluster.kill(current);
+    cluster.network.add_filter(Fate::Drop, move |datagram| {
+        addresses.contains(&datagram.destination) && has_payload(datagram)
+    });
+
+    // Only one copy of the segment arrives, so no duplicate can prompt another ACK.
+    cluster.transfer(acceptor, opener, b"request");
+    cluster.network.add_filter(Fate::Drop, has_payload);
+    cluster.run_for(SECOND);
+    let length = cluster.update_flow(acceptor, |stack, flow, _| {
+        stack.get_unacknowledged_length(flow)
+    });
+    assert_eq!(length, Some(0));
+}
+
+#[test]
+fn reset_is_relayed_around_a_lapsed_lease() {
+    // An outside acceptor denies the forwarded segment, and an inside one denies the query.
+    for destination in [SERVER, SERVICE] {
+        let mut cluster = TestCluster::new();
+        let [first, _] = cluster.add_gateways();
+        let address = cluster.get_address(first);
+        cluster
+            .network
+            .add_filter(Fate::Redirect(address), |datagram| {
+                datagram.destination == ANYCAST
+            });
+        cluster.agent_config.anycast = Some(ANYCAST);
+        let client = cluster.add_client(1);
+        cluster.add_server();
+        cluster.add_backend(2);
+        cluster.wait_until_ready();
+        let Connection { opener, acceptor } = cluster.connect(client, destination);
+        cluster.cut_link(first, client);
+        cluster.run_for(5 * SECOND);
+        cluster.exchange(opener, acceptor);
+
+        cluster.update_flow(acceptor, |stack, flow, _| stack.forget(flow));
+        cluster.update_gateway(first, |gateway, _| gateway.workers[0].clear_cache());
+        cluster.send(opener, b"request");
+        assert_eq!(
+            cluster.wait_for_error(opener),
+            FlowError::Reset(ResetCause::Denied)
+        );
+    }
+}
