@@ -43,6 +43,8 @@ pub(crate) struct Sender {
     /// The most bytes in flight since the last reduction. A window that is not used does not grow.
     peak_flight_bytes: u32,
     duplicate_ack_count: u8,
+    /// Whether the latest ACK reported nothing new, and came after the latest probe of the tail.
+    has_fruitless_ack: bool,
     epoch: Option<Box<Epoch>>,
     undo: Option<Box<Undo>>,
 }
@@ -94,6 +96,7 @@ impl Sender {
         for block in sack_blocks {
             self.scoreboard.mark_sacked(block, &mut visit);
         }
+        self.has_fruitless_ack = delivered_bytes == 0;
         if delivered_bytes == 0 {
             return false;
         }
@@ -184,9 +187,17 @@ impl Sender {
         Some(segment)
     }
 
-    /// Records and returns the retransmission of the newest missing segment as a probe.
+    /// Records and returns the retransmission of the newest missing segment as a probe. If the
+    /// peer answers but has not taken that probe, it may lack the memory to store anything beyond
+    /// a gap, so the oldest segment is the probe.
     pub fn take_probe(&mut self, now: Instant) -> Option<SentSegment> {
-        let index = self.scoreboard.find_last_missing()?;
+        let mut index = self.scoreboard.find_last_missing()?;
+        let is_repeat = self.scoreboard.get_segment(index)?.transmission == Transmission::Probe;
+        if is_repeat && self.has_fruitless_ack {
+            index = self.scoreboard.get_first_index();
+        } else {
+            self.has_fruitless_ack = false;
+        }
         let segment = self
             .scoreboard
             .record_retransmission(now, index, Transmission::Probe);

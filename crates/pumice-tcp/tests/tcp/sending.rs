@@ -208,3 +208,16 @@ fn ack_that_an_outage_delayed_is_no_rtt_sample() {
     );
     script.expect_idle();
 }
+
+#[test]
+fn probe_that_the_peer_answers_without_taking_it_moves_to_the_oldest_segment() {
+    let mut script = Script::with_flight(10);
+    for (is_answered, index) in [(false, 9), (false, 9), (true, 0)] {
+        if is_answered {
+            script.receive(ACK, 1, 1, b"");
+        }
+        script.advance(50);
+        script.connection.resend(script.now);
+        script.expect_data([index]);
+    }
+}

@@ -1,6 +1,6 @@
 //! Outside peers cannot make a backend's TCP buffers exceed `max_buffer_bytes`.
 
-use pumice_sim::{Connection, SECOND, SERVICE};
+use pumice_sim::{Connection, Fate, SECOND, SERVICE};
 
 use super::*;
 use crate::fixtures::*;
@@ -94,6 +94,29 @@ fn unread_data_in_either_direction_stays_within_the_budget_and_is_delivered_late
         cluster.run_for(SECOND);
         assert_eq!(get_buffer_bytes(&cluster, backend), 0);
     }
+}
+
+#[test]
+fn lost_segment_is_repaired_although_the_receiver_has_no_memory_for_the_probes() {
+    let (mut cluster, flow, _) = open_many_flows(0);
+    cluster.transfer(flow.opener, flow.acceptor, &[7; 100_000]);
+    // The first segment and its retransmissions are lost for a time, so the buffer fills behind it.
+    let sequence = cluster.craft_next_sent(flow.opener).header.sequence;
+    let loss = cluster.network.add_filter(Fate::Drop, move |datagram| {
+        datagram.iter_packets().any(|packet| {
+            !packet.payload.is_empty() && packet.parse_header().unwrap().sequence == sequence
+        })
+    });
+    cluster.send(flow.opener, &[8; 100_000]);
+    cluster.run_for(20 * SECOND);
+    cluster.network.remove_rule(loss);
+    let duration = cluster.wait_until(|cluster| {
+        cluster
+            .get_flow(flow.acceptor)
+            .received
+            .ends_with(&[8; 100_000])
+    });
+    assert!(duration < 5 * SECOND, "{duration}");
 }
 
 #[test]
