@@ -51,7 +51,7 @@ pub fn find_target(name: &str) -> Option<&'static Target> {
 /// For the targets that decode their input as a list of steps.
 fn create_random_corpus() -> Vec<Vec<u8>> {
     let mut random = ChaCha8Rng::seed_from_u64(0);
-    let mut corpus = vec![vec![0; 1024]; 64];
+    let mut corpus = vec![vec![0; 300]; 64];
     corpus.iter_mut().for_each(|input| random.fill_bytes(input));
     corpus
 }

@@ -193,7 +193,7 @@ fn finish_transfer(config: &Config, mut now: Instant, [mut peer, mut other]: [Pe
         std::mem::swap(&mut peer, &mut other);
     }
     panic!(
-        "the transfer stalled: {:?} {:?}",
-        peer.connection, other.connection
+        "the transfer stalled after {} and {} bytes",
+        peer.read_length, other.read_length
     );
 }

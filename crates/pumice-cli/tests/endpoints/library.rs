@@ -14,13 +14,13 @@ use tokio::runtime::Runtime;
 use crate::fixture::*;
 
 /// A backend and an outside client. Their tasks run on other threads, also between `run` calls.
-struct Endpoints {
-    backend: Endpoint,
-    listener: Listener,
-    client: Endpoint,
+pub struct Endpoints {
+    pub backend: Endpoint,
+    pub listener: Listener,
+    pub client: Endpoint,
 }
 
-fn create_runtime() -> Runtime {
+pub fn create_runtime() -> Runtime {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(3)
         .enable_all()
@@ -29,14 +29,14 @@ fn create_runtime() -> Runtime {
 }
 
 #[track_caller]
-fn run<T>(runtime: &Runtime, future: impl Future<Output = T>) -> T {
+pub fn run<T>(runtime: &Runtime, future: impl Future<Output = T>) -> T {
     runtime
         .block_on(async { tokio::time::timeout(TIMEOUT, future).await })
         .expect("timeout")
 }
 
 impl Endpoints {
-    async fn start(
+    pub async fn start(
         fixture: &mut Fixture,
         configure_client: impl FnOnce(&mut EndpointConfig),
     ) -> Self {
@@ -57,7 +57,7 @@ impl Endpoints {
     }
 
     /// Retries while a gateway does not know the backend yet.
-    async fn open_streams(&mut self, destination: SocketAddr) -> (Stream, Stream) {
+    pub async fn open_streams(&mut self, destination: SocketAddr) -> (Stream, Stream) {
         loop {
             match self.client.connect(destination).await {
                 Ok(stream) => return (stream, self.listener.accept().await.unwrap()),
@@ -70,13 +70,13 @@ impl Endpoints {
 
 const NO_BACKEND: FlowError = FlowError::Refused(RefuseReason::NoBackend);
 
-async fn echo_stream(stream: Stream) -> io::Result<()> {
+pub async fn echo_stream(stream: Stream) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     tokio::io::copy(&mut reader, &mut writer).await?;
     writer.shutdown().await
 }
 
-async fn assert_echoed(stream: &mut Stream, seed: &str, length: usize) {
+pub async fn assert_echoed(stream: &mut Stream, seed: &str, length: usize) {
     let (mut sent, mut received) = (vec![0; length], vec![0; length]);
     generate_bytes(seed).fill(&mut sent);
     let (mut reader, mut writer) = tokio::io::split(stream);
