@@ -45,6 +45,8 @@ pub struct EndpointConfig {
     pub busy_poll: ConfigDuration,
     /// The most flows at one time. Further connections are refused.
     pub max_flows: usize,
+    /// The most memory for TCP buffers, beyond 16 KiB for each direction of a connection.
+    pub max_buffer_bytes: usize,
 }
 
 impl Default for EndpointConfig {
@@ -63,6 +65,7 @@ impl Default for EndpointConfig {
             path_mtu: agent.path_mtu,
             busy_poll: ConfigDuration::default(),
             max_flows: agent.max_flow_count,
+            max_buffer_bytes: agent.max_buffer_bytes,
         }
     }
 }

@@ -54,6 +54,7 @@ impl Underlay {
             list_refresh_interval: Some(config.refresh_interval.0),
             path_mtu: config.path_mtu,
             max_flow_count: config.max_flows,
+            max_buffer_bytes: config.max_buffer_bytes,
             ..AgentConfig::default()
         };
         Ok(Self {
