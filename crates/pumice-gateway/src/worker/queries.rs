@@ -129,12 +129,20 @@ impl<'a> Turn<'a> {
     }
 
     /// Waits briefly for the directory or the keys to change, and then gives up with `event`.
-    /// The last room in the table is left to recoveries that can proceed.
+    /// The last room in the table is left to recoveries that can proceed, and a packet that
+    /// a ready peer can take does not wait at all.
     pub(super) fn wait_briefly(&mut self, id: RecoveryId, event: Event) {
-        let recoveries = &mut self.state.recoveries;
-        if recoveries.is_nearly_full() {
+        let source = self
+            .state
+            .recoveries
+            .get_mut(id)
+            .map(|recovery| recovery.source);
+        if self.state.recoveries.is_nearly_full()
+            || source.is_some_and(|source| self.find_relay(&source).is_some())
+        {
             return self.give_up(id, event);
         }
+        let recoveries = &mut self.state.recoveries;
         match recoveries.set_phase(self.now, id, Phase::Blocked) {
             Some(recovery) if self.now - recovery.blocked_at < BLOCKED_TIMEOUT => {
                 recoveries.set_timer(id, self.now + POLL_INTERVAL);

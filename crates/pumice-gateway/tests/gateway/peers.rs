@@ -164,8 +164,7 @@ fn anycast_packet_is_relayed_one_hop() {
     };
     let [first, second] = &mut cluster.gateways;
     let flow = first.open_flow(&device, 1, SERVICE, &backend);
-    second.send_packet(&device, &flow.request[0]);
-    let (destination, relay) = second.advance(MILLISECOND * 60).0.remove(0);
+    let (destination, relay) = second.send_packet(&device, &flow.request[0]).0.remove(0);
     assert_eq!(
         (destination, second.get_event(Event::DatagramRelayed)),
         (get_underlay(10), 1)
