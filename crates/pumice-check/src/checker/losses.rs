@@ -149,7 +149,8 @@ impl Checker<'_> {
                 kind: LossKind::PeerStopped(endpoint, stop.action),
                 started_at: loss.map_or(stop.started_at, |loss| loss.started_at),
                 finished_at: stop.finished_at,
-                is_certain: true,
+                // An earlier life of a server may have been at an address that nothing holds now.
+                is_certain: loss.is_none() || peer.target.role != Role::Server,
             });
         }
         loss
