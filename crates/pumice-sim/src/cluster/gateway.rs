@@ -16,8 +16,8 @@ pub struct Gateway {
     pub controller: Controller,
     /// Share the data address.
     pub workers: Vec<Worker>,
-    /// If set, collects each datagram of which a full recovery table dropped a packet.
-    pub overflows: Option<Vec<(Instant, Datagram)>>,
+    /// The turns in which a full recovery table dropped a packet.
+    pub overflow_times: Vec<Instant>,
     data_address: SocketAddr,
     control_address: SocketAddr,
 }
@@ -39,7 +39,7 @@ impl Gateway {
         Ok(Self {
             controller,
             workers,
-            overflows: None,
+            overflow_times: Vec::new(),
             data_address,
             control_address,
         })
@@ -86,25 +86,23 @@ impl Process for Gateway {
 
         let worker_count = self.workers.len();
         for (index, worker) in self.workers.iter_mut().enumerate() {
+            let overflow_count = count_overflows(worker);
             let mut is_due = worker
                 .get_deadline()
                 .is_some_and(|deadline| deadline <= now);
             for datagram in iter_inbox(self.data_address) {
                 let lane = datagram.bytes.get(2).copied().unwrap_or(0);
                 if usize::from(lane) % worker_count == index {
-                    let overflow_count = count_overflows(worker);
                     worker.handle_datagram(now, datagram.source, &datagram.bytes);
-                    if let Some(overflows) = &mut self.overflows
-                        && count_overflows(worker) > overflow_count
-                    {
-                        overflows.push((now, datagram.clone()));
-                    }
                     is_due = true;
                 }
             }
             if is_due {
                 worker.handle_timeout(now);
                 drain_outbox(worker.flush(now), self.data_address, outbox);
+            }
+            if count_overflows(worker) > overflow_count {
+                self.overflow_times.push(now);
             }
         }
     }

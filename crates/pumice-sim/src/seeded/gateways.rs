@@ -32,17 +32,13 @@ impl Run<'_> {
             ..defaults
         };
         let clock = self.draw_clock();
-        let mut gateway = Gateway::new(
+        let gateway = Gateway::new(
             config,
             self.settings.clone(),
             self.generator.draw_seed(),
             clock,
         )
         .expect("generated settings are valid");
-        gateway.overflows = tuning
-            .max_recovery_count
-            .or(tuning.max_held_bytes)
-            .map(|_| Vec::new());
         self.schedule_task(
             self.cluster.now() + 2 * tuning.latency,
             Task::SetPeers(index),
@@ -54,17 +50,21 @@ impl Run<'_> {
         )
     }
 
-    /// A table that the seed has shrunk to a few entries is an injected loss: P4's bound cannot hold
-    /// for the packets that it drops. Every other promise must.
+    /// A table that the seed has shrunk to a few entries is an injected loss: the 2 s bounds cannot
+    /// hold while it overflows. Everything else must.
     pub fn record_overflows(&mut self, id: ProcessId) {
-        let overflows = self
-            .cluster
-            .update_gateway(id, |gateway, now| (now, gateway.overflows.take()));
-        if let Some((clock, Some(overflows))) = overflows {
-            for (instant, datagram) in overflows {
-                let at = self.cluster.now() - to_micros(clock - instant);
-                self.cluster.network.record_fault(at..at, &datagram);
-            }
+        let tuning = &self.script.tuning;
+        let is_shrunk = tuning
+            .max_recovery_count
+            .or(tuning.max_held_bytes)
+            .is_some();
+        if let Some(gateway) = self.cluster.get_gateway(id).filter(|_| is_shrunk) {
+            let (now, clock) = (self.cluster.now(), self.cluster.read_clock(id));
+            let times = gateway
+                .overflow_times
+                .iter()
+                .map(|&instant| now - to_micros(clock - instant));
+            self.loss_times.extend(times);
         }
     }
 

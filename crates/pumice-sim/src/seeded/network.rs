@@ -128,7 +128,7 @@ impl FaultyNetwork {
         }
     }
 
-    pub fn record_fault(&mut self, span: Range<Micros>, datagram: &Datagram) {
+    fn record_fault(&mut self, span: Range<Micros>, datagram: &Datagram) {
         let is_discovery = |frame| {
             matches!(
                 frame,

@@ -74,6 +74,8 @@ pub struct Run<'a> {
     /// Of the gateways that have exited.
     pub counters: Counters,
     pub retired_key_count: u64,
+    /// The times of injected losses that may have hit any flow.
+    pub loss_times: Vec<Micros>,
     agenda: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -178,6 +180,7 @@ impl<'a> Run<'a> {
             faults: BTreeMap::new(),
             counters: Counters::default(),
             retired_key_count: 0,
+            loss_times: Vec::new(),
             agenda: BTreeMap::new(),
             task_count: 0,
         };

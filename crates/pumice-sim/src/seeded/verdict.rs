@@ -195,10 +195,7 @@ impl Run<'_> {
                 .filter(|&&time| at - time < 2 * SECOND)
                 .count() as u64;
             if count > 1 && count * to_micros(cluster.detection_delay) > SECOND {
-                let sessions = self.history.ends.iter().map(|end| end.session);
-                self.history
-                    .drops
-                    .extend(sessions.map(|session| DropRecord { session, at }));
+                self.loss_times.push(at);
             }
         }
     }
@@ -208,6 +205,13 @@ impl Run<'_> {
         self.record_router_outages();
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
             self.record_overflows(id);
+        }
+        for &at in &self.loss_times {
+            let drops = self.history.ends.iter().map(|end| DropRecord {
+                session: end.session,
+                at,
+            });
+            self.history.drops.extend(drops);
         }
         self.history.drops.append(&mut self.cluster.network.drops);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
