@@ -50,3 +50,20 @@ The generator does not yet outrun the gateways by the margin that a 300 ms storm
 datagrams a second out and 0.55 million in. The profile is flat and mostly cache misses over about ten visits to each flow, in the agent,
 the TCP and the application, with allocation (send buffers, a device's observations) near 8%. At low rates the cost is wake-ups
 instead: `smoke` takes 16 CPU-seconds in its endpoints.
+
+## The baseline
+
+Commit `9a80884` is the **baseline**: the first that passes `storm`. These are all of its runs, with
+`pumice lab run scenarios/storm.toml` on a release build. Each had a raised scheduling weight, and none had the machine to itself. Times are in milliseconds.
+
+| run | verdict | stall p50 / p99.9 / max | recovery p50 / p99.9 / max | storm arrival | bystander p99.9 | refused | CPU-s, gateways / endpoints |
+|---|---|---|---|---|---|---|---|
+| just before the commit, with frame counters; about 28% idle | passed | 365 / 1,286 / 1,369 | 118 / 614 / 648 | 838 | 401 | 0 | 192 / 334 |
+| 1: about 2% idle | stopped after 55 s, still in the sweep | | | | | | |
+| 2: about 12% idle | no violation, but invalid | 512 / 1,991 / 2,063 | 243 / 987 / 1,003 | 1,202 | 504 | 8,367 | 181 / 290 |
+| 3: about 10% idle | passed | 483 / 1,565 / 1,606 | 151 / 639 / 690 | 1,110 | 393 | 0 | 171 / 270 |
+| 4: about 1% idle | stopped after 55 s | | | | | | |
+
+Run 2 is invalid because a worker refuses new connections after 500 ms of backlog, and 2.6% were refused.
+
+On two cores of the same busy machine, `demo` passed in 36 s and `port-reuse` passed. `churn`, with its 125 processes, overloaded them and failed. It passed on all cores.
