@@ -219,6 +219,7 @@ impl Registration {
         }
 
         lease.unanswered_count = 0;
+        let was_fenced = lease.fenced_since.is_some();
         // The jitter keeps endpoints that started together from sending together.
         let interval = match ack.gateway.state {
             GatewayState::Starting => STARTING_INTERVAL,
@@ -248,6 +249,15 @@ impl Registration {
             Verdict::Revoked => return Some(AgentState::Revoked),
         }
         self.deadline = self.deadline.min(lease.next_heartbeat);
+        // The rival was a dead predecessor if the last gateway that reported it no longer does.
+        if was_fenced
+            && self
+                .leases
+                .values()
+                .all(|lease| lease.fenced_since.is_none())
+        {
+            self.contested_until = now;
+        }
         if ack.verdict == Verdict::RaiseCounter
             && ack.rival_counter >= self.counter
             && !self.is_contested(now)
