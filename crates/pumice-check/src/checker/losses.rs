@@ -233,7 +233,9 @@ impl Checker<'_> {
         let short_deadline = self
             .find_answerable_packet(loss, unanswered)
             .filter(|&sent_at| {
+                // `sent_at` is an estimate that assumes no loss since the first transmission.
                 !unanswered.is_exempt
+                    && !self.has_drop(end, &(unanswered.first_sent_at..sent_at))
                     && !self.is_exempt(end, &(sent_at..ended_at.min(sent_at + RECOVERY_BOUND)))
             });
         // A paused end cannot run its own timer.

@@ -120,6 +120,15 @@ impl Checker<'_> {
     /// P4's exemption: during `window`, the lab dropped a packet of the flow, or an end was
     /// unreachable from every gateway.
     fn is_exempt(&self, end: &JudgedEnd, window: &Span) -> bool {
+        self.has_drop(end, window)
+            || end
+                .iter_targets()
+                .any(|target| self.faults.was_unavailable(target, window))
+            || self.faults.has_cluster_outage(window)
+    }
+
+    /// Whether the lab dropped a packet of the flow during `window`.
+    fn has_drop(&self, end: &JudgedEnd, window: &Span) -> bool {
         let session = end.record.session;
         let first = self
             .drops
@@ -127,10 +136,6 @@ impl Checker<'_> {
         self.drops
             .get(first)
             .is_some_and(|drop| drop.session == session && drop.at <= window.end)
-            || end
-                .iter_targets()
-                .any(|target| self.faults.was_unavailable(target, window))
-            || self.faults.has_cluster_outage(window)
     }
 
     /// Whether the flow's path was down for longer than the promises assume.
