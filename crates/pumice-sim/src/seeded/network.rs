@@ -101,6 +101,8 @@ pub struct FaultyNetwork {
     pub unbound: Vec<(Micros, Datagram)>,
     /// For each gateway host and endpoint address, the incarnation that it last accepted.
     pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
+    /// The source and the arrival of each duplicate that is later than a search for gateways.
+    pub late_copies: Vec<(SocketAddr, Micros)>,
     /// A hash of every datagram sent, and of its time.
     pub digest: crc32fast::Hasher,
     pub datagram_count: u64,
@@ -121,6 +123,7 @@ impl FaultyNetwork {
             drops: Vec::new(),
             control_faults: HashMap::new(),
             unbound: Vec::new(),
+            late_copies: Vec::new(),
             acceptances: HashMap::new(),
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
@@ -166,16 +169,20 @@ impl FaultyNetwork {
         }
     }
 
-    /// `Unreachable` from a gateway whose control traffic was disturbed shows a holder cut off.
+    /// `Unreachable` or `Relay` from a gateway whose control traffic was disturbed shows a holder
+    /// that is cut off from it.
     fn record_unreachable_holders(&mut self, now: Micros, datagram: &Datagram) {
         if self.has_control_fault(datagram.source, now, self.control_memory) {
             for frame in datagram.iter_frames() {
-                if let Frame::Unreachable { session_id } = frame {
-                    self.drops.push(DropRecord {
-                        session: session_id.0,
-                        at: now,
-                    });
-                }
+                let sessions = match frame {
+                    Frame::Unreachable { session_id } => vec![session_id],
+                    Frame::Relay { .. } => datagram.list_sessions(),
+                    _ => continue,
+                };
+                self.drops.extend(sessions.iter().map(|session| DropRecord {
+                    session: session.0,
+                    at: now,
+                }));
             }
         }
     }
@@ -211,10 +218,11 @@ impl Network for FaultyNetwork {
                 Effect::Drop => return self.record_fault(now..now, &datagram),
                 Effect::Delay(limit) => extra_delay = self.random.random_range(0..=limit),
                 Effect::Duplicate(limit) => {
-                    deliver(
-                        self.latency + self.random.random_range(0..=limit),
-                        datagram.clone(),
-                    );
+                    let delay = self.random.random_range(0..=limit);
+                    if delay > SWEEP_INTERVAL {
+                        self.late_copies.push((datagram.source, now + delay));
+                    }
+                    deliver(self.latency + delay, datagram.clone());
                 }
             }
         }
