@@ -113,7 +113,8 @@ impl Liveness {
         if self.knowledge == SequenceKnowledge::Unknown {
             self.knowledge = SequenceKnowledge::Partial;
             self.set_initial_sequence(received.acknowledgment);
-            self.last_acknowledgment = received.sequence;
+            // Earlier data may be lost, and only a number below any window is sure to be old.
+            self.last_acknowledgment = received.sequence - (1 << 30);
         } else if received.acknowledgment.is_after(self.send_next) {
             self.send_next = received.acknowledgment;
         }
