@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
 
-use super::netlink::{Netlink, Request, encode_ip, read_array};
+use super::netlink::{Netlink, Request, encode_ip, find_attribute, read_array};
 use crate::socket::check_result;
 
 /// Directly before the main table, so that the administrator's own rules come first.
@@ -148,6 +148,28 @@ impl Device {
             .add_attribute(FRA_PRIORITY, &RULE_PRIORITY.to_ne_bytes())
             .add_attribute(FRA_TABLE, &(FIRST_TABLE + self.index).to_ne_bytes())
     }
+}
+
+/// The indexes of the devices that have the address `ip`.
+pub fn find_address_owners(ip: IpAddr) -> io::Result<Vec<u32>> {
+    let (family, octets) = encode_ip(ip);
+    // For IPv4, `IFA_ADDRESS` is the peer of a point-to-point link.
+    let attribute_type = if ip.is_ipv4() {
+        libc::IFA_LOCAL
+    } else {
+        libc::IFA_ADDRESS
+    };
+    let request = Request::new(libc::RTM_GETADDR, libc::NLM_F_DUMP, &[&[family], &[0; 7]]);
+    let mut indexes = Vec::new();
+    Netlink::open(libc::NETLINK_ROUTE)?.call_all([request], |answer| match answer {
+        Ok(body) if find_attribute(body, 8, attribute_type) != Some(&octets) => {}
+        _ => indexes.push(
+            answer
+                .and_then(|body| read_array(body, 4))
+                .map(u32::from_ne_bytes),
+        ),
+    })?;
+    indexes.into_iter().collect()
 }
 
 /// The number of this thread's network namespace, which no other has until a reboot (Linux 5.14).

@@ -97,6 +97,18 @@ pub(super) fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> io::Res
     array.copied().ok_or(io::ErrorKind::InvalidData.into())
 }
 
+/// The value of the first attribute of `attribute_type` from `offset` on.
+pub(super) fn find_attribute(body: &[u8], mut offset: usize, attribute_type: u16) -> Option<&[u8]> {
+    loop {
+        let length = usize::from(u16::from_ne_bytes(read_array(body, offset).ok()?));
+        let value = body.get(offset + 4..offset + length)?;
+        if read_array(body, offset + 2).ok()? == attribute_type.to_ne_bytes() {
+            return Some(value);
+        }
+        offset += length.next_multiple_of(ALIGNMENT);
+    }
+}
+
 /// The address family and the octets of `ip`.
 pub(super) fn encode_ip(ip: IpAddr) -> (u8, Vec<u8>) {
     match ip {

@@ -1,5 +1,6 @@
 //! Joins the kernel's TCP to the [`Agent`]. Its only I/O is the state file.
 
+mod ack_prompts;
 mod inbound;
 mod lifecycle;
 mod outbound;
@@ -70,6 +71,7 @@ pub(super) struct Bridge {
     connections: Connections,
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
+    ack_timers: ack_prompts::AckTimers,
     /// The segments of the current datagram whose handling needs `agent`.
     deferred_segments: Vec<inbound::DeferredSegment>,
 }
@@ -83,6 +85,7 @@ impl Bridge {
             inner_addresses,
             connections: Connections::default(),
             checks: BTreeSet::new(),
+            ack_timers: ack_prompts::AckTimers::default(),
             deferred_segments: Vec::new(),
         }
     }

@@ -54,12 +54,25 @@ impl Fin {
     }
 }
 
-/// The latest header fields that the kernel has sent.
+/// The latest header fields that one end has sent.
 #[derive(Clone, Copy, Debug)]
-struct KernelPosition {
+struct Position {
     send_next: SequenceNumber,
     receive_next: SequenceNumber,
     window: u16,
+}
+
+impl Position {
+    #[inline]
+    fn advance(position: &mut Option<Self>, header: &SegmentHeader, payload_length: usize) {
+        let end = header.get_end_sequence(payload_length);
+        let known_end = position.map(|position| position.send_next);
+        *position = Some(Self {
+            send_next: known_end.filter(|known| known.is_after(end)).unwrap_or(end),
+            receive_next: header.acknowledgment,
+            window: header.window,
+        });
+    }
 }
 
 /// The last segment that took sequence space, until it is acknowledged.
@@ -88,8 +101,11 @@ pub(super) struct Connection {
     local_fin: Fin,
     remote_fin: Fin,
     /// Unknown from a restart until the kernel's next segment.
-    position: Option<KernelPosition>,
-    peer_acknowledgment: Option<SequenceNumber>,
+    position: Option<Position>,
+    peer_position: Option<Position>,
+    /// The byte that was last repeated to prompt an ACK.
+    repeated_byte: Option<SequenceNumber>,
+    pub has_ack_timer: bool,
     kept_segment: Option<KeptSegment>,
 }
 
@@ -108,7 +124,9 @@ impl Connection {
             local_fin: Fin::Absent,
             remote_fin: Fin::Absent,
             position: None,
-            peer_acknowledgment: None,
+            peer_position: None,
+            repeated_byte: None,
+            has_ack_timer: false,
             kept_segment: None,
         }
     }
@@ -124,16 +142,10 @@ impl Connection {
     /// Records the last segment of a packet from the kernel, which has neither SYN nor RST.
     #[inline]
     pub fn note_sent(&mut self, header: &SegmentHeader, payload: &[u8]) {
-        let end = header.get_end_sequence(payload.len());
-        let known_end = self.position.map(|position| position.send_next);
-        self.position = Some(KernelPosition {
-            send_next: known_end.filter(|known| known.is_after(end)).unwrap_or(end),
-            receive_next: header.acknowledgment,
-            window: header.window,
-        });
+        Position::advance(&mut self.position, header, payload.len());
         self.local_fin.note_segment(header, payload.len());
         self.remote_fin.note_acknowledgment(header);
-        if end != header.sequence {
+        if header.get_end_sequence(payload.len()) != header.sequence {
             self.kept_segment = Some(KeptSegment {
                 sequence: header.sequence,
                 flags: header.flags,
@@ -152,7 +164,7 @@ impl Connection {
     ) {
         self.remote_fin.note_segment(header, payload.len());
         self.local_fin.note_acknowledgment(header);
-        self.peer_acknowledgment = Some(header.acknowledgment);
+        Position::advance(&mut self.peer_position, header, payload.len());
         self.kept_segment.take_if(|kept| {
             let fin_count = u32::from(kept.flags.contains(TcpFlags::FIN));
             let end = kept.sequence + kept.payload.len() as u32 + fin_count;
@@ -177,13 +189,45 @@ impl Connection {
         );
     }
 
+    /// The end of the peer's data, if the kernel has not acknowledged all of it.
+    #[inline]
+    pub fn get_unacknowledged_end(&self) -> Option<SequenceNumber> {
+        let end = self.peer_position?.send_next;
+        end.is_after(self.position?.receive_next).then_some(end)
+    }
+
+    /// Makes the kernel acknowledge at once, unless it has reached `end`, and returns whether it
+    /// had not. A byte that the kernel has acknowledged is discarded whatever its value, and unlike
+    /// an empty probe it is answered without a rate limit.
+    pub fn prompt_ack(&mut self, end: SequenceNumber, output: &mut Coalescer) -> bool {
+        let own = self.position.filter(|own| own.receive_next.is_before(end));
+        let (Some(own), Some(peer)) = (own, self.peer_position) else {
+            return false;
+        };
+        let header = SegmentHeader {
+            window: peer.window,
+            ..build_header(own.receive_next - 1, peer.receive_next, TcpFlags::ACK)
+        };
+        self.repeated_byte = Some(header.sequence);
+        self.write_to_kernel(&header, &[0], output);
+        true
+    }
+
+    /// Removes the kernel's report (RFC 2883) of the byte that [`Self::prompt_ack`] has repeated.
+    #[inline]
+    pub fn hide_repeated_byte(&self, header: &mut SegmentHeader) {
+        if let Some(start) = self.repeated_byte {
+            (header.sack_blocks).retain(|block| (block.start, block.end) != (start, start + 1));
+        }
+    }
+
     /// A segment that the peer must answer. The last one sent acts as a tail loss probe: its SACK
     /// makes the kernel retransmit all that was lost before it.
     pub fn build_resend(&self) -> Option<(SegmentHeader, &[u8])> {
         let position = self.position?;
         let (sequence, flags, payload) = match &self.kept_segment {
             Some(kept) => (kept.sequence, kept.flags, &*kept.payload),
-            None => (self.peer_acknowledgment? - 1, TcpFlags::ACK, &[][..]),
+            None => (self.peer_position?.receive_next - 1, TcpFlags::ACK, &[][..]),
         };
         let header = SegmentHeader {
             window: position.window,

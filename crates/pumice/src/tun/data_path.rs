@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{Builder, JoinHandle};
@@ -33,6 +33,8 @@ pub(super) struct DataPath {
     timer_waker: Waker,
     stop_waker: Waker,
     is_stopping: AtomicBool,
+    /// How long a thread polls without sleeping after it has had input.
+    busy_poll: Duration,
 }
 
 /// One thread's pending output.
@@ -51,7 +53,12 @@ struct PacketReader {
 }
 
 impl DataPath {
-    pub fn new(bridge: Bridge, socket: UdpSocket, queues: Vec<TunQueue>) -> io::Result<Arc<Self>> {
+    pub fn new(
+        bridge: Bridge,
+        socket: UdpSocket,
+        queues: Vec<TunQueue>,
+        busy_poll: Duration,
+    ) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             bridge: Mutex::new(bridge),
             socket,
@@ -60,6 +67,7 @@ impl DataPath {
             timer_waker: Waker::new()?,
             stop_waker: Waker::new()?,
             is_stopping: AtomicBool::new(false),
+            busy_poll,
         }))
     }
 
@@ -98,11 +106,7 @@ impl DataPath {
                 output.datagrams.push((transmit.destination, range));
             }
         });
-        let deadline = bridge
-            .agent
-            .get_deadline()
-            .unwrap_or(Instant::MAX)
-            .as_micros();
+        let deadline = bridge.get_deadline().as_micros();
         let is_earlier = deadline < self.planned_timeout.fetch_min(deadline, Ordering::Relaxed);
         drop(bridge);
         self.write_output(output);
@@ -148,11 +152,13 @@ impl DataPath {
             self.timer_waker.as_fd(),
             self.stop_waker.as_fd(),
         ];
+        let mut busy_poll_end = Instant::ZERO;
         while !self.is_stopping.load(Ordering::Acquire) {
             let planned_timeout = self.planned_timeout.load(Ordering::Relaxed);
             let timeout =
                 Duration::from_micros(planned_timeout.saturating_sub(read_clock().as_micros()));
-            let [has_datagrams, has_packets, is_woken, _] = wait_readable(sources, Some(timeout))?;
+            let [has_datagrams, has_packets, is_woken, _] =
+                self.wait_for_input(sources, Some(timeout), &mut busy_poll_end)?;
             if is_woken {
                 self.timer_waker.reset();
             }
@@ -167,9 +173,9 @@ impl DataPath {
                 self.forward_packets(0, &mut reader, &mut output)?;
             }
             if timeout.is_zero() {
-                self.update_bridge(&mut output, |bridge, now, _| {
-                    bridge.agent.handle_timeout(now);
-                    let deadline = bridge.agent.get_deadline().unwrap_or(Instant::MAX);
+                self.update_bridge(&mut output, |bridge, now, packets| {
+                    bridge.handle_timeout(now, packets);
+                    let deadline = bridge.get_deadline();
                     (self.planned_timeout).store(deadline.as_micros(), Ordering::Relaxed);
                 });
             }
@@ -179,11 +185,36 @@ impl DataPath {
 
     fn run_queue(&self, index: usize) -> io::Result<()> {
         let (mut output, mut reader) = (Output::default(), PacketReader::new());
+        let sources = [self.queues[index].as_fd(), self.stop_waker.as_fd()];
+        let mut busy_poll_end = Instant::ZERO;
         while !self.is_stopping.load(Ordering::Acquire) {
-            wait_readable([self.queues[index].as_fd(), self.stop_waker.as_fd()], None)?;
-            self.forward_packets(index, &mut reader, &mut output)?;
+            if self.wait_for_input(sources, None, &mut busy_poll_end)?[0] {
+                self.forward_packets(index, &mut reader, &mut output)?;
+            }
         }
         Ok(())
+    }
+
+    /// Like [`wait_readable`], but it does not sleep before `busy_poll_end`, which input extends.
+    fn wait_for_input<const COUNT: usize>(
+        &self,
+        sources: [BorrowedFd<'_>; COUNT],
+        timeout: Option<Duration>,
+        busy_poll_end: &mut Instant,
+    ) -> io::Result<[bool; COUNT]> {
+        let is_polling = read_clock() < *busy_poll_end;
+        let readiness = wait_readable(
+            sources,
+            if is_polling {
+                Some(Duration::ZERO)
+            } else {
+                timeout
+            },
+        )?;
+        if readiness.contains(&true) {
+            *busy_poll_end = read_clock() + self.busy_poll;
+        }
+        Ok(readiness)
     }
 
     fn forward_packets(

@@ -33,7 +33,6 @@ pub use self::error::TunError;
 pub use self::queries::{ClientInfo, TunStatus};
 use self::records::{ClusterRecord, MAX_SAVED_GATEWAYS};
 pub use self::setup::remove_instance;
-use self::state_file::StateFile;
 use crate::resolver::Resolver;
 use crate::underlay::Underlay;
 
@@ -65,10 +64,9 @@ impl TunAgent {
     /// `CAP_NET_ADMIN`, and a tokio runtime with I/O and time.
     pub async fn start(config: TunConfig) -> Result<Self, TunError> {
         let instance = &config.instance;
-        instance.validate_device_name()?;
         let addresses = config.get_inner_addresses()?;
-        let state_file = StateFile::open(&instance.get_state_path())?;
-        let is_new_device = setup::find_unused_device(&instance.device)?.is_none();
+        let (state_file, old_device) = setup::claim_instance(instance).await?;
+        setup::check_addresses(&addresses, old_device.as_ref())?;
         let kernel_id = setup::read_kernel_id()?;
         let saved = (state_file.read_identity()).filter(|saved| saved.kernel_id == kernel_id);
         let mut endpoint = config.endpoint.clone();
@@ -108,7 +106,7 @@ impl TunAgent {
                 ))
             });
         let (queues, diagnostics, query_socket) = opened.inspect_err(|_| {
-            if is_new_device {
+            if old_device.is_none() {
                 // The first error is the one to report.
                 let _ = setup::delete_device(instance);
             }
@@ -124,7 +122,7 @@ impl TunAgent {
             "the agent has started"
         );
 
-        let path = DataPath::new(bridge, socket, queues)
+        let path = DataPath::new(bridge, socket, queues, endpoint.busy_poll.0)
             .map_err(TunError::describe("create an eventfd"))?;
         let local_addresses = (config.listeners.iter()).flat_map(|listener| {
             addresses

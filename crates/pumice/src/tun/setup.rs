@@ -3,10 +3,13 @@
 use std::fs;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use pumice_agent::{Agent, AgentConfig, Identity, Listener};
 use pumice_io::read_clock;
-use pumice_io::tun::{Device, SocketDiagnostics, TunQueue, get_namespace_cookie};
+use pumice_io::tun::{
+    Device, SocketDiagnostics, TunQueue, find_address_owners, get_namespace_cookie,
+};
 use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
 use super::bridge::Bridge;
@@ -15,6 +18,9 @@ use super::records::{IdentityRecord, KernelId};
 use super::state_file::StateFile;
 use super::{TunConfig, TunError, TunInstance};
 use crate::underlay::read_wall_clock_millis;
+
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+const CLAIM_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) fn read_kernel_id() -> Result<KernelId, TunError> {
     let read = || {
@@ -100,11 +106,51 @@ pub(super) fn create_bridge(
 }
 
 /// The device `name`, if it exists and no process has it open.
-pub(super) fn find_unused_device(name: &str) -> Result<Option<Device>, TunError> {
+fn find_unused_device(name: &str) -> Result<Option<Device>, TunError> {
     match Device::find(name).map_err(TunError::describe(format!("look up the device {name}")))? {
         Some(device) if device.has_carrier() => Err(TunError::DeviceInUse(name.to_owned())),
         device => Ok(device),
     }
+}
+
+/// Locks the state file and finds the device. A killed predecessor holds both until it has exited.
+pub(super) async fn claim_instance(
+    instance: &TunInstance,
+) -> Result<(StateFile, Option<Device>), TunError> {
+    instance.validate_device_name()?;
+    let deadline = read_clock() + PREDECESSOR_TIMEOUT;
+    loop {
+        let result = StateFile::open(&instance.get_state_path())
+            .and_then(|file| Ok((file, find_unused_device(&instance.device)?)));
+        match result {
+            Err(TunError::StateFileLocked(_) | TunError::DeviceInUse(_))
+                if read_clock() < deadline =>
+            {
+                tokio::time::sleep(CLAIM_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Fails if another device than `device` has one of `addresses`, whose traffic the agent would take.
+pub(super) fn check_addresses(
+    addresses: &[IpAddr],
+    device: Option<&Device>,
+) -> Result<(), TunError> {
+    for &ip in addresses {
+        let owners =
+            find_address_owners(ip).map_err(TunError::describe("list the host's addresses"))?;
+        if owners
+            .iter()
+            .any(|index| Some(*index) != device.map(Device::get_index))
+        {
+            return Err(TunError::InvalidSetting(format!(
+                "the inner address {ip} is assigned to another device; expected an unused address"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Creates the device or attaches to it, and adds the addresses and routes that it lacks.

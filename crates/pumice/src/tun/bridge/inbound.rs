@@ -43,6 +43,7 @@ impl Bridge {
                             && !connection.is_closing() =>
                     {
                         connection.deliver_segment(delivery.header, delivery.payload, output);
+                        self.ack_timers.start_timer(now, connection);
                     }
                     _ => deferred.push(DeferredSegment {
                         id: delivery.flow,
@@ -73,6 +74,10 @@ impl Bridge {
         let header = &mut segment.header;
         header.max_segment_size = header.max_segment_size.map(|size| size.min(limit));
         if segment.is_new {
+            // The kernel would answer for its other addresses, or forward, outside the device.
+            if !self.inner_addresses.contains(&segment.tuple.source.ip) {
+                return self.agent.reject_flow(now, id, header);
+            }
             let handshake = Handshake {
                 syn: SynFields::from_header(header),
                 ..Handshake::default()
@@ -127,6 +132,7 @@ impl Bridge {
     ) {
         if let Some(connection) = self.connections.get_mut(id) {
             connection.deliver_segment(header, payload, output);
+            self.ack_timers.start_timer(now, connection);
             self.check_close(now, id);
         }
     }

@@ -1,5 +1,6 @@
 //! Restoring flows, the agent's notices, and ending a flow once its socket is gone.
 
+use std::collections::HashSet;
 use std::io;
 use std::time::Duration;
 
@@ -61,12 +62,13 @@ impl Bridge {
     }
 
     /// Resets each of the kernel's sockets on an inner address that has no flow, and holds its
-    /// tuple until it is gone. Connections between inner addresses do not use the device.
+    /// tuple until it is gone. A connection within the host does not use the device.
     pub fn reset_orphaned_sockets(&mut self, now: Instant, tuples: Vec<Tuple>) {
+        let all_tuples: HashSet<Tuple> = tuples.iter().copied().collect();
         for tuple in tuples {
             if self.inner_addresses.contains(&tuple.source.ip)
                 && !self.inner_addresses.contains(&tuple.destination.ip)
-                && !tuple.destination.ip.is_loopback()
+                && !all_tuples.contains(&tuple.reverse())
                 && self.agent.find_flow_by_tuple(&tuple).is_none()
                 && let Ok(id) = self.agent.open_flow(now, tuple, 0)
             {
@@ -103,9 +105,14 @@ impl Bridge {
                     tracing::debug!(tuple = %connection.tuple, %error, "a flow has failed");
                     connection.check_count = 0;
                     connection.reset_kernel(output);
-                    // Only the peer of a local failure does not know of it yet.
+                    // Only the peer of a local failure does not know of it yet. The opener of a
+                    // half-open flow may be a spoofed address, which gets nothing but the SYN-ACK.
+                    let is_half_open =
+                        matches!(connection.stage, Stage::Offered | Stage::Accepting { .. });
                     match error {
-                        FlowError::TimedOut | FlowError::Aborted => self.abort_connection(now, id),
+                        FlowError::TimedOut | FlowError::Aborted if !is_half_open => {
+                            self.abort_connection(now, id)
+                        }
                         _ => self.fail_connection(now, id),
                     }
                 }

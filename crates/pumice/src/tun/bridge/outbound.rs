@@ -76,6 +76,7 @@ impl Bridge {
             return;
         };
         header.sequence += connection.handshake.sequence_offset;
+        connection.hide_repeated_byte(&mut header);
         if header.flags.contains(TcpFlags::RST) {
             // After a complete close, a reset only answers a duplicate.
             if connection.stage != Stage::Closed {
