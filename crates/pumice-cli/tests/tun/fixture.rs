@@ -83,6 +83,12 @@ impl Network {
         });
         configure(&mut template);
         let directory = tempfile::tempdir().unwrap();
+        // The placeholder is replaced by `--gateway`.
+        let endpoint_config = format!(
+            "gateways = ['10.9.3.2:1']\nrefresh_interval = '500ms'\npath_mtu = {}\nbusy_poll = '{}'",
+            template.path_mtu, template.busy_poll
+        );
+        std::fs::write(directory.path().join("endpoint.toml"), endpoint_config).unwrap();
         let start = || LocalCluster::start(Path::new(PROGRAM), directory.path(), template, 2);
         let mut cluster = gateways.call(start).unwrap();
         for name in ["backend", "second"] {
@@ -117,7 +123,8 @@ impl Network {
         let addresses = self.cluster.get_data_addresses();
         let seeds: Vec<_> = addresses.iter().map(SocketAddr::to_string).collect();
         let arguments = format!(
-            "agent --gateway {} {} {options}",
+            "agent --config {} --gateway {} {} {options}",
+            self.get_path("endpoint.toml").display(),
             seeds.join(","),
             format_instance_options(&instance)
         );

@@ -20,6 +20,7 @@ struct Peers {
     is_link_down: Arc<AtomicBool>,
     /// Present if the built-in TCP is the acceptor.
     listener: Option<Listener>,
+    linux_listener: std::net::TcpListener,
     endpoint: Endpoint,
     runtime: Runtime,
     agent: Agent,
@@ -57,20 +58,16 @@ impl Peers {
                 _ => Fate::Pass,
             }
         });
-        let mut peers = Self {
+        Some(Self {
             _filter: filter,
             is_link_down,
             listener,
+            linux_listener: network.listen(),
             endpoint,
             runtime,
             agent,
             network,
-        };
-        // Gateways refuse connections until a heartbeat has brought them the offer.
-        wait_until("the service is offered", || {
-            peers.try_open_pair(SERVICE_IPV4).is_some()
-        });
-        Some(peers)
+        })
     }
 
     fn get_linux_namespace(&self) -> &Namespace {
@@ -88,16 +85,19 @@ impl Peers {
                 run_with_timeout(&self.runtime, listener.accept()).unwrap(),
             )
         } else {
-            let listener = self.network.listen();
             let connecting = self.endpoint.connect(address.parse().unwrap());
             let built_in = run_with_timeout(&self.runtime, connecting).ok()?;
-            (crate::fixture::accept_stream(&listener), built_in)
+            (
+                crate::fixture::accept_stream(&self.linux_listener),
+                built_in,
+            )
         };
         linux.set_nonblocking(true).unwrap();
         let _guard = self.runtime.enter();
         Some((TcpStream::from_std(linux).unwrap(), built_in))
     }
 
+    /// Gateways refuse connections until a heartbeat has brought them the offer.
     fn open_pair(&mut self, address: &str) -> (TcpStream, Stream) {
         let mut pair = None;
         wait_until("a connection is accepted", || {

@@ -16,18 +16,7 @@ fn transfer_over_narrow_link(listen: &str, path_mtu: u16) -> Option<u64> {
     })?;
     network.router.run("ip link set client mtu 1280");
     network.client.run("ip link set eth0 mtu 1280");
-    let config_path = network.get_path("endpoint.toml");
-    let seed = network.cluster.get_data_addresses()[0];
-    std::fs::write(
-        &config_path,
-        format!("gateways = ['{seed}']\npath_mtu = {path_mtu}"),
-    )
-    .unwrap();
-    let options = format!("--config {}", config_path.display());
-    let agents = [
-        network.start_client_agent(&options),
-        network.start_backend_agent(&options),
-    ];
+    let agents = network.start_agents();
     let listener = network.listen();
     let transfers = [(SERVICE_IPV4, 111), (SERVICE_IPV6, 131)].map(|(address, overhead)| {
         let (client, server) = network.open_pair(&listener, address);

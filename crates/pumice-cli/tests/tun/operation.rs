@@ -82,8 +82,16 @@ fn running_agent_and_foreign_device_are_left_alone() {
     let routing = describe_routing(&network.client);
     let own_options = format_instance_options(&client_agent.instance);
     let other_file = format!("--state-file {}", network.get_path("other.state").display());
-    let run = "--gateway 10.9.3.2:1 --route 192.0.2.0/24";
+    let run = "--gateway 10.9.3.2:1 --route 192.0.2.0/24 --inner-address 192.0.0.9";
     for (arguments, expected) in [
+        (
+            format!("{run} --inner-address fd09:1::2 {other_file}"),
+            "assigned to another device",
+        ),
+        (
+            format!("--gateway 10.9.3.2:1 --route 192.0.2.1 {other_file}"),
+            "assigned to another device",
+        ),
         (format!("{run} {own_options}"), "another agent is running"),
         (format!("cleanup {own_options}"), "another agent is running"),
         (format!("{run} --device client0 {other_file}"), "is in use"),
