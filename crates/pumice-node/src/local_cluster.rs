@@ -13,7 +13,7 @@ use pumice_gateway::{ClusterKeys, issue_credential};
 use pumice_io::{Signal, kill_on_parent_exit, send_signal};
 use pumice_wire::{Claims, EndpointId, GatewayState, MAX_SERVICES, ServiceId};
 
-use crate::admin::{AdminError, Status, fetch_status};
+use crate::admin::{AdminClient, AdminError, Status};
 use crate::config::{AdminAddress, NodeConfig, ServiceConfig};
 use crate::keys::{generate_keys, save_keys};
 
@@ -130,6 +130,11 @@ impl LocalCluster {
         self.iter_running().map(|config| config.listen).collect()
     }
 
+    /// The configuration that gateway `index` gets at its next restart.
+    pub fn get_gateway_config_mut(&mut self, index: usize) -> &mut NodeConfig {
+        &mut self.gateways[index].config
+    }
+
     /// The configuration file of gateway `index`.
     pub fn get_config_path(&self, index: usize) -> PathBuf {
         self.directory.join(format!("gateway-{index}.toml"))
@@ -148,8 +153,13 @@ impl LocalCluster {
 
     /// Starts a gateway at new addresses, waits until it is ready, and returns its index.
     pub fn add_gateway(&mut self) -> Result<usize, LocalClusterError> {
+        self.add_gateway_at(self.template.listen.ip())
+    }
+
+    /// Like [`add_gateway`](Self::add_gateway), with free ports on `ip`.
+    pub fn add_gateway_at(&mut self, ip: IpAddr) -> Result<usize, LocalClusterError> {
         let index = self.gateways.len();
-        let free_address = SocketAddr::new(self.template.listen.ip(), 0);
+        let free_address = SocketAddr::new(ip, 0);
         let config = NodeConfig {
             listen: free_address,
             control: Some(free_address),
@@ -271,12 +281,13 @@ impl LocalGateway {
 
     /// Asks its admin API. It must not be called from an async task.
     pub fn fetch_status(&self) -> Result<Status, AdminError> {
-        let address = self
-            .config
-            .admin
-            .as_ref()
-            .expect("add_gateway sets `admin`");
-        fetch_status(address, START_TIMEOUT)
+        self.create_admin_client().fetch_json("/status")
+    }
+
+    /// A client of its admin API.
+    pub fn create_admin_client(&self) -> AdminClient {
+        let address = self.config.admin.clone().expect("add_gateway sets `admin`");
+        AdminClient::new(address, START_TIMEOUT)
     }
 
     fn reap_process(&mut self) -> io::Result<Option<ExitStatus>> {

@@ -11,8 +11,9 @@ use pumice_config::PortRange;
 use pumice_io::Signal;
 use pumice_testbed::{Process, wait_until};
 
+use crate::echo::{create_runtime, run};
 use crate::fixture::*;
-use crate::library::{Endpoints, create_runtime, run};
+use crate::library::Endpoints;
 
 /// A proxy pair in front of a kernel TCP server, with open connections.
 struct Proxies {

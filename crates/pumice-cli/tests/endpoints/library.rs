@@ -9,8 +9,8 @@ use pumice_io::Signal;
 use pumice_node::config::ServiceConfig;
 use pumice_testbed::{TIMEOUT, skip_test, wait_for_value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::runtime::Runtime;
 
+use crate::echo::{create_runtime, run};
 use crate::fixture::*;
 
 /// A backend and an outside client. Their tasks run on other threads, also between `run` calls.
@@ -18,21 +18,6 @@ pub struct Endpoints {
     pub backend: Endpoint,
     pub listener: Listener,
     pub client: Endpoint,
-}
-
-pub fn create_runtime() -> Runtime {
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(3)
-        .enable_all()
-        .build()
-        .unwrap()
-}
-
-#[track_caller]
-pub fn run<T>(runtime: &Runtime, future: impl Future<Output = T>) -> T {
-    runtime
-        .block_on(async { tokio::time::timeout(TIMEOUT, future).await })
-        .expect("timeout")
 }
 
 impl Endpoints {

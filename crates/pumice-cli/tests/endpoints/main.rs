@@ -1,10 +1,15 @@
 //! The library, the proxy pair and `pumice up`, against real gateway processes.
 
+mod dissector;
 mod download;
+mod echo;
+mod ecmp;
 mod failure_cases;
 mod fixture;
 mod flood;
+mod flow_log;
 mod library;
+mod monitoring;
 mod operations;
 mod proxy;
 mod serve;

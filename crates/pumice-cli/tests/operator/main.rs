@@ -1,5 +1,6 @@
 //! Runs the operator's commands as real processes.
 
+mod admin;
 mod gateway;
 mod lab;
 mod setup;

@@ -1,0 +1,324 @@
+//! A Linux router spreads an anycast address over gateways in namespaces of their own.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use pumice::{Endpoint, EndpointConfig, Stream};
+use pumice_io::Signal;
+use pumice_testbed::{Namespace, check_requirements, wait_until};
+use pumice_wire::GatewayState;
+use tokio::runtime::Runtime;
+
+use crate::echo::*;
+use crate::fixture::{Fixture, SERVICE_ADDRESS};
+use crate::monitoring::{list_flows, wait_for_metric};
+
+const ANYCAST_IP: &str = "10.9.9.9";
+const GATEWAY_COUNT: usize = 3;
+/// Routers hash the UDP addresses, so each endpoint takes one path.
+const CLIENT_COUNT: usize = 24;
+const FLOWS_PER_CLIENT: usize = 10;
+const EXAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/bird");
+
+struct Network {
+    /// Each client's flows are adjacent.
+    streams: Vec<Stream>,
+    clients: Vec<Endpoint>,
+    backend: Endpoint,
+    runtime: Runtime,
+    fixture: Fixture,
+    router: Namespace,
+    gateways: Vec<Namespace>,
+    _hosts: [Namespace; 2],
+}
+
+/// A host at `SUBNET.2`, whose default route is `router` at `SUBNET.1`.
+fn attach_host(router: &Namespace, name: &str, subnet: &str) -> Namespace {
+    let host = Namespace::create(name);
+    router.connect(
+        name,
+        &[&format!("{subnet}.1/24")],
+        &host,
+        "eth0",
+        &[&format!("{subnet}.2/24")],
+    );
+    host.run(&format!("ip route add default via {subnet}.1"));
+    host
+}
+
+fn get_subnet(gateway_index: usize) -> String {
+    format!("10.1.{}", gateway_index + 1)
+}
+
+/// The gateways that the output of `ip route` names as next hops.
+fn parse_next_hops(route: &str) -> BTreeSet<usize> {
+    (0..GATEWAY_COUNT)
+        .filter(|&index| route.contains(&format!("via {}.2 ", get_subnet(index))))
+        .collect()
+}
+
+impl Network {
+    /// The router has no route to the anycast address yet.
+    fn start() -> Self {
+        let router = Namespace::create("router");
+        router.enable_forwarding();
+        router.set_sysctl("net/ipv4/fib_multipath_hash_policy", "1");
+        let anycast = format!("{ANYCAST_IP}:7400").parse().ok();
+        let mut fixture = Fixture::start_with(0, |config| {
+            (config.anycast, config.workers) = (anycast, 2);
+            config.drain_timeout = Duration::from_secs(3600).into();
+            config.drain_quiet_period = config.drain_timeout;
+        });
+        let gateways = Vec::from_iter((0..GATEWAY_COUNT).map(|index| {
+            let host = attach_host(&router, &format!("gateway{index}"), &get_subnet(index));
+            host.run(&format!("ip address add {ANYCAST_IP}/32 dev lo"));
+            let ip = format!("{}.2", get_subnet(index)).parse().unwrap();
+            host.call(|| fixture.cluster.add_gateway_at(ip)).unwrap();
+            host
+        }));
+        let hosts = [
+            attach_host(&router, "inside", "10.2.0"),
+            attach_host(&router, "outside", "10.3.0"),
+        ];
+        let (runtime, credential) = (create_runtime(), fixture.issue_credential());
+        let backend_config = EndpointConfig {
+            anycast,
+            bind: "10.2.0.2:0".parse().ok(),
+            ..fixture.create_config(Some(&credential))
+        };
+        let backend = hosts[0].call(|| start_echo_backend(&runtime, backend_config));
+        // A client knows no address but the anycast one.
+        let client_config = EndpointConfig {
+            anycast,
+            bind: "10.3.0.2:0".parse().ok(),
+            ..EndpointConfig::default()
+        };
+        let clients = Vec::from_iter((1..=CLIENT_COUNT as u8).map(|number| {
+            let config = EndpointConfig {
+                inner_addresses: vec![[198, 51, 100, number].into()],
+                ..client_config.clone()
+            };
+            hosts[1].call(|| start_endpoint(&runtime, config))
+        }));
+        for index in 0..GATEWAY_COUNT {
+            wait_for_metric(
+                &fixture,
+                index,
+                r#"pumice_service_backends{service="web",state="active"}"#,
+                1.0,
+            );
+        }
+        Self {
+            streams: Vec::new(),
+            clients,
+            backend,
+            runtime,
+            fixture,
+            router,
+            gateways,
+            _hosts: hosts,
+        }
+    }
+
+    fn open_flows(&self, count_per_client: usize) -> Vec<Stream> {
+        (self.clients.iter())
+            .flat_map(|client| {
+                open_streams(&self.runtime, client, SERVICE_ADDRESS, count_per_client)
+            })
+            .collect()
+    }
+
+    fn set_next_hops(&self, indexes: &[usize]) {
+        let next_hops = String::from_iter(
+            indexes
+                .iter()
+                .map(|&index| format!(" nexthop via {}.2", get_subnet(index))),
+        );
+        self.router
+            .run(&format!("ip route replace {ANYCAST_IP}/32{next_hops}"));
+    }
+
+    fn wait_for_next_hops(&self, expected: &[usize]) {
+        wait_until(&format!("the next hops are {expected:?}"), || {
+            parse_next_hops(&self.router.run(&format!("ip route show {ANYCAST_IP}")))
+                .iter()
+                .eq(expected)
+        });
+    }
+
+    /// Asks the router's kernel which gateway gets the datagrams of `source`.
+    fn find_next_hop(&self, source: SocketAddr, device: &str) -> usize {
+        let (ip, port) = (source.ip(), source.port());
+        let route = self.router.run(&format!(
+            "ip route get {ANYCAST_IP} from {ip} iif {device} ipproto udp sport {port} dport 7400"
+        ));
+        parse_next_hops(&route).pop_first().unwrap()
+    }
+
+    fn restart_gateway(&mut self, index: usize) {
+        self.gateways[index]
+            .call(|| self.fixture.cluster.restart_gateway(index))
+            .unwrap();
+    }
+
+    /// Checks that every flow echoes, through the gateways that the router picks for its two
+    /// directions, and that new flows open. Returns those gateways for each client.
+    fn check_flows(&mut self) -> Vec<[usize; 2]> {
+        let start = Instant::now();
+        assert_echoes(&self.runtime, &mut self.streams);
+        let return_hop = self.find_next_hop(self.backend.underlay_address(), "inside");
+        let paths = Vec::from_iter((self.clients.iter()).map(|client| {
+            [
+                self.find_next_hop(client.underlay_address(), "outside"),
+                return_hop,
+            ]
+        }));
+        for index in BTreeSet::from_iter(paths.iter().flatten().copied()) {
+            let flows = list_flows(&self.fixture, index, "");
+            let max_idle_ms = start.elapsed().as_millis() as u64 + 1;
+            let sources = BTreeSet::from_iter(
+                (flows.iter().filter(|entry| entry.idle_ms <= max_idle_ms))
+                    .map(|entry| entry.flow.source),
+            );
+            for (streams, path) in self.streams.chunks(FLOWS_PER_CLIENT).zip(&paths) {
+                let is_carried = |stream: &Stream| sources.contains(&stream.local_address());
+                assert!(
+                    !path.contains(&index) || streams.iter().all(is_carried),
+                    "gateway {index}, path {path:?}"
+                );
+            }
+        }
+        assert_echoes(&self.runtime, &mut self.open_flows(1));
+        paths
+    }
+}
+
+#[test]
+fn flows_survive_a_full_rehash_and_a_withdrawn_next_hop() {
+    if !check_requirements(&[]) {
+        return;
+    }
+    let mut network = Network::start();
+    network.set_next_hops(&[0, 1, 2]);
+    network.streams = network.open_flows(FLOWS_PER_CLIENT);
+    let old_paths = network.check_flows();
+    let asymmetric_count = old_paths
+        .iter()
+        .filter(|[forward, back]| forward != back)
+        .count();
+    assert!(asymmetric_count > 0);
+    println!(
+        "{asymmetric_count} of {CLIENT_COUNT} clients have their two directions on different gateways"
+    );
+
+    // Each next hop has one range of hash values, so rotating them moves both directions of all flows.
+    network.set_next_hops(&[1, 2, 0]);
+    let new_paths = network.check_flows();
+    assert!(
+        old_paths
+            .iter()
+            .flatten()
+            .zip(new_paths.iter().flatten())
+            .all(|(old, new)| old != new)
+    );
+
+    // The gateway with the return direction of all flows dies, and the router notices only later.
+    let dead_index = new_paths[0][1];
+    network.fixture.cluster.kill_gateway(dead_index).unwrap();
+    std::thread::scope(|scope| {
+        let mut streams = std::mem::take(&mut network.streams);
+        let runtime = &network.runtime;
+        let exchange = scope.spawn(move || {
+            assert_echoes(runtime, &mut streams);
+            streams
+        });
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(
+            !exchange.is_finished(),
+            "an echo has bypassed the router's choice"
+        );
+        network.set_next_hops(&Vec::from_iter(
+            (0..GATEWAY_COUNT).filter(|&index| index != dead_index),
+        ));
+        network.streams = exchange.join().unwrap();
+    });
+    network.check_flows();
+
+    // It returns with an empty cache, and becomes the only next hop.
+    network.restart_gateway(dead_index);
+    network.set_next_hops(&[dead_index]);
+    network.check_flows();
+}
+
+#[test]
+fn bird_announces_the_address_while_a_gateway_is_ready() {
+    if !check_requirements(&["bird", "birdc", "curl"]) {
+        return;
+    }
+    let mut network = Network::start();
+    let (examples, directory) = (Path::new(EXAMPLE_DIRECTORY), tempfile::tempdir().unwrap());
+    let start_bird = |host: &Namespace, example: &str, subnet: &str| {
+        let path = directory.path().join(host.get_name());
+        let text = std::fs::read_to_string(examples.join(example)).unwrap();
+        std::fs::write(&path, text.replace("10.1.1.", &format!("{subnet}."))).unwrap();
+        let socket = path.with_extension("ctl");
+        (
+            host.spawn(
+                Command::new("bird")
+                    .arg("-fc")
+                    .arg(path)
+                    .arg("-s")
+                    .arg(&socket),
+            ),
+            socket,
+        )
+    };
+    let _router_bird = start_bird(&network.router, "router.conf", &get_subnet(0));
+    let mut processes = Vec::from_iter(network.gateways.iter().enumerate().map(|(index, host)| {
+        let (bird, bird_socket) = start_bird(host, "gateway.conf", &get_subnet(index));
+        let admin_socket = network
+            .fixture
+            .cluster
+            .get_config_path(index)
+            .with_extension("sock");
+        let mut command = Command::new(examples.join("announce-when-ready"));
+        (host.spawn(command.arg(admin_socket).arg(bird_socket)), bird)
+    }));
+    network.wait_for_next_hops(&[0, 1, 2]);
+    network.streams = network.open_flows(FLOWS_PER_CLIENT);
+    network.check_flows();
+
+    let kill_time = Instant::now();
+    network.fixture.cluster.kill_gateway(0).unwrap();
+    assert_echoes(&network.runtime, &mut network.streams);
+    println!("every flow echoed {:?} after the kill", kill_time.elapsed());
+    network.wait_for_next_hops(&[1, 2]);
+    network.check_flows();
+
+    network.restart_gateway(0);
+    network.wait_for_next_hops(&[0, 1, 2]);
+    network.check_flows();
+
+    network
+        .fixture
+        .cluster
+        .signal_gateway(1, Signal::TERM)
+        .unwrap();
+    network.wait_for_next_hops(&[0, 2]);
+    assert_eq!(
+        network.fixture.cluster.gateways()[1]
+            .fetch_status()
+            .unwrap()
+            .state,
+        GatewayState::Draining
+    );
+    network.check_flows();
+
+    // The script leaves no announcement behind that nothing would withdraw.
+    processes[2].0.send_signal(Signal::TERM);
+    network.wait_for_next_hops(&[0]);
+    network.check_flows();
+}

@@ -1,0 +1,277 @@
+//! The flow log names the inside host of every outbound flow, whatever happens to the gateways.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use jiff::Timestamp;
+use pumice::{Endpoint, EndpointConfig, Listener};
+use pumice_config::PortRange;
+use pumice_node::FlowEnd;
+use pumice_node::config::{FlowLogConfig, RouteConfig};
+use pumice_node::flow_log::{Relation, TupleHistory};
+use pumice_testbed::wait_for_value;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Runtime;
+
+use crate::echo::*;
+use crate::fixture::{Fixture, PROGRAM};
+use crate::monitoring::{wait_for_log, wait_for_metric};
+
+const SERVER_ADDRESS: &str = "198.51.100.1:443";
+/// So few that every port passes from host to host.
+const PORTS: PortRange = PortRange(1..=400);
+
+/// What the outside server saw of one flow. The opener sends its identifier first.
+#[derive(Clone, Copy, Debug)]
+struct Observation {
+    public_source: SocketAddr,
+    time: Timestamp,
+    endpoint_id: u32,
+}
+
+struct Setup {
+    observations: Arc<Mutex<Vec<Observation>>>,
+    /// Endpoint 1 is at index 0.
+    clients: Vec<Endpoint>,
+    runtime: Runtime,
+    fixture: Fixture,
+}
+
+impl Setup {
+    fn start(gateway_count: usize) -> Self {
+        // An address of its own keeps other tests from taking the port before the server binds it.
+        let via = std::net::UdpSocket::bind("127.0.0.5:0")
+            .unwrap()
+            .local_addr()
+            .unwrap();
+        let mut fixture = Fixture::start_with(gateway_count, |config| {
+            config.public.ports = PORTS;
+            config.workers = 2;
+            config.cache.idle_timeout = Duration::from_millis(300).into();
+            config.flow_log = Some(FlowLogConfig {
+                directory: "flow-log".into(),
+                sync: false,
+            });
+            config.routes.push(RouteConfig {
+                prefix: "198.51.100.0/24".to_owned().try_into().unwrap(),
+                via,
+            });
+        });
+        let (runtime, observations) = (create_runtime(), Arc::default());
+        let server = start_endpoint(
+            &runtime,
+            EndpointConfig {
+                bind: Some(via),
+                ..fixture.create_config(None)
+            },
+        );
+        runtime.spawn(record_flows(
+            server.listen(SERVER_ADDRESS.parse().unwrap()).unwrap(),
+            Arc::clone(&observations),
+        ));
+        let credentials = [(); 4].map(|()| fixture.issue_credential());
+        let clients = credentials
+            .map(|path| start_endpoint(&runtime, fixture.create_config(Some(&path))))
+            .into();
+        Self {
+            observations,
+            clients,
+            runtime,
+            fixture,
+        }
+    }
+
+    fn get_directory(&self) -> PathBuf {
+        self.fixture
+            .cluster
+            .get_config_path(0)
+            .with_file_name("flow-log")
+    }
+
+    fn wait_for_more_flows(&self, count: usize) {
+        let count_flows = || self.observations.lock().unwrap().len();
+        let expected_count = count_flows() + count;
+        wait_for_value("more flows", || {
+            (count_flows() >= expected_count).then_some(())
+        });
+    }
+
+    /// Each flow must have its opening record, and be the only answer for its tuple and time.
+    fn assert_complete(&self) {
+        let mut observations = self.observations.lock().unwrap().clone();
+        observations.sort_by_key(|observation| observation.public_source);
+        for group in observations.chunk_by(|left, right| left.public_source == right.public_source)
+        {
+            let history =
+                TupleHistory::load(&[self.get_directory()], group[0].public_source).unwrap();
+            for observation in group {
+                let holders = history.find_holders(
+                    observation.time,
+                    SERVER_ADDRESS.parse().ok(),
+                    Duration::ZERO,
+                );
+                let actual = Vec::from_iter(holders.iter().map(|holder| {
+                    (
+                        holder.relation,
+                        holder.flow.opener,
+                        holder.opened_at.is_some(),
+                    )
+                }));
+                assert_eq!(
+                    actual,
+                    [(
+                        Relation::Held,
+                        FlowEnd::EndpointId(observation.endpoint_id),
+                        true
+                    )],
+                    "{observation:?}: {holders:?}"
+                );
+            }
+        }
+        println!("found all {} flows", observations.len());
+    }
+}
+
+async fn record_flows(mut listener: Listener, observations: Arc<Mutex<Vec<Observation>>>) {
+    while let Ok(mut stream) = listener.accept().await {
+        let observations = observations.clone();
+        tokio::spawn(async move {
+            let endpoint_id = stream.read_u32().await?;
+            let observation = Observation {
+                public_source: stream.peer_address(),
+                time: Timestamp::now(),
+                endpoint_id,
+            };
+            observations.lock().unwrap().push(observation);
+            while stream.write_u8(0).await.is_ok() && stream.read_u8().await.is_ok() {}
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+async fn open_flow(client: &Endpoint, endpoint_id: u32) -> std::io::Result<pumice::Stream> {
+    let mut stream = client.connect(SERVER_ADDRESS.parse().unwrap()).await?;
+    stream.write_u32(endpoint_id).await?;
+    stream.read_u8().await?;
+    Ok(stream)
+}
+
+#[test]
+fn every_flow_is_found_after_gateways_are_killed_under_load() {
+    let mut setup = Setup::start(3);
+    // These stay silent: they leave every cache, and no gateway sees them end.
+    let _idle_streams = Vec::from_iter(
+        (0..20).map(|_| run(&setup.runtime, open_flow(&setup.clients[0], 1)).unwrap()),
+    );
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    let tasks = Vec::from_iter((0..8).map(|index| {
+        let (client, is_stopped) = (setup.clients[index % 4].clone(), is_stopped.clone());
+        setup.runtime.spawn(async move {
+            for count in (0..10_000).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+                match open_flow(&client, index as u32 % 4 + 1).await {
+                    Ok(stream) if count % 5 == 0 => stream.reset(),
+                    Ok(_) => {}
+                    Err(error) => assert_eq!(
+                        pumice::get_flow_error(&error),
+                        Some(pumice::FlowError::Refused(
+                            pumice::RefuseReason::PortsExhausted
+                        ))
+                    ),
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        })
+    }));
+    for round in 0..6 {
+        setup.wait_for_more_flows(150);
+        let cluster = &mut setup.fixture.cluster;
+        if round % 2 == 1 {
+            // The kernel ends the gateway with SIGXFSZ in its next write: after it has handled a
+            // packet, and before that packet's record is in the file.
+            let pid = Pid::from_raw(cluster.gateways()[round % 3].get_process_id().unwrap() as i32);
+            for resource in [Resource::Core, Resource::Fsize] {
+                prlimit(
+                    pid,
+                    resource,
+                    Rlimit {
+                        current: Some(0),
+                        maximum: Some(0),
+                    },
+                )
+                .unwrap();
+            }
+            wait_for_value("the gateway's death", || {
+                cluster.reap_gateways().unwrap().pop()
+            });
+        }
+        cluster.restart_gateway(round % 3).unwrap();
+    }
+    is_stopped.store(true, Ordering::Relaxed);
+    tasks
+        .into_iter()
+        .for_each(|task| run(&setup.runtime, task).unwrap());
+    (0..3).for_each(|index| setup.fixture.cluster.kill_gateway(index).unwrap());
+    setup.assert_complete();
+
+    let observation = setup.observations.lock().unwrap()[0];
+    let query = |time: Timestamp| {
+        let time = time.display_with_offset(jiff::tz::offset(2));
+        let arguments = format!(
+            "flow-log --public {} --at {time}",
+            observation.public_source
+        );
+        Command::new(PROGRAM)
+            .args(arguments.split(' '))
+            .arg(setup.get_directory())
+            .output()
+            .unwrap()
+    };
+    let text =
+        String::from_utf8(query(observation.time + Duration::from_secs(3600)).stdout).unwrap();
+    assert!(
+        text.contains("\nheld      endpoint 1  10.0.0.1:") && text.ends_with("not seen\n"),
+        "{text}"
+    );
+    assert_eq!(
+        query(observation.time - Duration::from_secs(3600))
+            .status
+            .code(),
+        Some(1)
+    );
+}
+
+#[test]
+fn gateway_that_cannot_write_opens_no_flow_and_keeps_old_ones() {
+    let mut setup = Setup::start(1);
+    let mut old_stream = run(&setup.runtime, open_flow(&setup.clients[0], 1)).unwrap();
+    // A restarted gateway has no open file, and creates none without its directory.
+    setup.fixture.cluster.restart_gateway(0).unwrap();
+    let moved_directory = setup.get_directory().with_extension("moved");
+    std::fs::rename(setup.get_directory(), &moved_directory).unwrap();
+    let clients = setup.clients.clone();
+    let tasks = Vec::from_iter((0..40).map(|_| {
+        let client = clients[1].clone();
+        setup
+            .runtime
+            .spawn(async move { open_flow(&client, 2).await.unwrap() })
+    }));
+    wait_for_metric(&setup.fixture, 0, "pumice_flow_log_blocked_workers", 2.0);
+    wait_for_log(&setup.fixture, 0, "cannot write the flow log");
+    run(&setup.runtime, old_stream.write_u8(0)).unwrap();
+    run(&setup.runtime, old_stream.read_u8()).unwrap();
+    assert_eq!(setup.observations.lock().unwrap().len(), 1);
+
+    std::fs::rename(moved_directory, setup.get_directory()).unwrap();
+    let _streams = Vec::from_iter(
+        tasks
+            .into_iter()
+            .map(|task| run(&setup.runtime, task).unwrap()),
+    );
+    wait_for_metric(&setup.fixture, 0, "pumice_flow_log_blocked_workers", 0.0);
+    setup.assert_complete();
+}

@@ -1,0 +1,165 @@
+//! Who may use the admin API, and the format of the logs.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use pumice_config::{ExistingFile, write_secret_file};
+use pumice_testbed::{Process, TIMEOUT};
+use serde_json::Value;
+
+use crate::{build_command, create_cluster_directory, expect_exit};
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+const LOOPBACK_CONFIG: &str = "listen = '127.0.0.1:0'\nadmin = '127.0.0.1:0'\n";
+
+/// Starts a gateway with JSON logs, and reads its admin address from them.
+fn start_gateway(directory: &Path, config: &str) -> (Process, SocketAddr) {
+    std::fs::write(directory.join("gateway.toml"), config).unwrap();
+    let mut command = build_command(directory, "gateway --config gateway.toml --log-format json");
+    let mut gateway = Process::spawn(command.env("PUMICE_LOG", "info"));
+    gateway.wait_for_output("admin API listening");
+    let output = gateway.read_output();
+    let mut events = output
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let event = events
+        .find(|event| event["message"] == "admin API listening")
+        .unwrap();
+    (gateway, event["address"].as_str().unwrap().parse().unwrap())
+}
+
+fn connect(address: SocketAddr) -> TcpStream {
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream
+}
+
+fn fetch_status_code(address: SocketAddr, path: &str, header: &str) -> u16 {
+    let (mut stream, mut response) = (connect(address), String::new());
+    stream
+        .write_all(format!("GET {path} HTTP/1.0\r\n{header}\r\n\r\n").as_bytes())
+        .unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    response.split(' ').nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn loopback_without_a_token_refuses_web_pages_and_dns_names() {
+    let directory = create_cluster_directory();
+    let (_gateway, address) = start_gateway(directory.path(), LOOPBACK_CONFIG);
+    let mut silent_stream = connect(address);
+    for (header, expected) in [
+        ("Host: 127.0.0.1:7402", 200),
+        ("Host: [::1]:7402", 200),
+        ("Host: LocalHost", 200),
+        ("Sec-Fetch-Site: none", 200),
+        ("Host: rebound.example:7402", 403),
+        ("Host: localhost.example", 403),
+        ("Origin: http://localhost:8080", 403),
+        ("Origin: null", 403),
+        ("Sec-Fetch-Site: cross-site", 403),
+    ] {
+        assert_eq!(
+            fetch_status_code(address, "/status", header),
+            expected,
+            "{header}"
+        );
+    }
+    assert_eq!(
+        silent_stream.read(&mut [0]).unwrap(),
+        0,
+        "a silent connection is closed"
+    );
+}
+
+#[test]
+fn every_route_needs_the_token_once_there_is_one() {
+    let directory = create_cluster_directory();
+    write_secret_file(
+        &directory.path().join("token"),
+        &format!("\u{feff}{TOKEN}\r\n"),
+        ExistingFile::Refuse,
+    )
+    .unwrap();
+    let (_gateway, address) = start_gateway(
+        directory.path(),
+        &format!("{LOOPBACK_CONFIG}admin_token_file = 'token'"),
+    );
+    for path in [
+        "/live", "/ready", "/status", "/cluster", "/metrics", "/flows",
+    ] {
+        for (header, expected) in [
+            ("Host: localhost".to_owned(), 401),
+            (format!("Authorization: Bearer {}", &TOKEN[1..]), 401),
+            (format!("Authorization: Basic {TOKEN}"), 401),
+            (
+                format!("Authorization: bearer {TOKEN}\r\nHost: gateway.example"),
+                200,
+            ),
+        ] {
+            assert_eq!(
+                fetch_status_code(address, path, &header),
+                expected,
+                "{path} {header}"
+            );
+        }
+    }
+    expect_exit(
+        directory.path(),
+        &format!("status --admin {address}"),
+        1,
+        "401 Unauthorized",
+    );
+    expect_exit(
+        directory.path(),
+        &format!("status --admin {address} --token-file token"),
+        0,
+        "GATEWAY",
+    );
+}
+
+#[test]
+fn gateway_does_not_start_with_an_unprotected_admin_api() {
+    let directory = create_cluster_directory();
+    let (config_path, token_path) = (
+        directory.path().join("gateway.toml"),
+        directory.path().join("token"),
+    );
+    std::fs::write(&config_path, "admin = '192.0.2.1:7402'").unwrap();
+    expect_exit(
+        directory.path(),
+        "config check --config gateway.toml",
+        2,
+        "needs `admin_token_file`",
+    );
+    std::fs::write(
+        &config_path,
+        format!("{LOOPBACK_CONFIG}admin_token_file = 'token'"),
+    )
+    .unwrap();
+    for (token, mode, expected) in [("short", 0o600, "32 to 512"), (TOKEN, 0o644, "chmod 600")] {
+        std::fs::write(&token_path, token).unwrap();
+        std::fs::set_permissions(&token_path, PermissionsExt::from_mode(mode)).unwrap();
+        expect_exit(
+            directory.path(),
+            "gateway --config gateway.toml",
+            2,
+            expected,
+        );
+    }
+}
+
+#[test]
+fn path_with_control_characters_stays_one_log_line() {
+    let directory = create_cluster_directory();
+    std::fs::write(
+        directory.path().join("gateway.toml"),
+        "listen = '127.0.0.1:0'\nadmin = \"unix:a\\nb\\u001b\"",
+    )
+    .unwrap();
+    let mut command = build_command(directory.path(), "gateway --config gateway.toml");
+    Process::spawn(command.env("PUMICE_LOG", "info"))
+        .wait_for_output(r"a\nb\u{1b} is_authenticated=false");
+}

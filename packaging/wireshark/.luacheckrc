@@ -1,0 +1,1 @@
+read_globals = { "Dissector", "DissectorTable", "Pref", "Proto", "ProtoExpert", "ProtoField", "base", "bit", "expert" }

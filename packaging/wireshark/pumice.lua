@@ -1,0 +1,348 @@
+-- A Wireshark dissector for version 1 of the Pumice protocol, which docs/protocol.md specifies.
+
+local protocol = Proto("pumice", "Pumice")
+protocol.prefs.ports = Pref.range("UDP ports", "7400-7401", "The data and control ports", 65535)
+
+local VERSION = 1
+local HEADER_LENGTH = 4
+local FRAME_HEADER_LENGTH = 3
+local TRAILER_LENGTH = 24
+local FLAG_AUTHENTICATED = 0x01
+local SESSION_OPTION_PREFIX = "FD105055"
+
+local experts = {
+    malformed = ProtoExpert.new("pumice.malformed", "Malformed", expert.group.MALFORMED, expert.severity.ERROR),
+    unknown = ProtoExpert.new("pumice.unknown", "Unknown", expert.group.UNDECODED, expert.severity.WARN),
+    bad_crc = ProtoExpert.new("pumice.backup.bad_crc", "Damaged backup", expert.group.CHECKSUM, expert.severity.ERROR),
+}
+protocol.experts = { experts.malformed, experts.unknown, experts.bad_crc }
+
+-- A reader is a function (cursor, tree) that adds one value to `tree` and advances `cursor`.
+
+local fields = {}
+
+local function define_field(name, type_name, ...)
+    fields[name] = fields[name] or ProtoField[type_name]("pumice." .. name, name, ...)
+    return fields[name]
+end
+
+local function count_remaining(cursor)
+    return cursor.limit - cursor.offset
+end
+
+local function take_bytes(cursor, length)
+    if length > count_remaining(cursor) then
+        error(("expected %d bytes, found %d"):format(length, count_remaining(cursor)), 0)
+    end
+    cursor.offset = cursor.offset + length
+    return cursor.buffer(cursor.offset - length, length)
+end
+
+local function define_fixed(name, length, type_name, ...)
+    local field = define_field(name, type_name, ...)
+    return function(cursor, tree)
+        local range = take_bytes(cursor, length)
+        return range, tree:add(field, range)
+    end
+end
+
+local function define_integer(name, length)
+    return define_fixed(name, length, "uint" .. 8 * length, base.DEC)
+end
+
+local function define_hex(name, length)
+    return define_fixed(name, length, "uint" .. 8 * length, base.HEX)
+end
+
+local function define_enum(name, labels)
+    local values = {}
+    for index, label in ipairs(labels) do
+        values[index - 1] = label
+    end
+    return define_fixed(name, 1, "uint8", base.DEC, values)
+end
+
+local function define_rest(name, type_name)
+    local field = define_field(name, type_name)
+    return function(cursor, tree)
+        if count_remaining(cursor) > 0 then
+            tree:add(field, take_bytes(cursor, count_remaining(cursor)))
+        end
+    end
+end
+
+local function read_all(readers, cursor, tree)
+    for _, read in ipairs(readers) do
+        read(cursor, tree)
+    end
+end
+
+local function define_group(label, readers)
+    return function(cursor, tree)
+        local start = cursor.offset
+        local subtree = tree:add(cursor.buffer(start, 0), label)
+        read_all(readers, cursor, subtree)
+        subtree:set_len(cursor.offset - start)
+    end
+end
+
+-- An optional value is a list of 0 or 1.
+local function define_list(read)
+    return function(cursor, tree)
+        for _ = 1, take_bytes(cursor, 1):uint() do
+            read(cursor, tree)
+        end
+    end
+end
+
+local function define_repetition(read)
+    return function(cursor, tree)
+        while count_remaining(cursor) > 0 do
+            read(cursor, tree)
+        end
+    end
+end
+
+local read_ipv4, read_ipv6 = define_fixed("ipv4", 4, "ipv4"), define_fixed("ipv6", 16, "ipv6")
+
+local function read_ip(cursor, tree)
+    local version = take_bytes(cursor, 1):uint()
+    local read = ({ [4] = read_ipv4, [6] = read_ipv6 })[version] or error("unknown IP version " .. version, 0)
+    read(cursor, tree)
+end
+
+local read_port = define_integer("port", 2)
+
+local function define_address(label)
+    return define_group(label, { read_ip, read_port })
+end
+
+local read_endpoint_id = define_integer("endpoint_id", 4)
+local read_incarnation = define_hex("incarnation", 4)
+local read_session_id = define_hex("session_id", 8)
+local read_service_id = define_hex("service_id", 8)
+local read_nonce = define_hex("nonce", 8)
+local read_cookie = define_hex("cookie", 8)
+local read_token = define_hex("token", 8)
+local read_key_id = define_integer("key_id", 2)
+local read_list_version = define_hex("list_version", 8)
+local read_offset = define_integer("offset", 2)
+local read_first_id = define_integer("first_id", 4)
+local read_attempt = define_integer("attempt", 1)
+local read_is_validated = define_integer("is_validated", 1)
+local read_lane_count = define_integer("lane_count", 1)
+local read_padding_length = define_integer("padding_length", 2)
+local read_lease_nonce = define_group("lease nonce", { define_integer("issued_micros", 8), define_hex("nonce_tag", 8) })
+local read_gateway = define_group("gateway", {
+    define_address("data address"),
+    define_address("control address"),
+    read_lane_count,
+    define_enum("state", { "starting", "ready", "draining" }),
+})
+local read_claims = define_group("claims", {
+    read_endpoint_id, define_list(read_ipv4), define_list(read_ipv6), define_list(read_service_id),
+})
+local read_key_usage = define_group("key usage", { read_key_id, define_integer("backup_count", 4) })
+
+local function read_padding(cursor, tree)
+    take_bytes(cursor, read_padding_length(cursor, tree):uint())
+end
+
+local function compute_crc32(range)
+    local crc, bytes = bit.bnot(0), range:bytes()
+    for index = 0, bytes:len() - 1 do
+        crc = bit.bxor(crc, bytes:get_index(index))
+        for _ = 1, 8 do
+            crc = bit.bxor(bit.rshift(crc, 1), bit.band(crc, 1) * 0xedb88320)
+        end
+    end
+    return bit.bnot(crc)
+end
+
+local backup_field = define_field("backup", "bytes")
+local backup_header = { define_integer("backup.version", 1), read_key_id, read_session_id }
+local read_sealed_record = define_rest("backup.sealed_record", "bytes")
+local read_crc = define_hex("backup.crc", 4)
+
+local function read_backup(cursor, tree)
+    local range = take_bytes(cursor, take_bytes(cursor, 1):uint())
+    local subtree = tree:add(backup_field, range)
+    local inner = { buffer = range, offset = 0, limit = range:len() - 4 }
+    read_all(backup_header, inner, subtree)
+    read_sealed_record(inner, subtree)
+    inner.limit = range:len()
+    local crc, item = read_crc(inner, subtree)
+    if bit.tobit(crc:uint()) ~= compute_crc32(range(0, range:len() - 4)) then
+        item:add_proto_expert_info(experts.bad_crc)
+    end
+end
+
+local ip_dissectors = { [4] = Dissector.get("ip"), [6] = Dissector.get("ipv6") }
+local read_session_option = define_group("session option", { read_endpoint_id, read_session_id })
+
+local function read_packet(cursor, tree)
+    local packet = take_bytes(cursor, math.max(count_remaining(cursor), 1))
+    local version = packet(0, 1):bitfield(0, 4)
+    local dissector = ip_dissectors[version] or error("unknown IP version " .. version, 0)
+    local option_offset = (version == 4 and 20 or 40) + 20
+    if packet:len() >= option_offset + 16 and packet(option_offset, 4):bytes():tohex() == SESSION_OPTION_PREFIX then
+        read_session_option({ buffer = packet, offset = option_offset + 4, limit = packet:len() }, tree)
+    end
+    dissector:call(packet:tvb(), cursor.info, tree)
+end
+
+local read_datagram
+
+-- A gateway relays a datagram at most once.
+local function read_relayed_datagram(cursor, tree)
+    assert(not cursor.is_relayed, "a Relay frame is inside another")
+    read_datagram(take_bytes(cursor, count_remaining(cursor)), cursor.info, tree, true)
+end
+
+local frames = {
+    [1] = { "Packet", { read_packet } },
+    [2] = { "Open", { define_integer("retransmission_count", 1), read_cookie, read_padding, read_packet } },
+    [3] = { "Syn", {
+        read_attempt, read_is_validated, define_integer("lowest_port", 2), define_integer("highest_port", 2),
+        define_list(define_group("origin", {
+            define_address("client"), define_address("service"), define_address("underlay"),
+        })),
+        read_backup, read_packet,
+    } },
+    [4] = { "Accept", { read_nonce, read_backup, read_packet } },
+    [5] = { "Reject", {
+        define_enum("reject_reason", { "conflict", "not listening", "overloaded", "cookie required" }),
+        read_attempt, read_is_validated, define_integer("free_port", 2), read_backup, read_packet,
+    } },
+    [6] = { "Refuse", { read_nonce, define_enum("refuse_reason", {
+        "missing option", "no route", "no backend", "ports exhausted", "not listening", "overloaded", "forbidden",
+    }) } },
+    [7] = { "Cookie", { read_nonce, read_cookie } },
+    [8] = { "Query", { read_session_id } },
+    [9] = { "Backup", { read_backup } },
+    [10] = { "Deny", {
+        read_session_id, define_integer("peer_id", 4), define_enum("deny_reason", { "unknown", "closed", "damaged" }),
+    } },
+    [11] = { "Reset", {
+        read_session_id, define_enum("reset_cause", { "denied", "closed", "peer departed", "backup lost" }),
+    } },
+    [12] = { "Unreachable", { read_session_id } },
+    [13] = { "Reseal", { read_backup } },
+    [14] = { "Repair", { read_backup } },
+    [15] = { "Probe", { read_token, read_padding } },
+    [16] = { "ProbeReply", { read_token, read_list_version } },
+    [17] = { "ListRequest", { read_token, read_offset, read_padding } },
+    [18] = { "List", {
+        read_token, read_list_version, define_integer("total_count", 2), read_offset, define_repetition(read_gateway),
+    } },
+    [19] = { "Heartbeat", {
+        read_claims, define_integer("counter", 8), define_integer("uptime_millis", 8), read_lease_nonce,
+        define_integer("is_goodbye", 1), define_integer("flow_count", 4),
+        define_list(define_group("offer", { read_service_id, read_port, define_integer("weight", 2) })),
+        define_list(read_key_usage), define_rest("padding", "bytes"),
+    } },
+    [20] = { "HeartbeatAck", {
+        define_enum("verdict", { "accepted", "challenge", "raise counter", "fenced", "revoked" }),
+        read_lease_nonce, define_integer("echoed_uptime_millis", 8), define_integer("rival_counter", 8),
+        define_integer("period_millis", 4), define_integer("sealing_key_id", 2), read_list_version, read_gateway,
+    } },
+    [21] = { "Gossip", { define_rest("gossip", "bytes") } },
+    [22] = { "Relay", { define_address("source"), read_relayed_datagram } },
+    [23] = { "PeerStatus", { read_gateway, define_integer("leased_endpoint_count", 4) } },
+    [24] = { "DirectoryRequest", { read_token, define_address("requester"), read_first_id } },
+    [25] = { "DirectoryPage", {
+        read_token, read_first_id, define_integer("next_id", 4), define_integer("is_continued", 1),
+        define_repetition(define_group("hint", { read_claims, read_incarnation, define_address("underlay") })),
+    } },
+    [26] = { "PeerSummary", { define_address("data address"), define_rest("summary", "string") } },
+}
+
+local frame_names = {}
+for frame_type, frame in pairs(frames) do
+    frame_names[frame_type] = frame[1]
+end
+
+local read_version = define_integer("version", 1)
+local read_flags = define_hex("flags", 1)
+local read_lane = define_integer("lane", 1)
+local read_frame_type = define_fixed("frame.type", 1, "uint8", base.DEC, frame_names)
+local read_frame_length = define_integer("frame.length", 2)
+local read_extension = define_rest("frame.extension", "bytes")
+local read_trailer = define_group("trailer", { read_endpoint_id, read_incarnation, define_fixed("tag", 16, "bytes") })
+local flag_fields = {}
+for index, name in ipairs({ "authenticated", "priority", "unbundled", "anycast", "not_ready" }) do
+    flag_fields[index] = define_field("flags." .. name, "bool", 8, nil, bit.lshift(1, index - 1))
+end
+
+-- Returns the frame's name.
+local function read_frame(cursor, tree)
+    local subtree = tree:add(cursor.buffer(cursor.offset, 1), "")
+    local frame_type = read_frame_type(cursor, subtree):uint()
+    local length = read_frame_length(cursor, subtree):uint()
+    local name = frame_names[frame_type] or ("type " .. frame_type)
+    subtree:set_text(name):set_len(FRAME_HEADER_LENGTH + length)
+    local body = {
+        buffer = take_bytes(cursor, length), offset = 0, limit = length,
+        info = cursor.info, is_relayed = cursor.is_relayed,
+    }
+    if frames[frame_type] then
+        read_all(frames[frame_type][2], body, subtree)
+    else
+        subtree:add_proto_expert_info(experts.unknown, "Unknown frame type " .. frame_type)
+    end
+    read_extension(body, subtree)
+    return name
+end
+
+-- Returns the names of the frames.
+function read_datagram(buffer, info, tree, is_relayed)
+    local cursor = { buffer = buffer, offset = 0, limit = buffer:len(), info = info, is_relayed = is_relayed }
+    local version = read_version(cursor, tree):uint()
+    if version ~= VERSION then
+        tree:add_proto_expert_info(experts.unknown, "Unknown version " .. version)
+        return {}
+    end
+    local flags, flags_item = read_flags(cursor, tree)
+    for _, field in ipairs(flag_fields) do
+        flags_item:add(field, flags)
+    end
+    read_all({ read_lane, read_lane_count }, cursor, tree)
+    local trailer_length = bit.band(flags:uint(), FLAG_AUTHENTICATED) * TRAILER_LENGTH
+    cursor.limit = math.max(buffer:len() - trailer_length, HEADER_LENGTH)
+    local names = {}
+    while count_remaining(cursor) > 0 do
+        names[#names + 1] = read_frame(cursor, tree)
+    end
+    if trailer_length > 0 then
+        cursor.limit = buffer:len()
+        read_trailer(cursor, tree)
+    end
+    return names
+end
+
+local field_list = {}
+for _, field in pairs(fields) do
+    field_list[#field_list + 1] = field
+end
+protocol.fields = field_list
+
+function protocol.dissector(buffer, info, tree)
+    info.cols.info:clear()
+    local subtree = tree:add(protocol, buffer())
+    local is_valid, result = pcall(read_datagram, buffer(), info, subtree, false)
+    if is_valid then
+        info.cols.info:prepend(table.concat(result, ", ") .. " ")
+    else
+        subtree:add_proto_expert_info(experts.malformed, tostring(result))
+    end
+    info.cols.protocol:set("Pumice")
+    return buffer:len()
+end
+
+function protocol.prefs_changed()
+    local udp_ports = DissectorTable.get("udp.port")
+    udp_ports:remove_all(protocol)
+    udp_ports:add(protocol.prefs.ports, protocol)
+end
+
+protocol.prefs_changed()
