@@ -216,6 +216,7 @@ local frames = {
     } },
     [6] = { "Refuse", { read_nonce, define_enum("refuse_reason", {
         "missing option", "no route", "no backend", "ports exhausted", "not listening", "overloaded", "forbidden",
+        "own service",
     }) } },
     [7] = { "Cookie", { read_nonce, read_cookie } },
     [8] = { "Query", { read_session_id } },
@@ -339,10 +340,11 @@ function protocol.dissector(buffer, info, tree)
     return buffer:len()
 end
 
-function protocol.prefs_changed()
+local function register_ports()
     local udp_ports = DissectorTable.get("udp.port")
     udp_ports:remove_all(protocol)
     udp_ports:add(protocol.prefs.ports, protocol)
 end
 
-protocol.prefs_changed()
+protocol.prefs_changed = register_ports
+register_ports()

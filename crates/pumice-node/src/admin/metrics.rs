@@ -192,7 +192,7 @@ impl Scrape {
     fn encode_recovery_latency(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
         let mut buckets =
             Vec::from_iter(LATENCY_BOUNDS_MICROS.map(|micros| (micros as f64 / 1e6, 0)));
-        buckets.push((f64::MAX, 0));
+        buckets.push((f64::INFINITY, 0));
         let (mut sum_s, mut count) = (0.0, 0);
         for histogram in &self.recovery_latencies {
             for item in histogram.iter_recorded() {
