@@ -254,3 +254,16 @@ tests:
         values: '0x20'
     alert_rule_test:
       - {alertname: PumiceFlowLogBlocked, eval_time: 20m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - series: 'pumice_config_reload_failed{job="pumice", instance="a"}'
+        values: '1x9 0x10'
+    alert_rule_test:
+      - alertname: PumiceReloadFailed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: 'pumice', instance: 'a', severity: warning}
+            exp_annotations:
+              summary: "Gateway a has refused its configuration file, and runs on the earlier one."
+      - {alertname: PumiceReloadFailed, eval_time: 20m, exp_alerts: []}

@@ -77,3 +77,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Gateway {{ $labels.instance }} cannot write its flow log, and opens no flows."
+      - alert: PumiceReloadFailed
+        expr: pumice_config_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} has refused its configuration file, and runs on the earlier one."

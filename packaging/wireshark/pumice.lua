@@ -256,6 +256,12 @@ local frames = {
         define_repetition(define_group("hint", { read_claims, read_incarnation, define_address("underlay") })),
     } },
     [26] = { "PeerSummary", { define_address("data address"), define_rest("summary", "string") } },
+    [27] = { "KeyReport", {
+        define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
+        define_list(define_group("key", { read_key_id, define_hex("fingerprint", 8) })),
+        define_integer("is_settled", 1), define_integer("old_backup_count", 8), define_integer("reported_count", 4),
+        define_integer("unreported_count", 4), define_list(read_endpoint_id),
+    } },
 }
 
 local frame_names = {}

@@ -26,7 +26,7 @@ pub struct Arguments {
     /// The opener's identifier, if it is an inside endpoint
     #[arg(long, value_name = "ID")]
     endpoint: Option<u32>,
-    /// An outside opener's underlay address, which source affinity uses [default: that of --from]
+    /// The IP address that an outside opener's datagrams come from, for source affinity
     #[arg(long, value_name = "IP", conflicts_with = "endpoint")]
     underlay: Option<IpAddr>,
     /// Print JSON

@@ -216,7 +216,7 @@ fn format_uptime(seconds: u64) -> String {
 fn format_endpoint(entry: &EndpointEntry) -> [String; 6] {
     [
         entry.endpoint_id.to_string(),
-        entry.state.clone(),
+        entry.state.clone() + if entry.is_drained { ",drained" } else { "" },
         entry.underlay.to_string(),
         format_list(&entry.inner_addresses),
         entry.flow_count.to_string(),

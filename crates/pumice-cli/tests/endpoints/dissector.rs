@@ -71,6 +71,7 @@ fn generate_traffic() {
     streams.extend(open_streams(&runtime, &client, ipv6_address, 25));
     assert!(run(&runtime, client.connect(([192, 0, 2, 9], 80).into())).is_err());
     fixture.replace_gateway(0);
+    fixture.cluster.restart_gateway(1).unwrap();
     assert_echoes(&runtime, &mut streams);
     // A gateway that differs shows when a summary has passed.
     fixture.cluster.get_gateway_config_mut(2).public.ports = PortRange(1..=31);
@@ -144,7 +145,7 @@ fn tshark_finds_frames_inner_packets_and_checksums_valid() {
     );
     let found_types = BTreeSet::from_iter(types.iter().map(|name| name.parse::<u8>().unwrap()));
     let expected_types = BTreeSet::from([
-        1, 2, 3, 4, 5, 6, 8, 9, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26,
+        1, 2, 3, 4, 5, 6, 8, 9, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26, 27,
     ]);
     assert_eq!(&expected_types - &found_types, [].into());
     assert_eq!(versions, vec!["1"; datagrams.len()]);

@@ -379,3 +379,36 @@ fn explain_predicts_where_real_connections_go() {
         );
     }
 }
+
+#[test]
+fn explain_and_status_follow_source_affinity_and_drained_backends() {
+    let mut fixture = Fixture::start_with(1, |config| {
+        config.services[0].algorithm = Some(pumice_gateway::Algorithm::SourceAffinity);
+        config.drained_endpoints = vec![1];
+    });
+    let (runtime, credentials) = (
+        create_runtime(),
+        [(); 6].map(|()| fixture.issue_credential()),
+    );
+    let _backends =
+        credentials.map(|path| start_echo_backend(&runtime, fixture.create_config(Some(&path))));
+    wait_for_metric(
+        &fixture,
+        0,
+        r#"pumice_service_backends{service="web",state="active"}"#,
+        5.0,
+    );
+    assert!(read_stdout(&fixture, 0, "status").contains("leased,drained"));
+    let client = start_endpoint(&runtime, fixture.create_config(None));
+    for number in 1..=5 {
+        let source = SocketAddr::from(([198, 51, 100, number], 9));
+        let _stream = run(&runtime, client.connect_from(source, SERVICE_ADDRESS)).unwrap();
+        let acceptor = list_flows(&fixture, 0, &format!("--address {}", source.ip()))[0]
+            .flow
+            .acceptor;
+        let arguments = format!("explain --from {source} --to {SERVICE_ADDRESS}");
+        assert!(!run_command(&fixture, 0, &arguments).status.success());
+        let text = read_stdout(&fixture, 0, &format!("{arguments} --underlay 127.0.0.1"));
+        assert!(text.contains(&format!("({acceptor})")), "{text}");
+    }
+}

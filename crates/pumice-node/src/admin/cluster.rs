@@ -1,6 +1,6 @@
 //! `/cluster`: every gateway, service and inside endpoint, as one gateway knows them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -64,11 +64,13 @@ pub struct EndpointEntry {
     pub incarnation: String,
     /// `leased`, `lapsed` or `departed`.
     pub state: String,
+    /// Whether `drained_endpoints` names it.
+    pub is_drained: bool,
     /// Its UDP address.
     pub underlay: SocketAddr,
     /// The inner addresses in its credential.
     pub inner_addresses: Vec<IpAddr>,
-    /// Its weight in each configured service that it may serve. At 0 it takes no new flows.
+    /// Its weight in each service that it may serve, before slow start. At 0 it takes no new flows.
     pub weights: BTreeMap<String, u16>,
     /// The flows in its latest heartbeat, idle ones included.
     pub flow_count: u32,
@@ -109,7 +111,9 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         }
     };
     let mut services = HashMap::new();
-    for service in &node.get_config().services {
+    let config = node.get_config();
+    let drained_ids = BTreeSet::from_iter(&config.drained_endpoints);
+    for service in &config.services {
         let entry =
             (services.entry(ServiceId::from_name(&service.name))).or_insert_with(|| ServiceEntry {
                 name: service.name.to_ascii_lowercase(),
@@ -120,9 +124,13 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             });
         entry.addresses.push(service.address);
     }
-    let endpoints = (endpoints
-        .iter()
-        .map(|endpoint| describe_endpoint(endpoint, &mut services)))
+    let endpoints = (endpoints.iter().map(|endpoint| {
+        describe_endpoint(
+            endpoint,
+            drained_ids.contains(&endpoint.endpoint_id.0),
+            &mut services,
+        )
+    }))
     .collect();
     let mut services = Vec::from_iter(services.into_values());
     services.sort_by(|left, right| left.name.cmp(&right.name));
@@ -137,18 +145,18 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
 /// Also counts `endpoint` in those of `services` that it may serve.
 fn describe_endpoint(
     endpoint: &EndpointStatus,
+    is_drained: bool,
     services: &mut HashMap<ServiceId, ServiceEntry>,
 ) -> EndpointEntry {
     let claims = &endpoint.claims;
+    let is_usable = endpoint.state == EndpointState::Leased && !is_drained;
     let mut weights = BTreeMap::new();
     for service_id in &claims.services {
         let Some(service) = services.get_mut(service_id) else {
             continue;
         };
         let weight = (endpoint.offers.iter())
-            .find(|offer| {
-                offer.service_id == *service_id && endpoint.state == EndpointState::Leased
-            })
+            .find(|offer| offer.service_id == *service_id && is_usable)
             .map_or(0, |offer| offer.weight);
         weights.insert(service.name.clone(), weight);
         service.active_backend_count += usize::from(weight > 0);
@@ -165,6 +173,7 @@ fn describe_endpoint(
         endpoint_id: endpoint.endpoint_id.0,
         incarnation: endpoint.incarnation.to_string(),
         state: state.into(),
+        is_drained,
         underlay: endpoint.address,
         inner_addresses: (claims.ipv4.map(IpAddr::from).into_iter())
             .chain(claims.ipv6.map(IpAddr::from))

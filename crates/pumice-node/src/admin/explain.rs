@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pumice_gateway::Prediction;
+use pumice_gateway::{Algorithm, Prediction};
 use pumice_io::read_clock;
 use pumice_wire::{EndpointId, RefuseReason, Tuple};
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub struct ExplainQuery {
     pub destination: SocketAddr,
     /// The opener's identifier, if it is an inside endpoint.
     pub endpoint: Option<u32>,
-    /// The underlay IP address of an outside opener. The default is that of `source`.
+    /// The IP address that an outside opener's datagrams come from. Source affinity depends on it.
     pub underlay: Option<IpAddr>,
 }
 
@@ -82,6 +82,15 @@ pub(super) async fn get_explanation(
         return Err(ApiError::new(StatusCode::BAD_REQUEST, message));
     }
     let opener_id = EndpointId(query.endpoint.unwrap_or(0));
+    let (cluster, config) = (collect_cluster(&node).await?, node.get_config());
+    let algorithm = find_algorithm(query.destination, &config);
+    if algorithm == Some(Algorithm::SourceAffinity)
+        && !opener_id.is_inside()
+        && query.underlay.is_none()
+    {
+        let message = "the service has source affinity; expected `underlay` or `endpoint`";
+        return Err(ApiError::new(StatusCode::BAD_REQUEST, message));
+    }
     let underlay_ip = query.underlay.unwrap_or(query.source.ip());
     let prediction = node.workers[0]
         .call(move |state| {
@@ -90,13 +99,13 @@ pub(super) async fn get_explanation(
                 .predict_placement(read_clock(), tuple, opener_id, underlay_ip)
         })
         .await?;
-    let (cluster, config) = (collect_cluster(&node).await?, node.get_config());
     let mut reasons = vec![
         describe_opener(&query, opener_id, &cluster),
         describe_destination(&query, opener_id, &cluster, &config),
     ];
     let outcome = match prediction {
         Prediction::Offered(locator, address) => {
+            reasons.extend(algorithm.map(describe_algorithm));
             reasons.extend(describe_backend(
                 &query,
                 locator.get_endpoint_id(),
@@ -128,6 +137,30 @@ pub(super) async fn get_explanation(
         }
     };
     Ok(Json(Explanation { outcome, reasons }))
+}
+
+/// The algorithm of the service at `destination`, if there is one.
+fn find_algorithm(destination: SocketAddr, config: &NodeConfig) -> Option<Algorithm> {
+    let name = &(config
+        .services
+        .iter()
+        .find(|service| service.address == destination))?
+    .name;
+    let mut entries =
+        (config.services.iter()).filter(|service| service.name.eq_ignore_ascii_case(name));
+    Some(
+        entries
+            .find_map(|service| service.algorithm)
+            .unwrap_or_default(),
+    )
+}
+
+fn describe_algorithm(algorithm: Algorithm) -> String {
+    match algorithm {
+        Algorithm::ConsistentHash => "Consistent hashing picks by the source address and port, in proportion to the weights.",
+        Algorithm::LeastConnections => "Least-connections favours backends that report few flows, so the pick changes with their heartbeats.",
+        Algorithm::SourceAffinity => "Source affinity picks by the source IP address and, for an outside opener, its underlay IP address.",
+    }.into()
 }
 
 fn describe_opener(query: &ExplainQuery, id: EndpointId, cluster: &ClusterStatus) -> String {
@@ -199,9 +232,8 @@ fn describe_backend(
         .filter_map(|entry| Some(u64::from(*entry.weights.get(&service.name)?)))
         .sum();
     Some(format!(
-        "The balancer picks endpoint {id} at {} for {}. It has weight {} of {total_weight} and holds {} flows.",
+        "The pick is endpoint {id} at {}. It has weight {} of {total_weight} and holds {} flows.",
         backend.underlay,
-        query.source,
         backend.weights.get(&service.name)?,
         backend.flow_count
     ))
