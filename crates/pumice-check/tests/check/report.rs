@@ -10,6 +10,7 @@ fn json_has_every_documented_key() {
     let mut run = Run::new();
     run.add_stall(30 * MILLISECOND);
     run.0.log.resources = Resources {
+        endpoint_overflow_drops: 7,
         gateway_cpu_s: 1.5,
         packets_forwarded: 7,
         gateway_peak_rss_bytes: 8,
@@ -42,7 +43,7 @@ fn json_has_every_documented_key() {
         ),
         (
             "/endpoints",
-            json!({"cpu_s": 2.5, "peak_rss_bytes": 9, "overhead_bytes_per_packet": 51.5}),
+            json!({"cpu_s": 2.5, "peak_rss_bytes": 9, "overhead_bytes_per_packet": 51.5, "overflow_drops": 7}),
         ),
         (
             "/classes/device/flows",

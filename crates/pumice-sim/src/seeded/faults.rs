@@ -219,7 +219,7 @@ impl FaultGenerator<'_> {
             let millis = self.generator.draw_item(&[-86_400_000, -5000, 86_400_000]);
             self.script
                 .steps
-                .push((at - 1, Step::StepWallClock(target, millis)));
+                .push((at - 1, Step::ShiftWallClock(target, millis)));
         }
         if first == Action::Replace && self.generator.draw_flag(0.3) {
             let revoked_at = self.draw_end(at);

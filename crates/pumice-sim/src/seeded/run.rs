@@ -258,7 +258,7 @@ impl<'a> Run<'a> {
                 self.update_gateway(index, |gateway, now| gateway.controller.set_peers(now, []));
             }
             Task::Step(Step::UpdateMembership) => self.schedule_membership_updates(),
-            Task::Step(Step::StepWallClock(target, millis)) => {
+            Task::Step(Step::ShiftWallClock(target, millis)) => {
                 self.instances
                     .entry(target)
                     .or_default()

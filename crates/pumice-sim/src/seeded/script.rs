@@ -29,7 +29,7 @@ pub enum Step {
     /// Each gateway's membership becomes correct.
     UpdateMembership,
     /// The endpoint's wall clock steps by this many milliseconds.
-    StepWallClock(Target, i64),
+    ShiftWallClock(Target, i64),
     /// The identities that `replace` has ended are revoked.
     RevokeReplaced,
     /// A key rotation starts, and each gateway takes each phase up to `lag` later. A hurried
@@ -137,7 +137,7 @@ impl Script {
             steps: Vec::new(),
         };
         script.limit_load_to_window();
-        let mut windows = vec![100 * MILLISECOND..fault_span];
+        let mut windows = Vec::from_iter(Some(100 * MILLISECOND..fault_span));
         if has_silence {
             let resume_at = generator.draw_number(DAY / 8..=30 * DAY);
             script.steps.push((
