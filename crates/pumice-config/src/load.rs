@@ -24,8 +24,25 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T, Con
         key,
         ..ConfigError::for_file(path, error.message())
     };
-    let deserializer =
-        toml::Deserializer::parse(text).map_err(|error| convert_error(&error, None))?;
+    let table = toml::de::DeTable::parse(text).map_err(|error| {
+        let mut converted = convert_error(&error, None);
+        // A pasted no-break space or typographic quote looks right in an editor.
+        let line = converted.line.and_then(|line| text.lines().nth(line - 1));
+        let mut characters = line
+            .unwrap_or_default()
+            .trim_start_matches('\u{feff}')
+            .chars();
+        if let Some(character) = characters.find(|character| !character.is_ascii()) {
+            let code = u32::from(character);
+            converted.cause += &format!(" (the line has the non-ASCII character U+{code:04X})");
+        }
+        converted
+    })?;
+    // With defaults for all keys, a file that a failed copy has emptied would be valid.
+    if table.get_ref().is_empty() {
+        return Err(ConfigError::for_file(path, "the file has no keys"));
+    }
+    let deserializer = toml::Deserializer::from(table);
     serde_path_to_error::deserialize(deserializer).map_err(|error| {
         let has_key = error.path().iter().next().is_some();
         convert_error(error.inner(), has_key.then(|| error.path().to_string()))
@@ -106,6 +123,14 @@ mod tests {
         assert_eq!(error.key.as_deref(), Some("items[0].timeout"));
         assert!(error.cause.contains("a duration with a unit"), "{error}");
         assert_eq!(load_bytes("\n\nitems = ").unwrap_err().line, Some(3));
+    }
+
+    #[test]
+    fn empty_file_and_invisible_character_are_named() {
+        let error = load_bytes("\u{feff}# items = []\n").unwrap_err();
+        assert_eq!(error.cause, "the file has no keys");
+        let error = load_bytes("items =\u{a0}[]").unwrap_err();
+        assert!(error.cause.contains("U+00A0"), "{error}");
     }
 
     #[test]

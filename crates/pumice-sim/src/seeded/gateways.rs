@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
-use pumice_gateway::{EndpointState, GatewayConfig, Secret, Worker};
+use pumice_gateway::{EndpointCensus, GatewayConfig, Secret, Worker};
 use pumice_wire::{Instant, KeyId};
 
 use super::run::{Run, Task};
@@ -163,39 +163,25 @@ impl Run<'_> {
     pub fn start_sealing(&mut self, key_id: KeyId, lag: Micros) {
         self.settings.keys.sealing_key_id = key_id;
         self.schedule_everywhere(lag, Task::Reload);
-        // A `Syn` that the old key sealed may still be in the network, and no report counts it.
-        let at = self.cluster.now() + lag + self.script.get_max_delay();
-        self.schedule_task(
-            at,
-            Task::Retire {
-                key_id,
-                was_unused: false,
-            },
-        );
+        self.poll_retirement(key_id);
     }
 
-    /// Two polls one lease apart prove that each report was made after the last old seal.
-    pub fn poll_retirement(&mut self, key_id: KeyId, was_unused: bool) {
+    /// Applies the rule of `pumice key retire` at every gateway, and retires once any allows it.
+    pub fn poll_retirement(&mut self, key_id: KeyId) {
         let inside_count = (self.list_hosts().iter())
             .filter(|(_, host)| matches!(host.endpoint.target.role, Role::Backend | Role::Client))
             .count();
-        let is_unused = self
-            .iter_gateways()
-            .any(|(_, id, Gateway { controller, .. })| {
-                let endpoints = controller.iter_endpoints(self.cluster.read_clock(id));
-                let states: Vec<_> = endpoints.map(|endpoint| endpoint.state).collect();
-                !states.contains(&EndpointState::Lapsed)
-                    && states
-                        .iter()
-                        .filter(|&&state| state == EndpointState::Leased)
-                        .count()
-                        == inside_count
-                    && controller
-                        .get_key_usage()
-                        .range(..key_id)
-                        .all(|(_, &count)| count == 0)
-            });
-        if is_unused && was_unused {
+        let census = EndpointCensus::Count(inside_count as u32);
+        let Some(key) = (self.settings.keys.iter_fingerprints()).find(|key| key.key_id == key_id)
+        else {
+            // A later rotation has overtaken this one.
+            return;
+        };
+        let gateway_count = self.iter_gateways().count();
+        if self.iter_gateways().any(|(_, id, gateway)| {
+            let reports = (gateway.controller).get_key_reports(self.cluster.read_clock(id));
+            (reports.find_retirement_blockers(key, gateway_count, census)).is_empty()
+        }) {
             self.settings
                 .keys
                 .sealing_keys
@@ -204,11 +190,7 @@ impl Run<'_> {
             return self.schedule_everywhere(SECOND, Task::Reload);
         }
         if self.cluster.now() < self.plan.get_time_limit() {
-            let task = Task::Retire {
-                key_id,
-                was_unused: is_unused,
-            };
-            self.schedule_task(self.cluster.now() + self.history.log.lease, task);
+            self.schedule_task(self.cluster.now() + SECOND / 5, Task::Retire(key_id));
         }
     }
 }

@@ -42,10 +42,7 @@ pub enum Task {
         lag: Micros,
     },
     /// The keys below this one retire if they were unused at the last poll and still are.
-    Retire {
-        key_id: KeyId,
-        was_unused: bool,
-    },
+    Retire(KeyId),
 }
 
 /// The processes of the current life of a target.
@@ -246,7 +243,7 @@ impl<'a> Run<'a> {
             Task::SetPeers(index) => self.set_peers(index),
             Task::Reload(index) => self.reload_settings(index),
             Task::Seal { key_id, lag } => self.start_sealing(key_id, lag),
-            Task::Retire { key_id, was_unused } => self.poll_retirement(key_id, was_unused),
+            Task::Retire(key_id) => self.poll_retirement(key_id),
             Task::Step(Step::SkipTo(time)) => self.cluster.skip_to(time.min(limit)),
             Task::Step(Step::ClearCache(index)) => {
                 self.update_workers(index, |worker| worker.clear_cache())
