@@ -27,6 +27,11 @@ fn template_comments_are_valid_and_state_the_defaults() {
     let uncommented = parse_config(&uncommented_lines.join("\n")).unwrap();
     let template = parse_config(CONFIG_TEMPLATE).unwrap();
     let expected = NodeConfig {
+        services: vec![ServiceConfig {
+            algorithm: Some(Algorithm::default()),
+            slow_start: Some(Duration::ZERO.into()),
+            ..template.services[0].clone()
+        }],
         control: Some(template.get_control_address()),
         peers: uncommented.peers.clone(),
         admin_token_file: uncommented.admin_token_file.clone(),
@@ -104,6 +109,16 @@ fn each_invalid_value_names_its_key_and_cause() {
             "services = [{name = 'a', address = '10.0.0.1:1'}, {name = 'b', address = '10.0.0.1:1'}]",
             "services",
             "twice",
+        ),
+        (
+            "services = [{name = 'a', address = '10.0.0.1:1', algorithm = 'Source-Affinity'}, {name = 'A', address = '10.0.0.1:2', algorithm = 'least-connections'}]",
+            "services[1].algorithm",
+            "another value",
+        ),
+        (
+            "drained_endpoints = [0]",
+            "drained_endpoints[0]",
+            "identifier 0",
         ),
         (
             "routes = [{prefix = '0.0.0.0/0', via = '127.0.0.1:7400'}]",
