@@ -24,6 +24,7 @@
 
 mod clock;
 mod message;
+mod packet_socket;
 mod poll;
 mod process;
 #[cfg(feature = "tokio")]
@@ -37,6 +38,7 @@ pub mod tun;
 pub mod xdp;
 
 pub use clock::read_clock;
+pub use packet_socket::{PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};
 pub use process::{
     ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,

@@ -81,7 +81,7 @@ pub fn create_segment_header(flags: TcpFlags, sequence: u32) -> SegmentHeader {
 }
 
 /// The datagram with which a device opens a flow. `number` is its nonce and its SYN's sequence number.
-pub fn encode_open(lane: u8, tuple: Tuple, number: u32) -> Vec<u8> {
+pub fn encode_open(header: DatagramHeader, tuple: Tuple, number: u32) -> Vec<u8> {
     let option = SessionOption {
         endpoint_id: EndpointId::OUTSIDE,
         session_id: SessionId(number.into()),
@@ -98,7 +98,7 @@ pub fn encode_open(lane: u8, tuple: Tuple, number: u32) -> Vec<u8> {
         padding: Padding((MIN_OUTSIDE_OPEN_LENGTH - packet.len()) as u16),
         packet,
     };
-    encode_datagram(create_device_header(lane), None, &[frame])
+    encode_datagram(header, None, &[frame])
 }
 
 /// One incarnation of a backend, which registers and accepts every SYN.

@@ -118,7 +118,11 @@ impl Fixture {
 
     fn open_flow(&mut self) {
         self.renew_lease(0);
-        self.send(End::Device, 0, &encode_open(LANE, self.tuples[0], 1));
+        self.send(
+            End::Device,
+            0,
+            &encode_open(create_device_header(LANE), self.tuples[0], 1),
+        );
         let (accept, tuple, option) = self.receive(End::Backend, |header, frame| match frame {
             Frame::Syn { packet, .. } => {
                 let (accept, syn) = (

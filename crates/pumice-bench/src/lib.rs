@@ -1,0 +1,18 @@
+//! Measures the cost of a Pumice gateway beside other load balancers. It needs root.
+//!
+//! A [`Topology`] is a gateway namespace between two interfaces of a load namespace. A
+//! [`Contender`] runs in the first, and a [`Load`] plays devices and backends in the second. A
+//! [`CpuMeter`] counts the contender's threads and the gateway's receive threads. The benches of
+//! `pumice-cli` call one function for each comparison. `docs/performance.md` has the method.
+//! Every failure is a panic.
+
+mod contenders;
+mod cpu;
+pub mod forwarding;
+mod load;
+mod topology;
+
+pub use contenders::{Contender, ContenderKind};
+pub use cpu::{CpuMeter, list_threads, pin_thread};
+pub use load::{Bundling, Load, LoadOptions, Totals};
+pub use topology::{Link, Topology};

@@ -1,0 +1,368 @@
+//! One thread of a load. Any thread plays any device and any backend.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use pumice_io::PacketSocket;
+use pumice_node::local_cluster::LocalCluster;
+use pumice_testbed::scripted::{
+    create_device_header, create_inside_header, create_segment_header, encode_open,
+};
+use pumice_wire::codec::Field;
+use pumice_wire::{
+    DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, EndpointId, Frame, HeartbeatAck,
+    Outbox, Packet, PacketBuilder, Route, SessionId, SessionOption, TcpFlags, Tuple, Verdict,
+    get_datagram_limit,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+
+use super::frames::{Arrival, FrameQueue, convert_to_v4, parse_frame};
+use super::{Binding, Bundling, Load};
+use crate::Link;
+use crate::topology::{get_backend_address, get_backend_number, get_device_address};
+
+const PAYLOAD_LENGTH: usize = 100;
+const MAX_BURST_LENGTH: u64 = 64;
+/// With the requests, these must fit a ring even if a thread stalls.
+const MAX_OPEN_HEARTBEAT_COUNT: u64 = 16;
+const PROXY_COUNT: u32 = 16;
+const FIRST_CLIENT_IP: Ipv4Addr = Ipv4Addr::new(172, 16, 0, 0);
+
+pub(super) struct Generator<'a> {
+    /// By [`Link`].
+    sockets: [PacketSocket; 2],
+    endpoints: Endpoints<'a>,
+    /// Only the first generator sends heartbeats.
+    heartbeat_count: Option<u128>,
+    start: Instant,
+}
+
+struct Endpoints<'a> {
+    load: &'a Load,
+    queues: [FrameQueue; 2],
+    /// The bundles of each link, by their source address.
+    outboxes: [Outbox; 2],
+    packet_buffer: Vec<u8>,
+    /// The sum of the numbers of the replies, the datagrams and the replies, not yet added to the load's.
+    counts: [u64; 3],
+}
+
+impl<'a> Generator<'a> {
+    pub fn new(load: &'a Load, index: usize, sockets: [PacketSocket; 2]) -> Self {
+        Self {
+            sockets,
+            endpoints: Endpoints {
+                load,
+                queues: Default::default(),
+                outboxes: Link::ALL.map(|_| Outbox::new(get_datagram_limit(DEFAULT_PATH_MTU))),
+                packet_buffer: Vec::new(),
+                counts: [0; 3],
+            },
+            heartbeat_count: (index == 0).then_some(0),
+            start: Instant::now(),
+        }
+    }
+
+    pub fn run(mut self) {
+        let load = self.endpoints.load;
+        while !load.is_stopped.load(Relaxed) {
+            for link in Link::ALL {
+                for frame in self.sockets[link as usize].receive().unwrap() {
+                    let arrival =
+                        parse_frame(frame).unwrap_or_else(|| panic!("invalid frame {frame:02x?}"));
+                    self.endpoints.handle_datagram(link, &arrival);
+                }
+            }
+            let totals = [
+                &load.reply_number_sum,
+                &load.datagram_count,
+                &load.reply_count,
+            ];
+            for (total, count) in totals
+                .into_iter()
+                .zip(std::mem::take(&mut self.endpoints.counts))
+            {
+                if count > 0 {
+                    total.fetch_add(count, std::sync::atomic::Ordering::Release);
+                }
+            }
+            self.push_heartbeat();
+            if self.endpoints.queues[Link::Outside as usize].is_empty() {
+                claim_requests(load).for_each(|number| self.endpoints.push_request(number));
+            }
+            for link in Link::ALL {
+                self.endpoints.finish_bundles(link);
+                self.endpoints.queues[link as usize].send(&self.sockets[link as usize]);
+            }
+        }
+    }
+
+    /// Each backend sends one a second.
+    fn push_heartbeat(&mut self) {
+        let load = self.endpoints.load;
+        let (Some(count), Some(control_address)) =
+            (&mut self.heartbeat_count, load.control_address)
+        else {
+            return;
+        };
+        if *count < self.start.elapsed().as_micros() * load.backends.len() as u128 / 1_000_000
+            && load.open_heartbeat_count.load(Relaxed) < MAX_OPEN_HEARTBEAT_COUNT
+        {
+            load.open_heartbeat_count.fetch_add(1, Relaxed);
+            let index = *count as usize % load.backends.len();
+            let (backend, nonce) = &load.backends[index];
+            let heartbeat = backend.encode_heartbeat(*nonce.lock().unwrap(), false);
+            let source = get_backend_address(index as u16 + 1);
+            self.endpoints.queues[Link::Inside as usize].push(source, control_address, &heartbeat);
+            *count += 1;
+        }
+    }
+}
+
+/// The numbers of the requests that fit the window and the limit.
+fn claim_requests(load: &Load) -> Range<u64> {
+    let start = load.request_count.load(Relaxed);
+    let end = (load.reply_count.load(Relaxed) + load.options.window)
+        .min(load.request_limit.load(Relaxed))
+        .min(start + MAX_BURST_LENGTH);
+    let is_claimed = start < end
+        && (load
+            .request_count
+            .compare_exchange(start, end, Relaxed, Relaxed))
+        .is_ok();
+    if is_claimed { start..end } else { 0..0 }
+}
+
+impl Endpoints<'_> {
+    /// The flow and the payload of request `number`. The first two rounds take the flows in turn.
+    fn derive_request(&self, number: u64) -> (u32, [u8; PAYLOAD_LENGTH]) {
+        let (options, flow_count) = (&self.load.options, self.load.bindings.len() as u64);
+        let mut random = SmallRng::seed_from_u64(options.seed ^ number);
+        let flow = if number < 2 * flow_count {
+            number
+        } else if options.is_uniform {
+            random.next_u64()
+        } else {
+            // The prime factor scatters the busy flows over the order of creation.
+            (flow_count as f64 + 1.0).powf(random.random()) as u64 * 2_654_435_761
+        };
+        let mut payload = [0; PAYLOAD_LENGTH];
+        random.fill_bytes(&mut payload);
+        payload[..8].copy_from_slice(&number.to_be_bytes());
+        ((flow % flow_count) as u32, payload)
+    }
+
+    /// The underlay address, datagram header and inner tuple of a flow's device.
+    fn describe_device(&self, flow: u32) -> (SocketAddrV4, DatagramHeader, Tuple) {
+        let tuple = Tuple {
+            source: SocketAddr::from((Ipv4Addr::from_bits(FIRST_CLIENT_IP.to_bits() + flow), 5000))
+                .into(),
+            destination: LocalCluster::SERVICE_ADDRESS.into(),
+        };
+        match self.load.options.bundling {
+            Bundling::All => (
+                get_device_address(flow % PROXY_COUNT),
+                DatagramHeader::default(),
+                tuple,
+            ),
+            _ => (get_device_address(flow), create_device_header(0), tuple),
+        }
+    }
+
+    fn push_request(&mut self, number: u64) {
+        let (flow, payload) = self.derive_request(number);
+        let (address, header, tuple) = self.describe_device(flow);
+        let option = match (
+            self.load.control_address,
+            self.load.bindings[flow as usize].get(),
+        ) {
+            (Some(_), None) => {
+                let open = encode_open(header, tuple, flow);
+                return self.queues[Link::Outside as usize].push(
+                    address,
+                    self.load.data_address,
+                    &open,
+                );
+            }
+            (Some(_), Some(binding)) => SessionOption {
+                endpoint_id: EndpointId(binding.backend_number.into()),
+                session_id: binding.session_id,
+            },
+            (None, _) => create_outside_option(SessionId(flow.into())),
+        };
+        self.push_packet(
+            Link::Outside,
+            (address, self.load.data_address),
+            header,
+            (tuple, option),
+            &payload,
+        );
+    }
+
+    fn push_packet(
+        &mut self,
+        link: Link,
+        (source, destination): (SocketAddrV4, SocketAddrV4),
+        header: DatagramHeader,
+        (tuple, option): (Tuple, SessionOption),
+        payload: &[u8],
+    ) {
+        let packet = PacketBuilder {
+            tuple,
+            session: Some(option),
+            header: &create_segment_header(TcpFlags::ACK | TcpFlags::PSH, 1),
+            payload: [payload, &[]],
+        };
+        let route = Route {
+            address: source.into(),
+            header,
+            is_bundled: !header.flags.contains(DatagramFlags::UNBUNDLED),
+            signer: None,
+        };
+        let outbox = &mut self.outboxes[link as usize];
+        packet.write(outbox.allocate_packet(&route, packet.get_length()));
+        if destination != self.load.data_address {
+            // A translating contender has a source address for each flow.
+            self.packet_buffer.clear();
+            self.packet_buffer
+                .extend(outbox.finish().flat_map(|datagram| datagram.bytes));
+            outbox.clear();
+            self.queues[link as usize].push(source, destination, &self.packet_buffer);
+        }
+    }
+
+    fn finish_bundles(&mut self, link: Link) {
+        let (outbox, queue) = (
+            &mut self.outboxes[link as usize],
+            &mut self.queues[link as usize],
+        );
+        for datagram in outbox.finish() {
+            queue.push(
+                convert_to_v4(datagram.destination),
+                self.load.data_address,
+                datagram.bytes,
+            );
+        }
+        outbox.clear();
+    }
+
+    fn handle_datagram(&mut self, link: Link, arrival: &Arrival<'_>) {
+        let datagram = Datagram::parse(arrival.payload).unwrap();
+        let mut packet_count = 0;
+        for frame in datagram.iter_frames() {
+            match (link, frame.unwrap()) {
+                (_, Frame::Packet { packet }) => {
+                    packet_count += 1;
+                    self.handle_packet(link, arrival, &Packet::parse(packet).unwrap());
+                }
+                (Link::Outside, Frame::Accept { nonce, .. }) => self.count_reply(nonce.0),
+                (Link::Inside, frame) => self.handle_control_frame(arrival, &frame),
+                (_, frame) => panic!("a device received {frame:?}"),
+            }
+        }
+        let is_device = link == Link::Outside && self.load.options.bundling != Bundling::All;
+        assert!(
+            !is_device || packet_count <= 1,
+            "a device received a bundle"
+        );
+        self.counts[1] += u64::from(packet_count > 0);
+    }
+
+    fn handle_control_frame(&mut self, arrival: &Arrival<'_>, frame: &Frame<'_>) {
+        let backend_number = get_backend_number(arrival.destination).unwrap();
+        let (backend, nonce) = &self.load.backends[usize::from(backend_number) - 1];
+        match *frame {
+            Frame::HeartbeatAck { mut body } => {
+                let ack = HeartbeatAck::read(&mut body).unwrap();
+                *nonce.lock().unwrap() = ack.nonce;
+                if ack.verdict == Verdict::Accepted {
+                    // An unsolicited challenge leads to an answer that was not counted.
+                    let _ =
+                        (self.load.open_heartbeat_count)
+                            .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+                }
+            }
+            Frame::Syn { packet, .. } => {
+                let syn = Packet::parse(packet).unwrap();
+                self.verify_binding(syn.parse_header().unwrap().sequence.0, arrival, &syn);
+            }
+            _ => panic!("a backend received {frame:?}"),
+        }
+        if let Some(answer) = backend.answer_frame(0, frame) {
+            self.queues[Link::Inside as usize].push(arrival.destination, arrival.source, &answer);
+        }
+    }
+
+    fn verify_binding(&self, flow: u32, arrival: &Arrival<'_>, packet: &Packet<'_>) -> Binding {
+        let actual = Binding {
+            session_id: packet.get_session_option().unwrap().session_id,
+            backend_number: get_backend_number(arrival.destination).unwrap(),
+            underlay_source: arrival.source,
+            tuple: packet.tuple,
+        };
+        assert_eq!(
+            &actual,
+            self.load.bindings[flow as usize].get_or_init(|| actual),
+            "flow {flow} has moved"
+        );
+        actual
+    }
+
+    fn handle_packet(&mut self, link: Link, arrival: &Arrival<'_>, packet: &Packet<'_>) {
+        let number = u64::read(&mut &*packet.payload).unwrap();
+        let (flow, payload) = self.derive_request(number);
+        assert_eq!(
+            (packet.payload, packet.verify_checksums()),
+            (&payload[..], Ok(()))
+        );
+        let option = packet.get_session_option().unwrap();
+        if link == Link::Inside {
+            let binding = self.verify_binding(flow, arrival, packet);
+            assert_eq!(option.endpoint_id, EndpointId::OUTSIDE);
+            let mut header = create_inside_header(0);
+            (header.flags).set(
+                DatagramFlags::UNBUNDLED,
+                self.load.options.bundling == Bundling::None,
+            );
+            let addresses = (arrival.destination, arrival.source);
+            return self.push_packet(
+                link,
+                addresses,
+                header,
+                (binding.tuple.reverse(), option),
+                &payload,
+            );
+        }
+        let (address, _, tuple) = self.describe_device(flow);
+        let binding = self.load.bindings[flow as usize].get().unwrap();
+        let mut expected_option = create_outside_option(binding.session_id);
+        if self.load.control_address.is_some() {
+            expected_option.endpoint_id = EndpointId(binding.backend_number.into());
+        }
+        assert_eq!(
+            (arrival.source, arrival.destination, packet.tuple, option),
+            (
+                self.load.data_address,
+                address,
+                tuple.reverse(),
+                expected_option
+            )
+        );
+        self.count_reply(number);
+    }
+
+    fn count_reply(&mut self, number: u64) {
+        self.counts[0] += number;
+        self.counts[2] += 1;
+    }
+}
+
+fn create_outside_option(session_id: SessionId) -> SessionOption {
+    SessionOption {
+        endpoint_id: EndpointId::OUTSIDE,
+        session_id,
+    }
+}
