@@ -39,6 +39,9 @@ pub(crate) struct Link {
     signer: Option<Signer>,
     anycast: Option<SocketAddr>,
     flags: DatagramFlags,
+    /// Whether the gateway heard last asked for one packet a datagram. Gateways that disagree each
+    /// prevail for their share of the traffic, which costs only speed.
+    pub is_unbundled_requested: bool,
     is_tracing: bool,
     /// Each trace with the index of its datagram.
     indexed_traces: Vec<(usize, Trace)>,
@@ -55,6 +58,7 @@ impl Link {
             signer,
             anycast: config.anycast,
             flags,
+            is_unbundled_requested: false,
             is_tracing: config.is_tracing,
             indexed_traces: Vec::new(),
             sorted_traces: Vec::new(),
@@ -88,7 +92,12 @@ impl Link {
     #[inline]
     pub fn push_packet(&mut self, target: Target, packet: &PacketBuilder<'_>) {
         let route = self.get_route(target);
-        packet.write(self.outbox.allocate_packet(&route, packet.get_length()));
+        packet.write(match self.is_unbundled_requested {
+            true => self
+                .outbox
+                .allocate_single_packet(&route, packet.get_length()),
+            false => self.outbox.allocate_packet(&route, packet.get_length()),
+        });
     }
 
     /// Attributes the latest frame to a flow.

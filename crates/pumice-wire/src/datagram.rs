@@ -36,7 +36,8 @@ bitflags::bitflags! {
         const AUTHENTICATED = 0x01;
         /// From an inside endpoint or a gateway: it goes to a worker's priority socket.
         const PRIORITY = 0x02;
-        /// From an outside opener: send this flow's packets one a datagram.
+        /// From an outside opener: send this flow's packets one a datagram. From a gateway: send
+        /// it each packet in a datagram of its own, if that is convenient.
         const UNBUNDLED = 0x04;
         /// From an endpoint: routers chose the gateway, so the sender cannot choose another.
         const ANYCAST = 0x08;

@@ -151,6 +151,20 @@ impl Outbox {
         self.allocate_frame(route, None, PACKET_FRAME_TYPE, packet_length)
     }
 
+    /// Like [`Self::allocate_packet`], in a datagram of its own. On a bundled route, segmentation
+    /// offload may still be used for it.
+    #[inline]
+    pub fn allocate_single_packet(&mut self, route: &Route<'_>, packet_length: usize) -> &mut [u8] {
+        let single_route = Route {
+            is_bundled: false,
+            ..*route
+        };
+        self.allocate_packet(&single_route, packet_length);
+        let slot = &mut self.slots[self.last_slot_index];
+        slot.is_bundled = route.is_bundled;
+        &mut self.buffer[slot.start + slot.length - packet_length..][..packet_length]
+    }
+
     fn allocate_frame(
         &mut self,
         route: &Route<'_>,

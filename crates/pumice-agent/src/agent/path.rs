@@ -85,6 +85,8 @@ impl Agent {
     #[inline]
     pub(super) fn note_gateway_heard(&mut self, arrival: &Arrival, index: Option<u32>) {
         self.anycast_lane_count = arrival.header.lane_count;
+        self.io.link.is_unbundled_requested =
+            arrival.header.flags.contains(DatagramFlags::UNBUNDLED);
         if self.config.anycast.is_none() {
             let own_view = index.and_then(|index| self.flows[index].view.as_mut());
             let view = own_view.unwrap_or(&mut self.view);
