@@ -51,3 +51,5 @@ JSON costs under 2 µs a record including the write, so a binary format was not 
 A random SIGKILL rarely lands in the microseconds between two system calls. So the test also lowers a running gateway's `RLIMIT_FSIZE` to 0, and the kernel ends it with SIGXFSZ inside its next
 `write`. The check then requires an *opening* record for every flow that the server saw, since a later `recovered` record would hide the gap.
 
+With the send moved before the write, both flow log tests failed in five runs of five. With the right order, the kill test finds all of its 1,000 or so flows, on 400 reused ports, after three
+SIGKILLs and three SIGXFSZs.

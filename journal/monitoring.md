@@ -21,7 +21,7 @@ The scan runs downward because a removal moves the last entry into the gap: upwa
 
 Counting cached flows by destination is wrong here: a cache lacks idle flows, which are the ones that fill a pool, and has only its gateway's share. Heartbeats give a bound for backends, but outside
 servers send none, and those are the destinations whose pools fill. What every gateway does see is conflicts. The first tuple of a flow is uniform over the pool, so it conflicts with a probability equal to the share in use.
-While a pool of 1,000 filled evenly from 0 to 80%, the estimate was 0.388 against a true mean of 0.40. That also shows its weakness: it is an average over recent offers, and the pool was at 0.80 by then.
+While a pool of 1,000 filled evenly from 0 to 80%, the estimate was 0.388 and 0.458 in two runs, against a true mean of 0.40. That also shows its weakness: it is an average over recent offers, and the pool was at 0.80 by then.
 
 A destination is tracked from its first conflict on, which selects the full ones without a top-k sketch and costs nothing while pools are empty.
 
