@@ -94,7 +94,7 @@ pub fn run_connection_pair(input: &[u8]) {
     let config = &Config {
         max_segment_size: [100, 1169][usize::from(mode >> 1 & 1)],
         send_buffer_bytes: 512 << (sizes & 7),
-        receive_buffer_bytes: 512 << (sizes >> 4) % 9,
+        receive_buffer_bytes: 512 << ((sizes >> 4) % 9),
         ..Config::default()
     };
     let mut now = Instant::ZERO;
