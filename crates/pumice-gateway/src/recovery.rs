@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashTable};
+use hashbrown::{HashMap, HashSet, HashTable};
 use pumice_wire::{EndpointId, Instant, SessionId};
 use slab::Slab;
 
@@ -57,6 +57,8 @@ struct Storage {
     scheduled_holders: Vec<EndpointId>,
     /// The latest recoveries that asked their sender, oldest first. They may have ended since.
     sender_waits: VecDeque<RecoveryId>,
+    /// Hashes of the sessions that a holder has denied. It is emptied at the recovery limit.
+    denials: HashSet<u64>,
     held_packets: HeldPackets,
     release_at: Option<Instant>,
 }
@@ -236,6 +238,23 @@ impl RecoveryTable {
         recovery.phase_started_at = now;
         recovery.query_count = 0;
         Some(recovery)
+    }
+
+    /// Notes that `holder_id` does not have `session_id`.
+    pub fn record_denial(&mut self, holder_id: EndpointId, session_id: SessionId) {
+        if self.storage.denials.len() >= self.recovery_quota.limit {
+            self.storage.denials.clear();
+        }
+        self.storage
+            .denials
+            .insert(self.hasher.hash_one((holder_id, session_id)));
+    }
+
+    /// Whether `holder_id` has recently denied `session_id`. This is a hint, and no evidence.
+    pub fn was_denied(&self, holder_id: EndpointId, session_id: SessionId) -> bool {
+        self.storage
+            .denials
+            .contains(&self.hasher.hash_one((holder_id, session_id)))
     }
 
     /// Notes that `id` starts to wait for its sender. Returns the recovery that must make room.

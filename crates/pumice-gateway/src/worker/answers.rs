@@ -168,6 +168,11 @@ impl<'a> Turn<'a> {
                     is_consumed |= recovery.purpose.get_peer_id().is_inside()
                         || matches!(answer, Answer::Damaged);
                     self.state.recoveries.record_answer(self.now, id);
+                    if matches!(answer, Answer::Unknown | Answer::Closed) {
+                        self.state
+                            .recoveries
+                            .record_denial(holder.get_id(), session_id);
+                    }
                     self.apply_holder_answer(id, &recovery, holder, answer);
                 }
                 _ if self.is_from_source(input, &recovery) => {

@@ -99,6 +99,10 @@ impl<'a> Turn<'a> {
                 first_interval,
             );
         }
+        // A flood can repeat the ids of ended sessions, so those get only a window that is idle.
+        if recoveries.was_denied(holder_id, recovery.purpose.get_session_id()) {
+            return self.abandon_recovery(id, DropReason::RecoveryFull);
+        }
         recoveries.set_phase(now, id, Phase::Queued(holder_id));
         recoveries.set_timer(id, now + MAX_RETRY_INTERVAL);
         if !is_queued {

@@ -117,10 +117,12 @@ const MAX_HELD_BYTES: usize = 4 << 20;
 
 /// Kills the gateway of all flows while the survivor gets 100,000 datagrams a second from
 /// `create_forgery`, which has segments of 10,000 closed sessions to copy. Checks P4 and the limits.
+/// Returns the recovery time.
 fn run_storm_under_flood(
     closed_duration: Micros,
+    round_trip: Micros,
     mut create_forgery: impl FnMut(usize, &[CraftedSegment]) -> Datagram,
-) -> TestCluster {
+) -> (TestCluster, Micros) {
     let mut cluster = TestCluster::new();
     cluster.gateway_config.max_recovery_count = MAX_RECOVERY_COUNT;
     cluster.gateway_config.max_held_bytes = MAX_HELD_BYTES;
@@ -151,6 +153,7 @@ fn run_storm_under_flood(
     cluster.run_for(closed_duration);
     assert_eq!(count_flows(&cluster, flooder), 0);
 
+    cluster.network.latency = round_trip / 2;
     // The flood has a second to fill the tables first.
     let mut storm_start = 0;
     for millisecond in 0..3000 {
@@ -172,12 +175,10 @@ fn run_storm_under_flood(
             .iter()
             .all(|flow| cluster.get_flow(flow.acceptor).received == b"storm")
         {
-            println!(
-                "recovered in {} µs with {gauges:?}",
-                cluster.now() - storm_start
-            );
+            let duration = cluster.now() - storm_start;
+            println!("recovered in {duration} µs with {gauges:?}");
             exchange_all(&mut cluster, &connections);
-            return cluster;
+            return (cluster, duration);
         }
     }
     let is_waiting = |flow: &&Connection| cluster.get_flow(flow.acceptor).received.is_empty();
@@ -190,7 +191,7 @@ fn run_storm_under_flood(
 #[test]
 fn storm_recovers_under_a_flood_of_guessed_session_ids() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let cluster = run_storm_under_flood(2 * LINGER, |index, segments| {
+    let (cluster, _) = run_storm_under_flood(2 * LINGER, MILLISECOND, |index, segments| {
         let mut segment = segments[0].clone();
         (segment.source, segment.option.session_id) =
             (create_spoofed_address(index), SessionId(random.random()));
@@ -205,7 +206,7 @@ fn storm_recovers_under_a_flood_of_guessed_session_ids() {
 fn storm_recovers_under_a_flood_of_closed_sessions_from_one_source() {
     // The holder says "closed" while it has a tombstone, and later "unknown".
     for closed_duration in [2 * LINGER, EVERY_TIMEOUT] {
-        run_storm_under_flood(closed_duration, |index, segments| {
+        run_storm_under_flood(closed_duration, MILLISECOND, |index, segments| {
             let mut segment = segments[index % segments.len()].clone();
             segment.source = STRANGER;
             segment.build_datagram(&[0; 1000])
@@ -216,7 +217,7 @@ fn storm_recovers_under_a_flood_of_closed_sessions_from_one_source() {
 #[test]
 fn storm_recovers_under_a_flood_of_closed_sessions_from_spoofed_sources() {
     for closed_duration in [2 * LINGER, EVERY_TIMEOUT] {
-        run_storm_under_flood(closed_duration, |index, segments| {
+        run_storm_under_flood(closed_duration, MILLISECOND, |index, segments| {
             let mut segment = segments[index % segments.len()].clone();
             segment.source = create_spoofed_address(index);
             segment.build_datagram(&[0; 1000])
@@ -226,10 +227,24 @@ fn storm_recovers_under_a_flood_of_closed_sessions_from_spoofed_sources() {
 
 #[test]
 fn storm_recovers_under_a_flood_that_names_holders_which_do_not_exist() {
-    run_storm_under_flood(2 * LINGER, |index, segments| {
+    run_storm_under_flood(2 * LINGER, MILLISECOND, |index, segments| {
         let mut segment = segments[index % segments.len()].clone();
         (segment.source, segment.option.endpoint_id) =
             (create_spoofed_address(index), EndpointId(2 + index as u32));
         segment.build_datagram(&[0; 1000])
     });
+}
+
+#[test]
+fn storm_recovers_under_a_flood_that_is_faster_than_the_holder_answers_queries() {
+    // At this round trip, the window of 512 queries allows an eighth of the flood's rate.
+    let (_, duration) = run_storm_under_flood(2 * LINGER, 40 * MILLISECOND, |index, segments| {
+        let mut segment = segments[index % segments.len()].clone();
+        segment.source = create_spoofed_address(index);
+        segment.build_datagram(&[])
+    });
+    assert!(
+        duration < SECOND / 2,
+        "the storm queued behind the flood for {duration} µs"
+    );
 }
