@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{Backup, Frame, Heartbeat, HeartbeatAck, Packet, SessionId};
+use pumice_workload::{iter_frames, iter_sessions};
 
 use crate::Datagram;
 
@@ -20,22 +21,15 @@ impl Datagram {
 
     /// The sessions that the frames name, those of a relayed datagram included.
     pub fn list_sessions(&self) -> Vec<SessionId> {
-        let mut sessions = Vec::new();
-        for frame in self.iter_frames() {
-            match frame {
-                Frame::Relay { datagram, .. } => {
-                    sessions.extend(iter_frames(datagram).filter_map(|frame| get_session(&frame)));
-                }
-                frame => sessions.extend(get_session(&frame)),
-            }
-        }
-        sessions
+        let relayed = self.iter_frames().filter_map(|frame| match frame {
+            Frame::Relay { datagram, .. } => Some(datagram),
+            _ => None,
+        });
+        relayed
+            .chain([&self.bytes[..]])
+            .flat_map(iter_sessions)
+            .collect()
     }
-}
-
-fn iter_frames(bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
-    let datagram = pumice_wire::Datagram::parse(bytes).into_iter();
-    datagram.flat_map(|datagram| datagram.iter_frames().flatten())
 }
 
 fn parse_packet<'a>(frame: &Frame<'a>) -> Option<Packet<'a>> {
@@ -46,19 +40,6 @@ fn parse_packet<'a>(frame: &Frame<'a>) -> Option<Packet<'a>> {
         | Frame::Accept { packet, .. }
         | Frame::Reject { packet, .. } => Packet::parse(packet).ok(),
         _ => None,
-    }
-}
-
-fn get_session(frame: &Frame<'_>) -> Option<SessionId> {
-    match *frame {
-        Frame::Query { session_id }
-        | Frame::Deny { session_id, .. }
-        | Frame::Reset { session_id, .. }
-        | Frame::Unreachable { session_id } => Some(session_id),
-        Frame::Backup { backup } | Frame::Reseal { backup } | Frame::Repair { backup } => {
-            Some(backup.parse().ok()?.session_id)
-        }
-        _ => Some(parse_packet(frame)?.get_session_option().ok()?.session_id),
     }
 }
 

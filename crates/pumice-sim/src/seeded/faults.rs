@@ -18,15 +18,8 @@ use super::script::{Generator, MILLISECOND, Script, Step, to_duration};
 /// A first action and, optionally, a later one that ends it.
 type Episode = (Action, Option<Action>);
 
-const GATEWAY_EPISODES: [Episode; 7] = [
-    (Action::Kill, None),
-    (Action::Kill, Some(Action::Restart)),
-    (Action::Restart, None),
-    (Action::Pause, Some(Action::Resume)),
-    (Action::Isolate, Some(Action::Heal)),
-    (Action::Drain, None),
-    (Action::Drain, Some(Action::Restart)),
-];
+/// A gateway cannot move or be replaced.
+const GATEWAY_EPISODES: &[Episode] = ENDPOINT_EPISODES.split_at(7).0;
 const ENDPOINT_EPISODES: [Episode; 9] = [
     (Action::Kill, None),
     (Action::Kill, Some(Action::Restart)),
@@ -80,7 +73,7 @@ impl FaultGenerator<'_> {
     fn fill_window(&mut self) {
         self.repeat(0.3, 3, |faults| faults.add_process(Role::Gateway));
         self.repeat(0.15, 1, |faults| faults.add_process(Role::Backend));
-        self.add_episodes(0.85, 6, &[Role::Gateway], &GATEWAY_EPISODES);
+        self.add_episodes(0.85, 6, &[Role::Gateway], GATEWAY_EPISODES);
         self.add_episodes(
             0.4,
             4,

@@ -29,7 +29,7 @@ pub fn iter_sessions(datagram: &[u8]) -> impl Iterator<Item = SessionId> + '_ {
 }
 
 /// Yields the well-formed frames of `datagram`.
-pub(crate) fn iter_frames(datagram: &[u8]) -> impl Iterator<Item = Frame<'_>> {
+pub fn iter_frames(datagram: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     let parsed = Datagram::parse(datagram).into_iter();
     parsed.flat_map(|datagram| datagram.iter_frames().flatten())
 }
