@@ -103,6 +103,11 @@ impl Sealer {
         self.decrypt(contents).ok_or(OpenError::Unverifiable)
     }
 
+    /// Whether `key_id` is one of this gateway's keys.
+    pub fn has_key(&self, key_id: KeyId) -> bool {
+        self.ciphers.contains_key(&key_id)
+    }
+
     fn decrypt(&self, contents: &BackupContents<'_>) -> Option<Record> {
         let (ciphertext, tag) = contents.sealed_record.split_last_chunk::<TAG_LENGTH>()?;
         let mut buffer = [0; MAX_BACKUP_LENGTH];

@@ -1,7 +1,7 @@
 //! Handles what endpoints say about a session: `Backup`, `Deny` and `Reseal`.
 
 use pumice_wire::{
-    Backup, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
+    Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
 };
 
 use super::Turn;
@@ -51,6 +51,22 @@ impl<'a> Turn<'a> {
                 return Ok(());
             }
             Ok(_) => return Err(DropReason::RecordMismatch),
+            // The answer may be older than the endpoint's reseal, so it is no evidence yet. The
+            // endpoint takes this empty record only if it has no newer key, and then answers with it.
+            Err(error @ OpenError::Unverifiable)
+                if let Sender::Inside(endpoint) = input.sender
+                    && !contents.sealed_record.is_empty()
+                    && !self.snapshot.policy.sealer.has_key(contents.key_id) =>
+            {
+                let mut buffer = [0; MAX_BACKUP_LENGTH];
+                let backup = BackupContents {
+                    sealed_record: &[],
+                    ..contents
+                }
+                .write(&mut buffer);
+                self.send_frame(&self.get_inside_route(endpoint), &Frame::Repair { backup });
+                return Err(error.into());
+            }
             Err(error @ OpenError::Unverifiable) => (Answer::Damaged, error),
             Err(error @ OpenError::NotKnownYet) => (Answer::KeyNotKnownYet, error),
         };

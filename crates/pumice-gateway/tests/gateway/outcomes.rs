@@ -123,6 +123,12 @@ fn run_recovery(
                     {
                         received.push(Received::Packet)
                     }
+                    // The empty record replaces a retired copy, and is the next answer.
+                    (Frame::Repair { backup }, Reply::Key(0))
+                        if backup.0.len() == BACKUP_OVERHEAD =>
+                    {
+                        outputs.push(gateway.send_backup(peer, backup.0))
+                    }
                     (Frame::Repair { backup }, _) if backup.0 == flow.backup => {
                         received.push(Received::Repair)
                     }

@@ -194,3 +194,53 @@ fn reset_is_relayed_around_a_lapsed_lease() {
         );
     }
 }
+
+#[test]
+fn retired_key_resets_a_flow_only_if_its_holder_still_has_that_key() {
+    for is_resealed in [true, false] {
+        let mut cluster = TestCluster::new();
+        let [gateway] = cluster.add_gateways();
+        let backend = cluster.add_backend(1);
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let Connection { opener, acceptor } = cluster.connect(device, SERVICE);
+        let backend_address = cluster.get_address(backend);
+        let hold_answers = |cluster: &mut TestCluster| {
+            cluster.update_gateway(gateway, |gateway, _| gateway.workers[0].clear_cache());
+            let rule = cluster.network.add_filter(Fate::Hold, move |datagram| {
+                datagram.source == backend_address
+                    && datagram
+                        .iter_frames()
+                        .any(|frame| matches!(frame, Frame::Backup { .. }))
+            });
+            cluster.send(opener, b"request");
+            cluster.run_for(SECOND / 200);
+            cluster.network.remove_rule(rule);
+        };
+        cluster.run_for(SECOND);
+        hold_answers(&mut cluster);
+        cluster
+            .settings
+            .keys
+            .sealing_keys
+            .insert(KeyId(2), Secret([2; 32]));
+        cluster.settings.keys.sealing_key_id = KeyId(2);
+        if is_resealed {
+            reload_settings(&mut cluster, gateway);
+        }
+        cluster.run_for(3 * SECOND);
+        cluster.settings.keys.sealing_keys.remove(&KeyId(1));
+        reload_settings(&mut cluster, gateway);
+
+        // The answer from before the rotation arrives first.
+        hold_answers(&mut cluster);
+        cluster.network.held.truncate(1);
+        cluster.release_held();
+        cluster.run_for(SECOND);
+        let expected = (!is_resealed).then_some(FlowError::Reset(ResetCause::BackupLost));
+        assert_eq!(
+            [opener, acceptor].map(|end| cluster.get_flow(end).error),
+            [expected; 2]
+        );
+    }
+}
