@@ -163,7 +163,7 @@ impl<'a> Turn<'a> {
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN | TcpFlags::ACK)?;
         let (record, opener_route) = self
             .verify_answer(input, backup, packet.tuple.reverse())
-            .inspect_err(|&reason| self.reset_forged_handshake(input, &packet, reason))?;
+            .inspect_err(|&reason| self.reset_forged_handshake(input, backup, &packet, reason))?;
         let session = &record.session;
         let option = create_option(session, Side::Acceptor);
         if packet.get_session_option()? != option {
@@ -200,15 +200,22 @@ impl<'a> Turn<'a> {
     fn reset_forged_handshake(
         &mut self,
         input: &Input<'_>,
+        backup: Backup<'_>,
         syn_ack: &Packet<'_>,
         reason: DropReason,
     ) {
         let (Sender::Anonymous, Ok(option)) = (input.sender, syn_ack.get_session_option()) else {
             return;
         };
+        // A genuine `Accept` may be late enough for its key to have retired.
+        let sealer = &self.snapshot.policy.sealer;
+        let lacks_key = reason == DropReason::UnknownKey
+            || backup
+                .parse()
+                .is_ok_and(|contents| !sealer.has_key(contents.key_id));
         let is_forged = match reason {
+            _ if lacks_key => !sealer.is_plausible(option.session_id),
             DropReason::InvalidBackup | DropReason::RecordMismatch => true,
-            DropReason::UnknownKey => !self.snapshot.policy.sealer.is_plausible(option.session_id),
             _ => false,
         };
         if is_forged {

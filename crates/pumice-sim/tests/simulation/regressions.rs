@@ -73,8 +73,11 @@ fn handshake_with_an_outside_acceptor_outlives_its_key() {
         keys.sealing_key_id = KeyId(2);
         reload_settings(&mut cluster, gateway);
         cluster.network.remove_rule(rule);
+        let late_accept = cluster.network.held[0].clone();
         cluster.release_held();
-        cluster.finish_connect(opener);
+        let Connection { acceptor, .. } = cluster.finish_connect(opener);
+        cluster.inject(0, late_accept);
+        cluster.exchange(opener, acceptor);
         let backup = cluster.update_flow(opener, |stack, flow, _| stack.get_backup(flow).to_vec());
         assert_eq!(Backup(&backup).parse().unwrap().key_id, KeyId(2));
     }
