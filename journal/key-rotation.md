@@ -27,7 +27,7 @@ who each run `key add` get different keys with one id.
 | An outside acceptor holds an old backup in a half-open flow, and returns it to an inside opener that has reported 0. | The gateway reseals the backup in an `Accept`. |
 | An endpoint is paused or cut off, and its last report was 0 or under the old key. | An entry without a dated report blocks, until it reports, departs or is revoked. |
 | That endpoint fell silent before every current gateway started, so nobody knows it. | See below. |
-| A gateway was down during the rotation, and returns sealing with the retired key. | It is not ready while most peers lack that key. With "any peer", one wrong key file would take the whole cluster out of service. |
+| A gateway was down during the rotation, and returns sealing with the retired key. | It is not ready while most peers lack that key. The report goes with every `PeerStatus`: sent only once a period, as at first, it left such a gateway ready for up to a second. With "any peer", one wrong key file would take the whole cluster out of service. |
 | A deployment tool puts back an old key file. | A reload refuses to drop or change a key that is in use. |
 
 The rule assumes that no datagram is delayed by more than a lease. A later `Syn` costs at most a connection that is not established yet, or one that is resealed a heartbeat later.

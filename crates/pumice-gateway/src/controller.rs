@@ -120,6 +120,7 @@ impl Controller {
             config,
         };
         controller.rebuild_gateway_list();
+        controller.refresh_key_reports(now);
         controller.flush(now);
         Ok(controller)
     }

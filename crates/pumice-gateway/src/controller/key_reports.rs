@@ -4,17 +4,21 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Frame, Instant, KeyReport, MAX_REPORTED_KEYS};
+use pumice_wire::{Instant, KeyReport, MAX_REPORTED_KEYS};
 
 use super::Controller;
+use super::peers::MAX_REPORT_COUNT;
 use crate::{ClusterKeyReports, DropReason};
 
 pub(super) struct KeyReports {
     start_time: Instant,
     /// The last time at which some gateway may have sealed with another key than this one does.
     last_disagreement_at: Instant,
-    /// The latest report of each member, by data address, with the time at which it expires.
+    /// The latest report of each peer, by data address, with the time at which it expires.
     received: BTreeMap<SocketAddr, (Instant, KeyReport)>,
+    /// This gateway's report, which goes with each `PeerStatus`. So a gateway with a retired key
+    /// learns of that before it has caught up.
+    pub encoded_report: Vec<u8>,
     /// Whether most peers have retired the key that this gateway seals with.
     pub is_sealing_key_retired: bool,
 }
@@ -25,6 +29,7 @@ impl KeyReports {
             start_time: now,
             last_disagreement_at: now,
             received: BTreeMap::new(),
+            encoded_report: Vec::new(),
             is_sealing_key_retired: false,
         }
     }
@@ -92,13 +97,10 @@ impl Controller {
         report
     }
 
-    pub(super) fn broadcast_key_report(&mut self, now: Instant) {
+    pub(super) fn refresh_key_reports(&mut self, now: Instant) {
         (self.key_reports.received).retain(|_, (expires_at, _)| now < *expires_at);
         self.check_sealing_key();
-        let body = &encode(&self.build_key_report(now));
-        for peer in Vec::from_iter(self.peers.iter()) {
-            self.send_to_peer(peer.control_address, &Frame::KeyReport { body });
-        }
+        self.key_reports.encoded_report = encode(&self.build_key_report(now));
     }
 
     pub(super) fn handle_key_report(
@@ -110,9 +112,11 @@ impl Controller {
         if report.sealing_key_id != self.policy.sealer.sealing_key_id {
             self.key_reports.record_disagreement(now);
         }
-        if self.peers.is_member(report.data_address) {
+        let (address, received) = (report.data_address, &self.key_reports.received);
+        let has_room = received.len() < MAX_REPORT_COUNT || received.contains_key(&address);
+        if has_room && address != self.config.data_address {
             let expires_at = now + self.get_lease_duration();
-            (self.key_reports.received).insert(report.data_address, (expires_at, report));
+            (self.key_reports.received).insert(address, (expires_at, report));
             self.check_sealing_key();
             self.update_state(now);
         }

@@ -10,7 +10,7 @@ use super::{Controller, PeerSummaries};
 use crate::gateway_list::GatewayList;
 
 /// Bounds the reports of gateways that are not members yet. Beyond it, new ones are ignored.
-const MAX_REPORT_COUNT: usize = 4096;
+pub(super) const MAX_REPORT_COUNT: usize = 4096;
 
 struct PeerReport {
     gateway: GatewayInfo,
@@ -37,12 +37,8 @@ impl Peers {
         })
     }
 
-    pub fn is_member(&self, data_address: SocketAddr) -> bool {
-        self.members.contains_key(&data_address)
-    }
-
     pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
-        if self.is_member(data_address) {
+        if self.members.contains_key(&data_address) {
             self.summaries.insert(data_address, (now, summary.to_vec()));
         }
     }
@@ -121,14 +117,16 @@ impl Controller {
 
     pub(super) fn broadcast_status(&mut self, now: Instant) {
         self.next_status_at = now + self.config.heartbeat_period;
+        self.refresh_key_reports(now);
         let addresses: Vec<_> = self.peers.iter().map(|peer| peer.control_address).collect();
         for address in addresses {
             self.send_status(address);
         }
-        self.broadcast_key_report(now);
     }
 
     fn send_status(&mut self, address: SocketAddr) {
+        let body = &self.key_reports.encoded_report.clone();
+        self.send_to_peer(address, &Frame::KeyReport { body });
         let frame = Frame::PeerStatus {
             gateway: self.get_info(),
             leased_endpoint_count: self.leased_count,

@@ -8,3 +8,4 @@ mod hostile_input;
 mod limits;
 mod outcomes;
 mod peers;
+mod rotation;

@@ -134,8 +134,12 @@ fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
     let text = fs::read_to_string(&config_path).unwrap();
     fs::write(&config_path, text.replace("keys.toml", "stale-keys.toml")).unwrap();
     let mut command = std::process::Command::new(crate::fixture::PROGRAM);
-    let mut process =
-        pumice_testbed::Process::spawn(command.args(["gateway", "-c"]).arg(config_path));
+    let mut process = pumice_testbed::Process::spawn(
+        command
+            .env("PUMICE_LOG", "info")
+            .args(["gateway", "-c"])
+            .arg(config_path),
+    );
     process.wait_for_output("have retired this one's sealing key");
     let get_state = |index: usize| {
         let status = site.fixture.cluster.gateways()[index].fetch_status();
@@ -143,7 +147,9 @@ fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
     };
     assert_eq!(get_state(2), GatewayState::Starting);
     assert_eq!(get_state(0), GatewayState::Ready);
+    let log = process.read_output();
+    assert!(!log.contains("gateway state state=Ready"), "{log}");
     fs::copy(get_key_path(&site), &stale_path).unwrap();
     site.run_command(2, "reload", 0);
-    wait_until("readiness", || get_state(2) == GatewayState::Ready);
+    process.wait_for_output("gateway state state=Ready");
 }
