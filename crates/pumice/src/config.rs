@@ -198,7 +198,7 @@ mod tests {
     fn invalid_value_names_its_key() {
         const GATEWAYS: &str = "gateways = ['127.0.0.1:7400']\n";
         for (prefix, text, expected_key) in [
-            ("", "", "gateways"),
+            ("", "gateways = []", "gateways"),
             ("", "gateways = ['127.0.0.1']", "gateways[0]"),
             ("", "anycast = '127.0.0.2:1'\ncredential = 'c'", "gateways"),
             (GATEWAYS, "gateway = 1", "gateway"),
