@@ -20,6 +20,7 @@ use pumice_testbed::{Namespace, Process, wait_until};
 
 const MESSAGE_BYTES: usize = 64;
 const ROUND_TRIP_COUNT: usize = 3000;
+const TICKS_PER_SECOND: f64 = 100.0;
 /// WireGuard's overhead over IPv6, which is also what Pumice allows for.
 const WIREGUARD_OVERHEAD: u16 = 80;
 
@@ -52,43 +53,79 @@ struct Arguments {
 
 fn main() {
     let arguments = Arguments::parse();
-    let Some(network) = Network::start_with(&["iperf3", "wg"], |config| {
+    let Some(mut network) = Network::start_with(&["iperf3", "wg"], |config| {
         (config.path_mtu, config.workers) = (arguments.path_mtu, arguments.workers);
         config.busy_poll = arguments.busy_poll;
     }) else {
         return;
     };
+    network.cluster.issue_credential("client", &[]).unwrap();
     println!(
-        "path                          Gbit/s: 1 stream  4 streams   round trip µs: p50    p99"
+        "{:<36}  Gbit/s (cores of the tunnel)       round trip, µs",
+        ""
     );
-    let report = |name: &str, address: &str| {
+    println!(
+        "{:<36}      1 stream      4 streams         p50    p99",
+        "path"
+    );
+    let report = |name: &str, address: &str, process_ids: &[u32]| {
         let (median, tail) = measure_tcp_round_trips(&network, address);
-        let [single, parallel] =
-            [1, 4].map(|count| measure_throughput(&network, address, count, arguments.seconds));
-        println!("{name:<38}{single:>8.2}{parallel:>11.2}{median:>21.0}{tail:>7.0}");
+        let [single, parallel] = [1, 4].map(|stream_count| {
+            let start_ticks = read_cpu_ticks(process_ids);
+            let rate = measure_throughput(&network, address, stream_count, arguments.seconds);
+            let ticks = read_cpu_ticks(process_ids) - start_ticks;
+            format!(
+                "{rate:.2} ({:.1})",
+                ticks as f64 / TICKS_PER_SECOND / f64::from(arguments.seconds)
+            )
+        });
+        println!("{name:<36}{single:>14}{parallel:>15}{median:>12.0}{tail:>7.0}");
     };
+    let inside_option = network.get_credential_option("client");
     for _ in 0..arguments.rounds {
-        report("plain routing", &format!("10.9.2.2:{SERVER_PORT}"));
+        report("plain routing", &format!("10.9.2.2:{SERVER_PORT}"), &[]);
         let (median, tail) = measure_relayed_round_trips(&network);
-        println!(
-            "{:<57}{median:>21.0}{tail:>7.0}",
-            "UDP relay in the gateway's place"
-        );
-        for count in &arguments.queues {
-            let options = format!("--queues {count} --drain-timeout 0s");
-            let agents = [
-                network.start_client_agent(&options),
-                network.start_backend_agent(&options),
-            ];
-            report(&format!("pumice agent --queues {count}"), SERVICE_IPV4);
-            agents.into_iter().for_each(|mut agent| agent.stop());
+        println!("{:<65}{median:>12.0}{tail:>7.0}", "UDP through a relay");
+        for (side, credential) in [("outside", ""), ("inside", &inside_option)] {
+            for count in &arguments.queues {
+                let options = format!("--queues {count} --drain-timeout 0s");
+                let agents = [
+                    network.start_client_agent(&format!("{options} {credential}")),
+                    network.start_backend_agent(&options),
+                ];
+                let gateways = network.cluster.gateways().iter();
+                let process_ids: Vec<_> = (gateways.filter_map(|gateway| gateway.get_process_id()))
+                    .chain(agents.iter().map(|agent| agent.process.get_id()))
+                    .collect();
+                report(
+                    &format!("pumice, {side} client, queues {count}"),
+                    SERVICE_IPV4,
+                    &process_ids,
+                );
+                agents.into_iter().for_each(|mut agent| agent.stop());
+            }
         }
         for program in &arguments.wireguard {
-            let _peers = start_wireguard(&network, program, arguments.path_mtu);
+            let peers = start_wireguard(&network, program, arguments.path_mtu);
+            let process_ids = peers.each_ref().map(|(process, _)| process.get_id());
             let name = program.rsplit('/').next().unwrap();
-            report(name, &format!("10.8.0.2:{SERVER_PORT}"));
+            report(name, &format!("10.8.0.2:{SERVER_PORT}"), &process_ids);
         }
     }
+}
+
+/// The sum of `utime` and `stime` (`proc_pid_stat(5)`).
+fn read_cpu_ticks(process_ids: &[u32]) -> u64 {
+    let read_ticks = |id: &u32| {
+        let text = std::fs::read_to_string(format!("/proc/{id}/stat")).unwrap();
+        let fields = text.rsplit_once(')').unwrap().1.split_whitespace();
+        fields
+            .skip(11)
+            .take(2)
+            .map(|field| field.parse::<u64>().unwrap())
+            .sum::<u64>()
+    };
+    process_ids.iter().map(read_ticks).sum()
 }
 
 /// A tunnel from the client straight to the backend, with no process in the gateway's place.

@@ -4,15 +4,15 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use pumice::tun::TunStatus;
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, Process, skip_test, wait_until};
+use pumice_testbed::{Namespace, Process, check_requirements, skip_test, wait_until};
 
-use crate::fixture::{CLIENT_IP, Network, OUTSIDE_SERVER_IP, SERVER_PORT};
+use crate::fixture::{CLIENT_IP, Network, OUTSIDE_SERVER_IP, PROGRAM, SERVER_PORT};
 use crate::streams::build_payload;
 
 /// PostgreSQL refuses to run as root.
@@ -330,4 +330,43 @@ fn outbound_connection_keeps_its_public_tuple() {
         format!("before {public_address}\nafter {public_address}\n")
     );
     assert_eq!(agents[0].get_status().flows, 1);
+}
+
+#[test]
+fn postgresql_guide_runs_as_written() {
+    if !check_requirements(&["pgbench", "runuser", "unshare"]) {
+        return;
+    } else if find_postgresql_directory().is_none() {
+        return skip_test("the PostgreSQL server is not installed");
+    }
+    let guide_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/postgresql.md");
+    let guide = fs::read_to_string(guide_path).unwrap();
+    let blocks = guide
+        .split("```sh\n")
+        .skip(1)
+        .map(|rest| rest.split_once("```").unwrap().0);
+    let script = format!(
+        "mount -t tmpfs tmpfs /run; PATH=\"$1:$PATH\"\n{}",
+        blocks.collect::<String>()
+    );
+    let mut command = Command::new("unshare");
+    command.args([
+        "--net",
+        "--mount",
+        "--pid",
+        "--kill-child",
+        "bash",
+        "-ec",
+        &script,
+        "guide",
+    ]);
+    command
+        .arg(Path::new(PROGRAM).parent().unwrap())
+        .env_remove("PUMICE_LOG");
+    let output = Process::spawn(&mut command).wait_for_success();
+    assert_eq!(
+        output.matches("number of failed transactions: 0 ").count(),
+        2
+    );
+    assert!(output.contains("restored_flows="), "{output}");
 }

@@ -218,7 +218,7 @@ impl TunAgent {
         for thread in self.threads.drain(..) {
             let result = thread
                 .join()
-                .unwrap_or_else(|_| Err(io::Error::other("a thread has panicked")));
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             result.map_err(TunError::describe("forward packets"))?;
         }
         Ok(())
@@ -280,8 +280,11 @@ impl TunAgent {
 
 impl Drop for TunAgent {
     fn drop(&mut self) {
-        // `run` has reported any error of a thread.
-        let _ = self.join_threads();
+        self.path.stop_threads();
+        // The reason for the drop is the error that matters.
+        self.threads
+            .drain(..)
+            .for_each(|thread| drop(thread.join()));
     }
 }
 
