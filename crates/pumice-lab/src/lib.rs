@@ -6,6 +6,7 @@
 //! schedule by themselves: their supervisor tells them only when the load starts and when to finish.
 
 mod endpoint;
+mod host_list;
 mod message;
 mod placement;
 mod spec;
@@ -13,5 +14,8 @@ mod supervisor;
 mod tally;
 
 pub use endpoint::run_endpoint_process;
-pub use placement::{Group, Machine, Placement};
-pub use supervisor::{Phase, RunOptions, RunProgress, run_scenario};
+pub use host_list::{HostList, Machine};
+pub use placement::{Group, Placement};
+pub use supervisor::{
+    HostShare, Phase, RunOptions, RunProgress, run_scenario, write_gateway_configs,
+};

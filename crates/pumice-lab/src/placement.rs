@@ -6,52 +6,11 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use anyhow::{Context, bail};
 use pumice_check::{Direction, Role, Schedule, Target};
 use pumice_workload::{GatewayAddresses, Plan, PlanOptions, SocketId, Timeline};
-use serde::{Deserialize, Serialize};
 
-/// Below Linux's ephemeral range, where other programs' wildcard sockets are.
-const LAST_PORT: u16 = 32_767;
+use crate::{HostList, Machine};
+
 /// Fewer inbound flows than this do not justify another thread.
 const MIN_FLOWS_PER_DEVICE_SHARD: u64 = 10_000;
-/// A sweep exchange costs about 80 µs over all processes, so this takes a quarter of each core.
-const SWEEP_RATE_PER_CORE: u64 = 3000;
-
-/// One machine of a run.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Machine {
-    /// The supervisor's address. The machine's other sockets take the following ports, and on
-    /// loopback the following addresses once the ports are used up.
-    pub address: SocketAddr,
-    /// The cores that the run may use.
-    pub core_count: u32,
-    /// What it runs.
-    pub roles: Vec<Role>,
-}
-
-impl Machine {
-    /// A machine with every role.
-    pub fn new(address: SocketAddr, core_count: u32) -> Self {
-        let roles = [
-            Role::Gateway,
-            Role::Backend,
-            Role::Client,
-            Role::Server,
-            Role::Device,
-        ];
-        Self {
-            address,
-            core_count,
-            roles: roles.into(),
-        }
-    }
-
-    /// Returns the most threads that the processes of one endpoint role get together.
-    fn get_thread_budget(&self) -> u32 {
-        match self.roles.len() {
-            1 => self.core_count,
-            _ => (self.core_count * 3 / 8).max(1),
-        }
-    }
-}
 
 /// The endpoints or device shards of one process.
 #[derive(Clone, Debug, PartialEq)]
@@ -87,8 +46,9 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// Deals gateways and endpoint processes in turn to the `machines` that have their role.
-    pub fn new(schedule: Schedule, machines: &[Machine]) -> anyhow::Result<Self> {
+    /// Deals gateways and endpoint processes in turn to the machines that have their role.
+    pub fn new(schedule: Schedule, hosts: &HostList) -> anyhow::Result<Self> {
+        let machines = &hosts.machines;
         let timeline = Timeline::new(&schedule);
         let mut allocators: Vec<_> = machines.iter().map(AddressAllocator::new).collect();
         let anycast = allocators
@@ -111,15 +71,11 @@ impl Placement {
         for role in [Role::Backend, Role::Client, Role::Server] {
             groups.extend(group_endpoints(&schedule, &timeline, machines, role)?);
         }
-        let core_count: u64 = machines
-            .iter()
-            .map(|machine| u64::from(machine.core_count))
-            .sum();
         let options = PlanOptions {
             gateways,
             anycast,
             device_shard_count: device_shard_count.max(1) as u32,
-            sweep_rate: SWEEP_RATE_PER_CORE * core_count.max(1),
+            sweep_rate: hosts.sweep_rate,
         };
         let plan = Plan::new(schedule, options);
         let mut sockets = BTreeMap::new();
@@ -139,10 +95,17 @@ impl Placement {
             sockets,
         })
     }
+
+    /// Yields the indices of the gateways of the machine `machine_index`.
+    pub fn iter_gateways(&self, machine_index: usize) -> impl Iterator<Item = u32> {
+        (self.gateway_machines.iter())
+            .filter_map(move |(&index, &machine)| (machine == machine_index).then_some(index))
+    }
 }
 
 struct AddressAllocator {
     first_port: u16,
+    last_port: u16,
     last_address: SocketAddr,
 }
 
@@ -150,20 +113,22 @@ impl AddressAllocator {
     fn new(machine: &Machine) -> Self {
         Self {
             first_port: machine.address.port(),
+            last_port: machine.last_port,
             last_address: machine.address,
         }
     }
 
     fn allocate_address(&mut self) -> anyhow::Result<SocketAddr> {
         self.last_address = match (self.last_address.ip(), self.last_address.port()) {
-            (IpAddr::V4(ip), LAST_PORT..) if ip.is_loopback() && ip.octets()[3] < 254 => {
+            (ip, port) if port < self.last_port => (ip, port + 1).into(),
+            (IpAddr::V4(ip), _) if ip.is_loopback() && ip.octets()[3] < 254 => {
                 (Ipv4Addr::from_bits(ip.to_bits() + 1), self.first_port).into()
             }
-            (ip, u16::MAX) => bail!(
-                "the machine {ip} needs more ports than follow {}",
-                self.first_port
+            (ip, _) => bail!(
+                "the machine {ip} needs more ports than {}-{}",
+                self.first_port,
+                self.last_port
             ),
-            (ip, port) => (ip, port + 1).into(),
         };
         Ok(self.last_address)
     }
@@ -265,13 +230,15 @@ mod tests {
     #[test]
     fn loopback_addresses_are_distinct_when_the_ports_run_out() {
         let machine = Machine::new("127.9.9.1:32000".parse().unwrap(), 32);
-        let addresses = list_addresses(&Placement::new(load_full_size(), &[machine]).unwrap());
+        let addresses = list_addresses(
+            &Placement::new(load_full_size(), &HostList::new(vec![machine])).unwrap(),
+        );
         assert_eq!(addresses.len(), 42 * 2 + 3000 + 300 + 200 + 12);
         assert_eq!(
             addresses.iter().collect::<BTreeSet<_>>().len(),
             addresses.len()
         );
-        assert!(addresses.iter().all(|address| address.port() <= LAST_PORT));
+        assert!(addresses.iter().all(|address| address.port() <= 32_767));
     }
 
     #[test]
@@ -282,12 +249,13 @@ mod tests {
         for machine in &mut machines[..2] {
             machine.roles = vec![Role::Gateway];
         }
-        let error = Placement::new(load_full_size(), &machines[..2]).unwrap_err();
+        let error =
+            Placement::new(load_full_size(), &HostList::new(machines[..2].to_vec())).unwrap_err();
         assert!(error.to_string().contains("role device"), "{error}");
         for machine in &mut machines[2..] {
             machine.roles.retain(|&role| role != Role::Gateway);
         }
-        let placement = Placement::new(load_full_size(), &machines).unwrap();
+        let placement = Placement::new(load_full_size(), &HostList::new(machines.clone())).unwrap();
         let gateway_machines: BTreeSet<_> = placement.gateway_machines.values().copied().collect();
         assert_eq!(gateway_machines, [0, 1].into());
         for group in &placement.groups {

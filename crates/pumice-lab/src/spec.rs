@@ -7,14 +7,14 @@ use anyhow::Context;
 use pumice_check::{Scenario, Schedule};
 use serde::{Deserialize, Serialize};
 
-use crate::{Machine, Placement};
+use crate::{HostList, Placement};
 
 const SPEC_FILE_NAME: &str = "spec.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RunSpec {
     pub scenario: Scenario,
-    pub machines: Vec<Machine>,
+    pub hosts: HostList,
     pub machine_index: usize,
     pub key_file: PathBuf,
     pub history_directory: PathBuf,
@@ -34,7 +34,7 @@ impl RunSpec {
     }
 
     pub fn compute_placement(&self) -> anyhow::Result<Placement> {
-        Placement::new(Schedule::new(self.scenario.clone())?, &self.machines)
+        Placement::new(Schedule::new(self.scenario.clone())?, &self.hosts)
     }
 }
 

@@ -123,6 +123,10 @@ impl FaultIndex {
     pub(crate) fn new(log: &RunLog) -> Self {
         let mut faults = log.faults.clone();
         faults.sort_by_key(|fault| fault.started_at);
+        for fault in &mut faults {
+            fault.started_at = fault.started_at.saturating_sub(log.clock_tolerance);
+            fault.finished_at = fault.finished_at.saturating_add(log.clock_tolerance);
+        }
         let cluster = &log.scenario.cluster;
         let mut targets = BTreeMap::new();
         for &Fault {

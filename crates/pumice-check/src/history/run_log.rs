@@ -83,9 +83,11 @@ pub struct RunLog {
     pub host_index: u32,
     /// The number of hosts whose summaries make up the report.
     pub host_count: u32,
-    /// The faults of every host, in any order; bursts may be left out. A fault on another host is
-    /// entered at its scheduled time, widened by the uncertainty of the clocks.
+    /// The faults of every host, in any order; bursts may be left out.
     pub faults: Vec<Fault>,
+    /// The largest difference between two hosts' clocks. The checker widens each fault by it.
+    #[serde(default)]
+    pub clock_tolerance: Micros,
     /// The streams of this host.
     pub streams: Vec<StreamEntry>,
     /// The directory lease, which is P6's bound after a silent crash.
@@ -108,6 +110,7 @@ impl RunLog {
             host_index: 0,
             host_count: 1,
             faults: Vec::new(),
+            clock_tolerance: 0,
             streams: Vec::new(),
             lease: 3 * SECOND,
             delivery_allowance: SECOND / 2,

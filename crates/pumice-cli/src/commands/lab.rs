@@ -5,11 +5,19 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use pumice_check::{History, Operation, Scenario, Schedule, check_history, render_html};
-use pumice_lab::{Phase, RunOptions, RunProgress, run_endpoint_process, run_scenario};
+use pumice_check::{
+    History, Operation, Report, Scenario, Schedule, Summary, check_history, merge_summaries,
+    render_html, summarize_history,
+};
+use pumice_config::ConfigError;
+use pumice_lab::{
+    HostList, HostShare, Phase, RunOptions, RunProgress, run_endpoint_process, run_scenario,
+    write_gateway_configs,
+};
 use signal_hook::consts::TERM_SIGNALS;
 
 const DEMO_SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
@@ -42,6 +50,46 @@ enum Command {
         #[command(flatten)]
         outputs: ReportOutputs,
     },
+    /// Run this host's share of a scenario that spans several hosts, and write its summary
+    #[command(
+        after_help = "Exits with 0 once the summary is written; `lab merge` gives the verdict.\n\n\
+        Example:\n  pumice lab host scenario.toml --hosts hosts.toml --index 0 --keys keys.toml \\\n    \
+        --start-time 2030-01-31T12:00:00Z --summary host-0.json"
+    )]
+    Host {
+        #[command(flatten)]
+        host: HostArguments,
+        /// When the load starts, in UTC (RFC 3339); the same on every host
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+        start_time: SystemTime,
+        /// Write this host's summary, for `lab merge`
+        #[arg(long, value_name = "FILE")]
+        summary: PathBuf,
+        /// Keep the per-flow records and the processes' logs in this directory
+        #[arg(long, value_name = "DIR")]
+        history: Option<PathBuf>,
+    },
+    /// Write the configuration of each gateway of an external host, and print the files' paths
+    #[command(
+        after_help = "Example:\n  pumice lab configure scenario.toml --hosts hosts.toml --index 3 \
+        --keys keys.toml --output gateways"
+    )]
+    Configure {
+        #[command(flatten)]
+        host: HostArguments,
+        /// The directory for the configuration files and the admin sockets
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+    },
+    /// Merge the summaries of all hosts into the report
+    #[command(after_help = "Example:\n  pumice lab merge host-*.json --report report.json")]
+    Merge {
+        /// The files that `lab host --summary` wrote
+        #[arg(required = true)]
+        summaries: Vec<PathBuf>,
+        #[command(flatten)]
+        outputs: ReportOutputs,
+    },
     /// One endpoint process of a run
     #[command(hide = true)]
     Endpoint {
@@ -49,6 +97,42 @@ enum Command {
         group: usize,
         generation: u32,
     },
+}
+
+#[derive(clap::Args)]
+struct HostArguments {
+    /// The scenario file
+    scenario: PathBuf,
+    /// The host list
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// This host's index in the host list, from 0
+    #[arg(long)]
+    index: usize,
+    /// The key file that all hosts share, as written by `pumice init`
+    #[arg(long, value_name = "FILE")]
+    keys: PathBuf,
+}
+
+impl HostArguments {
+    /// Reads the files, and checks that this host's `external` equals `is_external`.
+    fn load_files(&self, is_external: bool) -> Result<(Scenario, HostList), ConfigError> {
+        let (scenario, hosts) = (
+            Scenario::load(&self.scenario)?,
+            HostList::load(&self.hosts)?,
+        );
+        let cause = match hosts.machines.get(self.index) {
+            Some(machine) if machine.is_external == is_external => return Ok((scenario, hosts)),
+            Some(_) if is_external => "the host is not external; use `lab host`".into(),
+            Some(_) => "the host is external; use `lab configure`".into(),
+            None => format!("--index must be below {}", hosts.machines.len()),
+        };
+        Err(ConfigError::for_key(
+            &self.hosts,
+            format!("hosts[{}]", self.index),
+            cause,
+        ))
+    }
 }
 
 /// What a run writes besides its summary.
@@ -75,7 +159,44 @@ struct ReportOutputs {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.command {
         Command::Run { scenario, outputs } => run_and_check(Scenario::load(&scenario)?, &outputs),
-        Command::Check { history, outputs } => check_directory(&history, &outputs),
+        Command::Check { history, outputs } => {
+            write_report(&check_history(&mut History::load(&history)?)?, &outputs)
+        }
+        Command::Host {
+            host,
+            start_time,
+            summary,
+            history,
+        } => {
+            let (scenario, hosts) = host.load_files(false)?;
+            let share = HostShare {
+                hosts: &hosts,
+                index: host.index,
+                key_file: &host.keys,
+                start_time,
+            };
+            let mut history = record_history(scenario, Some(share), history.as_deref())?;
+            write_file(
+                &summary,
+                serde_json::to_string(&summarize_history(&mut history)?)?,
+            )?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Configure { host, output } => {
+            let (scenario, hosts) = host.load_files(true)?;
+            for path in write_gateway_configs(&scenario, (&hosts, host.index), &host.keys, &output)?
+            {
+                println!("{}", path.display());
+            }
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Merge { summaries, outputs } => {
+            let summaries = summaries.iter().map(|path| load_summary(path));
+            write_report(
+                &merge_summaries(summaries.collect::<Result<_, _>>()?)?,
+                &outputs,
+            )
+        }
         Command::Endpoint {
             run_directory,
             group,
@@ -98,13 +219,20 @@ pub fn run_demo(outputs: RunOutputs) -> anyhow::Result<ExitCode> {
 }
 
 fn run_and_check(scenario: Scenario, outputs: &RunOutputs) -> anyhow::Result<ExitCode> {
+    let mut history = record_history(scenario, None, outputs.history.as_deref())?;
+    write_report(&check_history(&mut history)?, &outputs.reports)
+}
+
+/// Runs `scenario`, or this host's `share` of it, and reads back its records.
+fn record_history(
+    scenario: Scenario,
+    share: Option<HostShare<'_>>,
+    history_directory: Option<&Path>,
+) -> anyhow::Result<History> {
     let temporary_directory = tempfile::Builder::new()
         .prefix("pumice-history-")
         .tempdir()?;
-    let history_directory = outputs
-        .history
-        .as_deref()
-        .unwrap_or(temporary_directory.path());
+    let history_directory = history_directory.unwrap_or(temporary_directory.path());
     // The first signal stops the run in order. A second one, or one during the check, is fatal.
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for &signal in TERM_SIGNALS {
@@ -115,6 +243,7 @@ fn run_and_check(scenario: Scenario, outputs: &RunOutputs) -> anyhow::Result<Exi
         executable: &std::env::current_exe()?,
         history_directory,
         is_interrupted: &is_interrupted,
+        share,
     };
     let mut display = ProgressDisplay::new(Schedule::new(scenario.clone())?)?;
     let result = run_scenario(&scenario, &options, |progress| {
@@ -124,17 +253,21 @@ fn run_and_check(scenario: Scenario, outputs: &RunOutputs) -> anyhow::Result<Exi
     result?;
     is_interrupted.store(true, Ordering::Relaxed);
     eprintln!("checking the records\n");
-    check_directory(history_directory, &outputs.reports)
+    Ok(History::load(history_directory)?)
 }
 
-fn check_directory(history_directory: &Path, outputs: &ReportOutputs) -> anyhow::Result<ExitCode> {
-    let report = check_history(&mut History::load(history_directory)?)?;
+fn load_summary(path: &Path) -> Result<Summary, ConfigError> {
+    let bytes = fs::read(path).map_err(|error| ConfigError::for_file(path, error))?;
+    serde_json::from_slice(&bytes).map_err(|error| ConfigError::for_file(path, error))
+}
+
+fn write_report(report: &Report, outputs: &ReportOutputs) -> anyhow::Result<ExitCode> {
     println!("{report}");
     if let Some(path) = &outputs.report {
-        write_file(path, serde_json::to_string_pretty(&report)? + "\n")?;
+        write_file(path, serde_json::to_string_pretty(report)? + "\n")?;
     }
     if let Some(path) = &outputs.html {
-        write_file(path, render_html(&report))?;
+        write_file(path, render_html(report))?;
     }
     Ok(ExitCode::from(u8::from(!(report.passed && report.valid))))
 }

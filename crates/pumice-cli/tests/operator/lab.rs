@@ -19,7 +19,7 @@ flows = [{ name = "device", direction = "inbound", count = 20, stop = "200ms" }]
 
 /// Runs `pumice lab ARGUMENTS`, checks its exit status, and returns its report.
 #[track_caller]
-fn run_lab(directory: &Path, arguments: &str, expected_code: i32) -> Value {
+pub fn run_lab(directory: &Path, arguments: &str, expected_code: i32) -> Value {
     let mut command = build_command(directory, &format!("lab {arguments} --report report.json"));
     let output = command.output().unwrap();
     let [summary, log] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
@@ -27,7 +27,7 @@ fn run_lab(directory: &Path, arguments: &str, expected_code: i32) -> Value {
     serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
 }
 
-fn create_directory(scenario: &str) -> tempfile::TempDir {
+pub fn create_directory(scenario: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
     directory
@@ -60,6 +60,14 @@ fn every_fault_passes_in_shared_processes() {
             "{class}"
         );
     }
+}
+
+#[test]
+fn seeded_random_faults_pass() {
+    let directory = create_directory(include_str!("../../../../scenarios/random-faults.toml"));
+    let report = run_lab(directory.path(), "run scenario.toml", 0);
+    assert!(report["recovery_ms"]["count"].as_u64().unwrap() > 0);
+    assert!(report["flows"]["reset"].as_u64().unwrap() > 0);
 }
 
 #[test]

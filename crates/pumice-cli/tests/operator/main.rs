@@ -3,6 +3,7 @@
 mod admin;
 mod gateway;
 mod lab;
+mod lab_hosts;
 mod setup;
 
 use std::path::Path;

@@ -64,7 +64,7 @@ pub fn run_endpoint_process(
         .with_context(|| format!("cannot create {file_name}"))?;
     let process = Process {
         placement,
-        tally: FileTally::new(run_directory),
+        tally: FileTally::new(run_directory, spec.machine_index),
         cluster_secret: pumice_node::keys::load_keys(&spec.key_file)?.cluster_secret,
         group,
         generation,

@@ -9,11 +9,12 @@ use std::time::Duration;
 use pumice_check::{Action, Role, Target};
 use pumice_io::{Signal, SocketOptions, UdpSocket, read_clock};
 use pumice_node::admin::{Status, fetch_status};
-use pumice_node::config::{AdminAddress, NodeConfig, RouteConfig, ServiceConfig};
+use pumice_node::config::{AdminAddress, NodeConfig};
 use pumice_wire::GatewayState;
 use pumice_workload::{Life, Notice};
 
 use super::child::ChildProcess;
+use super::gateway_config::{get_admin_address, write_gateway_config};
 use super::{Context, Input};
 use crate::spec::get_process_name;
 
@@ -42,49 +43,16 @@ pub(super) struct GatewaySlot {
 }
 
 impl GatewaySlot {
-    /// Writes the configuration of gateway `index`: the defaults with the scenario's overrides.
+    /// Writes the configuration of gateway `index`.
     pub fn new(context: &Context, index: u32) -> anyhow::Result<Self> {
-        let (plan, sockets) = (&context.placement.plan, &context.placement.sockets);
-        let cluster = &plan.schedule.scenario().cluster;
-        let admin_address = AdminAddress::Unix(context.run_directory.join(format!("{index}.sock")));
-        let mut config = NodeConfig {
-            listen: plan.options.gateways[&index].data,
-            control: Some(plan.options.gateways[&index].control),
-            admin: Some(admin_address.clone()),
-            peers: plan
-                .options
-                .gateways
-                .values()
-                .map(|gateway| gateway.control)
-                .collect(),
-            workers: cluster.workers as usize,
-            key_file: context.spec.key_file.clone(),
-            services: (plan.iter_services())
-                .map(|(name, address)| ServiceConfig::new(name, address.into()))
-                .collect(),
-            routes: (plan.iter_server_routes())
-                .map(|(address, socket)| RouteConfig {
-                    prefix: address.into(),
-                    via: sockets[&socket],
-                })
-                .collect(),
-            ..NodeConfig::default()
-        };
-        config.public.addresses = plan.iter_public_addresses().map(Into::into).collect();
-        config.public.ports = cluster.public_ports.clone();
-        config.cache.idle_timeout = cluster
-            .cache_idle_timeout
-            .unwrap_or(config.cache.idle_timeout);
-        config.cache.capacity =
-            (cluster.cache_capacity).map_or(config.cache.capacity, |count| count as usize);
-        let config_path = context.run_directory.join(format!("gateway-{index}.toml"));
-        config.validate(&config_path)?;
-        config.save(&config_path)?;
+        let directory = &context.run_directory;
+        let (config, config_path) =
+            write_gateway_config(&context.placement, index, &context.spec.key_file, directory)?;
         Ok(Self {
             target: Target::new(Role::Gateway, index),
             config,
             config_path,
-            admin_address,
+            admin_address: get_admin_address(directory, index),
             running: None,
             next_generation: 0,
             black_holes: Vec::new(),

@@ -4,6 +4,8 @@ mod child;
 mod endpoint;
 mod fault_log;
 mod gateway;
+mod gateway_config;
+mod peers;
 mod run;
 
 use std::fs;
@@ -14,9 +16,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{Sender, channel};
 use std::thread;
+use std::time::SystemTime;
 
-use anyhow::Context as _;
-use pumice_check::{Micros, RunLog, Scenario, StrayRecord, Target};
+use anyhow::{Context as _, bail};
+use pumice_check::{Micros, RunLog, Scenario, StrayRecord, Target, to_micros};
 use pumice_config::ExistingFile;
 use pumice_node::admin::Status;
 use pumice_node::keys::{generate_keys, save_keys};
@@ -24,10 +27,12 @@ use pumice_wire::Instant;
 use pumice_workload::{Life, Progress};
 
 use self::fault_log::FaultLog;
+pub use self::gateway_config::write_gateway_configs;
+use self::peers::{Observation, Peers};
 use self::run::Supervisor;
 use crate::message::{Update, read_messages};
 use crate::spec::RunSpec;
-use crate::{Machine, Placement};
+use crate::{HostList, Machine, Placement};
 
 const FIRST_PORT: u16 = 10_000;
 /// With 60,000 blocks, this many collisions in a row mean that loopback itself is unusable.
@@ -42,6 +47,21 @@ pub struct RunOptions<'a> {
     pub history_directory: &'a Path,
     /// Setting it stops every process and fails the run.
     pub is_interrupted: &'a AtomicBool,
+    /// This machine's part in a run on several. Without it, the whole run is on loopback.
+    pub share: Option<HostShare<'a>>,
+}
+
+/// One machine's part in a run on several. All fields but `index` are the same on each.
+#[derive(Clone, Copy, Debug)]
+pub struct HostShare<'a> {
+    /// The machines.
+    pub hosts: &'a HostList,
+    /// This machine's index in `hosts`. It must not be external.
+    pub index: usize,
+    /// The cluster's key file.
+    pub key_file: &'a Path,
+    /// When the load starts. Every process must be ready by then.
+    pub start_time: SystemTime,
 }
 
 /// The part of a run.
@@ -76,6 +96,8 @@ enum Input {
     /// A gateway's life, its status, and when that was read.
     GatewayStatus(Life, Box<Status>, Instant),
     Stray(StrayRecord),
+    /// From the supervisor of the machine with this index.
+    Peer(usize, Vec<Observation>),
 }
 
 /// What the slots of one machine share.
@@ -88,6 +110,9 @@ struct Context {
     input_sender: Sender<Input>,
     /// The standard output of every endpoint process.
     update_pipe: PipeWriter,
+    /// When the load must start, if other machines take part.
+    agreed_start: Option<Instant>,
+    peers: Option<Peers>,
     load_start: Option<Instant>,
     applied_event_count: usize,
     is_finishing: bool,
@@ -141,14 +166,32 @@ pub fn run_scenario(
     fs::create_dir_all(&history_directory)
         .with_context(|| format!("cannot create {}", history_directory.display()))?;
     let run_directory = tempfile::Builder::new().prefix("pumice-lab-").tempdir()?;
-    let key_file = run_directory.path().join("keys.toml");
-    save_keys(&key_file, &generate_keys(), ExistingFile::Refuse)?;
-    let reservation = reserve_loopback_block()?;
-    let core_count = thread::available_parallelism()?.get() as u32;
+    let _reservation;
+    let (hosts, machine_index, key_file) = match options.share {
+        Some(share) => (
+            share.hosts.clone(),
+            share.index,
+            std::path::absolute(share.key_file)?,
+        ),
+        None => {
+            let key_file = run_directory.path().join("keys.toml");
+            save_keys(&key_file, &generate_keys(), ExistingFile::Refuse)?;
+            _reservation = reserve_loopback_block()?;
+            let core_count = thread::available_parallelism()?.get() as u32;
+            let machine = Machine::new(_reservation.local_addr()?, core_count);
+            (HostList::new(vec![machine]), 0, key_file)
+        }
+    };
+    let log = RunLog {
+        host_index: hosts.count_supervisors(machine_index),
+        host_count: hosts.count_supervisors(hosts.machines.len()),
+        clock_tolerance: to_micros(hosts.clock_tolerance),
+        ..RunLog::new(scenario.clone())
+    };
     let spec = RunSpec {
         scenario: scenario.clone(),
-        machines: vec![Machine::new(reservation.local_addr()?, core_count)],
-        machine_index: 0,
+        hosts,
+        machine_index,
         key_file,
         history_directory,
     };
@@ -161,7 +204,11 @@ pub fn run_scenario(
         read_messages(update_reader)
             .try_for_each(|update| update_sender.send(Input::Update(update)).ok())
     });
+    let start_time = options.share.map(|share| share.start_time);
     let context = Context {
+        agreed_start: start_time.map(convert_start_time).transpose()?,
+        peers: (start_time.map(|time| Peers::start(&spec, time, input_sender.clone())))
+            .transpose()?,
         spec,
         executable: options.executable.into(),
         run_directory: run_directory.path().into(),
@@ -171,7 +218,7 @@ pub fn run_scenario(
         applied_event_count: 0,
         is_finishing: false,
         fault_log: FaultLog::new(&placement.plan),
-        log: RunLog::new(scenario.clone()),
+        log,
         placement,
     };
     let mut supervisor =
@@ -179,6 +226,14 @@ pub fn run_scenario(
     let result = supervisor.run();
     let saved = supervisor.save_history(result.as_ref().err());
     result.and(saved)
+}
+
+/// Returns `start_time` on the monotonic clock.
+fn convert_start_time(start_time: SystemTime) -> anyhow::Result<Instant> {
+    match start_time.duration_since(SystemTime::now()) {
+        Ok(delay) => Ok(pumice_io::read_clock() + delay),
+        Err(error) => bail!("the start time was {:.1?} ago", error.duration()),
+    }
 }
 
 /// Takes a random `127.x.y.0/24` by binding its first address. No other run uses the block while

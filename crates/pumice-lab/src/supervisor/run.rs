@@ -13,13 +13,15 @@ use pumice_check::{
 use pumice_io::read_clock;
 use pumice_node::admin::Status;
 use pumice_wire::{GatewayState, Instant};
-use pumice_workload::{Notice, Progress};
+use pumice_workload::{BURST_LEAD_TIME, Notice, Progress};
 
 use super::endpoint::EndpointSlot;
 use super::gateway::GatewaySlot;
+use super::peers::Observation;
 use super::{Context, Input, Phase, RunProgress};
 use crate::message::{Instruction, Update};
 use crate::spec::get_stream_file_name;
+use crate::tally::FileTally;
 
 /// The longest wait for processes to become ready, or to write their records.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -44,6 +46,7 @@ pub(super) struct Supervisor<'a> {
     own_groups: BTreeMap<Target, usize>,
     gateway_statuses: BTreeMap<Endpoint, Status>,
     strays: StreamWriter,
+    tally: FileTally,
     usage_count: usize,
     is_awaiting_exit: bool,
     next_poll: Instant,
@@ -56,9 +59,8 @@ impl<'a> Supervisor<'a> {
         is_interrupted: &'a AtomicBool,
         show_progress: &'a mut dyn FnMut(&RunProgress),
     ) -> anyhow::Result<Self> {
-        let gateways = (context.placement.gateway_machines.iter())
-            .filter(|&(_, &machine)| machine == context.spec.machine_index)
-            .map(|(&index, _)| Ok((index, GatewaySlot::new(&context, index)?)))
+        let gateways = (context.placement.iter_gateways(context.spec.machine_index))
+            .map(|index| Ok((index, GatewaySlot::new(&context, index)?)))
             .collect::<anyhow::Result<_>>()?;
         let file_name = get_stream_file_name("supervisor");
         let path = context.spec.history_directory.join(&file_name);
@@ -69,6 +71,7 @@ impl<'a> Supervisor<'a> {
             was_killed: false,
         });
         Ok(Self {
+            tally: FileTally::new(&context.run_directory, context.spec.machine_index),
             context,
             inputs,
             is_interrupted,
@@ -98,11 +101,16 @@ impl<'a> Supervisor<'a> {
             (this.endpoints.values())
                 .all(|slot| slot.check_workers(&this.context, |status| status.is_registered))
         })?;
-        let load_start = *self.context.load_start.insert(read_clock() + START_DELAY);
+        let load_start = (self.context.agreed_start).unwrap_or_else(|| read_clock() + START_DELAY);
+        self.context.load_start = Some(load_start);
         self.send_instruction(Instruction::Start {
             clock_micros: load_start.as_micros(),
         })?;
         self.run_load()?;
+        if let Some(peers) = &mut self.context.peers {
+            peers.announce(Observation::Finished);
+            peers.send_observations(read_clock(), Vec::new());
+        }
         for (&index, slot) in &self.gateways {
             let target = Target::new(Role::Gateway, index);
             let status = slot.fetch_final_status(&self.context);
@@ -167,14 +175,22 @@ impl<'a> Supervisor<'a> {
             if time < sweep_end {
                 continue;
             }
-            let mut slots = self.endpoints.values();
-            if !slots.all(|slot| slot.check_workers(&self.context, |status| status.is_settled)) {
+            let peers = self.context.peers.as_ref();
+            if !self.is_settled() || peers.is_some_and(|peers| !peers.unsettled_machines.is_empty())
+            {
                 unsettled_at = time;
             }
-            if time >= time_limit.min(unsettled_at + settle_time) {
+            if time >= time_limit.min(unsettled_at + settle_time)
+                || peers.is_some_and(|peers| peers.has_finished_peer)
+            {
                 return Ok(());
             }
         }
+    }
+
+    fn is_settled(&self) -> bool {
+        let mut slots = self.endpoints.values();
+        slots.all(|slot| slot.check_workers(&self.context, |status| status.is_settled))
     }
 
     fn wait_until(
@@ -186,6 +202,15 @@ impl<'a> Supervisor<'a> {
         while !condition(self) {
             if read_clock() > deadline {
                 bail!("timed out after {PHASE_TIMEOUT:?} waiting for {description}");
+            }
+            if let Context {
+                load_start: None,
+                agreed_start: Some(start),
+                ..
+            } = self.context
+                && read_clock() > start
+            {
+                bail!("the start time passed while waiting for {description}");
             }
             self.run_turn()?;
         }
@@ -211,7 +236,12 @@ impl<'a> Supervisor<'a> {
         if self.is_interrupted.load(Ordering::Relaxed) {
             bail!("interrupted");
         }
-        let mut timeout = self.get_next_event_instant().min(self.next_poll) - read_clock();
+        let next_send = (self.context.peers.as_ref()).map_or(Instant::MAX, |peers| peers.next_send);
+        let mut timeout = self
+            .get_next_event_instant()
+            .min(self.next_poll)
+            .min(next_send)
+            - read_clock();
         if self.is_awaiting_exit {
             timeout = timeout.min(EXIT_POLL_INTERVAL);
         }
@@ -224,12 +254,52 @@ impl<'a> Supervisor<'a> {
         if has_applied_events || has_timed_out || is_poll_due {
             self.reconcile_slots()?;
         }
+        if now >= next_send {
+            self.inform_peers(now);
+        }
         if is_poll_due {
             self.next_poll = now + POLL_INTERVAL;
             let progress = self.get_progress();
             (self.show_progress)(&progress);
         }
         Ok(())
+    }
+
+    /// Tells the other supervisors of faults, of the candidates of an imminent burst, and after
+    /// the sweep whether this machine is settled.
+    fn inform_peers(&mut self, now: Instant) {
+        let (plan, time) = (&self.context.placement.plan, self.context.get_time());
+        let events = plan.schedule.events().iter().enumerate();
+        let mut current: Vec<_> = (events.skip(self.context.applied_event_count))
+            .take_while(|(_, event)| event.at <= time + BURST_LEAD_TIME)
+            .map(|(event, _)| (event, self.tally.sum_local_counts(event)))
+            .filter(|&(_, count)| count > 0)
+            .map(|(event, count)| Observation::Candidates { event, count })
+            .collect();
+        if time >= plan.get_sweep_end() && !self.context.is_finishing {
+            current.push(Observation::Settled(self.is_settled()));
+        }
+        if let Some(peers) = &mut self.context.peers {
+            for (event, times) in self.context.fault_log.drain_changes() {
+                peers.announce(Observation::Fault { event, times });
+            }
+            peers.send_observations(now, current);
+        }
+    }
+
+    fn handle_observation(&mut self, machine: usize, observation: Observation) {
+        let Some(peers) = &mut self.context.peers else {
+            return;
+        };
+        match observation {
+            Observation::Fault { event, times } => self.context.fault_log.merge_times(event, times),
+            Observation::Candidates { event, count } => {
+                self.tally.publish_remote_count(event, machine, count)
+            }
+            Observation::Settled(true) => _ = peers.unsettled_machines.remove(&machine),
+            Observation::Settled(false) => _ = peers.unsettled_machines.insert(machine),
+            Observation::Finished => peers.has_finished_peer = true,
+        }
     }
 
     fn get_next_event_instant(&self) -> Instant {
@@ -256,14 +326,16 @@ impl<'a> Supervisor<'a> {
             let &Operation::Process { action, target } = operation else {
                 continue;
             };
-            if target.role != Role::Gateway {
-                let slot = self
-                    .own_groups
-                    .get(&target)
-                    .and_then(|group| self.endpoints.get_mut(group));
-                slot.map_or(Ok(()), |slot| slot.apply_action(action))?;
-            } else if let Some(slot) = self.gateways.get_mut(&target.index) {
+            if let Some(slot) =
+                (self.own_groups.get(&target)).and_then(|group| self.endpoints.get_mut(group))
+            {
                 slot.apply_action(action)?;
+            } else if target.role == Role::Gateway
+                && let Some(slot) = self.gateways.get_mut(&target.index)
+            {
+                slot.apply_action(action)?;
+            } else {
+                continue;
             }
             if action != Action::Drain {
                 let at = self.context.get_time();
@@ -292,6 +364,8 @@ impl<'a> Supervisor<'a> {
         let context = &mut self.context;
         match input {
             Input::Stray(stray) => self.strays.append(&Record::Stray(stray))?,
+            Input::Peer(machine, observations) => (observations.into_iter())
+                .for_each(|observation| self.handle_observation(machine, observation)),
             Input::GatewayStatus(life, status, read_at) => {
                 let is_ready = status.state == GatewayState::Ready;
                 let previous = self.gateway_statuses.insert(life.endpoint, *status);

@@ -1,0 +1,78 @@
+//! The configuration files of a machine's gateways.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use pumice_check::{Scenario, Schedule};
+use pumice_node::config::{AdminAddress, NodeConfig, RouteConfig, ServiceConfig};
+
+use crate::{HostList, Placement};
+
+/// Writes, for each gateway of the machine `machine_index`, a configuration file in
+/// `output_directory`. Returns their paths in the order of the gateways' indices.
+pub fn write_gateway_configs(
+    scenario: &Scenario,
+    (hosts, machine_index): (&HostList, usize),
+    key_file: &Path,
+    output_directory: &Path,
+) -> anyhow::Result<Vec<PathBuf>> {
+    let placement = Placement::new(Schedule::new(scenario.clone())?, hosts)?;
+    let key_file = std::path::absolute(key_file)?;
+    let directory = std::path::absolute(output_directory)?;
+    fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    (placement.iter_gateways(machine_index))
+        .map(|index| Ok(write_gateway_config(&placement, index, &key_file, &directory)?.1))
+        .collect()
+}
+
+/// Returns the admin socket of gateway `index`, whose configuration is in `directory`.
+pub(super) fn get_admin_address(directory: &Path, index: u32) -> AdminAddress {
+    AdminAddress::Unix(directory.join(format!("gateway-{index}.sock")))
+}
+
+/// Writes the configuration of gateway `index`: the defaults with the scenario's overrides.
+pub(super) fn write_gateway_config(
+    placement: &Placement,
+    index: u32,
+    key_file: &Path,
+    directory: &Path,
+) -> anyhow::Result<(NodeConfig, PathBuf)> {
+    let (plan, sockets) = (&placement.plan, &placement.sockets);
+    let cluster = &plan.schedule.scenario().cluster;
+    let mut config = NodeConfig {
+        listen: plan.options.gateways[&index].data,
+        control: Some(plan.options.gateways[&index].control),
+        admin: Some(get_admin_address(directory, index)),
+        peers: plan
+            .options
+            .gateways
+            .values()
+            .map(|gateway| gateway.control)
+            .collect(),
+        workers: cluster.workers as usize,
+        key_file: key_file.into(),
+        services: (plan.iter_services())
+            .map(|(name, address)| ServiceConfig::new(name, address.into()))
+            .collect(),
+        routes: (plan.iter_server_routes())
+            .map(|(address, socket)| RouteConfig {
+                prefix: address.into(),
+                via: sockets[&socket],
+            })
+            .collect(),
+        ..NodeConfig::default()
+    };
+    config.public.addresses = plan.iter_public_addresses().map(Into::into).collect();
+    config.public.ports = cluster.public_ports.clone();
+    config.cache.idle_timeout = cluster
+        .cache_idle_timeout
+        .unwrap_or(config.cache.idle_timeout);
+    config.cache.capacity =
+        (cluster.cache_capacity).map_or(config.cache.capacity, |count| count as usize);
+    let config_path = directory.join(format!("gateway-{index}.toml"));
+    config.validate(&config_path)?;
+    config.save(&config_path)?;
+    Ok((config, config_path))
+}
