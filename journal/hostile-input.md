@@ -56,6 +56,7 @@ of 2,000 flows, in virtual time.
    Reusing the denial as an answer would save the query too, but a stale *unknown* could then reset a live flow. As a hint it can only drop a packet.
 
 Real processes, before the second fix: 20,000 flows recovered in 0.62 to 0.68 s without a flood and in 0.85 to 0.94 s under ended sessions, in at most 83 MB.
+After it, at a load average of up to 94 instead of 61: 0.50 to 0.74 s, and 0.95 to 1.39 s. So it shows no gain on loopback, where the worker's CPU is the limit: its socket overflowed in all six runs.
 
 What remains: each *new* id still costs one query, so a sender with enough of them can delay one holder's recoveries once.
 
@@ -94,6 +95,7 @@ Each target ran for 200 s on one core of a loaded machine, with overflow checks 
 | `outsider` | 63,520 | 8,987 |
 | `agent` | 60,347 | 9,339 |
 
+A further 270 s on the final code found nothing either: `tcp` 255,488 executions, `record` 67,888, `gateway` 63,584, `agent` 64,045 and `outsider` 70,924.
 The cluster targets have had few executions, and were still finding new coverage when they stopped. They deserve hours.
 
 One false alarm: the `outsider` target paused every process for 268 s while a bystander awaited an ACK, and that flow rightly timed out.
