@@ -54,6 +54,8 @@ pub struct NodeConfig {
     /// above the round-trip time where latency matters and cores are spare. See
     /// `journal/library-runtime.md`.
     pub busy_poll: ConfigDuration,
+    /// The longest that a worker with many active peers lets datagrams collect.
+    pub max_batch_delay: ConfigDuration,
     /// The longest time from SIGTERM to exit.
     pub drain_timeout: ConfigDuration,
     /// A drain ends after this long without flow traffic. The default exceeds the usual heartbeat
@@ -160,6 +162,7 @@ impl Default for NodeConfig {
             key_file: "keys.toml".into(),
             path_mtu: 1280,
             busy_poll: ConfigDuration::default(),
+            max_batch_delay: Duration::from_millis(3).into(),
             drain_timeout: Duration::from_secs(30).into(),
             drain_quiet_period: Duration::from_millis(1500).into(),
             revoked_endpoints: Vec::new(),

@@ -2,6 +2,7 @@
 
 mod control_loop;
 mod event_loop;
+mod moderation;
 mod overload;
 mod socket_io;
 mod worker_loop;
@@ -95,12 +96,8 @@ impl Node {
             if let Some(xdp) = &xdp {
                 worker.set_offload(xdp.create_offload());
             }
-            let mut worker_loop = WorkerLoop::new(
-                worker,
-                data_sockets,
-                anycast_sockets.next(),
-                config.busy_poll.0,
-            );
+            let mut worker_loop =
+                WorkerLoop::new(worker, data_sockets, anycast_sockets.next(), &config);
             worker_loop.flow_log = (config.flow_log.as_ref())
                 .map(|flow_log| FlowLogWriter::new(flow_log, &mut worker_loop.worker))
                 .transpose()

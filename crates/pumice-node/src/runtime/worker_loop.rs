@@ -9,13 +9,15 @@ use pumice_io::{UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
 use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
+use super::moderation::Moderator;
 use super::overload::OverloadDetector;
 use super::socket_io::{SocketCounters, SocketIo};
+use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
-/// The work of one turn on an outside socket, in small packets. A longer turn bundles more
-/// packets for each backend, and delays the first of them longer.
-const OUTSIDE_WORK_BUDGET: usize = 256;
+/// The work of one turn on an outside socket, in small packets: about 20 ms at most. A worker
+/// with a backlog must bundle well, or it spends its time on datagrams with one frame each.
+const OUTSIDE_WORK_BUDGET: usize = 2048;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
 const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
@@ -26,6 +28,7 @@ pub(crate) struct WorkerLoop {
     sockets: Sockets,
     io: SocketIo,
     overload: OverloadDetector,
+    moderator: Moderator,
     busy_poll: Duration,
     /// The worker does not sleep before this.
     busy_poll_end: Instant,
@@ -69,7 +72,7 @@ impl WorkerLoop {
         worker: Worker,
         data: WorkerSockets,
         anycast: Option<WorkerSockets>,
-        busy_poll: Duration,
+        config: &NodeConfig,
     ) -> Self {
         Self {
             worker,
@@ -77,7 +80,8 @@ impl WorkerLoop {
             sockets: Sockets { data, anycast },
             io: SocketIo::new(),
             overload: OverloadDetector::default(),
-            busy_poll,
+            moderator: Moderator::new(config.max_batch_delay.0),
+            busy_poll: config.busy_poll.0,
             busy_poll_end: Instant::ZERO,
         }
     }
@@ -137,6 +141,7 @@ impl WorkerLoop {
 impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
+        let turn_start = read_clock();
         let mut has_backlog = false;
         for (entry, is_readable) in self.sockets.get_service_order().into_iter().zip(readable) {
             if let ((Some(socket), work_budget), true) = (entry, is_readable) {
@@ -164,11 +169,18 @@ impl EventLoop for WorkerLoop {
         {
             self.worker.flush(now).clear();
         }
-        self.io
-            .send(&self.sockets.data.priority, self.worker.flush(now), now);
+        let outbox = self.worker.flush(now);
+        let bundles = outbox.finish().filter(|transmit| transmit.is_bundled);
+        let min_turn_time = self
+            .moderator
+            .record_turn(now, bundles.map(|transmit| transmit.destination));
+        self.io.send(&self.sockets.data.priority, outbox, now);
         self.overload
             .record_turn(now, has_backlog, || self.sockets.is_queue_half_full());
         self.worker.set_overloaded(self.overload.is_overloaded());
+        if !has_backlog && !min_turn_time.is_zero() {
+            std::thread::sleep((turn_start + min_turn_time) - read_clock());
+        }
         Ok(())
     }
 }

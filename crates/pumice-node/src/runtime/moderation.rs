@@ -1,0 +1,84 @@
+//! Lengthens a busy worker's turns, so that it wakes less often and fills its bundles.
+
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use pumice_wire::Instant;
+
+/// A datagram costs about 5 µs however full it is, and a turn sends one to each active peer. So a
+/// worker spends about a fifth of its time on them.
+const TIME_PER_PEER: Duration = Duration::from_micros(25);
+/// With fewer peers, a worker may be carrying single exchanges, which would wait and gain nothing.
+const MIN_PEER_COUNT: u32 = 8;
+/// The period over which peers are counted, unless a turn is longer.
+const WINDOW: Duration = Duration::from_millis(2);
+
+/// Derives the least duration of a turn from the number of peers that got bundles recently.
+pub(super) struct Moderator {
+    max_batch_delay: Duration,
+    /// One bit for a hash of each peer of the current window.
+    peer_bits: [u64; 4],
+    window_end: Instant,
+    min_turn_time: Duration,
+}
+
+impl Moderator {
+    pub(super) fn new(max_batch_delay: Duration) -> Self {
+        Self {
+            max_batch_delay,
+            peer_bits: [0; 4],
+            window_end: Instant::ZERO,
+            min_turn_time: Duration::ZERO,
+        }
+    }
+
+    /// Records the `destinations` of a turn's bundles, and returns the least duration of that turn.
+    pub(super) fn record_turn(
+        &mut self,
+        now: Instant,
+        destinations: impl Iterator<Item = SocketAddr>,
+    ) -> Duration {
+        for destination in destinations {
+            let bit = FixedState::default().hash_one(destination) as u8;
+            self.peer_bits[usize::from(bit / 64)] |= 1 << (bit % 64);
+        }
+        if now >= self.window_end {
+            let peer_bits = std::mem::take(&mut self.peer_bits);
+            self.min_turn_time = match peer_bits.into_iter().map(u64::count_ones).sum() {
+                ..MIN_PEER_COUNT => Duration::ZERO,
+                peer_count => self.max_batch_delay.min(TIME_PER_PEER * peer_count),
+            };
+            self.window_end = now + WINDOW;
+        }
+        self.min_turn_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn turn_time_follows_the_peer_count_up_to_the_limit() {
+        let mut moderator = Moderator::new(Duration::from_millis(3));
+        let steps = [
+            (2, 0..=0),
+            (40, 800..=1000),
+            (1000, 3000..=3000),
+            (2, 0..=0),
+        ];
+        for (index, (peer_count, expected_micros)) in (0..).zip(steps) {
+            let peers = (0..peer_count).map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
+            let now = Instant::ZERO + WINDOW * index;
+            let micros = moderator
+                .record_turn(now, peers.cycle().take(5000))
+                .as_micros();
+            assert!(
+                expected_micros.contains(&micros),
+                "{peer_count} peers: {micros} µs"
+            );
+        }
+    }
+}
