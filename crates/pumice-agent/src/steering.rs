@@ -4,6 +4,7 @@ mod gateway_list;
 mod list_fetch;
 mod probing;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -94,6 +95,8 @@ pub(crate) struct View {
     observations: Option<Box<Observations>>,
     /// Changes whenever the preferred gateways do, so that flows choose again. Never 0.
     pub epoch: u32,
+    /// The tag of a device's first suspect. In a storm, this saves every device an allocation.
+    first_suspect: Option<NonZeroU32>,
 }
 
 impl View {
@@ -110,6 +113,7 @@ impl View {
             list,
             observations: None,
             epoch: 1,
+            first_suspect: None,
         }
     }
 
@@ -127,10 +131,10 @@ impl View {
 
     /// 0 if the gateway is ready and responsive, 1 if it is only responsive, else 2.
     fn get_class(&self, gateway: &Gateway) -> u8 {
-        let health = self.get_health(gateway.key);
-        if health.is_some_and(|health| health.is_suspected) {
+        if self.is_suspected(gateway.key) {
             return 2;
         }
+        let health = self.get_health(gateway.key);
         let is_ready = health.and_then(|health| health.is_ready);
         u8::from(!is_ready.unwrap_or(gateway.is_ready))
     }
@@ -146,8 +150,10 @@ impl View {
     }
 
     pub fn is_suspected(&self, key: GatewayKey) -> bool {
-        self.get_health(key)
-            .is_some_and(|health| health.is_suspected)
+        self.first_suspect == Some(key.get_tag())
+            || self
+                .get_health(key)
+                .is_some_and(|health| health.is_suspected)
     }
 
     pub fn was_heard_within(&self, now: Instant, key: GatewayKey, duration: Duration) -> bool {
@@ -185,6 +191,15 @@ impl View {
         {
             return current;
         }
+        if rank == 0 {
+            let others = self.list.iter().filter(|gateway| {
+                gateway.key != current && Some(self.get_class(gateway)) <= max_class
+            });
+            let keys = others.map(|gateway| gateway.key);
+            return keys
+                .max_by_key(|key| key.get_score(flow_key))
+                .unwrap_or(current);
+        }
         let mut keys: Vec<_> = self
             .list
             .iter()
@@ -216,6 +231,13 @@ impl View {
     #[inline]
     pub fn handle_heard(&mut self, now: Instant, key: GatewayKey, header: DatagramHeader) {
         let is_ready = !header.flags.contains(DatagramFlags::NOT_READY);
+        if self
+            .first_suspect
+            .take_if(|tag| *tag == key.get_tag())
+            .is_some()
+        {
+            self.advance_epoch();
+        }
         if is_ready && self.observations.is_none() {
             return;
         }

@@ -1,6 +1,7 @@
 //! An immutable list of gateways, and the hash that ranks them for a flow.
 
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU32;
 
 use pumice_wire::{GatewayInfo, GatewayState};
 
@@ -27,6 +28,11 @@ impl GatewayKey {
             }
         };
         Self(mix_bits(ip_bits ^ u64::from(address.port()) << 48))
+    }
+
+    /// Half of the key. Two gateways with one tag are only suspected together.
+    pub fn get_tag(self) -> NonZeroU32 {
+        NonZeroU32::MIN | self.0 as u32
     }
 
     /// The rendezvous score of this gateway for a flow.

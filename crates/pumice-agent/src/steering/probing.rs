@@ -161,13 +161,17 @@ impl View {
         if self.list.find(key).is_none() {
             return;
         }
+        self.advance_epoch();
+        if self.observations.is_none() && self.first_suspect.is_none() {
+            self.first_suspect = Some(key.get_tag());
+            return;
+        }
         let observations = self.observations.get_or_insert_default();
         let health = observations.get_or_insert_health(key);
         health.is_suspected = true;
         health.probe_deadline = Instant::MAX;
         observations.recheck_interval = MIN_RECHECK_INTERVAL;
         observations.next_recheck = now + MIN_RECHECK_INTERVAL;
-        self.advance_epoch();
     }
 
     /// Probes every gateway and seed at once. Those that do not answer become suspected.
