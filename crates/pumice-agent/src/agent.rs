@@ -111,7 +111,7 @@ pub struct Agent {
     rng: ChaCha8Rng,
     counters: Counters,
 
-    flows: FlowTable,
+    pub(crate) flows: FlowTable,
     listeners: Listeners,
     tombstones: Tombstones,
     key_usages: KeyUsages,

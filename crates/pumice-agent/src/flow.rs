@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use pumice_wire::prefetch::prefetch_bytes;
 use pumice_wire::{EndpointId, Instant, SessionId, Tuple};
 
 use crate::backup_store::StoredBackup;
@@ -74,10 +75,12 @@ pub(crate) enum Phase {
     Expired,
 }
 
+/// The layout is fixed so that the backup, which segments do not need, comes last.
 #[derive(Debug)]
+#[repr(C)]
 pub(crate) struct Flow {
-    pub serial: u32,
     pub phase: Phase,
+    pub serial: u32,
     pub is_opener: bool,
     /// Whether `session_id` is the session's id and no longer the opener's nonce.
     pub has_session: bool,
@@ -93,12 +96,12 @@ pub(crate) struct Flow {
     pub flow_key: u32,
     pub token: u64,
     pub gateway: GatewayKey,
-    /// The epoch of the view in which `gateway` was chosen.
-    pub view_epoch: u32,
     /// A device's own knowledge of gateways. Other flows use the agent's.
     pub view: Option<View>,
     pub liveness: Liveness,
     pub timer: Timer,
+    /// The epoch of the view in which `gateway` was chosen.
+    pub view_epoch: u32,
     pub backup: StoredBackup,
 }
 
@@ -124,6 +127,12 @@ impl Flow {
             timer: Timer::STOPPED,
             backup: StoredBackup::EMPTY,
         }
+    }
+
+    /// Starts to load every field but the backup.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_bytes(self, std::mem::offset_of!(Self, backup));
     }
 
     pub fn get_id(&self, index: u32) -> FlowId {

@@ -3,8 +3,10 @@
 use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
+use arrayvec::ArrayVec;
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
+use pumice_wire::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{SessionId, Tuple};
 use rand::Rng;
 use slab::Slab;
@@ -112,6 +114,27 @@ impl FlowTable {
     #[inline]
     pub fn find_by_session(&self, session_id: SessionId) -> Option<u32> {
         self.by_session.find(&self.flows, &session_id)
+    }
+
+    /// Starts to load the flows at `indexes`.
+    #[inline]
+    pub fn prefetch_flows(&self, indexes: impl Iterator<Item = u32>) {
+        indexes
+            .filter_map(|index| self.flows.get(index as usize))
+            .for_each(Flow::prefetch);
+    }
+
+    /// The likely indexes of the flows with `session_ids`, found without reading a flow.
+    pub fn guess_indexes(&self, session_ids: &[SessionId]) -> ArrayVec<u32, BATCH_LENGTH> {
+        let HashIndex {
+            indexes, hasher, ..
+        } = &self.by_session;
+        let entries: ArrayVec<_, BATCH_LENGTH> = session_ids
+            .iter()
+            .filter_map(|session_id| indexes.iter_hash(hasher.hash_one(session_id)).next())
+            .inspect(|index| prefetch_value(*index))
+            .collect();
+        entries.into_iter().copied().collect()
     }
 
     pub fn find_by_tuple(&self, tuple: &Tuple) -> Option<u32> {

@@ -7,6 +7,7 @@ mod sockets;
 use std::net::SocketAddr;
 
 use pumice_tcp::State;
+use pumice_wire::prefetch::{prefetch_value, visit_sessions};
 use pumice_wire::{Incarnation, InnerAddress, Instant, Origin, SessionId};
 
 use self::sockets::Sockets;
@@ -77,6 +78,31 @@ impl Stack {
         let mut agent = Agent::new(config, random_seed, wall_clock_millis, now);
         let sockets = Sockets::new(tcp_config, agent.fork_rng(), agent.get_config());
         Self { agent, sockets }
+    }
+
+    /// Starts to load the flows of `datagrams`, which are about to be handled, and passes their
+    /// likely tokens to `prefetch_token`. This changes nothing but the time that they take.
+    pub fn prefetch_flows<'a>(
+        &self,
+        datagrams: impl Iterator<Item = &'a [u8]>,
+        mut prefetch_token: impl FnMut(u64),
+    ) {
+        let flows = &self.agent.flows;
+        visit_sessions(datagrams, |session_ids| {
+            let indexes = flows.guess_indexes(session_ids);
+            indexes
+                .iter()
+                .for_each(|index| prefetch_value(&flows[*index]));
+            self.sockets.prefetch_sockets(indexes.iter().copied());
+            indexes
+                .iter()
+                .for_each(|index| prefetch_token(flows[*index].token));
+        });
+    }
+
+    /// Starts to load `ids`, ahead of calls on them.
+    pub fn prefetch_handles(&self, ids: impl Iterator<Item = FlowId> + Clone) {
+        self.sockets.prefetch_sockets(ids.map(|id| id.index));
     }
 
     /// Handles one UDP payload.

@@ -128,6 +128,11 @@ impl SessionCache {
         (flows, Some(next_cursor))
     }
 
+    pub fn prefetch_entries(&self, session_ids: &[SessionId]) {
+        self.ipv4_table.prefetch_entries(session_ids);
+        self.ipv6_table.prefetch_entries(session_ids);
+    }
+
     /// The first result of `select` among the sessions with `session_id`.
     pub fn find<T>(
         &self,

@@ -15,6 +15,7 @@ mod steering;
 use std::net::SocketAddr;
 
 use hdrhistogram::Histogram;
+use pumice_wire::prefetch::visit_sessions;
 use pumice_wire::{EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;
@@ -107,6 +108,14 @@ impl Worker {
             snapshot: self.subscriber.load(),
             state: &mut self.state,
         }
+    }
+
+    /// Starts to load the cache entries for `datagrams`, which are about to be handled. This
+    /// changes nothing but the time that they take.
+    pub fn prefetch_sessions<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        visit_sessions(datagrams, |session_ids| {
+            self.state.cache.prefetch_entries(session_ids)
+        });
     }
 
     /// Handles one UDP payload that reached the data address. Any `bytes` are safe.

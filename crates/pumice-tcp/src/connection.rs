@@ -126,6 +126,14 @@ impl Connection {
         Ok(length)
     }
 
+    /// Starts to load the state of the unacknowledged data, ahead of a segment or a timeout.
+    #[inline]
+    pub fn prefetch_sender(&self) {
+        if let Some(sender) = &self.sender {
+            pumice_wire::prefetch::prefetch_value::<Sender>(sender);
+        }
+    }
+
     /// The free space of the send buffer.
     pub fn get_writable_length(&self, config: &Config) -> usize {
         config

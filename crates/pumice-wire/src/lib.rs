@@ -18,6 +18,8 @@ mod key_report;
 #[cfg(feature = "std")]
 mod outbox;
 mod packet;
+#[cfg(feature = "std")]
+pub mod prefetch;
 mod segment;
 mod tcp_options;
 mod time;

@@ -114,6 +114,13 @@ impl<'a> Host<'a> {
         self.application.start_load(load_start);
     }
 
+    /// Starts to load the flows of `datagrams`, unless the link is going to delay them.
+    pub fn prefetch_flows<'d>(&self, datagrams: impl Iterator<Item = &'d [u8]>) {
+        if self.link.get_delay() == 0 {
+            (self.stack).prefetch_flows(datagrams, |token| self.application.prefetch_flow(token));
+        }
+    }
+
     /// Takes a datagram from the socket.
     pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
         let times = (now, self.application.get_time(now));
@@ -145,15 +152,19 @@ impl<'a> Host<'a> {
             stack.set_seeds(now, &plan.get_seeds(time));
             self.seed_change_time = plan.routes.get_next_change(time);
         }
-        self.link.deliver_due(now, |source, bytes| {
-            deliver_datagram(
-                plan,
-                *id,
-                stack,
-                application,
-                detector,
-                (now, source, bytes),
-            );
+        self.link.deliver_due(now, |datagrams| {
+            let payloads = datagrams.iter().map(|&(_, bytes)| bytes);
+            stack.prefetch_flows(payloads, |token| application.prefetch_flow(token));
+            for &(source, bytes) in datagrams {
+                deliver_datagram(
+                    plan,
+                    *id,
+                    stack,
+                    application,
+                    detector,
+                    (now, source, bytes),
+                );
+            }
         });
         // A late host reads its input first, since that may cancel a timer.
         let is_overdue = |deadline| now - deadline > MAX_TIMER_DEFERRAL;
@@ -190,6 +201,7 @@ impl<'a> Host<'a> {
             }
         });
         let delay = self.link.get_delay();
+        (self.traces.iter()).for_each(|(trace, _)| self.application.prefetch_flow(trace.token));
         for (trace, gateway) in self.traces.drain(..) {
             (self.application).note_transmission(now, &self.stack, trace, gateway, delay);
         }

@@ -58,6 +58,7 @@ impl Agent {
         }
         let mut spent_count = 0;
         while let Some((entry, indexes)) = self.timers.pop_due(now, &mut spent_count) {
+            self.flows.prefetch_flows(indexes.iter().copied());
             for index in indexes {
                 if self
                     .flows

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use pumice_tcp::{Config, Connection, Events, State};
+use pumice_wire::prefetch::prefetch_value;
 use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, get_max_segment_size};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -297,13 +298,31 @@ impl Sockets {
         }
     }
 
+    /// Starts to load the sockets at `indexes`, and then their send buffers.
+    pub fn prefetch_sockets(&self, indexes: impl Iterator<Item = u32> + Clone) {
+        let sockets = indexes.filter_map(|index| self.sockets.get(index as usize));
+        sockets.clone().for_each(prefetch_value);
+        let connections = sockets.flatten().map(|socket| &socket.connection);
+        connections.for_each(Connection::prefetch_sender);
+    }
+
     pub fn handle_timeout(&mut self, now: Instant) {
         let mut spent_count = 0;
         while let Some((entry, indexes)) = self.timers.pop_due(now, &mut spent_count) {
+            self.prefetch_sockets(indexes.iter().copied());
             for index in indexes {
                 if let Some(socket) = &mut self.sockets[index as usize]
                     && socket.timer.take_if_live(entry)
                 {
+                    // The deadline has moved or gone since this entry was made.
+                    match socket.connection.get_deadline() {
+                        Some(deadline) if deadline <= now => {}
+                        Some(deadline) => {
+                            self.timers.schedule(&mut socket.timer, index, deadline);
+                            continue;
+                        }
+                        None => continue,
+                    }
                     socket
                         .connection
                         .handle_timeout(&self.configs[usize::from(socket.is_ipv6)], now);
@@ -316,6 +335,9 @@ impl Sockets {
 
     /// Passes every pending segment to `agent`, and restarts the senders' timers.
     pub fn send_segments(&mut self, now: Instant, agent: &mut Agent) {
+        agent
+            .flows
+            .prefetch_flows(self.dirty_ids.iter().map(|id| id.index));
         for id in self.dirty_ids.drain(..) {
             let socket = self.sockets[id.get_index()].as_mut();
             let Some(socket) = socket.filter(|socket| socket.serial == id.serial) else {

@@ -3,8 +3,10 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use pumice_wire::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{Instant, SessionId};
 
 use super::chunked_vec::ChunkedVec;
@@ -174,6 +176,24 @@ impl<L: Layout> Table<L> {
     fn locate(&self, session_id: SessionId) -> (u64, usize) {
         let hash = self.hasher.hash_one(session_id);
         (hash, (hash >> 32) as usize & (self.shard_count - 1))
+    }
+
+    /// Starts to load the entries of `session_ids`.
+    pub fn prefetch_entries(&self, session_ids: &[SessionId]) {
+        // Each loop waits for one level of the table, for all sessions together.
+        let mut positions = ArrayVec::<_, BATCH_LENGTH>::new();
+        for &session_id in session_ids.iter().filter(|_| !self.shards.is_empty()) {
+            let (hash, shard_index) = self.locate(session_id);
+            positions.extend(
+                self.shards[shard_index]
+                    .iter_hash(hash)
+                    .next()
+                    .inspect(|position| prefetch_value(*position)),
+            );
+        }
+        for &position in positions {
+            prefetch_value(get_entry(&self.regions, position));
+        }
     }
 
     /// The first result of `select` among the sessions with `session_id`.

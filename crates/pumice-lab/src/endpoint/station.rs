@@ -198,6 +198,9 @@ impl<'a> Station<'a> {
         buffers.receive.receive(&self.socket)?;
         let now = read_clock();
         let time = self.get_time(now).unwrap_or(0);
+        if let Some(occupant) = &self.occupant {
+            (occupant.host).prefetch_flows(buffers.receive.iter().map(|(_, bytes)| bytes));
+        }
         for (source, bytes) in buffers.receive.iter() {
             match &mut self.occupant {
                 Some(occupant) => occupant.host.handle_datagram(now, source, bytes),

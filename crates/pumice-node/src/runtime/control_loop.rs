@@ -119,10 +119,11 @@ impl EventLoop for ControlLoop {
         }
         // Input comes before timers, so that answers that queued during a pause still count.
         if is_readable {
-            self.io
-                .receive(&self.socket, WORK_BUDGET, |now, source, payload| {
+            self.io.receive(&self.socket, WORK_BUDGET, |now, batch| {
+                for (source, payload) in batch.iter() {
                     self.controller.handle_datagram(now, source, payload);
-                })?;
+                }
+            })?;
         }
         let now = read_clock();
         if self.controller.get_deadline() <= now {

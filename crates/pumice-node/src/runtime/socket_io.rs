@@ -1,7 +1,6 @@
 //! Moves datagrams between sockets and a sans-I/O state machine.
 
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
@@ -44,13 +43,13 @@ impl SocketIo {
         }
     }
 
-    /// Passes datagrams to `handle_datagram` until `socket` is empty or `work_budget` is spent, and
+    /// Passes batches of datagrams to `handle_batch` until `socket` is empty or `work_budget` is spent, and
     /// returns whether more may be queued.
     pub(super) fn receive(
         &mut self,
         socket: &UdpSocket,
         mut work_budget: usize,
-        mut handle_datagram: impl FnMut(Instant, SocketAddr, &[u8]),
+        mut handle_batch: impl FnMut(Instant, &ReceiveBatch),
     ) -> io::Result<bool> {
         while work_budget > 0 {
             // Messages count too, or a flood of empty ones would never end the turn.
@@ -58,10 +57,10 @@ impl SocketIo {
             work_budget = work_budget.saturating_sub(message_count);
             // Read after the call, so that a pause of the process cannot leave a lease looking valid.
             let now = read_clock();
-            for (source, payload) in self.receive_batch.iter() {
+            handle_batch(now, &self.receive_batch);
+            for (_, payload) in self.receive_batch.iter() {
                 self.counters.received_count += 1;
                 work_budget = work_budget.saturating_sub(payload.len() / BYTES_PER_WORK_UNIT);
-                handle_datagram(now, source, payload);
             }
             if !self.receive_batch.is_full() {
                 return Ok(false);

@@ -145,11 +145,13 @@ impl EventLoop for WorkerLoop {
         let mut has_backlog = false;
         for (entry, is_readable) in self.sockets.get_service_order().into_iter().zip(readable) {
             if let ((Some(socket), work_budget), true) = (entry, is_readable) {
-                has_backlog |= self
-                    .io
-                    .receive(socket, work_budget, |now, source, payload| {
+                has_backlog |= self.io.receive(socket, work_budget, |now, batch| {
+                    self.worker
+                        .prefetch_sessions(batch.iter().map(|(_, payload)| payload));
+                    for (source, payload) in batch.iter() {
                         self.worker.handle_datagram(now, source, payload);
-                    })?;
+                    }
+                })?;
             }
         }
         let now = read_clock();

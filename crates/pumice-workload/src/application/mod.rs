@@ -18,6 +18,7 @@ use pumice_check::{
     ExchangeKind, FlowId, IdentityRecord, Micros, NEVER, Operation, Record, Role, Side,
 };
 use pumice_wire::Instant;
+use pumice_wire::prefetch::prefetch_value;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -234,6 +235,14 @@ impl<'a> Application<'a> {
             if let Some((_, id)) = std::mem::replace(&mut opens.next, opens.rest.next()) {
                 self.open_flow(stack, id);
             }
+        }
+    }
+
+    /// Starts to load the flow with `token`.
+    #[inline]
+    pub fn prefetch_flow(&self, token: u64) {
+        if let Some(flow) = self.flows.get(token as u32 as usize) {
+            prefetch_value(flow);
         }
     }
 

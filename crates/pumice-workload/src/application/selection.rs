@@ -177,6 +177,19 @@ impl<'a> Application<'a> {
             move_share_to_end(&mut selection.candidates, share);
             share
         });
+        let due_share = (self.time - selection.at) as f64 / burst.over.max(1) as f64;
+        let due_count = ((due_share * share as f64) as u64).saturating_sub(selection.started_count);
+        let due_tokens = selection
+            .candidates
+            .iter()
+            .rev()
+            .take(TURN_BUDGET.min(due_count as usize));
+        due_tokens
+            .clone()
+            .for_each(|&token| self.prefetch_flow(token));
+        stack.prefetch_handles(
+            due_tokens.filter_map(|&token| Some(self.flows[self.find_index(token)?].handle)),
+        );
         for _ in 0..TURN_BUDGET {
             if selection.started_count == share {
                 return false;

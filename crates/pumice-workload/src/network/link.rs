@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pumice_check::{DropRecord, Micros, Record, Role, to_micros};
+use pumice_wire::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, Transmit};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -156,16 +157,18 @@ impl<'a> Link<'a> {
         is_immediate
     }
 
-    /// Passes a bounded number of the received datagrams that are due to `deliver`.
-    pub fn deliver_due(&mut self, now: Instant, mut deliver: impl FnMut(SocketAddr, &[u8])) {
+    /// Passes a bounded number of the received datagrams that are due to `deliver`, in batches.
+    pub fn deliver_due(&mut self, now: Instant, mut deliver: impl FnMut(&[(SocketAddr, &[u8])])) {
         let mut delivered_count = 0;
         while delivered_count < DELIVERY_BUDGET
             && let Some(bucket) = self.inbound.pop_due_bucket(now)
         {
-            for (source, bytes, _) in bucket.iter_datagrams() {
-                delivered_count += 1;
-                deliver(source, bytes);
-            }
+            let datagrams: Vec<_> = bucket
+                .iter_datagrams()
+                .map(|(source, bytes, _)| (source, bytes))
+                .collect();
+            delivered_count += datagrams.len();
+            datagrams.chunks(BATCH_LENGTH).for_each(&mut deliver);
             self.inbound.recycle_bucket(bucket);
         }
     }

@@ -1,0 +1,71 @@
+//! Loading the state of a batch of flows ahead of its use.
+//!
+//! With many flows, nearly every table access misses the processor's caches. Handling frames one by
+//! one waits for each miss in turn, while a first pass over a batch lets them overlap.
+
+use arrayvec::ArrayVec;
+
+use crate::codec::Field;
+use crate::{Datagram, Frame, Packet, SessionId};
+
+/// The most flows of one pass. Their state then fits the second-level cache many times over.
+pub const BATCH_LENGTH: usize = 128;
+const CACHE_LINE_BYTES: usize = 64;
+/// In a backup's envelope, the version and the key id precede the session id.
+const BACKUP_SESSION_OFFSET: usize = 3;
+
+/// Starts to load the first `length` bytes of `value`.
+#[inline(always)]
+pub fn prefetch_bytes<T>(value: &T, length: usize) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..length).step_by(CACHE_LINE_BYTES).chain([length - 1]) {
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    }
+}
+
+/// Starts to load all of `value`.
+#[inline(always)]
+pub fn prefetch_value<T>(value: &T) {
+    prefetch_bytes(value, size_of::<T>());
+}
+
+/// Calls `visit` with batches of the session ids that `datagrams` name, none of them verified.
+/// Consecutive frames of one session count once.
+pub fn visit_sessions<'a>(
+    datagrams: impl Iterator<Item = &'a [u8]>,
+    mut visit: impl FnMut(&[SessionId]),
+) {
+    let mut batch = ArrayVec::<_, BATCH_LENGTH>::new();
+    for datagram in datagrams.flat_map(Datagram::parse) {
+        for session_id in datagram.iter_frames().flatten().filter_map(peek_session_id) {
+            if batch.is_full() {
+                visit(&batch.take());
+            }
+            if batch.last() != Some(&session_id) {
+                batch.push(session_id);
+            }
+        }
+    }
+    // A single lookup has nothing to overlap with.
+    if batch.len() > 1 {
+        visit(&batch);
+    }
+}
+
+#[inline]
+fn peek_session_id(frame: Frame<'_>) -> Option<SessionId> {
+    match frame {
+        Frame::Packet { packet } => Some(
+            Packet::parse(packet)
+                .ok()?
+                .get_session_option()
+                .ok()?
+                .session_id,
+        ),
+        Frame::Query { session_id } => Some(session_id),
+        Frame::Backup { backup } | Frame::Accept { backup, .. } => {
+            SessionId::read(&mut backup.0.get(BACKUP_SESSION_OFFSET..)?).ok()
+        }
+        _ => None,
+    }
+}
