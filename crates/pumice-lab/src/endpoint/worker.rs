@@ -16,7 +16,7 @@ use crate::message::{Update, WorkerStatus};
 
 /// The least time between two wake-ups, like a network card's interrupt moderation. A busy thread
 /// then handles batches, and a gateway on the same machine does not pay for waking it per datagram.
-const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(200);
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const RECEIVE_BATCH_LENGTH: usize = 64;
 const RECORD_BATCH_LENGTH: usize = 1024;
