@@ -137,3 +137,31 @@ fn state_file_of_another_namespace_starts_a_new_incarnation() {
     assert_ne!(status.incarnation, incarnation);
     assert_eq!(status.flows, 0);
 }
+
+#[test]
+fn keepalives_of_restored_flows_are_answered() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let config = std::fs::File::options()
+        .append(true)
+        .open(network.get_path("endpoint.toml"));
+    let mut agents = network.start_agents();
+    let listener = network.listen();
+    let pairs = [SERVICE_IPV4, SERVICE_IPV6].map(|address| network.open_pair(&listener, address));
+    pairs
+        .iter()
+        .for_each(|(client, server)| exchange_messages(client, server));
+    write!(
+        config.unwrap(),
+        "\nkeepalive_interval = '1s'\nuser_timeout = '5s'"
+    )
+    .unwrap();
+    agents[0].restart(&network.client);
+    agents[1].restart(&network.backend);
+    // Neither agent knows a sequence number, and an unanswered keepalive would end its flow.
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    pairs
+        .iter()
+        .for_each(|(client, server)| exchange_messages(server, client));
+}

@@ -100,3 +100,38 @@ fn decode_tuple(body: &[u8]) -> io::Result<Tuple> {
         destination: decode_address(1)?,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn connection_is_found_in_any_state_and_listener_is_not() {
+        const LOOPBACK_INDEX: u32 = 1;
+        let mut diagnostics = SocketDiagnostics::open(LOOPBACK_INDEX).unwrap();
+        // A machine may lack IPv6.
+        for listener in ["127.0.0.1:0", "[::1]:0"]
+            .iter()
+            .flat_map(TcpListener::bind)
+        {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (server, peer) = listener.accept().unwrap();
+            let connected = Tuple {
+                source: server.local_addr().unwrap().into(),
+                destination: peer.into(),
+            };
+            let mut listening = connected;
+            listening.destination.port = 1;
+            let tuples = [connected, listening, listening.reverse()].repeat(BATCH_LENGTH);
+            let expected = [true, false, false].repeat(BATCH_LENGTH);
+            assert_eq!(diagnostics.find_sockets(&tuples).unwrap(), expected);
+            drop(server);
+            assert_eq!(client.read(&mut [0]).unwrap(), 0);
+            drop(client);
+            assert_eq!(diagnostics.find_sockets(&tuples).unwrap(), expected);
+        }
+    }
+}
