@@ -65,7 +65,10 @@ fn failover_does_not_wait_for_the_kernels_timer() {
     network.client.set_sysctl("net/ipv4/tcp_early_retrans", "0");
     network
         .client
-        .run("ip route replace 192.0.2.0/24 dev client0 src 192.0.0.8 rto_min 100s");
+        .run("ip route add default dev client0 src 192.0.0.8 rto_min 100s table 100");
+    network
+        .client
+        .run("ip rule add priority 100 to 192.0.2.1 lookup 100");
     let (mut client, mut server) = network.open_pair(&network.listen(), SERVICE_IPV4);
     exchange_messages(&client, &server);
     network.replace_gateways(&agents);
