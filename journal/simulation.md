@@ -1,0 +1,81 @@
+# The simulator
+
+## Problem
+
+The promises must hold in every execution, and real processes give a few executions a minute that cannot be replayed. The gateway, the agent
+and TCP are sans-I/O, so they can run on a virtual clock. The goal was a million seeds in about ten minutes, which is 10 ms a seed on 16 cores.
+
+## Decisions
+
+**One event loop, two drivers.** `Cluster` has the clock, the inboxes, kills and pauses. The seeded driver puts the lab's hosts on it, and the
+scripted one a plain `Stack`. A process gets its whole inbox in one turn, after a batch delay that the seed picks, so bundling is exercised.
+
+**The lab's workload and checker, unchanged in kind.** A seed produces a `Scenario`, plus what scenario files cannot say: per-link disturbances,
+clock shifts, key rotations. The price is that the simulator's network must report its own drops to the checker. The gain is that the checker's
+bugs surface here too: see below.
+
+**A subset of faults for each seed, close together.** Each kind of fault is on with a probability of 5% to 85%, and 40% of events are placed 10 µs to 300 ms from an
+earlier one, on a logarithmic scale. Several findings needed two events a few milliseconds apart.
+
+**Short runs.** Faults last 2 to 8 s, `user_timeout` is 8 to 24 s, and the end phases stop as soon as their condition holds. Processes start cold at time 0,
+with no warm-up. TCP's timers are not scaled. A seed averages 1,240 datagrams and 3.1 ms.
+
+**Days of silence.** Simulating them costs a heartbeat a second for each pair, which is seconds for one seed. A heartbeat period of hours would be a real
+execution, but the agent caps the period at 60 s. So the clock skips, which is the legitimate execution in which every machine is suspended at once. The skip is
+*not* logged as a pause, because the checker would then excuse everything; it waits until every flow is quiet instead. It does not cover state that
+grows with each heartbeat, which is the soak test's job.
+
+**No SWIM.** No promise depends on the membership, so an oracle tells each gateway the members up to 5 s late, and sometimes wrongly.
+
+**Partitions that last.** At first every fault healed before the sweep, and 100,000 seeds had no P1 violation left. Letting one gateway stay cut off
+through the sweep gave 4 failures in the next 20,000, and five bugs in the end. Healing hides every search that does not converge.
+
+## What it found
+
+| sweep | failing seeds | causes |
+|---|---|---|
+| first, 3,000 | 9 | [cycling retries](bugs/conflict-retries-cycle.md), [slow failover](bugs/slow-failover.md) |
+| 10,000 | 9 | [a handshake that outlived its key](bugs/handshake-outlives-its-key.md), [an orphan](bugs/orphan-waits-for-ever.md), [starvation](bugs/recovery-never-gives-up.md) |
+| 30,000 and 50,000 | 8 and 5 | more slow failovers |
+| 20,000 and 100,000, with lasting partitions | 4 and 6 | [an endless recovery](bugs/recovery-never-gives-up.md), two ends alternating in step, [lost resets](bugs/reset-lost-at-a-lapsed-lease.md) |
+| 300,000 and 300,000 | at least 20, and 5 | the second path of the lost resets, a slow relay, and a dead predecessor that silenced its successor's denials for two periods |
+| the first million | 2 | [false resets under a retired key](bugs/stale-answer-under-a-retired-key.md) |
+| the second million, at `041a1ca` | 0 | |
+
+The first million ran with overflow checks and debug assertions (617 s on 10 cores), and the second as a plain release build (349 s):
+`pumice sim --count 1000000 --threads 10 --marks`. Both are seeds 0 to 999,999, so the second shows that the fixes hold, not that new seeds would find nothing.
+
+The first million is the argument for long runs: its bugs break P1, and need a gateway that is paused across a whole key rotation.
+
+## Scale
+
+At 400 gateways and 30,000 endpoints (one run) a gateway's steady control traffic is 14% above that at 40 and 3,000, because the period grows
+to 9.3 s. The figures are in [Testing](../docs/testing.md#scale). The smaller run first exposed [two quadratic costs](bugs/quadratic-cold-start.md). The price of the constant
+load is the lease, which grows to 28 s.
+
+## False alarms
+
+About half of the later failures were wrong verdicts. Each change below makes a check accept more, so each is listed for review.
+
+| where | the wrong verdict | change |
+|---|---|---|
+| workload | An acknowledged FIN stayed "unanswered", so P5 expected a reset. | TCP reports the acknowledgement. |
+| workload | P4 was timed from a gateway that failed during the recovery, when the answer came without a further transmission. | That gateway is no survivor. |
+| checker | P6 was timed from a successor, or a goodbye, of a process that died before it registered. | It has only the lease as its bound. |
+| checker | P5 gave 2 s for a server's restart, though the flow ended at its previous address. | No short bound if the life is uncertain. |
+| checker | P5 estimated the next packet as if earlier ones had not been dropped. | Drops since the first unanswered packet count. |
+| generator | An open-loop load exceeded what a 2 kB window carries. | The load is cut to the window. |
+| simulator | P4 failed with a recovery table of one entry a worker, through several ECMP outages in a row, while a host's probes were cut off, and while late duplicates made a dead gateway look alive. | These are logged as injected losses, which waive only the 2 s bounds. |
+
+## Wrong guesses
+
+- The first sweep had no limit on datagrams, and hung for 100 s on the retry storm. The limit is now a check.
+- Registration was first timed by the endpoint's count of gateways, which still counted a dead one. It is now read from the wire.
+- A seed that passes after a fix proves little, because the fix changes its timing. Seed 814926 passed after the wrong fix.
+
+## Open
+
+- A last gateway that has lost its peers and most of its endpoints reports *starting* for ten leases. It cannot tell that from being cut off itself. It still
+  forwards, but routers that follow its readiness would withdraw the only route for 30 s.
+- The workload always reads, so closed windows, and also cookies and queued queries, are reached only by scripted tests.
+- Two running processes with one identity are outside the assumptions, and are not generated. See [the model check](model-check.md).
