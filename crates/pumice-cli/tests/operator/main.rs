@@ -2,6 +2,7 @@
 
 mod admin;
 mod gateway;
+mod golden;
 mod lab;
 mod lab_hosts;
 mod setup;

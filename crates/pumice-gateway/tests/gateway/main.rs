@@ -3,6 +3,7 @@
 mod balancing;
 mod directory;
 mod fixture;
+mod golden;
 mod handshake;
 mod hostile_input;
 mod limits;

@@ -195,3 +195,19 @@ fn measure_convergence() {
         );
     }
 }
+
+#[test]
+fn announcement_of_version_1_is_accepted() {
+    let mut cluster = Cluster::default();
+    cluster.start_node(0, GatewayState::Ready);
+    let node = cluster.nodes.get_mut(&0).unwrap();
+    let message = include_bytes!("../../../../golden/v1/gossip.bin");
+    node.handle_message(message, cluster.now).unwrap();
+    let expected = GatewayInfo {
+        data_address: ([127, 0, 0, 1], 20_001).into(),
+        control_address: get_control_address(1),
+        lane_count: 1,
+        state: GatewayState::Draining,
+    };
+    assert!(node.get_members().contains(&expected));
+}

@@ -245,6 +245,23 @@ mod tests {
     }
 
     #[test]
+    fn file_of_version_1_is_restored() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, new_path] = ["golden", "new"].map(|name| directory.path().join(name));
+        let cluster = ClusterRecord {
+            counter: Some(6),
+            gateways: [get_address()].into_iter().collect(),
+        };
+        let new_file = create_file(&new_path, 2);
+        let contents = include_bytes!("../../../../golden/v1/agent-state.bin");
+        fs::write(&path, contents).unwrap();
+        assert_eq!(read_session_numbers(&path), [0, 1]);
+        let file = StateFile::open(&path).unwrap();
+        assert_eq!(file.read_identity(), new_file.read_identity());
+        assert_eq!(file.read_cluster(), Some(cluster));
+    }
+
+    #[test]
     fn torn_or_damaged_slot_loses_no_other_flow() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("state");

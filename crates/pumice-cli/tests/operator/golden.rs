@@ -1,0 +1,59 @@
+//! The text files of version 1.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use pumice_config::CredentialFile;
+
+use crate::expect_exit;
+
+/// A copy, because git does not keep the mode that secrets need.
+fn copy_golden_files() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/v1");
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let path = directory.path().join(entry.file_name());
+        fs::copy(entry.path(), &path).unwrap();
+        fs::set_permissions(path, PermissionsExt::from_mode(0o600)).unwrap();
+    }
+    directory
+}
+
+#[test]
+fn configurations_are_valid() {
+    let directory = copy_golden_files();
+    for (arguments, expected_text) in [
+        (
+            "--config gateway.toml",
+            "services: 2, public addresses: 9, routes: 1, sealing key: 2",
+        ),
+        (
+            "--endpoint endpoint.toml",
+            r#"gateways: 2, endpoint: 7, addresses: [10.0.0.7, fd00::7], services: ["api", "web"]"#,
+        ),
+        ("--scenario scenario.toml", "flow classes: 4, events: 4"),
+    ] {
+        let arguments = format!("config check {arguments}");
+        expect_exit(directory.path(), &arguments, 0, expected_text);
+    }
+}
+
+#[test]
+fn key_file_still_yields_its_credential() {
+    let directory = copy_golden_files();
+    let arguments = "credential issue --id 7 --address 10.0.0.7 --address fd00::7 \
+        --service web --service api --output new.toml";
+    expect_exit(directory.path(), arguments, 0, "endpoint 7");
+    let [old, new] = ["credential.toml", "new.toml"]
+        .map(|name| CredentialFile::load(&directory.path().join(name)).unwrap());
+    assert_eq!(old.credential, new.credential);
+}
+
+#[test]
+fn flow_log_names_the_holder() {
+    let directory = copy_golden_files();
+    let arguments =
+        "flow-log --public 203.0.113.7:25962 --at 2027-01-08T07:13:54.372Z flow-log.jsonl";
+    expect_exit(directory.path(), arguments, 0, "127.0.0.1:36057");
+}

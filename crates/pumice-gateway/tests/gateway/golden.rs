@@ -1,0 +1,176 @@
+//! The bytes of version 1. Each line of a golden file is a name and a value in hexadecimal.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use pumice_wire::codec::{Field, Padding, encode};
+use pumice_wire::*;
+
+use crate::fixture::*;
+
+const FRAMES: &str = include_str!("../../../../golden/v1/frames.txt");
+const BACKUPS: &str = include_str!("../../../../golden/v1/backups.txt");
+
+/// Returns the value that `file` has for `name`, which must equal `actual`.
+#[track_caller]
+fn read_golden(file: &str, name: &str, actual: &[u8]) -> Vec<u8> {
+    let expected = (file.lines()).find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    assert_eq!(Some(hex::encode(actual).as_str()), expected, "{name}");
+    hex::decode(expected.unwrap()).unwrap()
+}
+
+/// Encodes `value`, which must also decode.
+fn encode_body<T: for<'a> Field<'a> + PartialEq + std::fmt::Debug>(value: T) -> Vec<u8> {
+    let bytes = encode(&value);
+    assert_eq!(T::read(&mut &bytes[..]), Ok(value));
+    bytes
+}
+
+#[test]
+fn every_frame_type_has_its_bytes() {
+    let mut peer = Peer::create_inside(7);
+    peer.flags = DatagramFlags::PRIORITY;
+    let claims = peer.credential.clone().unwrap().claims;
+    let address: SocketAddr = "192.0.2.10:7400".parse().unwrap();
+    let ipv6_address: SocketAddr = "[2001:db8::10]:7401".parse().unwrap();
+    let (client, service) = (parse_inner("192.0.0.8:40000"), parse_inner(SERVICE));
+    let (session_id, nonce) = (
+        SessionId(0x1112_1314_1516_1718),
+        Nonce(0x2122_2324_2526_2728),
+    );
+    let (token, list_version) = (0x3132_3334_3536_3738, 0x4142_4344_4546_4748);
+    let (backup, padding, endpoint_id) = (Backup(b"opaque"), Padding(6), peer.get_id());
+    let tuple = Tuple {
+        source: client,
+        destination: service,
+    };
+    let packet = &create_packet(tuple, TcpFlags::SYN, endpoint_id, session_id, b"data");
+    let gateway = GatewayInfo {
+        data_address: address,
+        control_address: ipv6_address,
+        lane_count: 4,
+        state: GatewayState::Draining,
+    };
+    let lease_nonce = LeaseNonce {
+        issued_micros: 5,
+        tag: 6,
+    };
+    #[rustfmt::skip]
+    let [heartbeat, ack, gateways, hints, key_report] = &[
+        encode_body(Heartbeat {
+            claims: claims.clone(), counter: 1, uptime_millis: 2, nonce: lease_nonce, is_goodbye: true, flow_count: 3,
+            offers: [ServiceOffer { service_id: ServiceId::from_name("Web"), port: 8080, weight: 100 }].into_iter().collect(),
+            key_usages: [KeyUsage { key_id: KeyId(2), backup_count: 9 }].into_iter().collect(),
+        }),
+        encode_body(HeartbeatAck {
+            verdict: Verdict::RaiseCounter, nonce: lease_nonce, echoed_uptime_millis: 2, rival_counter: 3,
+            period_millis: 1000, sealing_key_id: KeyId(4), list_version, gateway,
+        }),
+        encode_body(gateway),
+        encode_body(EndpointHint { claims, incarnation: Incarnation(8), address }),
+        encode_body(KeyReport {
+            data_address: address, uptime_millis: 1, sealing_key_id: KeyId(2),
+            keys: [KeyFingerprint { key_id: KeyId(3), fingerprint: 4 }].into_iter().collect(),
+            is_settled: true, old_backup_count: 5, reported_count: 6, unreported_count: 1,
+            unreported_ids: [endpoint_id].into_iter().collect(),
+        }),
+    ];
+    let origin = Some(Origin {
+        client,
+        service,
+        underlay: address,
+    });
+    #[rustfmt::skip]
+    let frames = [
+        Frame::Packet { packet },
+        Frame::Open { retransmission_count: 2, cookie: token, padding, packet },
+        Frame::Syn { attempt: 3, is_validated: true, port_range: (1024, 65535), origin, backup, packet },
+        Frame::Accept { nonce, backup, packet },
+        Frame::Reject { reason: RejectReason::Overloaded, attempt: 3, is_validated: true, free_port: 2000, backup, packet },
+        Frame::Refuse { nonce, reason: RefuseReason::OwnService },
+        Frame::Cookie { nonce, cookie: token },
+        Frame::Query { session_id },
+        Frame::Backup { backup },
+        Frame::Deny { session_id, peer_id: endpoint_id, reason: DenyReason::Damaged },
+        Frame::Reset { session_id, cause: ResetCause::BackupLost },
+        Frame::Unreachable { session_id },
+        Frame::Reseal { backup },
+        Frame::Repair { backup },
+        Frame::Probe { token, padding },
+        Frame::ProbeReply { token, list_version },
+        Frame::ListRequest { token, offset: 2, padding },
+        Frame::List { token, list_version, total_count: 3, offset: 2, entries: gateways },
+        Frame::Heartbeat { body: heartbeat },
+        Frame::HeartbeatAck { body: ack },
+        Frame::Gossip { message: b"swim" },
+        Frame::Relay { source: address, datagram: b"datagram" },
+        Frame::PeerStatus { gateway, leased_endpoint_count: 5 },
+        Frame::DirectoryRequest { token, requester: address, first_id: endpoint_id },
+        Frame::DirectoryPage { token, first_id: endpoint_id, next_id: EndpointId(9), is_continued: true, entries: hints },
+        Frame::PeerSummary { data_address: address, summary: b"{}" },
+        Frame::KeyReport { body: key_report },
+    ];
+    for frame in &frames {
+        let name = format!("type-{}", frame.get_type());
+        let bytes = read_golden(FRAMES, &name, &peer.encode(std::slice::from_ref(frame)));
+        let datagram = Datagram::parse(&bytes).unwrap();
+        assert!(datagram.iter_frames().eq([Ok(frame.clone())]), "{name}");
+        let key = peer.credential.as_ref().unwrap().endpoint_key;
+        assert!(key.verify(&datagram) || !frame.requires_authentication());
+    }
+    let is_known =
+        |&frame_type: &u8| Frame::parse(frame_type, &[]) != Err(ParseError::UnknownFrame);
+    assert_eq!(
+        BTreeSet::from_iter(frames.iter().map(Frame::get_type)),
+        BTreeSet::from_iter((0..=u8::MAX).filter(is_known)),
+        "each frame type needs a golden datagram"
+    );
+}
+
+#[test]
+fn cold_gateway_recovers_each_kind_of_flow_from_its_backup() {
+    let (device, server) = (Peer::create_device(), Peer::create_server());
+    let (backend, client) = (Peer::create_inside(1), Peer::create_inside(2));
+    let start_gateway = || {
+        let (mut gateway, _) = Gateway::with_backend(|_| {});
+        gateway.register(&mut Peer {
+            weight: 0,
+            ..client.clone()
+        });
+        gateway
+    };
+    for (name, opener, destination, acceptor, holder) in [
+        ("inbound", &device, SERVICE, &backend, &backend),
+        ("inbound-ipv6", &device, SERVICE_IPV6, &backend, &backend),
+        ("outbound", &client, SERVER, &server, &client),
+        ("internal", &client, SERVICE, &backend, &backend),
+    ] {
+        let flow = start_gateway().open_flow(opener, 40_000, destination, acceptor);
+        let [backup, sent, forwarded] = [
+            ("backup", &flow.backup),
+            ("sent", &flow.request[0]),
+            ("forwarded", &flow.request[1]),
+        ]
+        .map(|(part, actual)| read_golden(BACKUPS, &format!("{name}-{part}"), actual));
+        let mut gateway = start_gateway();
+        gateway.send_packet(opener, &sent);
+        assert_eq!(
+            gateway
+                .send_backup(holder, &backup)
+                .get_only_frame(acceptor),
+            Frame::Packet { packet: &forwarded }
+        );
+    }
+}
+
+#[test]
+fn gateways_derive_the_same_peer_key_and_fingerprints() {
+    let (mut sender, mut receiver) = (Gateway::new(10, |_| {}), Gateway::new(20, |_| {}));
+    sender.controller.send_gossip(get_underlay(21), b"swim");
+    let (_, datagram) = &Output::take(sender.controller.flush(sender.now)).0[0];
+    let datagram = read_golden(BACKUPS, "peer-datagram", datagram);
+    receiver.send_control(get_underlay(11), &datagram);
+    assert_eq!(receiver.controller.poll_gossip().unwrap().1, b"swim");
+    let fingerprint = create_settings().keys.iter_fingerprints().next().unwrap();
+    read_golden(BACKUPS, "fingerprint", &encode(&fingerprint));
+}
