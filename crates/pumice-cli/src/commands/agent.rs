@@ -48,7 +48,7 @@ pub struct Arguments {
     /// This backend's share of new connections
     #[arg(long, default_value_t = DEFAULT_WEIGHT)]
     weight: u16,
-    /// Queues of the device. With several, each has a thread, which raises throughput and latency
+    /// Queues of the device, each with a thread if there are several. Raise it above about 3 Gbit/s
     #[arg(long, value_name = "COUNT", default_value_t = 1,
           value_parser = clap::value_parser!(u8).range(1..=64))]
     queues: u8,

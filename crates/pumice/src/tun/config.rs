@@ -69,7 +69,8 @@ pub struct TunConfig {
     pub routes: Vec<IpNet>,
     /// The ports that accept flows.
     pub listeners: Vec<TunListener>,
-    /// The device's queues, from 1 to 64.
+    /// The device's queues, from 1 to 64. Four about double the throughput of several flows and
+    /// the cores used, so the command defaults to one. See `journal/tun-agent.md`.
     pub queue_count: u8,
     /// How long flows may continue after a request to stop.
     pub drain_timeout: Duration,
