@@ -97,7 +97,7 @@ impl Node {
                 worker.set_offload(xdp.create_offload());
             }
             let mut worker_loop =
-                WorkerLoop::new(worker, data_sockets, anycast_sockets.next(), &config);
+                WorkerLoop::new(worker, data_sockets, anycast_sockets.next(), config);
             worker_loop.flow_log = (config.flow_log.as_ref())
                 .map(|flow_log| FlowLogWriter::new(flow_log, &mut worker_loop.worker))
                 .transpose()
