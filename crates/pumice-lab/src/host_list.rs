@@ -36,6 +36,8 @@ pub struct Machine {
     pub roles: Vec<Role>,
     /// Whether it has no supervisor: the operator starts and kills its gateways.
     pub is_external: bool,
+    /// The `xdp.interfaces` of its gateway. An interface takes only one gateway's program.
+    pub xdp_interfaces: Vec<String>,
 }
 
 impl Machine {
@@ -47,6 +49,7 @@ impl Machine {
             core_count,
             roles: ALL_ROLES.into(),
             is_external: false,
+            xdp_interfaces: Vec::new(),
         }
     }
 
@@ -103,6 +106,8 @@ struct HostEntry {
     roles: Option<Vec<RoleName>>,
     #[serde(default)]
     external: bool,
+    #[serde(default)]
+    xdp_interfaces: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -146,6 +151,7 @@ impl HostList {
                 core_count: entry.cores.get(),
                 roles: roles.into_iter().collect(),
                 is_external: entry.external,
+                xdp_interfaces: entry.xdp_interfaces,
             };
             if machine.is_external && machine.has_endpoints() {
                 let cause = "an external host must have roles = [\"gateway\"]";

@@ -46,8 +46,13 @@ impl GatewaySlot {
     /// Writes the configuration of gateway `index`.
     pub fn new(context: &Context, index: u32) -> anyhow::Result<Self> {
         let directory = &context.run_directory;
-        let (config, config_path) =
-            write_gateway_config(&context.placement, index, &context.spec.key_file, directory)?;
+        let (config, config_path) = write_gateway_config(
+            &context.placement,
+            &context.spec.hosts,
+            index,
+            &context.spec.key_file,
+            directory,
+        )?;
         Ok(Self {
             target: Target::new(Role::Gateway, index),
             config,

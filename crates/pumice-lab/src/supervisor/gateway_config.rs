@@ -23,7 +23,7 @@ pub fn write_gateway_configs(
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     (placement.iter_gateways(machine_index))
-        .map(|index| Ok(write_gateway_config(&placement, index, &key_file, &directory)?.1))
+        .map(|index| Ok(write_gateway_config(&placement, hosts, index, &key_file, &directory)?.1))
         .collect()
 }
 
@@ -35,6 +35,7 @@ pub(super) fn get_admin_address(directory: &Path, index: u32) -> AdminAddress {
 /// Writes the configuration of gateway `index`: the defaults with the scenario's overrides.
 pub(super) fn write_gateway_config(
     placement: &Placement,
+    hosts: &HostList,
     index: u32,
     key_file: &Path,
     directory: &Path,
@@ -64,6 +65,8 @@ pub(super) fn write_gateway_config(
             .collect(),
         ..NodeConfig::default()
     };
+    let machine = &hosts.machines[placement.gateway_machines[&index]];
+    config.xdp.interfaces = machine.xdp_interfaces.clone();
     config.public.addresses = plan.iter_public_addresses().map(Into::into).collect();
     config.public.ports = cluster.public_ports.clone();
     config.cache.idle_timeout = cluster
