@@ -19,6 +19,9 @@ use pumice_xdp::{
 pub use self::next_hops::NextHopTable;
 pub use self::shared_table::SharedTable;
 
+/// The verifier's log has a line for each instruction, and the cause is at its end.
+const VERIFIER_LINE_COUNT: usize = 10;
+
 static OBJECT: &[u8] = aya::include_bytes_aligned!(env!("PUMICE_XDP_OBJECT"));
 
 /// What [`attach_program`] needs to know of the gateway.
@@ -118,7 +121,11 @@ fn attach_to_interfaces(object: &mut Ebpf, options: &XdpOptions<'_>) -> io::Resu
     };
     let program = object.program_mut(name).expect("pumice-xdp defines it");
     let program: &mut Xdp = program.try_into().map_err(io::Error::other)?;
-    program.load().map_err(io::Error::other)?;
+    program.load().map_err(|error| {
+        let message = error.to_string();
+        let lines: Vec<_> = message.lines().collect();
+        io::Error::other(lines[lines.len().saturating_sub(VERIFIER_LINE_COUNT)..].join("\n"))
+    })?;
     let mode = match options.is_generic {
         true => XdpMode::Skb,
         false => XdpMode::Driver,

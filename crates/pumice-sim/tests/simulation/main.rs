@@ -1,5 +1,6 @@
 //! Tests of whole clusters on the virtual clock.
 
+mod bundling;
 mod failure_cases;
 mod fixtures;
 mod harness;
