@@ -1,0 +1,268 @@
+//! Checks a record against the promises in docs/guarantees.md and the table "How connections end"
+//! in docs/endpoints.md.
+
+use std::collections::BTreeMap;
+
+use crate::record::{End, Flow, Millis, Outcome, Record, USER_TIMEOUT};
+use crate::script::{CLIENT, Ending};
+
+/// After an outage, the first packet to reach a gateway may be this late: agents resend each second.
+const RESEND_INTERVAL: Millis = 1000;
+/// The lease of 3 s, and 1 s for the capture to read a packet.
+const STRAY_SEGMENT_LIMIT: Millis = 4000;
+/// A longer write also waits for congestion control, so it does not measure recovery.
+const MAX_TIMED_LENGTH: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// P1: a flow whose proxies and backups survive is not reset.
+    Broken,
+    /// P1: such a flow finishes its script.
+    Stalled,
+    /// P1, P6: a program reads only its peer's bytes, in order.
+    WrongBytes,
+    /// A failure never looks like the end of the stream.
+    FalseEnd,
+    /// P2: one server connection, one public tuple and one backend address.
+    Rerouted,
+    /// P3: live flows have different public tuples.
+    SharedTuple,
+    /// P4: a short message arrives within the delay limit.
+    SlowRecovery,
+    /// P5, P6: a program that sends on a lost flow is reset, and nothing that it sends arrives.
+    MissingReset,
+    /// P6: no gateway sends segments to a vacated address after the lease.
+    DepartedAddress,
+    /// Processes exit only as documented.
+    ProcessExit,
+}
+
+#[derive(Debug, Default)]
+pub struct Verdict {
+    pub violations: Vec<(Rule, String)>,
+    /// How many cases of each kind the record holds.
+    pub counts: BTreeMap<&'static str, usize>,
+    /// The longest time that a short message took outside outages.
+    pub max_delay: Millis,
+}
+
+struct Checker<'a> {
+    record: &'a Record,
+    delay_limit: Millis,
+    verdict: Verdict,
+}
+
+/// `delay_limit` bounds the time that a short message may take outside outages.
+pub fn check_record(record: &Record, delay_limit: Millis) -> Verdict {
+    let mut checker = Checker {
+        record,
+        delay_limit,
+        verdict: Verdict::default(),
+    };
+    for (index, flow) in record.flows.iter().enumerate() {
+        for rule in checker.check_flow(flow) {
+            checker
+                .verdict
+                .violations
+                .push((rule, format!("flow {index}: {flow:?}")));
+        }
+    }
+    checker.check_tuples();
+    checker.check_processes();
+    checker.verdict
+}
+
+impl Checker<'_> {
+    fn count_case(&mut self, name: &'static str) {
+        *self.verdict.counts.entry(name).or_default() += 1;
+    }
+
+    fn check_flow(&mut self, flow: &Flow) -> Vec<Rule> {
+        let mut rules = Vec::new();
+        let has_outcome = |outcome| flow.ends.iter().any(|end| end.outcome == outcome);
+        if has_outcome(Outcome::WrongByte) {
+            rules.push(Rule::WrongBytes);
+        }
+        if has_outcome(Outcome::EarlyEnd) {
+            rules.push(Rule::FalseEnd);
+        }
+        match &flow.ends[..] {
+            [] => self.count_case("proxy down"),
+            [client] if client.received_length > 0 => rules.push(Rule::WrongBytes),
+            [client] if client.outcome == Outcome::Pending => rules.push(Rule::Stalled),
+            [_] => self.count_case("refused"),
+            [client, server] => self.check_established(flow, [client, server], &mut rules),
+            _ => rules.push(Rule::Rerouted),
+        }
+        if flow.translations.len() > 1 {
+            rules.push(Rule::Rerouted);
+        }
+        rules.dedup();
+        rules
+    }
+
+    fn check_established(&mut self, flow: &Flow, ends: [&End; 2], rules: &mut Vec<Rule>) {
+        self.count_case("established");
+        let proxies = ends.map(|end| &self.record.proxies[end.proxy_index]);
+        let key_loss_time = self
+            .record
+            .key_loss_time
+            .filter(|time| ends[CLIENT].open_time <= *time);
+        let abort_time = match flow.script.ending {
+            Ending::Abort { side } if ends[side].outcome == Outcome::Aborted => ends[side].end_time,
+            _ => None,
+        };
+        let fault_times = [
+            proxies[0].fault_time,
+            proxies[1].fault_time,
+            key_loss_time,
+            abort_time,
+        ];
+        let fault_time = fault_times.into_iter().flatten().min();
+        // A server that named the flow shows that its backup was sealed before then.
+        let key_loss_time = key_loss_time.filter(|time| ends[1].open_time < *time);
+        let exit_times = [proxies[0].exit_time, proxies[1].exit_time, key_loss_time];
+        let loss_time = exit_times.into_iter().flatten().min();
+        let evidence_times = [
+            proxies[0].evidence_time,
+            proxies[1].evidence_time,
+            key_loss_time,
+        ];
+        let evidence_time = evidence_times.into_iter().flatten().min();
+
+        for (side, [end, peer]) in [ends, [ends[1], ends[0]]].into_iter().enumerate() {
+            let is_excused =
+                fault_time.is_some_and(|time| time <= end.end_time.unwrap_or(Millis::MAX));
+            match end.outcome {
+                Outcome::Closed
+                    if peer.shutdown_time.is_none() || end.received_length != peer.sent_length =>
+                {
+                    rules.push(Rule::FalseEnd);
+                }
+                Outcome::Closed => self.count_case("ends closed"),
+                Outcome::Reset if is_excused => self.count_case("ends reset with cause"),
+                Outcome::Reset => rules.push(Rule::Broken),
+                Outcome::Pending if !is_excused => rules.push(Rule::Stalled),
+                Outcome::Pending if proxies[side].exit_time.is_some() => {
+                    rules.push(Rule::MissingReset);
+                }
+                Outcome::Pending if loss_time.is_some() => {
+                    self.count_case("readers of a lost flow")
+                }
+                Outcome::Pending => self.count_case("readers that missed an abort"),
+                _ => {}
+            }
+            for (index, &write_time) in &end.write_times {
+                let read_time = peer.read_times.get(index).copied();
+                if loss_time.is_some_and(|time| write_time > time) {
+                    self.count_case("writes on a lost flow");
+                    let timeout = write_time + USER_TIMEOUT;
+                    let due_time =
+                        evidence_time.map_or(timeout, |time| time.clamp(write_time, timeout));
+                    // Twice the limit: a reset may follow a search for a gateway and two queries.
+                    let is_in_time =
+                        |time| self.measure_delay(due_time, time) / 2 <= self.delay_limit;
+                    if read_time.is_some() || !end.end_time.is_some_and(is_in_time) {
+                        rules.push(Rule::MissingReset);
+                    }
+                } else if let Some(read_time) = read_time
+                    && flow.script.steps[*index].lengths[side] <= MAX_TIMED_LENGTH
+                    && fault_time.is_none_or(|time| read_time < time)
+                {
+                    self.count_case("timed messages");
+                    let delay = self.measure_delay(write_time, read_time);
+                    self.verdict.max_delay = self.verdict.max_delay.max(delay);
+                    if delay > self.delay_limit {
+                        rules.push(Rule::SlowRecovery);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The part of `start..end` that follows the last outage in it.
+    fn measure_delay(&self, start: Millis, end: Millis) -> Millis {
+        let outages = self
+            .record
+            .outages
+            .iter()
+            .filter(|outage| outage.start <= end);
+        let start_times = outages.map(|outage| outage.end + RESEND_INTERVAL);
+        end.saturating_sub(start_times.fold(start, Millis::max))
+    }
+
+    /// A flow is certainly live from the server's accept to the last write that its peer then read.
+    /// Processes that share an inner address arbitrate separately, which the promises exclude.
+    fn check_tuples(&mut self) {
+        let mut periods = Vec::new();
+        for (index, flow) in self.record.flows.iter().enumerate() {
+            let ([client, server], Some(translation)) = (&flow.ends[..], flow.translations.first())
+            else {
+                continue;
+            };
+            let write_times =
+                [[client, server], [server, client]]
+                    .into_iter()
+                    .flat_map(|[end, peer]| {
+                        peer.read_times
+                            .keys()
+                            .filter_map(|index| end.write_times.get(index))
+                    });
+            let last_time = *write_times.max().unwrap_or(&server.open_time);
+            let key = (translation.public_tuple, server.proxy_index);
+            periods.push((key, server.open_time, last_time, index));
+            self.count_case("public tuples seen");
+        }
+        periods.sort();
+        for (earlier, later) in periods.iter().zip(periods.iter().skip(1)) {
+            if earlier.0 == later.0 {
+                self.count_case("public tuples reused");
+                if later.1 < earlier.2 {
+                    self.verdict
+                        .violations
+                        .push((Rule::SharedTuple, format!("{earlier:?} and {later:?}")));
+                }
+            }
+        }
+    }
+
+    fn check_processes(&mut self) {
+        let record = self.record;
+        let violations = &mut self.verdict.violations;
+        violations.extend(
+            record
+                .process_errors
+                .iter()
+                .map(|error| (Rule::ProcessExit, error.clone())),
+        );
+        for proxy in &record.proxies {
+            let last_time = proxy
+                .vacated_address
+                .and_then(|address| record.last_segment_times.get(&address));
+            if let (Some(exit_time), Some(last_time)) = (proxy.exit_time, last_time)
+                && *last_time > exit_time + STRAY_SEGMENT_LIMIT
+            {
+                violations.push((
+                    Rule::DepartedAddress,
+                    format!("{}: segment at {last_time}", proxy.description),
+                ));
+            }
+        }
+        // The opener of an unnamed connection is unknown, so any proxy's fault excuses its reset.
+        let fault_times = record.proxies.iter().map(|proxy| proxy.fault_time);
+        let first_fault_time = fault_times.chain([record.key_loss_time]).flatten().min();
+        for end in &record.unnamed_ends {
+            let rule = match end.outcome {
+                Outcome::Reset
+                    if first_fault_time.is_some() && first_fault_time <= end.end_time =>
+                {
+                    continue;
+                }
+                Outcome::Reset => Rule::Broken,
+                Outcome::EarlyEnd => Rule::FalseEnd,
+                _ => Rule::WrongBytes,
+            };
+            violations.push((rule, format!("unnamed connection: {end:?}")));
+        }
+    }
+}

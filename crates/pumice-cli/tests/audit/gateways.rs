@@ -1,0 +1,197 @@
+//! The gateway processes and their faults.
+
+use std::fs;
+
+use pumice_io::Signal;
+use pumice_testbed::Process;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::endpoints::{OUTSIDE_SERVER, OUTSIDE_SERVER_UNDERLAY, SERVICE_ADDRESS};
+use crate::record::sleep_millis;
+use crate::run::Run;
+
+/// Gateway number `n` has the address 127.1.0.`n`.
+pub const GATEWAY_NETWORK: [u8; 2] = [127, 1];
+const GATEWAY_COUNT: usize = 3;
+/// Longer than the endpoints' `refresh_interval`, as docs/endpoints.md requires of a replacement.
+const OVERLAP_DURATION: u64 = 2500;
+
+pub struct Gateway {
+    pub number: u8,
+    process: Option<Process>,
+}
+
+pub struct Cluster {
+    pub gateways: Vec<Gateway>,
+    /// The keys of the configuration that the seed chose.
+    settings: String,
+    revoked_ids: Vec<u32>,
+    last_number: u8,
+}
+
+impl Cluster {
+    pub fn generate(random: &mut StdRng) -> Self {
+        let workers = random.random_range(1..=2);
+        let capacity = [4, 64, 100_000].choose(random).unwrap();
+        let idle_timeout = ["20ms", "2s", "5m"].choose(random).unwrap();
+        let prefix_length = random.random_range(31..=32);
+        let last_port = [1063, 1123, 65535].choose(random).unwrap();
+        let settings = format!(
+            "workers = {workers}\ndrain_timeout = '3s'\n\
+             cache = {{ capacity = {capacity}, idle_timeout = '{idle_timeout}' }}\n\
+             public = {{ addresses = ['203.0.113.0/{prefix_length}'], ports = '1024-{last_port}' }}\n"
+        );
+        Self {
+            gateways: Vec::new(),
+            settings,
+            revoked_ids: Vec::new(),
+            last_number: 0,
+        }
+    }
+
+    /// The TOML array of every gateway's address with `port`.
+    pub fn format_addresses(&self, port: u16) -> String {
+        let format_address = |gateway: &Gateway| format!("127.1.0.{}:{port}", gateway.number);
+        format!(
+            "{:?}",
+            Vec::from_iter(self.gateways.iter().map(format_address))
+        )
+    }
+
+    fn write_config(&self, run: &Run, number: u8) -> String {
+        let config = format!(
+            "listen = '127.1.0.{number}:7400'\npeers = {}\nrevoked_endpoints = {:?}\n{}\
+             services = [{{ name = 'web', address = '{SERVICE_ADDRESS}' }}]\n\
+             routes = [{{ prefix = '{}', via = '{OUTSIDE_SERVER_UNDERLAY}' }}]\n",
+            self.format_addresses(7401),
+            self.revoked_ids,
+            self.settings,
+            OUTSIDE_SERVER.ip(),
+        );
+        let file_name = format!("gateway-{number}.toml");
+        fs::write(run.directory.join(&file_name), config).unwrap();
+        file_name
+    }
+
+    /// Starts each gateway that is down.
+    fn start_gateways(&mut self, run: &Run) {
+        for index in 0..self.gateways.len() {
+            if self.gateways[index].process.is_none() {
+                let file_name = self.write_config(run, self.gateways[index].number);
+                let mut process = run.spawn_pumice(&format!("gateway --config {file_name}"));
+                process.wait_for_output("gateway state");
+                self.gateways[index].process = Some(process);
+            }
+        }
+    }
+
+    /// Starts `count` gateways at new addresses.
+    fn add_gateways(&mut self, run: &Run, count: usize) {
+        for _ in 0..count {
+            self.last_number += 1;
+            self.gateways.push(Gateway {
+                number: self.last_number,
+                process: None,
+            });
+        }
+        run.recorder
+            .log_fault(format!("add {count} gateways, up to {}", self.last_number));
+        self.start_gateways(run);
+    }
+
+    pub fn start(&mut self, run: &Run) {
+        run.recorder.log_fault(self.settings.replace('\n', "; "));
+        self.add_gateways(run, GATEWAY_COUNT);
+    }
+
+    fn signal_gateway(&mut self, run: &Run, index: usize, signal: Signal) {
+        let Gateway { number, process } = &mut self.gateways[index];
+        run.recorder
+            .log_fault(format!("{signal:?} to gateway {number}"));
+        if let Some(process) = process {
+            process.send_signal(signal);
+        }
+    }
+
+    pub fn kill_gateways(&mut self, run: &Run, indices: impl IntoIterator<Item = usize>) {
+        for index in indices {
+            let Gateway { number, process } = &mut self.gateways[index];
+            run.recorder.log_fault(format!("kill gateway {number}"));
+            run.kill_process(&format!("gateway {number}"), process.take().unwrap());
+        }
+    }
+
+    pub fn revoke_endpoint(&mut self, run: &Run, endpoint_id: u32) {
+        self.revoked_ids.push(endpoint_id);
+        for index in 0..self.gateways.len() {
+            self.write_config(run, self.gateways[index].number);
+            self.signal_gateway(run, index, Signal::HUP);
+        }
+    }
+}
+
+/// Injects one gateway fault and repairs it.
+pub fn inject_gateway_fault(run: &Run, random: &mut StdRng) {
+    let lock_cluster = || run.cluster.lock().unwrap();
+    let first_index = random.random_range(0..GATEWAY_COUNT);
+    let victim_count = random.random_range(1..GATEWAY_COUNT);
+    let victims = (0..victim_count).map(|offset| (first_index + offset) % GATEWAY_COUNT);
+    let pause_gateways = |indices: Vec<usize>, duration| {
+        for (signal, duration) in [(Signal::STOP, duration), (Signal::CONT, 0)] {
+            indices
+                .iter()
+                .for_each(|index| lock_cluster().signal_gateway(run, *index, signal));
+            sleep_millis(duration);
+        }
+    };
+    match random.random_range(0..10) {
+        0..3 => {
+            lock_cluster().kill_gateways(run, victims);
+            sleep_millis(random.random_range(0..2) * random.random_range(0..2500));
+        }
+        3..5 => pause_gateways(
+            victims.collect(),
+            *[100, 1500, 4000, 12_000].choose(random).unwrap(),
+        ),
+        5 => {
+            run.recorder
+                .log_fault(format!("drain the gateway at index {first_index}"));
+            let mut process = lock_cluster().gateways[first_index].process.take().unwrap();
+            process.send_signal(Signal::TERM);
+            run.expect_exit("a drained gateway", process, 0);
+        }
+        6 => run.recorder.run_outage(|| {
+            lock_cluster().kill_gateways(run, 0..GATEWAY_COUNT);
+            sleep_millis(random.random_range(0..3500));
+            lock_cluster().start_gateways(run);
+        }),
+        7 => run.recorder.run_outage(|| {
+            pause_gateways((0..GATEWAY_COUNT).collect(), random.random_range(100..5000));
+        }),
+        _ => {
+            let _guard = run.discovery_lock.write().unwrap();
+            lock_cluster().add_gateways(run, GATEWAY_COUNT);
+            sleep_millis(OVERLAP_DURATION);
+            let mut cluster = lock_cluster();
+            cluster.kill_gateways(run, 0..GATEWAY_COUNT);
+            cluster.gateways.drain(..GATEWAY_COUNT);
+        }
+    }
+    lock_cluster().start_gateways(run);
+}
+
+/// Restarts every gateway with another sealing key of the same id, so that no backup verifies.
+pub fn lose_sealing_key(run: &Run) {
+    let path = run.directory.join("keys.toml");
+    let mut keys: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    keys["sealing_keys"][0]["key"] = "5a".repeat(32).into();
+    run.recorder.run_outage(|| {
+        let mut cluster = run.cluster.lock().unwrap();
+        cluster.kill_gateways(run, 0..GATEWAY_COUNT);
+        run.recorder.lock_record().key_loss_time = Some(run.recorder.read_clock());
+        fs::write(path, keys.to_string()).unwrap();
+        cluster.start_gateways(run);
+    });
+}

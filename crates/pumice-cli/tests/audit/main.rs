@@ -1,0 +1,119 @@
+//! An independent check of the promises, from outside: ordinary TCP programs talk through the proxy
+//! pair and real gateways while processes and links fail, and a checker reads what they recorded.
+//! It shares no code with the lab, its checker or the wire formats.
+//!
+//! It needs root, `nft` and `tc`. `cargo test` runs the short form. The long form is
+//!
+//! ```sh
+//! PUMICE_AUDIT_SEEDS=0..40 cargo test --release -p pumice-cli --test audit -- --ignored --nocapture
+//! ```
+//!
+//! `PUMICE_AUDIT_PROGRAM` is the absolute path of another `pumice` binary to check.
+
+mod capture;
+mod checker;
+mod checker_tests;
+mod endpoints;
+mod gateways;
+mod network;
+mod programs;
+mod record;
+mod run;
+mod script;
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use rayon::prelude::*;
+
+use crate::checker::check_record;
+use crate::record::Millis;
+
+/// A run uses about a tenth of a core.
+const PARALLEL_RUN_COUNT: usize = 20;
+
+#[test]
+fn promises_hold_in_short_runs() {
+    // A busy machine may delay any message, so only the long form limits delays.
+    check_seeds(2..5, 10_000, Millis::MAX);
+}
+
+#[test]
+#[ignore = "takes minutes, and measures time"]
+fn promises_hold_in_long_runs() {
+    let text = std::env::var("PUMICE_AUDIT_SEEDS").unwrap_or("0..40".to_owned());
+    let bounds = text
+        .split_once("..")
+        .map(|(start, end)| (start.parse(), end.parse()));
+    let Some((Ok(start), Ok(end))) = bounds else {
+        panic!("PUMICE_AUDIT_SEEDS: expected START..END, found {text:?}");
+    };
+    check_seeds(start..end, 30_000, 2000);
+}
+
+fn check_seeds(seeds: Range<u64>, duration: Millis, delay_limit: Millis) {
+    if !pumice_testbed::check_requirements(&["nft", "tc"]) {
+        return;
+    }
+    pumice_io::raise_open_file_limit().unwrap();
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(PARALLEL_RUN_COUNT)
+        .build()
+        .unwrap();
+    let is_failing = |seed: &u64| !check_seed(*seed, duration, delay_limit);
+    let failed_seeds: Vec<_> = pool.install(|| seeds.par_bridge().filter(is_failing).collect());
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+}
+
+/// Prints the verdict, and keeps the record and the logs of a run that fails.
+fn check_seed(seed: u64, duration: Millis, delay_limit: Millis) -> bool {
+    let name = format!("audit-{}-{duration}-{seed}", std::process::id());
+    let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    let record = run::run_seed(seed, duration, &directory);
+    let verdict = check_record(&record, delay_limit);
+    let (max_delay, counts) = (verdict.max_delay, &verdict.counts);
+    let scheduling_delay = record.max_scheduling_delay;
+    println!("seed {seed}: max delay {max_delay} ms (scheduler {scheduling_delay} ms), {counts:?}");
+    // A run without finished flows or captured segments would pass without checking anything.
+    let is_valid = ["ends closed", "public tuples seen"]
+        .iter()
+        .all(|name| counts.contains_key(name));
+    if is_valid && verdict.violations.is_empty() {
+        fs::remove_dir_all(directory).unwrap();
+        return true;
+    }
+    let violations = verdict
+        .violations
+        .iter()
+        .map(|(rule, text)| format!("{rule:?} {text}\n"));
+    let faults = record
+        .faults
+        .iter()
+        .map(|(time, fault)| format!("{time} {fault}\n"));
+    let proxies = record
+        .proxies
+        .iter()
+        .enumerate()
+        .map(|(index, proxy)| format!("{index} {proxy:?}\n"));
+    fs::write(
+        directory.join("violations.txt"),
+        String::from_iter(violations),
+    )
+    .unwrap();
+    fs::write(
+        directory.join("faults.txt"),
+        String::from_iter(faults.chain(proxies)),
+    )
+    .unwrap();
+    fs::write(directory.join("record.txt"), format!("{record:#?}")).unwrap();
+    let mut rules = Vec::from_iter(verdict.violations.iter().map(|(rule, _)| rule));
+    let violation_count = rules.len();
+    rules.sort();
+    rules.dedup();
+    println!(
+        "seed {seed} FAILED: {violation_count} violations {rules:?} in {}",
+        directory.display()
+    );
+    false
+}

@@ -1,0 +1,137 @@
+//! Everything that a run observes. The checker reads nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddrV4;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
+
+use crate::script::Script;
+
+/// Milliseconds since the load started.
+pub type Millis = u64;
+
+/// The `user_timeout` of every proxy.
+pub const USER_TIMEOUT: Millis = 45_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Outcome {
+    /// The program was still waiting when the run ended.
+    #[default]
+    Pending,
+    /// It ran its whole script and read the end of the stream.
+    Closed,
+    /// It reset the connection, as its script says.
+    Aborted,
+    /// A socket call failed.
+    Reset,
+    /// It read the end of the stream where its script expects bytes or a reset.
+    EarlyEnd,
+    /// It read a byte other than the one that its peer writes at that offset.
+    WrongByte,
+}
+
+/// One program's view of one connection.
+#[derive(Clone, Debug, Default)]
+pub struct End {
+    /// An index into [`Record::proxies`].
+    pub proxy_index: usize,
+    pub open_time: Millis,
+    pub sent_length: usize,
+    pub received_length: usize,
+    /// When this end began its first write of each step, if it writes in that step.
+    pub write_times: BTreeMap<usize, Millis>,
+    /// When this end had read all of each step, if it reads in that step.
+    pub read_times: BTreeMap<usize, Millis>,
+    pub shutdown_time: Option<Millis>,
+    pub outcome: Outcome,
+    pub end_time: Option<Millis>,
+}
+
+/// A client's segment on its way from a gateway to the acceptor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Translation {
+    pub public_tuple: [SocketAddrV4; 2],
+    pub underlay_destination: SocketAddrV4,
+}
+
+#[derive(Clone, Debug)]
+pub struct Flow {
+    pub script: Script,
+    /// The client, and then each server connection that named this flow.
+    pub ends: Vec<End>,
+    pub translations: BTreeSet<Translation>,
+}
+
+/// One process of `pumice connect` or `pumice serve`.
+#[derive(Clone, Debug, Default)]
+pub struct Proxy {
+    pub description: String,
+    pub endpoint_id: u32,
+    /// From this time on, its flows may break.
+    pub fault_time: Option<Millis>,
+    pub exit_time: Option<Millis>,
+    /// From this time on, the cluster has evidence that its flows are lost. It is `None` once the
+    /// identity has no process: a gateway that starts later knows nothing of it.
+    pub evidence_time: Option<Millis>,
+    /// Its UDP address, if no process took that after it.
+    pub vacated_address: Option<SocketAddrV4>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub flows: Vec<Flow>,
+    pub proxies: Vec<Proxy>,
+    /// Server connections that ended before they named a flow.
+    pub unnamed_ends: Vec<End>,
+    pub faults: Vec<(Millis, String)>,
+    /// Periods in which a packet may not reach any working gateway or its peer.
+    pub outages: Vec<Range<Millis>>,
+    /// When every gateway was killed, to be restarted with another sealing key.
+    pub key_loss_time: Option<Millis>,
+    /// When a gateway last sent a segment to each address.
+    pub last_segment_times: BTreeMap<SocketAddrV4, Millis>,
+    /// Processes that exited unasked, did not exit, or had an undocumented exit status.
+    pub process_errors: Vec<String>,
+    /// The last time at which any program read a byte or ended.
+    pub progress_time: Millis,
+    /// The most that one of the run's own threads overslept. It excuses no violation, but tells a
+    /// starved machine from a slow recovery.
+    pub max_scheduling_delay: Millis,
+}
+
+/// The record and its clock, shared by all threads of a run.
+pub struct Recorder {
+    /// Set when every process is ready. The clock reads 0 until then.
+    pub start: OnceLock<Instant>,
+    pub record: Mutex<Record>,
+}
+
+impl Recorder {
+    pub fn lock_record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().unwrap()
+    }
+
+    pub fn read_clock(&self) -> Millis {
+        (self.start.get()).map_or(0, |start| start.elapsed().as_millis() as Millis)
+    }
+
+    pub fn log_fault(&self, description: String) {
+        self.lock_record()
+            .faults
+            .push((self.read_clock(), description));
+    }
+
+    /// Records the duration of `action` as an outage.
+    pub fn run_outage(&self, action: impl FnOnce()) {
+        let start_time = self.read_clock();
+        action();
+        self.lock_record()
+            .outages
+            .push(start_time..self.read_clock());
+    }
+}
+
+pub fn sleep_millis(duration: Millis) {
+    std::thread::sleep(Duration::from_millis(duration));
+}

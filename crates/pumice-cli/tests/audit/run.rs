@@ -1,0 +1,267 @@
+//! One seeded run, in its own network namespace.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
+use std::thread;
+use std::time::Instant;
+
+use pumice_testbed::{Namespace, Process};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::capture::capture_segments;
+use crate::endpoints::{Endpoint, SLOT_COUNT, inject_endpoint_fault};
+use crate::gateways::{Cluster, inject_gateway_fault, lose_sealing_key};
+use crate::network::{inject_network_fault, prepare_network};
+use crate::programs::run_client;
+use crate::record::{End, Flow, Millis, Outcome, Record, Recorder, USER_TIMEOUT, sleep_millis};
+use crate::script::{OPENER_COUNT, Script};
+
+const FLOWS_PER_SECOND: u64 = 30;
+/// After the last fault and the last step, a run ends when no program has progressed for this long.
+const QUIET_PERIOD: Millis = 15_000;
+
+pub struct Run {
+    pub recorder: Arc<Recorder>,
+    pub namespace: Namespace,
+    /// Configurations, logs and the record.
+    pub directory: PathBuf,
+    pub runtime: tokio::runtime::Handle,
+    pub cluster: Mutex<Cluster>,
+    /// The proxy index and the listener of each opener slot.
+    pub openers: Mutex<[(usize, SocketAddr); OPENER_COUNT]>,
+    /// Written while all gateway addresses change, and read by faults that could hide that from an
+    /// endpoint: the promises assume that each endpoint can learn of a running gateway.
+    pub discovery_lock: RwLock<()>,
+    /// The first gateway fault after this time replaces the sealing key.
+    key_loss_time: Option<Millis>,
+}
+
+impl Run {
+    pub fn spawn_pumice(&self, arguments: &str) -> Process {
+        let program = std::env::var_os("PUMICE_AUDIT_PROGRAM");
+        let mut command = Command::new(program.unwrap_or(env!("CARGO_BIN_EXE_pumice").into()));
+        Process::spawn(
+            command
+                .args(arguments.split_whitespace())
+                .current_dir(&self.directory),
+        )
+    }
+
+    /// Kills `process`, which must be running.
+    pub fn kill_process(&self, name: &str, mut process: Process) {
+        if !process.is_running() {
+            let error = format!("{name} exited unasked: {}", process.wait_for_exit());
+            self.recorder.lock_record().process_errors.push(error);
+        }
+        process.kill();
+        self.save_output(name, &process);
+    }
+
+    pub fn expect_exit(&self, name: &str, mut process: Process, expected_code: i32) {
+        let status = process.wait_for_exit();
+        if status.code() != Some(expected_code) {
+            let error = format!("{name}: {status}, expected {expected_code}");
+            self.recorder.lock_record().process_errors.push(error);
+        }
+        self.save_output(name, &process);
+    }
+
+    fn save_output(&self, name: &str, process: &Process) {
+        let path = self.directory.join("processes.log");
+        let mut file = File::options()
+            .create(true)
+            .append(true)
+            .open(path)
+            .unwrap();
+        let section = format!("=== {name}\n{}", process.read_output());
+        file.write_all(section.as_bytes()).unwrap();
+    }
+
+    fn open_flows(&self, open_times: Vec<(Millis, usize)>) {
+        for (flow_index, (time, slot)) in open_times.into_iter().enumerate() {
+            sleep_millis(time.saturating_sub(self.recorder.read_clock()));
+            let (proxy_index, address) = self.openers.lock().unwrap()[slot];
+            let client = run_client(
+                self.recorder.clone(),
+                flow_index as u32,
+                proxy_index,
+                address,
+            );
+            self.runtime.spawn(client);
+        }
+    }
+
+    fn measure_scheduling_delay(&self, is_finished: &AtomicBool) {
+        const INTERVAL: Millis = 50;
+        while !is_finished.load(Ordering::Relaxed) {
+            let deadline = self.recorder.read_clock() + INTERVAL;
+            sleep_millis(INTERVAL);
+            let max_delay = &mut self.recorder.lock_record().max_scheduling_delay;
+            *max_delay = (self.recorder.read_clock().saturating_sub(deadline)).max(*max_delay);
+        }
+    }
+
+    fn wait_until_quiet(&self) {
+        let heal_time = self.recorder.read_clock();
+        loop {
+            sleep_millis(100);
+            let record = self.recorder.lock_record();
+            let now = self.recorder.read_clock();
+            let is_pending = |end: &End| end.outcome == Outcome::Pending;
+            let is_awaiting_timeout = |end: &End, peer: &End| {
+                let exit_time = record.proxies[peer.proxy_index].exit_time;
+                let mut write_times = end.write_times.values();
+                is_pending(end)
+                    && exit_time.is_some_and(|exit_time| write_times.any(|time| *time > exit_time))
+            };
+            let needs_timeout = record.flows.iter().any(|flow| match &flow.ends[..] {
+                [client, server] => {
+                    is_awaiting_timeout(client, server) || is_awaiting_timeout(server, client)
+                }
+                [client] => is_pending(client),
+                _ => false,
+            });
+            let quiet_period = QUIET_PERIOD + if needs_timeout { USER_TIMEOUT } else { 0 };
+            if !record
+                .flows
+                .iter()
+                .flat_map(|flow| &flow.ends)
+                .any(is_pending)
+                || now > record.progress_time.max(heal_time) + quiet_period
+            {
+                return;
+            }
+        }
+    }
+}
+
+type Injector = fn(&Run, &mut StdRng, &Mutex<Vec<Endpoint>>);
+
+/// Sets the flag on drop, so that a panic also ends the run's threads.
+struct FinishGuard<'a>(&'a AtomicBool);
+
+impl Drop for FinishGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Runs load and faults for `duration`. The seed fixes the settings, the scripts and the order of
+/// each kind of fault, but not the timing of the processes.
+pub fn run_seed(seed: u64, duration: Millis, directory: &Path) -> Record {
+    let mut random = StdRng::seed_from_u64(seed);
+    let flow_count = duration * FLOWS_PER_SECOND / 1000;
+    let mut scripts =
+        Vec::from_iter((0..flow_count).map(|_| Script::generate(&mut random, duration)));
+    scripts.sort_by_key(|script| script.steps[0].start_time);
+    let open_times = scripts
+        .iter()
+        .map(|script| (script.steps[0].start_time, script.opener_slot));
+    let open_times = open_times.collect();
+    let create_flow = |script| Flow {
+        script,
+        ends: Vec::new(),
+        translations: [].into(),
+    };
+    let record = Record {
+        flows: scripts.into_iter().map(create_flow).collect(),
+        ..Record::default()
+    };
+
+    let namespace = Namespace::create("audit");
+    prepare_network(&namespace);
+    let _namespace_guard = namespace.enter();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+    fs::create_dir_all(directory).unwrap();
+    let run = &Run {
+        recorder: Arc::new(Recorder {
+            start: OnceLock::new(),
+            record: record.into(),
+        }),
+        namespace,
+        directory: directory.to_owned(),
+        runtime: runtime.handle().clone(),
+        cluster: Cluster::generate(&mut random).into(),
+        openers: [(0, (Ipv4Addr::LOCALHOST, 0).into()); OPENER_COUNT].into(),
+        discovery_lock: RwLock::default(),
+        key_loss_time: (seed % 5 == 4).then_some(duration / 3),
+    };
+    run.spawn_pumice("init .").wait_for_success();
+    run.cluster.lock().unwrap().start(run);
+    let endpoints = (0..SLOT_COUNT)
+        .rev()
+        .map(|slot| Endpoint::start_first(run, slot));
+    let endpoints = &Mutex::new(Vec::from_iter(endpoints));
+
+    run.recorder.start.set(Instant::now()).unwrap();
+    let is_finished = &AtomicBool::new(false);
+    let (stopped_sender, stopped_receiver) = std::sync::mpsc::channel::<()>();
+    thread::scope(|scope| {
+        let _finish_guard = FinishGuard(is_finished);
+        let mut spawn_injector = |max_gap, inject: Injector| {
+            let (mut random, stopped_sender) =
+                (StdRng::from_rng(&mut random), stopped_sender.clone());
+            scope.spawn(move || {
+                loop {
+                    sleep_millis(random.random_range(300..max_gap));
+                    if run.recorder.read_clock() > duration {
+                        break;
+                    }
+                    inject(run, &mut random, endpoints);
+                }
+                drop(stopped_sender);
+                // A process dies with the thread that started it.
+                while !is_finished.load(Ordering::Relaxed) {
+                    sleep_millis(20);
+                }
+            });
+        };
+        // Every run has gateway faults. The low bits of the seed add the other kinds.
+        spawn_injector(2000, |run, random, _| {
+            let is_key_lost = run.recorder.lock_record().key_loss_time.is_some();
+            if run
+                .key_loss_time
+                .is_some_and(|time| time < run.recorder.read_clock())
+                && !is_key_lost
+            {
+                return lose_sealing_key(run);
+            }
+            inject_gateway_fault(run, random);
+        });
+        if seed & 1 != 0 {
+            spawn_injector(3000, |run, random, _| inject_network_fault(run, random));
+        }
+        if seed & 2 != 0 {
+            spawn_injector(3000, |run, random, endpoints| {
+                inject_endpoint_fault(run, random, &mut endpoints.lock().unwrap());
+            });
+        }
+        drop(stopped_sender);
+        scope.spawn(|| capture_segments(&run.recorder, is_finished));
+        scope.spawn(|| run.measure_scheduling_delay(is_finished));
+        run.open_flows(open_times);
+        stopped_receiver.recv().unwrap_err();
+        run.wait_until_quiet();
+        let record = run.recorder.lock_record().clone();
+        endpoints
+            .lock()
+            .unwrap()
+            .drain(..)
+            .for_each(|endpoint| endpoint.kill(run));
+        let mut cluster = run.cluster.lock().unwrap();
+        let indices = 0..cluster.gateways.len();
+        cluster.kill_gateways(run, indices);
+        let process_errors = run.recorder.lock_record().process_errors.clone();
+        Record {
+            process_errors,
+            ..record
+        }
+    })
+}
