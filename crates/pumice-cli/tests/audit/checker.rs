@@ -123,12 +123,6 @@ impl Checker<'_> {
         let key_loss_time = key_loss_time.filter(|time| ends[1].open_time < *time);
         let exit_times = [proxies[0].exit_time, proxies[1].exit_time, key_loss_time];
         let loss_time = exit_times.into_iter().flatten().min();
-        let evidence_times = [
-            proxies[0].evidence_time,
-            proxies[1].evidence_time,
-            key_loss_time,
-        ];
-        let evidence_time = evidence_times.into_iter().flatten().min();
 
         for (side, [end, peer]) in [ends, [ends[1], ends[0]]].into_iter().enumerate() {
             let is_excused =
@@ -156,12 +150,7 @@ impl Checker<'_> {
                 let read_time = peer.read_times.get(index).copied();
                 if loss_time.is_some_and(|time| write_time > time) {
                     self.count_case("writes on a lost flow");
-                    let timeout = write_time + USER_TIMEOUT;
-                    let due_time =
-                        evidence_time.map_or(timeout, |time| time.clamp(write_time, timeout));
-                    // Twice the limit: a reset may follow a search for a gateway and two queries.
-                    let is_in_time =
-                        |time| self.measure_delay(due_time, time) / 2 <= self.delay_limit;
+                    let is_in_time = |time| self.is_reset_in_time(peer, write_time, time);
                     if read_time.is_some() || !end.end_time.is_some_and(is_in_time) {
                         rules.push(Rule::MissingReset);
                     }
@@ -178,6 +167,21 @@ impl Checker<'_> {
                 }
             }
         }
+    }
+
+    /// Only a running process of the peer's identity, or its revocation, shows that a flow is lost.
+    /// Without either, the reset comes at `user_timeout`.
+    fn is_reset_in_time(&self, peer: &End, write_time: Millis, reset_time: Millis) -> bool {
+        let identity = self.record.proxies[peer.proxy_index].identity;
+        let ended_lives = self.record.proxies.iter().filter(|proxy| {
+            proxy.identity == identity && proxy.fault_time.is_some_and(|time| time <= reset_time)
+        });
+        let evidence_times = ended_lives.map(|proxy| proxy.evidence_time.unwrap_or(Millis::MAX));
+        let due_time = evidence_times
+            .fold(write_time, Millis::max)
+            .min(write_time + USER_TIMEOUT);
+        // Twice the limit: a reset may follow a search for a gateway and two queries.
+        self.measure_delay(due_time, reset_time) / 2 <= self.delay_limit
     }
 
     /// The part of `start..end` that follows the last outage in it.

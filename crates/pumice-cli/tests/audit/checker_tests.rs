@@ -152,4 +152,11 @@ fn checker_rejects_late_answers() {
         let end = &mut record.flows[0].ends[SERVER];
         (end.outcome, end.end_time) = (Outcome::Pending, None);
     });
+    for (evidence_time, reset_time) in [(Some(50), 5000), (None, 50_000)] {
+        assert_rules(&[Rule::MissingReset], |record| {
+            kill_backend(record);
+            record.proxies[1].evidence_time = evidence_time;
+            record.flows[0].ends[CLIENT].end_time = Some(reset_time);
+        });
+    }
 }

@@ -50,7 +50,7 @@ impl Endpoint {
             let proxies = &mut run.recorder.lock_record().proxies;
             proxies.push(Proxy {
                 description,
-                endpoint_id,
+                identity: (slot, endpoint_id),
                 ..Proxy::default()
             });
             proxies.len() - 1
@@ -168,16 +168,9 @@ pub fn inject_endpoint_fault(run: &Run, random: &mut StdRng, endpoints: &mut Vec
         sleep_millis(random.random_range(0..2) * random.random_range(0..4500));
         start_successor()
     }));
-    let proxies = &mut run.recorder.lock_record().proxies;
-    let proxy = &mut proxies[proxy_index];
+    let proxy = &mut run.recorder.lock_record().proxies[proxy_index];
     proxy.fault_time = Some(fault_time);
     proxy.exit_time = Some(exit_time);
-    proxy.evidence_time = Some(run.recorder.read_clock());
+    proxy.evidence_time = (fault != "replace").then(|| run.recorder.read_clock());
     proxy.vacated_address = is_moved.then(|| get_underlay_address(slot as u8, move_count));
-    if fault == "replace" {
-        let lives = proxies
-            .iter_mut()
-            .filter(|proxy| proxy.endpoint_id == endpoint_id);
-        lives.for_each(|proxy| proxy.evidence_time = None);
-    }
 }

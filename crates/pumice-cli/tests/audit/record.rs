@@ -67,12 +67,13 @@ pub struct Flow {
 #[derive(Clone, Debug, Default)]
 pub struct Proxy {
     pub description: String,
-    pub endpoint_id: u32,
+    /// The slot and the identifier, which all lives of one endpoint share.
+    pub identity: (usize, u32),
     /// From this time on, its flows may break.
     pub fault_time: Option<Millis>,
     pub exit_time: Option<Millis>,
-    /// From this time on, the cluster has evidence that its flows are lost. It is `None` once the
-    /// identity has no process: a gateway that starts later knows nothing of it.
+    /// From this time on, the cluster has evidence that its flows are lost. It is `None` if another
+    /// identity took its place: a gateway that starts later knows nothing of that.
     pub evidence_time: Option<Millis>,
     /// Its UDP address, if no process took that after it.
     pub vacated_address: Option<SocketAddrV4>,

@@ -1,0 +1,99 @@
+# The independent check
+
+The lab and the simulator share one checker and one workload, so a wrong assumption there hides from both. This check was written from the promises
+and the user docs, without reading that checker or workload first. It is `crates/pumice-cli/tests/audit`, and uses only the documented commands, the
+namespace and process helpers of `pumice-testbed`, and the signal names of `pumice-io`. [Guarantees](../docs/guarantees.md#the-independent-check) has the command.
+
+## What is promised, and how it is checked
+
+| promise | rule | evidence |
+|---|---|---|
+| P1: no gateway fault breaks an established flow, idle or not, whichever end sends first | `Broken`, `Stalled` | both programs' outcomes; only an earlier fault of one of the flow's own proxies, a scripted abort or the loss of the key excuses a reset |
+| P1, P6: bytes in order, none lost, duplicated or another flow's | `WrongBytes` | every byte is a function of the flow, the side and the offset |
+| a half-close delivers every byte; a failure is never the end of the stream | `FalseEnd` | the peer called `shutdown`, and the lengths are equal |
+| P2: the same backend and public tuple | `Rerouted` | one accept for each flow; a raw socket reads the tuple and the destination of gateways' segments, whose payload names the flow |
+| P3: unique public tuples | `SharedTuple` | the captured tuples, and the periods in which flows were provably live |
+| P4: 2 s | `SlowRecovery` | the time of each message of up to 1,000 bytes, from the write or from 1 s after the last outage |
+| P5: a lost flow is reset; a killed proxy resets its program | `MissingReset` | a write on a lost flow never arrives, and is reset within 4 s of the evidence, or of `user_timeout` if there is none |
+| P6: no segments to a departed address | `DepartedAddress` | the capture, from 4 s after a move |
+| a drain exits with 0; a fenced or revoked proxy with 1; nothing else exits | `ProcessExit` | exit statuses |
+
+A long run is 900 flows in 30 s: inbound, internal and outbound; short, conversational, idle through the faults, bulk with a late reader; half-closed or aborted by either
+side. Three threads inject faults at the same time:
+
+- **Gateways:** killed, paused for up to 12 s, drained, all killed, all paused, all replaced at new addresses, and in every fifth seed all restarted with another sealing key.
+- **Proxies:** paused, killed and restarted, drained, moved, replaced by another identity at the same address, duplicated, revoked.
+- **Links:** up to 25% loss, duplication or reordering, and one-way partitions of a gateway, an endpoint or a pair. The kernel had no `netem`, so `nft` drops and duplicates, and a slow `htb` class reorders.
+
+The seed also picks a cache of 4, 64 or 100,000 entries, an idle timeout from 20 ms, and a pool from 40 ports.
+
+**Not checked:** storms (P4 only at 30 new flows a second), ECMP, XDP, the TUN agent, IPv6, hours of real silence, the "at once" of P6 (only the lease), that the bytes before
+an abort arrive, and the tuples of the 1% of flows whose segments the capture misses.
+
+## The checker can fail
+
+`checker_tests.rs` breaks each rule in a correct record. Six faults were also planted in a scratch build of the product, one seed each:
+
+| planted fault | violations |
+|---|---|
+| the acceptor does not arbitrate tuples | 209 `SharedTuple` |
+| endpoints ignore `Query` | 311 `Stalled` and `SlowRecovery` |
+| endpoints ignore `Reset` | 210 `MissingReset` |
+| `Unreachable` resets the flow | 33 `Broken` and `Stalled` |
+| the proxy closes a failed connection without a reset | 90 `FalseEnd` |
+| the proxy flips a bit in some reads | 6 `WrongBytes` and `Broken` |
+
+## All runs
+
+| runs | result | cause |
+|---|---|---|
+| 12 | 2 failed: a paused proxy died of SIGHUP | It happened as the shell that had started the check in the background exited, and never again under `setsid`. |
+| 59, pinned to four cores at a load average near 90 | 55 failed: delays up to 14 s | Real-time processes held those cores, and the check's own 2.5 s sleep took 11 s. The limits stayed. Each run now prints its scheduling delay, which excuses nothing. Even so, no flow broke and no byte was wrong. |
+| | 1 `Rerouted` | The capture took a `Relay` between gateways for a delivery. It now reads only what goes to endpoints. |
+| 57 | 6 failed: `MissingReset`, all after another identity took an address | The rule was wrong, see below. The longest delay was 1,763 ms. |
+RESULT_ROW
+
+**The corrected rule.** That one identity has displaced another is known only to the gateways that saw both. After they restart, the old identifier is
+unknown, which by design resets nothing, so its peers wait for `user_timeout`. The check had demanded 4 s. It now waits out `user_timeout` (45 s here) for such an identity, and demands the reset then.
+
+## Where the docs promised too much
+
+All four are corrected in the docs. None needed a change of the product.
+
+- **"A program resets its connection: the other sees a reset."** The RST is sent once. If a dying gateway or a link loses it, a peer that only reads waits for the keepalive, 2 h by
+  default. TCP does the same. The runs count these as "readers that missed an abort".
+- **"A proxy is killed: a reset after `user_timeout`."** Only for a program that sends.
+- **P1's assumptions** did not say that an endpoint must be able to learn of a running gateway.
+- **P4** did not name the cases that the simulator exempts.
+
+## Review of changed fault tests
+
+### The outbound test in `bugs/outside-endpoint-loses-the-cluster.md`
+
+**The change is justified, but the replacement alone was weaker than the promise.** The first test changed every address within 100 ms, without DNS, and let the idle outside end send first.
+No sender can reach addresses that it cannot know, so that test was wrong, once the assumption is stated; it now is. But the replacement dropped the case that
+P1 does cover: all addresses change *with* the documented overlap, and the idle outside server sends first. That is what `refresh_interval` is for. The independent check
+does this (2.5 s of overlap, a 1 s interval), so the two together are strict enough.
+
+**Probing an unlisted sender** (read, not tested):
+
+- As first committed (`c9b0af6`) it was unsafe. Anyone could forge a `Syn` to an outside server, choose its session id, and so be a "sender that knows a session". `8139f50` closed that:
+  a half-open flow no longer counts.
+- An off-path sender now needs a live session id, or a blind guess of a 32-bit acknowledgment on its own forged flow while every listed gateway is suspected, or a guess of a token (about 1 in 2^42).
+  **That is safe within the stated trust model**, at the strength of TCP's own handshake.
+- The entry's "only to an endpoint that no real gateway answers" holds only for the start. A token is the time XOR one secret, and a `List` with a valid token counts from any source. So one probe reveals
+  the secret, and its receiver can replace the list until the process restarts, also after the real gateways are back. For an outside server, one inside client could so capture the other clients' flows.
+  The docs now say this. Tokens keyed by address and period would stop a past observer, but not a sender that has listed itself. That needs signed lists, which are not built.
+
+### Other changes
+
+| change | verdict |
+|---|---|
+| `b47c6c6`: the sweep's pace, 5,000 to 3,000 flows a second for each core, while `storm` failed | Accepted with a reservation. The scenario does not fix the pace, every flow is still checked, and the storm and its limits are unchanged. But the sweep's recoveries get easier, and the commit message omits it. No run shows that 5,000 passes on an idle machine; one should. |
+| the lab's endpoints write their records and then send themselves SIGKILL | Accepted. I/O stops first and no goodbye is sent, so the network sees a crash, and the evidence is more complete. Death always falls between two turns of the event loop; the independent check kills proxies from outside. |
+| `d9252cf`: no wait at a gateway that failed during the recovery, or for an acknowledged FIN | Accepted: P4 counts from a *survivor*. |
+| `b15f165`, `31402c6`, `42c344b`: P6 is timed from the successor's registration; two delays are allowed | Accepted: the lease still bounds every case. |
+| `31402c6`: the healed phase gets 12 leases instead of 5 s | Accepted: it is no promise's bound, and the same commit makes the faults harder. |
+| `62d3624`, `3ad86a5`: no short P5 deadline after a drop, or for a server that may have moved | Accepted: they remove only the short deadline. |
+| `b15f165`, `201a0e3`, `67f320c`: lost probes, table overflows, repeated router outages and late duplicates from a dead gateway count as drops | **Looser than the lab's P4 rule**, which exempts only a flow whose own packet was dropped or whose holder was unreachable. The last three exempt *every* flow at that instant. Lost probes, shrunken tables and router outages are injected losses, which is fair. A late duplicate that delays a failover is a weakness of the agent, exempted and not fixed. The docs now name it. P1 to P3 are unaffected. |
+| `4d66169`: a longer drain in the readiness test; `e2899fa`, `9b254af`: flood and relay tests | As strict or stricter. |
