@@ -41,9 +41,11 @@ pub fn capture_segments(recorder: &Recorder, is_finished: &AtomicBool) {
                 continue;
             }
             let mut record = recorder.lock_record();
-            record
-                .last_segment_times
-                .insert(underlay_destination, recorder.read_clock());
+            if !record.is_network_delaying {
+                record
+                    .last_segment_times
+                    .insert(underlay_destination, recorder.read_clock());
+            }
             let total_length = usize::from(u16::from_be_bytes([packet[2], packet[3]]));
             let header_length = IP_HEADER_LENGTH + usize::from(packet[32] >> 4) * 4;
             let payload = packet.get(header_length..total_length.min(packet.len()));

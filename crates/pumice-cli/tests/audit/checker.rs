@@ -150,7 +150,7 @@ impl Checker<'_> {
                 let read_time = peer.read_times.get(index).copied();
                 if loss_time.is_some_and(|time| write_time > time) {
                     self.count_case("writes on a lost flow");
-                    let is_in_time = |time| self.is_reset_in_time(peer, write_time, time);
+                    let is_in_time = |time| self.is_reset_in_time(ends, write_time, time);
                     if read_time.is_some() || !end.end_time.is_some_and(is_in_time) {
                         rules.push(Rule::MissingReset);
                     }
@@ -170,11 +170,12 @@ impl Checker<'_> {
     }
 
     /// Only a running process of the peer's identity, or its revocation, shows that a flow is lost.
-    /// Without either, the reset comes at `user_timeout`.
-    fn is_reset_in_time(&self, peer: &End, write_time: Millis, reset_time: Millis) -> bool {
-        let identity = self.record.proxies[peer.proxy_index].identity;
+    /// Without either, the reset comes at `user_timeout`. A fenced sender is reset when it exits.
+    fn is_reset_in_time(&self, ends: [&End; 2], write_time: Millis, reset_time: Millis) -> bool {
+        let identities = ends.map(|end| self.record.proxies[end.proxy_index].identity);
         let ended_lives = self.record.proxies.iter().filter(|proxy| {
-            proxy.identity == identity && proxy.fault_time.is_some_and(|time| time <= reset_time)
+            identities.contains(&proxy.identity)
+                && proxy.fault_time.is_some_and(|time| time <= reset_time)
         });
         let evidence_times = ended_lives.map(|proxy| proxy.evidence_time.unwrap_or(Millis::MAX));
         let due_time = evidence_times

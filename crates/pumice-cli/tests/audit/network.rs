@@ -9,6 +9,8 @@ use crate::endpoints::SLOT_COUNT;
 use crate::record::sleep_millis;
 use crate::run::Run;
 
+const ADD_SLOW_CLASS: &str = "tc class add dev lo parent 1: classid 1:2 htb rate 400kbit burst 100";
+
 /// Adds the chains that faults fill, and the slow class 1:2, whose queue later datagrams pass.
 pub fn prepare_network(namespace: &Namespace) {
     for command_line in [
@@ -18,7 +20,7 @@ pub fn prepare_network(namespace: &Namespace) {
         "nft add chain ip faults output { type filter hook output priority 0 ; }",
         "ip link set lo txqueuelen 200",
         "tc qdisc add dev lo root handle 1: htb direct_qlen 100000",
-        "tc class add dev lo parent 1: classid 1:2 htb rate 400kbit burst 100",
+        ADD_SLOW_CLASS,
     ] {
         namespace.run(command_line);
     }
@@ -62,10 +64,17 @@ pub fn inject_network_fault(run: &Run, random: &mut StdRng) {
     };
     run.recorder.run_outage(|| {
         run.recorder.log_fault(rule.clone());
+        run.recorder.lock_record().is_network_delaying = chain == output;
         run.namespace
             .run(&format!("nft add rule {chain} meta l4proto udp {rule}"));
         sleep_millis(random.random_range(500..5000));
         run.namespace.run(&format!("nft flush chain {chain}"));
+        if chain == output {
+            // Deleting the class drops its queue, which could otherwise drain for many seconds.
+            run.namespace.run("tc class delete dev lo classid 1:2");
+            run.namespace.run(ADD_SLOW_CLASS);
+            run.recorder.lock_record().is_network_delaying = false;
+        }
         run.recorder.log_fault("heal the network".to_owned());
     });
 }

@@ -92,6 +92,8 @@ pub struct Record {
     pub key_loss_time: Option<Millis>,
     /// When a gateway last sent a segment to each address.
     pub last_segment_times: BTreeMap<SocketAddrV4, Millis>,
+    /// While the network delays datagrams, their arrival does not show when they were sent.
+    pub is_network_delaying: bool,
     /// Processes that exited unasked, did not exit, or had an undocumented exit status.
     pub process_errors: Vec<String>,
     /// The last time at which any program read a byte or ended.
