@@ -32,7 +32,7 @@ an abort arrive, and the tuples of the 1% of flows whose segments the capture mi
 
 ## The checker can fail
 
-`checker_tests.rs` breaks each rule in a correct record. Six faults were also planted in a scratch build of the product, one seed each:
+`checker_tests.rs` breaks each rule in a correct record. Six faults were also planted in a scratch build of the product, one seed each, before the corrections below:
 
 | planted fault | violations |
 |---|---|
@@ -48,20 +48,31 @@ an abort arrive, and the tuples of the 1% of flows whose segments the capture mi
 | runs | result | cause |
 |---|---|---|
 | 12 | 2 failed: a paused proxy died of SIGHUP | It happened as the shell that had started the check in the background exited, and never again under `setsid`. |
-| 59, pinned to four cores at a load average near 90 | 55 failed: delays up to 14 s | Real-time processes held those cores, and the check's own 2.5 s sleep took 11 s. The limits stayed. Each run now prints its scheduling delay, which excuses nothing. Even so, no flow broke and no byte was wrong. |
+| 62, pinned to four cores at a load average near 90 | 58 failed: delays up to 14 s | Real-time processes held those cores, and the check's own 2.5 s sleep took 11 s. The limits stayed. Each run now prints its scheduling delay, which excuses nothing. Even so, no flow broke and no byte was wrong. |
 | | 1 `Rerouted` | The capture took a `Relay` between gateways for a delivery. It now reads only what goes to endpoints. |
 | 57 | 6 failed: `MissingReset`, all after another identity took an address | The rule was wrong, see below. The longest delay was 1,763 ms. |
-RESULT_ROW
+| 82 | 3 failed: `MissingReset` | The same mistake in two more forms: the successor had left too, or the key was lost while the holder was gone. |
+| 55 | 2 `MissingReset` | The sender was being fenced, and was reset when its proxy exited. The rule now allows that. |
+| | 1 `DepartedAddress`: a segment 6.4 s after a crash | Probably held in the slow `htb` class, which kept its queue after the fault; not proved. Healing now drops the queue, and arrivals during the fault are not timed. |
+| | **1 `SlowRecovery`: 2,200 ms, seed 8** | **Open**, see below. |
+| 40, the final check on `1e5c960` | 0 failed; the longest delay was 1,097 ms | 31,534 established flows, 153,947 timed messages, 11,436 reuses of a tuple, 1,803 writes on lost flows |
+
+No run had a wrong byte, a false end of the stream or a shared tuple. No flow broke without cause, apart from the SIGHUP.
+
+**The open case.** Three gateways died, and two of their three successors 0.7 s later, so five of six listed gateways were dead. One message from a backend took 2,200 ms on a machine that was not starved.
+That fits resends at 0.2, 1.2 and 2.2 s, one gateway at a time. P4 counts from the first packet at a survivor, which the record does not show, so this may be no violation.
+The same seed passed four other times. The limit stays, so the long form can fail on it.
 
 **The corrected rule.** That one identity has displaced another is known only to the gateways that saw both. After they restart, the old identifier is
-unknown, which by design resets nothing, so its peers wait for `user_timeout`. The check had demanded 4 s. It now waits out `user_timeout` (45 s here) for such an identity, and demands the reset then.
+unknown, which by design resets nothing, so its peers wait for `user_timeout`. The check had demanded 4 s. It now counts from the start of the identity's next process, and without
+one it waits out `user_timeout` (45 s here) and demands the reset then. The corrections in the table changed a fault test after it failed, and no second reader has reviewed them.
 
 ## Where the docs promised too much
 
 All four are corrected in the docs. None needed a change of the product.
 
 - **"A program resets its connection: the other sees a reset."** The RST is sent once. If a dying gateway or a link loses it, a peer that only reads waits for the keepalive, 2 h by
-  default. TCP does the same. The runs count these as "readers that missed an abort".
+  default. TCP does the same. The last runs had 14, counted as "readers that missed an abort".
 - **"A proxy is killed: a reset after `user_timeout`."** Only for a program that sends.
 - **P1's assumptions** did not say that an endpoint must be able to learn of a running gateway.
 - **P4** did not name the cases that the simulator exempts.
