@@ -107,4 +107,5 @@ does this (2.5 s of overlap, a 1 s interval), so the two together are strict eno
 | `31402c6`: the healed phase gets 12 leases instead of 5 s | Accepted: it is no promise's bound, and the same commit makes the faults harder. |
 | `62d3624`, `3ad86a5`: no short P5 deadline after a drop, or for a server that may have moved | Accepted: they remove only the short deadline. |
 | `b15f165`, `201a0e3`, `67f320c`: lost probes, table overflows, repeated router outages and late duplicates from a dead gateway count as drops | **Looser than the lab's P4 rule**, which exempts only a flow whose own packet was dropped or whose holder was unreachable. The last three exempt *every* flow at that instant. Lost probes, shrunken tables and router outages are injected losses, which is fair. A late duplicate that delays a failover is a weakness of the agent, exempted and not fixed. The docs now name it. P1 to P3 are unaffected. |
+| the simulator cuts an open-loop load to what a 2 kB window carries | Accepted from its description in `simulation.md`: a backlog that no fault caused says nothing about recovery. |
 | `4d66169`: a longer drain in the readiness test; `e2899fa`, `9b254af`: flood and relay tests | As strict or stricter. |
