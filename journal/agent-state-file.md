@@ -31,6 +31,9 @@ Sequence numbers are not saved, which would take a write for each segment. They 
 - The first segment out may be a retransmission, so the peer can acknowledge more than the agent has seen sent. A restored flow accepts such an ACK; otherwise it would time out.
 - The first segment in may follow a gap. The first version took its sequence number as acknowledged, and the agent's own repeated ACK could then have confirmed lost data.
 
+A test found a third, in 6 of 7 runs, after passing its first. With both agents restarted, an idle flow's keepalive has arbitrary numbers. The other agent learned
+them as true, took its own kernel's ACK for unanswered data, and ended the flow at `user_timeout`. Now the peer's numbers are provisional, and only the local TCP's are kept.
+
 A slot is cleared before the tuple's next flow opens, so no two slots name one tuple. If the socket was replaced while no agent ran, the new SYN's sequence number shows it.
 
 ## Measured

@@ -50,6 +50,8 @@ enum SequenceKnowledge {
     Exact,
     /// The flow is restored, so more may have been sent than `send_next` says.
     Partial,
+    /// The flow is restored, and the numbers are the peer's until the local TCP sends a segment.
+    Provisional,
     /// The flow is restored and has had no segment since.
     Unknown,
 }
@@ -108,15 +110,20 @@ impl Liveness {
         self.knowledge = SequenceKnowledge::Unknown;
     }
 
+    /// A restored peer's keepalive has arbitrary numbers, so only the local TCP's are kept.
     #[cold]
     fn learn_sequences(&mut self, received: &SegmentHeader) {
         if self.knowledge == SequenceKnowledge::Unknown {
-            self.knowledge = SequenceKnowledge::Partial;
-            self.set_initial_sequence(received.acknowledgment);
             // Earlier data may be lost, and only a number below any window is sure to be old.
             self.last_acknowledgment = received.sequence - (1 << 30);
-        } else if received.acknowledgment.is_after(self.send_next) {
-            self.send_next = received.acknowledgment;
+        }
+        if self.knowledge != SequenceKnowledge::Partial
+            || received.acknowledgment.is_after(self.send_next)
+        {
+            self.knowledge = SequenceKnowledge::Provisional;
+            // Whatever was awaited, this segment answers it.
+            self.is_probing = self.is_waiting();
+            self.set_initial_sequence(received.acknowledgment);
         }
     }
 
@@ -189,8 +196,12 @@ impl Liveness {
         if header.flags.contains(TcpFlags::RST) {
             return false;
         }
-        // The agent's own keepalive has arbitrary numbers then, and teaches nothing.
-        if self.knowledge == SequenceKnowledge::Unknown && *header != self.build_probe() {
+        // The agent's own segments only repeat its guess.
+        if matches!(
+            self.knowledge,
+            SequenceKnowledge::Unknown | SequenceKnowledge::Provisional
+        ) && (length > 0 || *header != self.build_probe() && *header != self.build_ack())
+        {
             self.knowledge = SequenceKnowledge::Partial;
             self.set_initial_sequence(header.sequence);
         }

@@ -148,7 +148,8 @@ fn keepalives_of_restored_flows_are_answered() {
         .open(network.get_path("endpoint.toml"));
     let mut agents = network.start_agents();
     let listener = network.listen();
-    let pairs = [SERVICE_IPV4, SERVICE_IPV6].map(|address| network.open_pair(&listener, address));
+    // Enough flows that some have sequence numbers on each side of any arbitrary one.
+    let pairs = [SERVICE_IPV4; 32].map(|address| network.open_pair(&listener, address));
     pairs
         .iter()
         .for_each(|(client, server)| exchange_messages(client, server));

@@ -64,14 +64,12 @@ struct Position {
 
 impl Position {
     #[inline]
-    fn advance(position: &mut Option<Self>, header: &SegmentHeader, payload_length: usize) {
-        let end = header.get_end_sequence(payload_length);
-        let known_end = position.map(|position| position.send_next);
-        *position = Some(Self {
-            send_next: known_end.filter(|known| known.is_after(end)).unwrap_or(end),
+    fn from_segment(header: &SegmentHeader, payload_length: usize) -> Self {
+        Self {
+            send_next: header.get_end_sequence(payload_length),
             receive_next: header.acknowledgment,
             window: header.window,
-        });
+        }
     }
 }
 
@@ -102,6 +100,7 @@ pub(super) struct Connection {
     remote_fin: Fin,
     /// Unknown from a restart until the kernel's next segment.
     position: Option<Position>,
+    /// Of the last segment alone, because a restarted peer's keepalive has arbitrary numbers.
     peer_position: Option<Position>,
     /// The byte that was last repeated to prompt an ACK.
     repeated_byte: Option<SequenceNumber>,
@@ -142,7 +141,14 @@ impl Connection {
     /// Records the last segment of a packet from the kernel, which has neither SYN nor RST.
     #[inline]
     pub fn note_sent(&mut self, header: &SegmentHeader, payload: &[u8]) {
-        Position::advance(&mut self.position, header, payload.len());
+        let mut position = Position::from_segment(header, payload.len());
+        if let Some(old) = self
+            .position
+            .filter(|old| old.send_next.is_after(position.send_next))
+        {
+            position.send_next = old.send_next;
+        }
+        self.position = Some(position);
         self.local_fin.note_segment(header, payload.len());
         self.remote_fin.note_acknowledgment(header);
         if header.get_end_sequence(payload.len()) != header.sequence {
@@ -164,7 +170,7 @@ impl Connection {
     ) {
         self.remote_fin.note_segment(header, payload.len());
         self.local_fin.note_acknowledgment(header);
-        Position::advance(&mut self.peer_position, header, payload.len());
+        self.peer_position = Some(Position::from_segment(header, payload.len()));
         self.kept_segment.take_if(|kept| {
             let fin_count = u32::from(kept.flags.contains(TcpFlags::FIN));
             let end = kept.sequence + kept.payload.len() as u32 + fin_count;
