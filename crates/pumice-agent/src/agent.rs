@@ -293,11 +293,6 @@ impl Agent {
         self.io.link.flush(send);
     }
 
-    /// Every flow that has not been removed.
-    pub fn iter_flows(&self) -> impl Iterator<Item = FlowId> {
-        self.flows.iter_ids()
-    }
-
     /// The flow with this session id or, while it is opening, this nonce.
     pub fn find_flow(&self, session_id: SessionId) -> Option<FlowId> {
         let index = self.flows.find_by_session(session_id)?;

@@ -218,16 +218,6 @@ impl Counters {
         self.0[DROP_OFFSET + reason as usize]
     }
 
-    /// The number of `Reset` frames sent with `cause`.
-    pub fn get_reset(&self, cause: ResetCause) -> u64 {
-        self.0[RESET_OFFSET + cause as usize]
-    }
-
-    /// The number of `Refuse` frames sent with `reason`.
-    pub fn get_refusal(&self, reason: RefuseReason) -> u64 {
-        self.0[REFUSAL_OFFSET + reason as usize]
-    }
-
     /// Every counter as family, label and count. The families are `event`, `drop`, `reset` and
     /// `refusal`.
     pub fn iter(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {

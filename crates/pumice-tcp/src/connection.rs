@@ -146,13 +146,6 @@ impl Connection {
         self.sender.as_ref().map_or(0, |sender| sender.bytes.len())
     }
 
-    /// Whether a SYN, data or a FIN was sent and is not acknowledged.
-    pub fn has_segments_in_flight(&self) -> bool {
-        self.send_unacknowledged != self.send_next
-            && self.flags.contains(Flags::SYN_SENT)
-            && self.state != State::Closed
-    }
-
     /// The smoothed round-trip time, or `None` before the first sample.
     pub fn get_round_trip_time(&self) -> Option<core::time::Duration> {
         Some(self.path.rtt.get_smoothed()).filter(|rtt| !rtt.is_zero())
