@@ -34,7 +34,7 @@ pub use keys::{ClusterKeys, Secret, issue_credential};
 pub use offload::{Lease, SessionOffload};
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
-pub use rotation::{ClusterKeyReports, EndpointCensus, RotationBlocker};
+pub use rotation::{ClusterKeyReports, EndpointCoverage, RotationBlocker};
 pub use session_cache::{CachedFlow, ScanCursor};
 pub use settings::{
     Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,

@@ -19,7 +19,7 @@ pub struct ClusterKeyReports {
 /// Shows that no endpoint is missing from every directory. A gateway keeps nothing on disk, so it
 /// does not know an endpoint that has been silent since before it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EndpointCensus {
+pub enum EndpointCoverage {
     /// The operator knows that this many inside endpoints run.
     Count(u32),
     /// No flow outlives this much silence of its endpoint, so a gateway that has run for as long
@@ -97,7 +97,7 @@ impl ClusterKeyReports {
         &self,
         sealing_key: KeyFingerprint,
         min_gateway_count: usize,
-        census: EndpointCensus,
+        coverage: EndpointCoverage,
     ) -> Vec<RotationBlocker> {
         let mut blockers = self.find_activation_blockers(sealing_key, min_gateway_count);
         let reports = self.reports.iter();
@@ -128,22 +128,22 @@ impl ClusterKeyReports {
             let count = count.max(ids.len() as u32);
             blockers.push(RotationBlocker::UnreportedEndpoints { count, ids });
         } else {
-            blockers.extend(self.check_census(census));
+            blockers.extend(self.check_coverage(coverage));
         }
         blockers
     }
 
-    fn check_census(&self, census: EndpointCensus) -> Option<RotationBlocker> {
+    fn check_coverage(&self, coverage: EndpointCoverage) -> Option<RotationBlocker> {
         let reported_count = self.find_maximum(|report| report.reported_count);
         let uptime = Duration::from_millis(self.find_maximum(|report| report.uptime_millis));
-        match census {
-            EndpointCensus::Count(expected_count) if reported_count < expected_count => {
+        match coverage {
+            EndpointCoverage::Count(expected_count) if reported_count < expected_count => {
                 Some(RotationBlocker::MissingEndpoints {
                     expected_count,
                     found_count: reported_count,
                 })
             }
-            EndpointCensus::MaxSilence(max_silence) if uptime < max_silence => {
+            EndpointCoverage::MaxSilence(max_silence) if uptime < max_silence => {
                 Some(RotationBlocker::ColdGateways { reported_count })
             }
             _ => None,

@@ -44,7 +44,7 @@ pub(crate) struct Sender {
     peak_flight_bytes: u32,
     duplicate_ack_count: u8,
     /// Whether the latest ACK reported nothing new, and came after the latest probe of the tail.
-    has_fruitless_ack: bool,
+    has_ack_without_delivery: bool,
     epoch: Option<Box<Epoch>>,
     undo: Option<Box<Undo>>,
 }
@@ -96,7 +96,7 @@ impl Sender {
         for block in sack_blocks {
             self.scoreboard.mark_sacked(block, &mut visit);
         }
-        self.has_fruitless_ack = delivered_bytes == 0;
+        self.has_ack_without_delivery = delivered_bytes == 0;
         if delivered_bytes == 0 {
             return false;
         }
@@ -193,10 +193,10 @@ impl Sender {
     pub fn take_probe(&mut self, now: Instant) -> Option<SentSegment> {
         let mut index = self.scoreboard.find_last_missing()?;
         let is_repeat = self.scoreboard.get_segment(index)?.transmission == Transmission::Probe;
-        if is_repeat && self.has_fruitless_ack {
+        if is_repeat && self.has_ack_without_delivery {
             index = self.scoreboard.get_first_index();
         } else {
-            self.has_fruitless_ack = false;
+            self.has_ack_without_delivery = false;
         }
         let segment = self
             .scoreboard

@@ -122,7 +122,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
             peer,
             local,
             instance,
-        }) => match TunInstance::from(instance).look_up_client(peer, local)?[..] {
+        }) => match TunInstance::from(instance).lookup_client(peer, local)?[..] {
             [] => anyhow::bail!("the agent has accepted no connection from {peer}"),
             [client] => println!("{}", serde_json::to_string_pretty(&client)?),
             _ => anyhow::bail!("several services have a connection from {peer}; add --local"),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use pumice_config::{ConfigDuration, ConfigError, ExistingFile};
-use pumice_gateway::{ClusterKeyReports, ClusterKeys, EndpointCensus, RotationBlocker};
+use pumice_gateway::{ClusterKeyReports, ClusterKeys, EndpointCoverage, RotationBlocker};
 use pumice_node::config::NodeConfig;
 use pumice_node::keys::{add_sealing_key, load_keys, save_keys};
 use pumice_wire::{KeyFingerprint, KeyId};
@@ -145,14 +145,14 @@ fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
             "{name} has no key older than the sealing key, {sealing_key_id}."
         ));
     };
-    let census = match arguments.endpoint_count {
-        Some(count) => EndpointCensus::Count(count),
-        None => EndpointCensus::MaxSilence(arguments.max_silence.0),
+    let coverage = match arguments.endpoint_count {
+        Some(count) => EndpointCoverage::Count(count),
+        None => EndpointCoverage::MaxSilence(arguments.max_silence.0),
     };
     if !arguments.force {
         check
             .wait_until_safe(|cluster| {
-                cluster.find_retirement_blockers(sealing_key, check.gateway_count, census)
+                cluster.find_retirement_blockers(sealing_key, check.gateway_count, coverage)
             })
             .with_context(|| format!("cannot retire key {retired_ids}"))?;
     }

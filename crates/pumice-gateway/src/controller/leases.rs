@@ -37,7 +37,7 @@ impl Controller {
                     }
                 }
             }
-            // A punctual heartbeat arrives with one period of the lease left.
+            // A heartbeat that is on time arrives with one period of the lease left.
             let is_late = lease_end - now < period * 3 / 4;
             let must_raise = must_raise_counter(&entry.endpoint);
             if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {

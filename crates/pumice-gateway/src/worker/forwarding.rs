@@ -19,7 +19,7 @@ pub(super) struct Translation<'a> {
 
 /// Why a packet that matches a record cannot be forwarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Obstacle {
+pub(super) enum TranslationError {
     /// The underlay source is not the sending end's.
     WrongSource,
     /// The directory lacks the sending end's incarnation, so the source cannot be checked.
@@ -57,7 +57,7 @@ impl<'a> Turn<'a> {
                         self.state.cache.offload.insert(self.now, &session);
                         return Ok(());
                     }
-                    Err(Obstacle::WrongSource) => return Err(DropReason::RecordMismatch),
+                    Err(TranslationError::WrongSource) => return Err(DropReason::RecordMismatch),
                     Err(_) if self.is_stale(session.get_locator(sender.get_opposite())) => {
                         self.count_event(Event::StaleIncarnation);
                     }
@@ -97,7 +97,7 @@ impl<'a> Turn<'a> {
         session: &Session,
         sender: Side,
         source: SocketAddr,
-    ) -> Result<Translation<'a>, Obstacle> {
+    ) -> Result<Translation<'a>, TranslationError> {
         let locator = session.get_locator(sender);
         let expected_source = match locator {
             Locator::Outside(address) => address,
@@ -107,18 +107,18 @@ impl<'a> Turn<'a> {
             } => {
                 (self.snapshot.directory.get(endpoint_id))
                     .filter(|endpoint| endpoint.get_incarnation() == incarnation)
-                    .ok_or(Obstacle::UnknownSender)?
+                    .ok_or(TranslationError::UnknownSender)?
                     .address
             }
         };
         if source != expected_source {
-            return Err(Obstacle::WrongSource);
+            return Err(TranslationError::WrongSource);
         }
         let receiver = sender.get_opposite();
         Ok(Translation {
             route: self
                 .find_route(session, receiver)
-                .ok_or(Obstacle::UnreachableReceiver)?,
+                .ok_or(TranslationError::UnreachableReceiver)?,
             tuple: session.get_sent_tuple(receiver).reverse(),
             option: SessionOption {
                 endpoint_id: locator.get_endpoint_id(),

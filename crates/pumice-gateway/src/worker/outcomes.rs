@@ -9,7 +9,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
-use super::forwarding::{Obstacle, Translation, get_usage};
+use super::forwarding::{Translation, TranslationError, get_usage};
 use crate::directory::Endpoint;
 use crate::record::PacketKey;
 use crate::recovery::{Generation, HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy};
@@ -62,9 +62,15 @@ impl<'a> Turn<'a> {
         if let Some((session, sender)) = cached {
             return match self.find_translation(&session, sender, recovery.source.address) {
                 Ok(translation) => self.release_packets(id, &key, &translation),
-                Err(Obstacle::WrongSource) => self.abandon_recovery(id, DropReason::RecordMismatch),
-                Err(Obstacle::UnknownSender) => self.wait_briefly(id, Event::EndpointUnknown),
-                Err(Obstacle::UnreachableReceiver) => self.wait_for_holder(id, &recovery, holder),
+                Err(TranslationError::WrongSource) => {
+                    self.abandon_recovery(id, DropReason::RecordMismatch)
+                }
+                Err(TranslationError::UnknownSender) => {
+                    self.wait_briefly(id, Event::EndpointUnknown)
+                }
+                Err(TranslationError::UnreachableReceiver) => {
+                    self.wait_for_holder(id, &recovery, holder)
+                }
             };
         }
         // The answer of a process that has since been replaced says nothing about its successor.
@@ -113,7 +119,7 @@ impl<'a> Turn<'a> {
             }
             None if !is_named => self.wait_for_sender(id, recovery),
             _ if !is_named && cause == ResetCause::PeerDeparted => {
-                self.give_up(id, Event::DirectoryBehind)
+                self.fail_recovery(id, Event::DirectoryBehind)
             }
             Some(SenderCopy::Verified(named)) if !is_named && named.counter >= absent.counter => {
                 if let Some(holder) = self.snapshot.directory.get(holder_id)
@@ -123,7 +129,7 @@ impl<'a> Turn<'a> {
                         .required_counter
                         .fetch_max(named.counter.saturating_add(1), Ordering::Relaxed);
                 }
-                self.give_up(id, Event::DirectoryBehind);
+                self.fail_recovery(id, Event::DirectoryBehind);
             }
             _ => self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted),
         }
@@ -202,7 +208,7 @@ impl<'a> Turn<'a> {
             && source.requires_tag
             && self.get_source_route(&source).signer.is_none()
         {
-            return self.give_up(id, Event::LeaseLapsed);
+            return self.fail_recovery(id, Event::LeaseLapsed);
         }
         let Some(recovery) = self.drop_packets(id, DropReason::RecoveryFailed) else {
             return;
@@ -221,7 +227,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Ends a recovery without evidence: relays its packets, or tells the sender to go elsewhere.
-    pub(super) fn give_up(&mut self, id: RecoveryId, event: Event) {
+    pub(super) fn fail_recovery(&mut self, id: RecoveryId, event: Event) {
         let mut is_relayed = false;
         let prefix_length = HEADER_LENGTH + FRAME_HEADER_LENGTH;
         let recovery = self.finish_recovery(id, prefix_length, |turn, recovery, datagram| {

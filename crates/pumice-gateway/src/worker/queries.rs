@@ -88,7 +88,7 @@ impl<'a> Turn<'a> {
         let silence = now - window.last_answer_at.max(recovery.started_at);
         let is_overdue = silence >= SILENCE_TIMEOUT || now - recovery.started_at >= MAX_WAIT;
         if is_overdue && (is_queued || is_asking && recovery.query_count >= MIN_QUERY_COUNT) {
-            return self.give_up(id, Event::QueryTimedOut);
+            return self.fail_recovery(id, Event::QueryTimedOut);
         }
         if is_asking || !is_queued && recoveries.can_query(holder_id) {
             let route = self.get_inside_route(holder);
@@ -115,7 +115,7 @@ impl<'a> Turn<'a> {
         if recovery.phase == Phase::AskingSender
             && self.now - recovery.phase_started_at >= SILENCE_TIMEOUT
         {
-            return self.give_up(id, Event::QueryTimedOut);
+            return self.fail_recovery(id, Event::QueryTimedOut);
         }
         if recovery.phase != Phase::AskingSender
             && let Some(oldest_id) = self.state.recoveries.enqueue_sender_wait(id)
@@ -124,11 +124,11 @@ impl<'a> Turn<'a> {
         }
         let route = self.get_source_route(&recovery.source);
         // An outside source may be spoofed, so it never gets more bytes than it sent.
-        let is_affordable = recovery.reply_budget >= QUERY_LENGTH + FINAL_ANSWER_LENGTH;
-        if is_affordable && let Some(recovery) = self.state.recoveries.get_mut(id) {
+        let is_within_budget = recovery.reply_budget >= QUERY_LENGTH + FINAL_ANSWER_LENGTH;
+        if is_within_budget && let Some(recovery) = self.state.recoveries.get_mut(id) {
             recovery.reply_budget -= QUERY_LENGTH;
         }
-        let route = (is_affordable || route.signer.is_some()).then_some(&route);
+        let route = (is_within_budget || route.signer.is_some()).then_some(&route);
         self.send_query(id, Phase::AskingSender, route, SENDER_RETRY_INTERVAL);
     }
 
@@ -144,14 +144,14 @@ impl<'a> Turn<'a> {
         if self.state.recoveries.is_nearly_full()
             || source.is_some_and(|source| self.find_relay(&source).is_some())
         {
-            return self.give_up(id, event);
+            return self.fail_recovery(id, event);
         }
         let recoveries = &mut self.state.recoveries;
         match recoveries.set_phase(self.now, id, Phase::Blocked) {
             Some(recovery) if self.now - recovery.blocked_at < BLOCKED_TIMEOUT => {
                 recoveries.set_timer(id, self.now + POLL_INTERVAL);
             }
-            _ => self.give_up(id, event),
+            _ => self.fail_recovery(id, event),
         }
     }
 

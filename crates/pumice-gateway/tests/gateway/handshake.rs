@@ -235,16 +235,16 @@ fn cold_gateway_redirects_until_its_first_lease_has_passed() {
 }
 
 #[test]
-fn overdue_backend_takes_no_new_flows_while_another_is_punctual() {
+fn overdue_backend_takes_no_new_flows_while_another_is_current() {
     let ((mut gateway, _), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
     gateway.advance(SECOND * 2);
-    let mut punctual = Peer::create_inside(2);
-    gateway.register(&mut punctual);
+    let mut current = Peer::create_inside(2);
+    gateway.register(&mut current);
     for port in 1..50 {
         Offer::parse(
             gateway
                 .send_open(&device, port, SERVICE)
-                .get_only_frame(&punctual),
+                .get_only_frame(&current),
         );
     }
 }

@@ -1,6 +1,6 @@
 //! The evidence that a rotation needs, on the virtual clock.
 
-use pumice_gateway::{EndpointCensus, RotationBlocker, Secret};
+use pumice_gateway::{EndpointCoverage, RotationBlocker, Secret};
 use pumice_wire::*;
 
 use crate::fixture::*;
@@ -20,7 +20,7 @@ fn activate_key(gateway: &mut Gateway, secret_byte: u8) {
 
 fn find_blockers(gateway: &Gateway) -> Vec<RotationBlocker> {
     let reports = gateway.controller.get_key_reports(gateway.now);
-    reports.find_retirement_blockers(get_newest_key(gateway), 1, EndpointCensus::Count(0))
+    reports.find_retirement_blockers(get_newest_key(gateway), 1, EndpointCoverage::Count(0))
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
-use pumice_gateway::{EndpointCensus, GatewayConfig, Secret, Worker};
+use pumice_gateway::{EndpointCoverage, GatewayConfig, Secret, Worker};
 use pumice_wire::{Instant, KeyId};
 
 use super::run::{Run, Task};
@@ -151,12 +151,12 @@ impl Run<'_> {
     }
 
     /// The first phase of a rotation.
-    pub fn add_key(&mut self, lag: Micros, is_hurried: bool) {
+    pub fn add_key(&mut self, lag: Micros, seals_at_once: bool) {
         let keys = &mut self.settings.keys.sealing_keys;
         let key_id = KeyId(keys.keys().max().map_or(1, |newest| newest.0 + 1));
         keys.insert(key_id, Secret(self.generator.draw_seed()));
         self.schedule_everywhere(lag, Task::Reload);
-        let delay = if is_hurried { 0 } else { lag + 1 };
+        let delay = if seals_at_once { 0 } else { lag + 1 };
         self.schedule_task(self.cluster.now() + delay, Task::Seal { key_id, lag });
     }
 
@@ -171,7 +171,7 @@ impl Run<'_> {
         let inside_count = (self.list_hosts().iter())
             .filter(|(_, host)| matches!(host.endpoint.target.role, Role::Backend | Role::Client))
             .count();
-        let census = EndpointCensus::Count(inside_count as u32);
+        let coverage = EndpointCoverage::Count(inside_count as u32);
         let Some(key) = (self.settings.keys.iter_fingerprints()).find(|key| key.key_id == key_id)
         else {
             // A later rotation has overtaken this one.
@@ -180,7 +180,7 @@ impl Run<'_> {
         let gateway_count = self.iter_gateways().count();
         if self.iter_gateways().any(|(_, id, gateway)| {
             let reports = (gateway.controller).get_key_reports(self.cluster.read_clock(id));
-            (reports.find_retirement_blockers(key, gateway_count, census)).is_empty()
+            (reports.find_retirement_blockers(key, gateway_count, coverage)).is_empty()
         }) {
             self.settings
                 .keys

@@ -73,7 +73,7 @@ pub struct Run<'a> {
     pub retired_key_count: u64,
     /// The times of injected losses that may have hit any flow.
     pub loss_times: Vec<Micros>,
-    agenda: BTreeMap<(Micros, u64), Task>,
+    task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
 
@@ -178,7 +178,7 @@ impl<'a> Run<'a> {
             counters: Counters::default(),
             retired_key_count: 0,
             loss_times: Vec::new(),
-            agenda: BTreeMap::new(),
+            task_queue: BTreeMap::new(),
             task_count: 0,
         };
         for target in plan.timeline.iter_targets() {
@@ -198,13 +198,13 @@ impl<'a> Run<'a> {
 
     pub fn schedule_task(&mut self, at: Micros, task: Task) {
         self.task_count += 1;
-        self.agenda.insert((at, self.task_count), task);
+        self.task_queue.insert((at, self.task_count), task);
     }
 
     /// Runs the cluster and the tasks up to `time`.
     pub fn run_to(&mut self, time: Micros) {
         while let Some(entry) = self
-            .agenda
+            .task_queue
             .first_entry()
             .filter(|entry| entry.key().0 <= time)
         {
@@ -262,7 +262,7 @@ impl<'a> Run<'a> {
                     .wall_clock_offset_millis += millis;
             }
             Task::Step(Step::RevokeReplaced) => self.revoke_replaced_identities(),
-            Task::Step(Step::RotateKey { lag, is_hurried }) => self.add_key(lag, is_hurried),
+            Task::Step(Step::RotateKey { lag, seals_at_once }) => self.add_key(lag, seals_at_once),
         }
     }
 

@@ -32,9 +32,9 @@ pub enum Step {
     ShiftWallClock(Target, i64),
     /// The identities that `replace` has ended are revoked.
     RevokeReplaced,
-    /// A key rotation starts, and each gateway takes each phase up to `lag` later. A hurried
-    /// operator seals without waiting, so that some gateways meet a key that they do not know yet.
-    RotateKey { lag: Micros, is_hurried: bool },
+    /// A key rotation starts, and each gateway takes each phase up to `lag` later. With
+    /// `seals_at_once`, sealing starts early, so that some gateways meet a key that they do not know yet.
+    RotateKey { lag: Micros, seals_at_once: bool },
     /// The clock skips to this time, through a silence in which no flow has anything to send.
     SkipTo(Micros),
 }

@@ -141,7 +141,7 @@ impl State {
     }
 
     /// The record's holder and counter, and the directory entry of the holder's identifier.
-    fn look_up_holder(&self) -> Option<(usize, u8, Option<Entry>)> {
+    fn lookup_holder(&self) -> Option<(usize, u8, Option<Entry>)> {
         let (holder, counter) = self.record?;
         Some((
             holder,
@@ -204,7 +204,7 @@ impl ResetRules {
     }
 
     fn handle_packet(&self, state: &mut State) -> Option<()> {
-        let (holder, counter, entry) = state.look_up_holder()?;
+        let (holder, counter, entry) = state.lookup_holder()?;
         match entry {
             Some(entry) if entry.has_departed => {
                 state.is_reset |= entry.process == holder
@@ -260,7 +260,7 @@ impl ResetRules {
                 state.network.insert(Message::Deny { process });
             }
             Message::Deny { process } => {
-                let (_, rival, entry) = state.look_up_holder()?;
+                let (_, rival, entry) = state.lookup_holder()?;
                 let entry = entry.filter(|entry| entry.process == process)?;
                 if rival < entry.counter || !self.has_rule(Rule::DenialComparesCounters) {
                     state.is_reset = true;

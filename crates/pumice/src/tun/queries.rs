@@ -83,7 +83,7 @@ impl TunInstance {
 
     /// Asks the running agent who opened the accepted connections from `peer`. Several match only
     /// if the agent has several listeners and `local` is `None`. It blocks.
-    pub fn look_up_client(
+    pub fn lookup_client(
         &self,
         peer: SocketAddr,
         local: Option<SocketAddr>,
