@@ -1,7 +1,7 @@
 //! Measures one worker and the controller without I/O: `gateway_cost [FLOW_COUNT [BACKEND_COUNT]]`.
 
 #[allow(dead_code, reason = "the tests use the rest")]
-#[path = "../tests/gateway/fixture.rs"]
+#[path = "../tests/gateway/fixture/mod.rs"]
 mod fixture;
 
 use std::collections::BTreeSet;
