@@ -166,3 +166,22 @@ fn keepalives_of_restored_flows_are_answered() {
         .iter()
         .for_each(|(client, server)| exchange_messages(server, client));
 }
+
+#[test]
+fn drain_does_not_wait_for_a_restored_flow_without_a_socket() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let _client_agent = network.start_client_agent("");
+    let mut agent = network.start_backend_agent("--drain-timeout 10m");
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    exchange_messages(&client, &server);
+    agent.process.kill();
+    socket2::SockRef::from(&server)
+        .set_linger(Some(std::time::Duration::ZERO))
+        .unwrap();
+    drop(server);
+    agent.restart(&network.backend);
+    assert_eq!(agent.get_status().counters.restored_flows, 1);
+    agent.stop();
+}

@@ -174,6 +174,14 @@ impl Bridge {
         self.schedule_check(id, now + interval);
     }
 
+    /// Makes every check due, so that a drain does not wait for a flow whose socket has gone
+    /// unseen, as one does that closes just before a restart.
+    pub fn hasten_checks(&mut self, now: Instant) {
+        for (_, id) in std::mem::take(&mut self.checks) {
+            self.schedule_check(id, now);
+        }
+    }
+
     pub(super) fn start_socket_checks(&mut self, now: Instant, id: FlowId) {
         self.schedule_check(id, now + HANDSHAKE_WINDOW);
     }
