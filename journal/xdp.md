@@ -103,6 +103,21 @@ nginx first failed at 284,000 flows for lack of ephemeral ports on one source ad
 
 Not built: skipping the IP identifier on sockets (4% of that path, but `Relay` needs fragmentation), and AF_XDP for the workers (privileged, and the design's table has it at a third of XDP).
 
+## On a crowded machine
+
+The published figures are from an idle machine at `f9ca68d`. The worker's prefetch and longer turns came later, and were measured here only at a load average of 60 to 87
+(three alternating runs, thousands of packets per CPU-second):
+
+| | runs |
+|---|---|
+| sockets before those two changes | 138, 103, 124 |
+| sockets after | 114, 131, 101 |
+| nginx | 43, 46, 54 |
+| XDP | 521, 732, 689 |
+| nftables | 340, 322, 352 |
+
+The noise hides any effect of the two changes. XDP loses more than nftables does, and its core was only 34 to 62% busy: preempted generators deliver small batches, and a wake-up costs more than a packet.
+
 ## Do the tests notice?
 
 Seven faults were planted in two builds: no lease check, no NOT_READY, no use stamp, no inner source port check; then no incarnation check, no underlay
