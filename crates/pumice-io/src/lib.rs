@@ -26,6 +26,7 @@ mod clock;
 mod message;
 mod packet_socket;
 mod poll;
+mod port_reservation;
 mod process;
 #[cfg(feature = "tokio")]
 mod readiness;
@@ -40,6 +41,7 @@ pub mod xdp;
 pub use clock::read_clock;
 pub use packet_socket::{PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};
+pub use port_reservation::PortReservation;
 pub use process::{
     ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,
     send_signal,

@@ -10,7 +10,7 @@ use std::{io, thread};
 
 use pumice_config::{ConfigError, CredentialFile, ExistingFile};
 use pumice_gateway::{ClusterKeys, issue_credential};
-use pumice_io::{Signal, kill_on_parent_exit, send_signal};
+use pumice_io::{PortReservation, Signal, kill_on_parent_exit, send_signal};
 use pumice_wire::{Claims, EndpointId, GatewayState, MAX_SERVICES, ServiceId};
 
 use crate::admin::{AdminClient, AdminError, Status};
@@ -55,9 +55,10 @@ pub struct LocalCluster {
 /// One gateway of a [`LocalCluster`], running or not.
 #[derive(Debug)]
 pub struct LocalGateway {
-    /// Its configuration, with the addresses that it has bound.
+    /// Its configuration.
     pub config: NodeConfig,
     process: Option<Child>,
+    _ports: PortReservation,
 }
 
 impl LocalCluster {
@@ -82,7 +83,7 @@ impl LocalCluster {
     }
 
     /// Writes new keys to the existing `directory`, and starts `gateway_count` gateways by running
-    /// `program`, the `pumice` binary. Each has `template`'s settings, and free ports on the IP
+    /// `program`, the `pumice` binary. Each has `template`'s settings, and reserved ports on the IP
     /// address of `template.listen`.
     pub fn start(
         program: &Path,
@@ -156,13 +157,13 @@ impl LocalCluster {
         self.add_gateway_at(self.template.listen.ip())
     }
 
-    /// Like [`add_gateway`](Self::add_gateway), with free ports on `ip`.
+    /// Like [`add_gateway`](Self::add_gateway), with reserved ports on `ip`.
     pub fn add_gateway_at(&mut self, ip: IpAddr) -> Result<usize, LocalClusterError> {
         let index = self.gateways.len();
-        let free_address = SocketAddr::new(ip, 0);
+        let ports = PortReservation::acquire()?;
         let config = NodeConfig {
-            listen: free_address,
-            control: Some(free_address),
+            listen: ports.get_address(ip),
+            control: None,
             admin: Some(AdminAddress::Unix(
                 self.get_config_path(index).with_extension("sock"),
             )),
@@ -171,6 +172,7 @@ impl LocalCluster {
         self.gateways.push(LocalGateway {
             config,
             process: None,
+            _ports: ports,
         });
         self.restart_gateway(index)?;
         Ok(index)
@@ -194,14 +196,12 @@ impl LocalCluster {
         command.stderr(File::options().create(true).append(true).open(&log_path)?);
         // In its own group, the gateway does not get the terminal's Ctrl-C.
         gateway.process = Some(kill_on_parent_exit(command.process_group(0)).spawn()?);
-        let Some(status) = gateway.wait_ready()? else {
+        if !gateway.wait_ready()? {
             self.kill_gateway(index)?;
             let log = fs::read_to_string(log_path)?;
             return Err(LocalClusterError::NotReady { index, log });
-        };
-        gateway.config.listen = status.data_address;
-        gateway.config.control = Some(status.control_address);
-        Ok(gateway.config.save(&config_path)?)
+        }
+        Ok(())
     }
 
     /// Sends SIGKILL to gateway `index` if it runs, and waits until it has exited.
@@ -296,15 +296,15 @@ impl LocalGateway {
         Ok(status)
     }
 
-    /// Returns `None` if the process exits or times out.
-    fn wait_ready(&mut self) -> io::Result<Option<Status>> {
+    /// Returns `false` if the process exits or times out.
+    fn wait_ready(&mut self) -> io::Result<bool> {
         let deadline = Instant::now() + START_TIMEOUT;
         while Instant::now() < deadline && self.reap_process()?.is_none() {
             match self.fetch_status() {
-                Ok(status) if status.state == GatewayState::Ready => return Ok(Some(status)),
+                Ok(status) if status.state == GatewayState::Ready => return Ok(true),
                 _ => thread::sleep(POLL_INTERVAL),
             }
         }
-        Ok(None)
+        Ok(false)
     }
 }

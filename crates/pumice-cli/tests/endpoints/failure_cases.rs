@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
 use pumice::Endpoint;
 use pumice_config::PortRange;
-use pumice_io::Signal;
+use pumice_io::{PortReservation, Signal};
 use pumice_testbed::{Process, wait_until};
 
 use crate::echo::{create_runtime, run};
@@ -106,10 +106,8 @@ fn simultaneous_syns_through_real_workers_fill_the_pool_with_distinct_ports() {
 #[test]
 fn client_is_reset_when_another_identity_binds_its_crashed_backends_address() {
     let mut fixture = Fixture::start(2);
-    let address: SocketAddr = UdpSocket::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let ports = PortReservation::acquire().unwrap();
+    let address = ports.get_address([127, 0, 0, 1]);
     let options = format!("--bind {address}");
     let mut proxies = Proxies::start(&mut fixture, &options);
     wait_until("the backend at the survivor", || {

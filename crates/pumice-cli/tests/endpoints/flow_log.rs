@@ -10,6 +10,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use pumice::{Endpoint, EndpointConfig, Listener};
 use pumice_config::PortRange;
+use pumice_io::PortReservation;
 use pumice_node::FlowEnd;
 use pumice_node::config::{FlowLogConfig, RouteConfig};
 use pumice_node::flow_log::{Relation, TupleHistory};
@@ -40,15 +41,13 @@ struct Setup {
     clients: Vec<Endpoint>,
     runtime: Runtime,
     fixture: Fixture,
+    _server_ports: PortReservation,
 }
 
 impl Setup {
     fn start(gateway_count: usize) -> Self {
-        // An address of its own keeps other tests from taking the port before the server binds it.
-        let via = std::net::UdpSocket::bind("127.0.0.5:0")
-            .unwrap()
-            .local_addr()
-            .unwrap();
+        let ports = PortReservation::acquire().unwrap();
+        let via = ports.get_address([127, 0, 0, 1]);
         let mut fixture = Fixture::start_with(gateway_count, |config| {
             config.public.ports = PORTS;
             config.workers = 2;
@@ -83,6 +82,7 @@ impl Setup {
             clients,
             runtime,
             fixture,
+            _server_ports: ports,
         }
     }
 

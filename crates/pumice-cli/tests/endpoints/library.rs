@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice::{Endpoint, EndpointConfig, FlowError, Listener, RefuseReason, Stream, get_flow_error};
-use pumice_io::Signal;
+use pumice_io::{PortReservation, Signal};
 use pumice_node::config::ServiceConfig;
 use pumice_testbed::{TIMEOUT, skip_test, wait_for_value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -126,10 +126,8 @@ fn idle_outside_endpoint_learns_of_a_new_gateway() {
 
 #[test]
 fn anycast_stream_survives_a_restart() {
-    let anycast = std::net::UdpSocket::bind("127.0.0.78:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let ports = PortReservation::acquire().unwrap();
+    let anycast = ports.get_address([127, 0, 0, 78]);
     let mut fixture = Fixture::start_with(1, |config| config.anycast = Some(anycast));
     let runtime = create_runtime();
     let configure = |config: &mut EndpointConfig| {

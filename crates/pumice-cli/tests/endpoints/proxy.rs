@@ -1,10 +1,10 @@
 //! How the proxy pair carries the ends of a connection.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::Duration;
 
-use pumice_io::Signal;
+use pumice_io::{PortReservation, Signal};
 use pumice_node::config::RouteConfig;
 use pumice_testbed::wait_for_value;
 
@@ -104,11 +104,8 @@ fn killed_proxy_resets_both_programs() {
 #[test]
 fn outbound_connection_survives_the_replacement_of_every_gateway() {
     let outside_address: SocketAddr = "198.51.100.7:5432".parse().unwrap();
-    // The gateways take free ports on 127.0.0.1, so none of them can take this one.
-    let underlay = UdpSocket::bind("127.0.0.77:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let ports = PortReservation::acquire().unwrap();
+    let underlay = ports.get_address([127, 0, 0, 1]);
     let mut fixture = Fixture::start_with(2, |config| {
         config.routes.push(RouteConfig {
             prefix: outside_address.ip().into(),

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use pumice_io::{Signal, send_signal};
+use pumice_io::{PortReservation, Signal, send_signal};
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::{AdminAddress, NodeConfig};
 use pumice_wire::codec::Padding;
@@ -119,10 +119,8 @@ fn send_probe(address: SocketAddr, flags: DatagramFlags, lane: u8) -> (SocketAdd
 #[test]
 fn every_worker_answers_from_the_data_address_on_every_socket() {
     let directory = create_cluster_directory();
-    let anycast = UdpSocket::bind("127.0.0.2:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let ports = PortReservation::acquire().unwrap();
+    let anycast = ports.get_address([127, 0, 0, 2]);
     let gateway = Gateway::start(directory.path(), "a", |config| {
         config.anycast = Some(anycast)
     });
@@ -167,24 +165,22 @@ fn second_process_on_the_data_address_fails() {
 #[test]
 fn cluster_follows_a_restart_a_drain_and_a_kill() {
     let directory = create_cluster_directory();
-    // An address of their own keeps other tests from taking the ports during the restart.
-    let listen = ([127, 0, 0, 3], 0).into();
-    let start_gateway = |name, peers| {
-        Gateway::start(directory.path(), name, |config| {
-            (config.listen, config.peers) = (listen, peers)
+    let seed_ports = PortReservation::acquire().unwrap();
+    let start_seed = || {
+        Gateway::start(directory.path(), "a", |config| {
+            config.listen = seed_ports.get_address([127, 0, 0, 1])
         })
     };
-    let seed = start_gateway("a", Vec::new());
+    let start_gateway =
+        |name, peers| Gateway::start(directory.path(), name, |config| config.peers = peers);
+    let seed = start_seed();
     let seed_status = seed.wait_for_members(1);
     let mut draining = start_gateway("b", vec![seed_status.control_address]);
     let observer = start_gateway("c", vec![seed_status.control_address]);
     observer.wait_for_members(3);
 
     drop(seed);
-    let seed = Gateway::start(directory.path(), "a", |config| {
-        config.listen = seed_status.data_address;
-        config.control = Some(seed_status.control_address);
-    });
+    let seed = start_seed();
     for gateway in [&seed, &draining, &observer] {
         gateway.wait_for_members(3);
     }

@@ -226,7 +226,7 @@ impl Fixture {
                 .iter()
                 .map(|gateway| &gateway.config);
             assert!(
-                configs.any(|config| config.listen == source || config.control == Some(source))
+                configs.any(|config| config.listen == source || config.get_control_address() == source)
             );
             let datagram = Datagram::parse(&buffer[..length]).unwrap();
             let mut frames = datagram.iter_frames();
