@@ -172,7 +172,10 @@ fn new_socket_on_an_old_tuple_gets_a_new_session() {
     client_agent.restart(&network.client);
     let (client, server) = connect();
     client_agent.restart(&network.client);
-    old_server.write_all(b"stale").unwrap();
-    assert_reset(&old_server);
+    // If an ACK was lost with the agent too, the retransmission has provoked the reset already.
+    match old_server.write_all(b"stale") {
+        Ok(()) => assert_reset(&old_server),
+        Err(error) => assert_eq!(error.kind(), ErrorKind::ConnectionReset),
+    }
     exchange_messages(&server, &client);
 }
