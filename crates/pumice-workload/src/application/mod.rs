@@ -287,6 +287,9 @@ impl<'a> Application<'a> {
             for exchange in flow.iter_unacknowledged() {
                 transmission.update_first(&mut exchange.first_live, routes, delay);
             }
+        } else {
+            // The flow may have moved here while idle, and may now move back. That is a stall too.
+            flow.previous_path.send = gateway;
         }
     }
 
