@@ -66,7 +66,7 @@ fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
     let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
     // Returns once the next check has begun, and so after the answered one was counted.
     let mut check = health_server.accept();
-    let mut answer_check = |status: u16| {
+    let mut answer_check = |(status, expected_change_count): (u16, usize)| {
         let lines = BufReader::new(&check).lines().map(Result::unwrap);
         let request: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
         assert_eq!(request[0], "GET /health HTTP/1.1");
@@ -74,17 +74,22 @@ fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
             .write_all(format!("HTTP/1.1 {status} Status\r\n\r\n").as_bytes())
             .unwrap();
         check = health_server.accept();
-        serve.read_output().matches("the server is").count()
+        // A thread of its own writes the log.
+        serve.wait_for_nth_line("the server is", expected_change_count);
+        let change_count = serve.read_output().matches("the server is").count();
+        assert_eq!(change_count, expected_change_count, "after status {status}");
     };
 
     assert_refused(proxy);
-    assert_eq!(answer_check(200), 1);
+    answer_check((200, 1));
     let (client, accepted) = server.open_connection(proxy);
-    assert_eq!([503; 3].map(&mut answer_check), [1, 1, 2]);
+    [(503, 1), (503, 1), (503, 2)]
+        .into_iter()
+        .for_each(&mut answer_check);
     serve.wait_for_line("GET /health returned status 503");
     assert_refused(proxy);
     assert_connected(&client, &accepted);
-    assert_eq!([204; 2].map(&mut answer_check), [2, 3]);
+    [(204, 2), (204, 3)].into_iter().for_each(&mut answer_check);
     let (client, accepted) = server.open_connection(proxy);
     assert_connected(&client, &accepted);
 }
