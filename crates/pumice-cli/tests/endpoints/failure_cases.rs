@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
-use pumice::Endpoint;
+use pumice::{Endpoint, FlowError, RefuseReason, get_flow_error};
 use pumice_config::PortRange;
 use pumice_io::{PortReservation, Signal};
 use pumice_testbed::{Process, wait_until};
@@ -70,6 +70,7 @@ pub fn read_metric(fixture: &Fixture, index: usize, prefix: &str) -> u64 {
 #[test]
 fn simultaneous_syns_through_real_workers_fill_the_pool_with_distinct_ports() {
     const PORT_COUNT: u16 = 64;
+    const PORTS_EXHAUSTED: FlowError = FlowError::Refused(RefuseReason::PortsExhausted);
     for gateway_count in [1, 2] {
         let mut fixture = Fixture::start_with(gateway_count, |config| {
             config.workers = 4;
@@ -88,14 +89,29 @@ fn simultaneous_syns_through_real_workers_fill_the_pool_with_distinct_ports() {
                 .collect();
             let mut streams = Vec::new();
             for task in tasks {
-                streams.push((
-                    task.await.unwrap().unwrap(),
-                    endpoints.listener.accept().await.unwrap(),
-                ));
+                match task.await.unwrap() {
+                    Ok(stream) => streams.push(stream),
+                    Err(error) => assert_eq!(get_flow_error(&error), Some(PORTS_EXHAUSTED)),
+                }
             }
-            streams
-                .iter()
-                .map(|(_, accepted)| accepted.peer_address().port())
+            // A retransmitted SYN can get a second port, which is held until its opener denies that
+            // session. Nothing else may cause a refusal, and the port must be usable afterwards.
+            let refused_count = usize::from(PORT_COUNT) - streams.len();
+            wait_until("a denied session for each refusal, and its release", || {
+                let denial_counts = [&endpoints.client, &second_client]
+                    .map(|client| client.get_status().counters.denial_count);
+                denial_counts.iter().sum::<u64>() >= refused_count as u64
+                    && endpoints.backend.get_status().flow_count == streams.len()
+            });
+            for _ in 0..refused_count {
+                streams.push(second_client.connect(SERVICE_ADDRESS).await.unwrap());
+            }
+            let mut accepted_streams = Vec::new();
+            for _ in &streams {
+                accepted_streams.push(endpoints.listener.accept().await.unwrap());
+            }
+            (accepted_streams.iter())
+                .map(|accepted| accepted.peer_address().port())
                 .collect()
         });
         assert_eq!(ports.len(), usize::from(PORT_COUNT));
