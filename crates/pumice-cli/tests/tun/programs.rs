@@ -251,6 +251,13 @@ fn curl_completes_a_large_tls_download() {
 
 #[test]
 fn iperf3_runs_in_both_directions() {
+    // `--bidir` pairs its two data connections by the order in which the server accepts them, and
+    // deadlocks if they take different gateways and the second overtakes the first.
+    run_iperf3(false);
+    run_iperf3(true);
+}
+
+fn run_iperf3(is_reversed: bool) {
     let Some(mut network) = Network::start(&["iperf3", "ss"]) else {
         return;
     };
@@ -259,33 +266,34 @@ fn iperf3_runs_in_both_directions() {
     ));
     wait_for_listener(&network.backend);
     let agents = network.start_agents();
-    let options = "--port 80 --bidir --bitrate 100M --time 600 --interval 0.5 --forceflush";
+    let options = "--port 80 --bitrate 100M --time 600 --interval 0.5 --forceflush";
+    let direction = if is_reversed { "--reverse" } else { "" };
     let mut client = network
         .client
-        .start(&format!("iperf3 --client 192.0.2.1 {options}"));
-    let wait_for_data = |receiver: &mut Process, label: &str| {
+        .start(&format!("iperf3 --client 192.0.2.1 {options} {direction}"));
+    let wait_for_data = |receiver: &mut Process| {
         let start = receiver.read_output().len();
         wait_until("an interval has data", || {
             assert!(receiver.is_running());
-            let output = receiver.read_output();
-            output[start..]
-                .lines()
-                .any(|line| line.contains(label) && line.contains("MBytes"))
+            receiver.read_output()[start..].contains("MBytes")
         });
     };
     wait_for_packets(&network, 2000);
     network.replace_gateways(&agents);
     for _ in 0..2 {
-        wait_for_data(&mut client, "[RX-C]");
-        wait_for_data(&mut server, "[RX-S]");
+        wait_for_data(if is_reversed {
+            &mut client
+        } else {
+            &mut server
+        });
     }
-    // The control connection and one for each direction.
+    // The control connection and the data connection.
     let TunStatus {
         flows,
         active_flows,
         ..
     } = agents[1].get_status();
-    assert_eq!((flows, active_flows), (3, 3));
+    assert_eq!((flows, active_flows), (2, 2));
     assert!(client.is_running() && server.is_running());
 }
 
