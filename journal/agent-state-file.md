@@ -35,7 +35,7 @@ A test found a third, in 6 of 7 runs, after passing its first. With both agents 
 them as true, took its own kernel's ACK for unanswered data, and ended the flow at `user_timeout`. Now the peer's numbers are provisional, and only the local TCP's are kept.
 
 The PostgreSQL guide sometimes took 30 s too long: a connection that had closed just before the kill was restored as open, and the drain waited for it. A drain now
-checks every socket first. Checking at the start instead would end a flow that so far has only a SYN cookie.
+checks every socket first. That alone did not help, because this socket was in TIME_WAIT, which a check now takes as a completed close. Checking at the start instead would end a flow that so far has only a SYN cookie.
 
 A slot is cleared before the tuple's next flow opens, so no two slots name one tuple. If the socket was replaced while no agent ran, the new SYN's sequence number shows it.
 

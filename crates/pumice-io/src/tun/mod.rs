@@ -8,4 +8,4 @@ mod socket_diagnostics;
 
 pub use device::{Device, find_address_owners, get_namespace_cookie};
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
-pub use socket_diagnostics::SocketDiagnostics;
+pub use socket_diagnostics::{SocketDiagnostics, SocketState};

@@ -9,11 +9,23 @@ use super::netlink::{Netlink, Request, encode_ip, read_array};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const TCP_SYN_SENT: u8 = 2;
+const TCP_TIME_WAIT: u8 = 6;
 const TCP_LISTEN: u8 = 10;
 /// `TCP_ESTABLISHED` to `TCP_NEW_SYN_RECV`.
 const ALL_STATES: u32 = 0x1ffe;
 /// Each answer takes about 1 KiB of a receive buffer whose default size is 208 KiB.
 const BATCH_LENGTH: usize = 64;
+
+/// What the kernel has on a tuple.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SocketState {
+    /// Nothing, or only a listener.
+    Absent,
+    /// A socket whose close is complete.
+    TimeWait,
+    /// A socket in any other state.
+    Open,
+}
 
 /// Queries the TCP sockets of one network namespace. A tuple's source is its local end.
 pub struct SocketDiagnostics {
@@ -30,8 +42,8 @@ impl SocketDiagnostics {
         })
     }
 
-    /// For each of `tuples`, whether it has a socket in any state. A listener is not one.
-    pub fn find_sockets(&mut self, tuples: &[Tuple]) -> io::Result<Vec<bool>> {
+    /// The state of each of `tuples`.
+    pub fn find_sockets(&mut self, tuples: &[Tuple]) -> io::Result<Vec<SocketState>> {
         let mut results = Vec::with_capacity(tuples.len());
         for batch in tuples.chunks(BATCH_LENGTH) {
             let requests = batch.iter().map(|tuple| {
@@ -40,8 +52,12 @@ impl SocketDiagnostics {
             });
             self.netlink.call_all(requests, |answer| {
                 results.push(match answer {
-                    Ok(body) => Ok(body.get(1) != Some(&TCP_LISTEN)),
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+                    Ok([_, TCP_LISTEN, ..]) => Ok(SocketState::Absent),
+                    Ok([_, TCP_TIME_WAIT, ..]) => Ok(SocketState::TimeWait),
+                    Ok(_) => Ok(SocketState::Open),
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                        Ok(SocketState::Absent)
+                    }
                     Err(error) => Err(error),
                 });
             })?;
@@ -126,12 +142,20 @@ mod tests {
             let mut listening = connected;
             listening.destination.port = 1;
             let tuples = [connected, listening, listening.reverse()].repeat(BATCH_LENGTH);
-            let expected = [true, false, false].repeat(BATCH_LENGTH);
-            assert_eq!(diagnostics.find_sockets(&tuples).unwrap(), expected);
+            let repeat =
+                |state| [state, SocketState::Absent, SocketState::Absent].repeat(BATCH_LENGTH);
+            assert_eq!(
+                diagnostics.find_sockets(&tuples).unwrap(),
+                repeat(SocketState::Open)
+            );
             drop(server);
             assert_eq!(client.read(&mut [0]).unwrap(), 0);
             drop(client);
-            assert_eq!(diagnostics.find_sockets(&tuples).unwrap(), expected);
+            let mut attempts = (0..1000).map(|_| {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+                diagnostics.find_sockets(&tuples).unwrap()
+            });
+            assert!(attempts.any(|states| states == repeat(SocketState::TimeWait)));
         }
     }
 }

@@ -271,8 +271,8 @@ impl TunAgent {
             let results = self.diagnostics.find_sockets(&tuples)?;
             self.path
                 .update_bridge(&mut self.output, |bridge, now, packets| {
-                    for (id, has_socket) in ids.into_iter().zip(results) {
-                        bridge.handle_check_result(now, id, has_socket, packets);
+                    for (id, state) in ids.into_iter().zip(results) {
+                        bridge.handle_check_result(now, id, state, packets);
                     }
                 });
         }

@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use pumice_agent::{Ending, FlowError, FlowId, NoticeKind, SavedFlow, SavedPhase};
+use pumice_io::tun::SocketState;
 use pumice_wire::{Instant, Tuple};
 
 use super::Bridge;
@@ -147,7 +148,7 @@ impl Bridge {
         &mut self,
         now: Instant,
         id: FlowId,
-        has_socket: bool,
+        state: SocketState,
         output: &mut Coalescer,
     ) {
         let Some(connection) = self.connections.get_mut(id) else {
@@ -155,9 +156,13 @@ impl Bridge {
         };
         let interval = match connection.stage {
             Stage::Unconfirmed | Stage::Established | Stage::Closed | Stage::Failed
-                if !has_socket =>
+                if state == SocketState::Absent =>
             {
                 return self.release_connection(now, id);
+            }
+            // An earlier process saw the close, or a part of it.
+            Stage::Established if state == SocketState::TimeWait => {
+                return self.hold_connection(now, id, Stage::Closed, Ending::TimeWait);
             }
             Stage::Unconfirmed | Stage::Established => OPEN_CHECK_INTERVAL,
             Stage::Closed | Stage::Failed => {
