@@ -145,7 +145,7 @@ fn tuple_is_held_until_the_kernel_has_no_socket_on_it() {
 
 #[test]
 fn new_socket_on_an_old_tuple_gets_a_new_session() {
-    let Some(network) = Network::start(&[]) else {
+    let Some(network) = Network::start(&["ss"]) else {
         return;
     };
     let [mut client_agent, _agent] = network.start_agents();
@@ -166,6 +166,10 @@ fn new_socket_on_an_old_tuple_gets_a_new_session() {
     };
     let (old_client, mut old_server) = connect();
     exchange_messages(&old_client, &old_server);
+    // A retransmission would reset the old flow before the new one exists.
+    wait_until("the server's data is acknowledged", || {
+        network.backend.run("ss -Htn").split_whitespace().nth(2) == Some("0")
+    });
     // Its reset is lost with the agent, so the state file still has the flow.
     client_agent.process.kill();
     drop(old_client);
