@@ -27,6 +27,9 @@ pub struct AgentConfig {
     /// idle. With `None` it is silent while idle, and needs a seed or its peer's traffic to find a
     /// cluster whose addresses have all changed.
     pub list_refresh_interval: Option<Duration>,
+    /// Whether a flow's backup goes with its retransmissions and with its first segment after a
+    /// silence. See `journal/carrying-the-backup.md`.
+    pub attach_backup: bool,
     /// The underlay's MTU. Values below 1,280 count as 1,280.
     pub path_mtu: u16,
     /// At this many flows, `connect` fails and SYNs are rejected.
@@ -47,6 +50,7 @@ impl Default for AgentConfig {
             user_timeout: Duration::from_secs(120),
             keepalive_interval: Duration::from_secs(2 * 3600),
             list_refresh_interval: None,
+            attach_backup: false,
             path_mtu: DEFAULT_PATH_MTU,
             max_flow_count: 16 << 20,
             max_buffer_bytes: 1 << 30,

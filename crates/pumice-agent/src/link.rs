@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{DatagramFlags, DatagramHeader, Frame, Outbox, PacketBuilder, Route, Signer};
+use pumice_wire::{
+    Backup, DatagramFlags, DatagramHeader, Frame, Outbox, PacketBuilder, Route, Signer,
+};
 
 /// A flow that has a segment or a probe in a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +100,23 @@ impl Link {
                 .allocate_single_packet(&route, packet.get_length()),
             false => self.outbox.allocate_packet(&route, packet.get_length()),
         });
+    }
+
+    /// Sends `backup` ahead of `packet`, in the same datagram if both fit.
+    pub fn push_packet_with_backup(
+        &mut self,
+        target: Target,
+        packet: &PacketBuilder<'_>,
+        backup: Backup<'_>,
+    ) {
+        let mut route = Route {
+            signer: self.signer.as_ref(),
+            ..self.get_route(target)
+        };
+        // An open bundle would leave ahead of the flow's earlier single packets.
+        route.is_bundled &= !self.is_unbundled_requested;
+        let frame = Frame::Backup { backup };
+        packet.write((self.outbox).allocate_packet_after(&route, &frame, packet.get_length()));
     }
 
     /// Attributes the latest frame to a flow.

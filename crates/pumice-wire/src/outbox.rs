@@ -165,6 +165,29 @@ impl Outbox {
         &mut self.buffer[slot.start + slot.length - packet_length..][..packet_length]
     }
 
+    /// Appends `frame` and then a [`Frame::Packet`], as [`Self::allocate_packet`] does. The two share
+    /// a datagram on any route, unless they exceed `datagram_limit` together.
+    pub fn allocate_packet_after(
+        &mut self,
+        route: &Route<'_>,
+        frame: &Frame<'_>,
+        packet_length: usize,
+    ) -> &mut [u8] {
+        let signer = route.signer.filter(|_| frame.requires_authentication());
+        let body_length = frame.get_body_length();
+        let length = 2 * FRAME_HEADER_LENGTH + body_length + packet_length;
+        if HEADER_LENGTH + length + signer.map_or(0, |_| TRAILER_LENGTH) > self.datagram_limit {
+            self.push_frame(route, frame);
+            return self.allocate_packet(route, packet_length);
+        }
+        let mut output = self.allocate_bytes(route, signer, length);
+        (frame.get_type(), body_length as u16).write(&mut output);
+        let (body, mut output) = output.split_at_mut(body_length);
+        frame.write_body(body);
+        (PACKET_FRAME_TYPE, packet_length as u16).write(&mut output);
+        output
+    }
+
     fn allocate_frame(
         &mut self,
         route: &Route<'_>,
@@ -172,15 +195,25 @@ impl Outbox {
         frame_type: u8,
         body_length: usize,
     ) -> &mut [u8] {
-        let frame_length = FRAME_HEADER_LENGTH + body_length;
-        self.last_slot_index = self.select_slot(route, signer, frame_length);
+        let mut output = self.allocate_bytes(route, signer, FRAME_HEADER_LENGTH + body_length);
+        (frame_type, body_length as u16).write(&mut output);
+        output
+    }
+
+    #[inline]
+    fn allocate_bytes(
+        &mut self,
+        route: &Route<'_>,
+        signer: Option<&Signer>,
+        length: usize,
+    ) -> &mut [u8] {
+        self.last_slot_index = self.select_slot(route, signer, length);
         let slot = &mut self.slots[self.last_slot_index];
         if signer.is_some() {
             slot.signer = signer.copied();
         }
-        let mut output = &mut self.buffer[slot.start + slot.length..][..frame_length];
-        slot.length += frame_length;
-        (frame_type, body_length as u16).write(&mut output);
+        let output = &mut self.buffer[slot.start + slot.length..][..length];
+        slot.length += length;
         output
     }
 

@@ -1,5 +1,7 @@
 //! Turning the transport's segments into frames.
 
+use std::time::Duration;
+
 use pumice_wire::codec::Padding;
 use pumice_wire::{
     Frame, Instant, MIN_OUTSIDE_OPEN_LENGTH, Nonce, PacketBuilder, SegmentHeader, SessionOption,
@@ -10,6 +12,9 @@ use super::Agent;
 use crate::FlowId;
 use crate::flow::Phase;
 use crate::link::Target;
+
+/// After this long without a received segment, a flow's gateway may have changed or evicted it.
+const ATTACHMENT_IDLE_TIME: Duration = Duration::from_secs(1);
 
 impl Agent {
     /// Sends a segment of the flow `id`. The payload is the two slices in order, and fits the MSS.
@@ -46,6 +51,7 @@ impl Agent {
         payload: [&[u8]; 2],
     ) {
         let flow = &mut self.flows[index];
+        let was_waiting = flow.liveness.is_waiting();
         let expects_reply =
             flow.liveness
                 .handle_sent(now, header, payload[0].len() + payload[1].len());
@@ -62,7 +68,17 @@ impl Agent {
             header,
             payload,
         };
-        self.io.link.push_packet(target, &packet);
+        let is_attached = self.config.attach_backup
+            && expects_reply
+            && (flow.liveness.resend_count > 0
+                || !was_waiting && flow.liveness.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
+        if is_attached && let Some(backup) = flow.backup.get_intact(flow.session_id) {
+            self.io
+                .link
+                .push_packet_with_backup(target, &packet, backup);
+        } else {
+            self.io.link.push_packet(target, &packet);
+        }
         self.io.link.add_trace(flow.token, expects_reply);
     }
 

@@ -117,6 +117,10 @@ pub struct Cluster {
     pub cache_idle_timeout: Option<ConfigDuration>,
     /// Overrides the gateway's default.
     pub cache_capacity: Option<u64>,
+    /// Overrides the gateway's default.
+    pub max_batch_delay: Option<ConfigDuration>,
+    /// The endpoints' setting of this name.
+    pub attach_backup: bool,
     /// Overrides the endpoints' default.
     pub user_timeout: Option<ConfigDuration>,
 }
@@ -138,6 +142,8 @@ impl Default for Cluster {
             public_ports: PortRange(1024..=65535),
             cache_idle_timeout: None,
             cache_capacity: None,
+            max_batch_delay: None,
+            attach_backup: false,
             user_timeout: None,
         }
     }

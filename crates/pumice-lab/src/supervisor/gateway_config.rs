@@ -74,6 +74,7 @@ pub(super) fn write_gateway_config(
         .unwrap_or(config.cache.idle_timeout);
     config.cache.capacity =
         (cluster.cache_capacity).map_or(config.cache.capacity, |count| count as usize);
+    config.max_batch_delay = cluster.max_batch_delay.unwrap_or(config.max_batch_delay);
     let config_path = directory.join(format!("gateway-{index}.toml"));
     config.validate(&config_path)?;
     config.save(&config_path)?;
