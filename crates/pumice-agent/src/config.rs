@@ -30,10 +30,6 @@ pub struct AgentConfig {
     /// Whether a flow's backup goes with its retransmissions and with its first segment after a
     /// silence. See `journal/carrying-the-backup.md`.
     pub attach_backup: bool,
-    /// Whether every packet carries its flow's backup. The announced MSS leaves room for it.
-    pub carry_backup: bool,
-    /// Whether each frame takes a datagram of its own.
-    pub disable_bundling: bool,
     /// The underlay's MTU. Values below 1,280 count as 1,280.
     pub path_mtu: u16,
     /// At this many flows, `connect` fails and SYNs are rejected.
@@ -55,8 +51,6 @@ impl Default for AgentConfig {
             keepalive_interval: Duration::from_secs(2 * 3600),
             list_refresh_interval: None,
             attach_backup: false,
-            carry_backup: false,
-            disable_bundling: false,
             path_mtu: DEFAULT_PATH_MTU,
             max_flow_count: 16 << 20,
             max_buffer_bytes: 1 << 30,

@@ -56,10 +56,7 @@ impl Link {
         flags.set(DatagramFlags::PRIORITY, signer.is_some());
         flags.set(DatagramFlags::UNBUNDLED, config.is_device_per_flow);
         Self {
-            outbox: Outbox::new(match config.disable_bundling {
-                true => 0,
-                false => pumice_wire::get_datagram_limit(config.path_mtu),
-            }),
+            outbox: Outbox::new(pumice_wire::get_datagram_limit(config.path_mtu)),
             signer,
             anycast: config.anycast,
             flags,

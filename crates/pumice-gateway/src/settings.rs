@@ -158,10 +158,6 @@ pub struct GatewayConfig {
     pub worker_count: u8,
     /// The smallest MTU of any underlay path.
     pub path_mtu: u16,
-    /// Drops a packet that misses the cache, and only fetches its backup.
-    pub drop_on_miss: bool,
-    /// Workers send one frame a datagram.
-    pub disable_bundling: bool,
     /// The least time between an endpoint's heartbeats. It grows with the endpoint count.
     pub heartbeat_period: Duration,
     /// The most cached flows. Beyond it, a new entry replaces one that was not used recently.
@@ -192,8 +188,6 @@ impl GatewayConfig {
             control_address,
             worker_count: 1,
             path_mtu: DEFAULT_PATH_MTU,
-            drop_on_miss: false,
-            disable_bundling: false,
             heartbeat_period: Duration::from_secs(1),
             cache_capacity: 4_000_000,
             cache_idle_timeout: Duration::from_secs(300),

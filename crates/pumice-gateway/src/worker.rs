@@ -89,10 +89,7 @@ impl Worker {
                 config.get_worker_share(config.max_held_bytes),
                 seed,
             ),
-            outbox: Outbox::new(match config.disable_bundling {
-                true => 0,
-                false => get_datagram_limit(config.path_mtu),
-            }),
+            outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
             packet_buffer: Vec::new(),
             counters: Counters::default(),
             recovery_latency: Histogram::new_with_max(MAX_LATENCY_MICROS, 2)

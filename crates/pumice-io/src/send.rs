@@ -42,8 +42,6 @@ pub struct SendReport {
 /// Reusable state for sending. One batch can serve many sockets, and it copies no payload.
 #[derive(Default)]
 pub struct SendBatch {
-    /// Groups the datagrams by receiver first, without which unbundled ones rarely form a run.
-    pub is_grouping: bool,
     messages: Vec<Message>,
     vectors: Vec<Scratch<libc::iovec>>,
     headers: Vec<Scratch<libc::mmsghdr>>,
@@ -86,19 +84,6 @@ impl SendBatch {
     /// Sends `transmits` in order, without blocking. A datagram that cannot be sent is dropped and
     /// counted, and the others are still sent.
     pub fn send<'a>(
-        &mut self,
-        socket: &UdpSocket,
-        transmits: impl IntoIterator<Item = Transmit<'a>>,
-    ) -> SendReport {
-        if !self.is_grouping {
-            return self.send_in_order(socket, transmits);
-        }
-        let mut transmits: Vec<_> = transmits.into_iter().collect();
-        transmits.sort_by_key(|transmit| transmit.is_coalescible.then_some(transmit.destination));
-        self.send_in_order(socket, transmits)
-    }
-
-    fn send_in_order<'a>(
         &mut self,
         socket: &UdpSocket,
         transmits: impl IntoIterator<Item = Transmit<'a>>,

@@ -239,8 +239,6 @@ impl Plan {
                 .then_some(self.options.anycast),
             is_device_per_flow: is_device && !self.get_link(host).shared_hosts,
             is_tracing: true,
-            carry_backup: scenario.cluster.carry_backup,
-            disable_bundling: scenario.cluster.disable_bundling && !is_device,
             attach_backup: scenario.cluster.attach_backup,
             user_timeout: scenario.get_user_timeout(),
             ..AgentConfig::default()

@@ -68,11 +68,10 @@ impl Agent {
             header,
             payload,
         };
-        let is_attached = self.config.carry_backup
-            || self.config.attach_backup
-                && expects_reply
-                && (flow.liveness.resend_count > 0
-                    || !was_waiting && flow.liveness.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
+        let is_attached = self.config.attach_backup
+            && expects_reply
+            && (flow.liveness.resend_count > 0
+                || !was_waiting && flow.liveness.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
         if is_attached && let Some(backup) = flow.backup.get_intact(flow.session_id) {
             self.io
                 .link
@@ -100,12 +99,6 @@ impl Agent {
             self.config.path_mtu,
             self.flows[index].tuple.source.ip.is_ipv4(),
         );
-        // An opener does not have its backup yet, so both ends reserve the longest.
-        let reserved_length = pumice_wire::FRAME_HEADER_LENGTH
-            + 1
-            + pumice_wire::MAX_BACKUP_LENGTH
-            + pumice_wire::TRAILER_LENGTH;
-        let limit = limit - u16::from(self.config.carry_backup) * reserved_length as u16;
         let header = SegmentHeader {
             max_segment_size: header.max_segment_size.map(|size| size.min(limit)),
             ..header.clone()

@@ -121,14 +121,6 @@ pub struct Cluster {
     pub max_batch_delay: Option<ConfigDuration>,
     /// The endpoints' setting of this name.
     pub attach_backup: bool,
-    /// Every packet carries its flow's backup.
-    pub carry_backup: bool,
-    /// Gateways drop a packet that misses the cache, and only fetch its backup.
-    pub drop_on_miss: bool,
-    /// Gateways and inside endpoints send one frame a datagram.
-    pub disable_bundling: bool,
-    /// Gateways and inside endpoints send without segmentation offload.
-    pub disable_gso: bool,
     /// Overrides the endpoints' default.
     pub user_timeout: Option<ConfigDuration>,
 }
@@ -152,10 +144,6 @@ impl Default for Cluster {
             cache_capacity: None,
             max_batch_delay: None,
             attach_backup: false,
-            carry_backup: false,
-            drop_on_miss: false,
-            disable_bundling: false,
-            disable_gso: false,
             user_timeout: None,
         }
     }

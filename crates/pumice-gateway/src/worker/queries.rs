@@ -58,10 +58,7 @@ impl<'a> Turn<'a> {
             let credit = frame_length.div_ceil(2) + 1;
             recovery.reply_budget = recovery.reply_budget.saturating_add(credit);
             recovery.expects_answer |= !packet.get_flags().contains(TcpFlags::RST);
-            result = match self.state.config.drop_on_miss {
-                true => Err(DropReason::HoldFull),
-                false => recoveries.hold_packet(id, packet.as_bytes()),
-            };
+            result = recoveries.hold_packet(id, packet.as_bytes());
         }
         match existing_id {
             Some(_) => {}

@@ -218,13 +218,11 @@ impl<'a> Station<'a> {
         // A gateway's socket for outside traffic has no GRO, so the kernel splits a run of device
         // datagrams before the gateway reads them.
         let is_device = self.id.target.role == Role::Device;
-        let cluster = &self.process.placement.plan.schedule.scenario().cluster;
-        buffers.send.is_grouping = cluster.disable_bundling && !cluster.disable_gso && !is_device;
         occupant.host.flush(read_clock(), |transmits| {
             let transmits = transmits.map(|transmit| pumice_io::Transmit {
                 destination: transmit.destination,
                 payload: transmit.bytes,
-                is_coalescible: transmit.is_bundled && !cluster.disable_gso || is_device,
+                is_coalescible: transmit.is_bundled || is_device,
             });
             let report = buffers.send.send(&self.socket, transmits);
             self.traffic.overflow_count += report.dropped_count as u64;

@@ -75,9 +75,6 @@ pub(super) fn write_gateway_config(
     config.cache.capacity =
         (cluster.cache_capacity).map_or(config.cache.capacity, |count| count as usize);
     config.max_batch_delay = cluster.max_batch_delay.unwrap_or(config.max_batch_delay);
-    config.drop_on_miss = cluster.drop_on_miss;
-    config.disable_bundling = cluster.disable_bundling;
-    config.disable_gso = cluster.disable_gso;
     let config_path = directory.join(format!("gateway-{index}.toml"));
     config.validate(&config_path)?;
     config.save(&config_path)?;

@@ -56,12 +56,6 @@ pub struct NodeConfig {
     pub busy_poll: ConfigDuration,
     /// The longest that a worker with many active peers lets datagrams collect.
     pub max_batch_delay: ConfigDuration,
-    /// Drops a packet that misses the cache, and only fetches its backup.
-    pub drop_on_miss: bool,
-    /// Sends one frame a datagram.
-    pub disable_bundling: bool,
-    /// Sends without segmentation offload.
-    pub disable_gso: bool,
     /// The longest time from SIGTERM to exit.
     pub drain_timeout: ConfigDuration,
     /// A drain ends after this long without flow traffic. The default exceeds the usual heartbeat
@@ -168,9 +162,6 @@ impl Default for NodeConfig {
             key_file: "keys.toml".into(),
             path_mtu: 1280,
             busy_poll: ConfigDuration::default(),
-            drop_on_miss: false,
-            disable_bundling: false,
-            disable_gso: false,
             max_batch_delay: Duration::from_millis(3).into(),
             drain_timeout: Duration::from_secs(30).into(),
             drain_quiet_period: Duration::from_millis(1500).into(),

@@ -81,8 +81,6 @@ impl NodeConfig {
         GatewayConfig {
             worker_count: self.workers as u8,
             path_mtu: self.path_mtu,
-            drop_on_miss: self.drop_on_miss,
-            disable_bundling: self.disable_bundling,
             cache_capacity: self.cache.capacity,
             cache_idle_timeout: self.cache.idle_timeout.0,
             expects_peers: self.peers.iter().any(|&peer| peer != control_address),

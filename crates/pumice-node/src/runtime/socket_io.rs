@@ -31,7 +31,6 @@ pub(super) struct SocketIo {
     send_batch: SendBatch,
     counters: SocketCounters,
     next_warning_time: Instant,
-    disable_gso: bool,
 }
 
 impl SocketIo {
@@ -41,15 +40,7 @@ impl SocketIo {
             send_batch: SendBatch::new(),
             counters: SocketCounters::default(),
             next_warning_time: Instant::ZERO,
-            disable_gso: false,
         }
-    }
-
-    pub(super) fn with_config(config: &crate::config::NodeConfig) -> Self {
-        let mut io = Self::new();
-        io.disable_gso = config.disable_gso;
-        io.send_batch.is_grouping = config.disable_bundling && !config.disable_gso;
-        io
     }
 
     /// Passes batches of datagrams to `handle_batch` until `socket` is empty or `work_budget` is spent, and
@@ -83,7 +74,7 @@ impl SocketIo {
         let transmits = outbox.finish().map(|transmit| Transmit {
             destination: transmit.destination,
             payload: transmit.bytes,
-            is_coalescible: transmit.is_bundled && !self.disable_gso,
+            is_coalescible: transmit.is_bundled,
         });
         let report = self.send_batch.send(socket, transmits);
         outbox.clear();

@@ -78,7 +78,7 @@ impl WorkerLoop {
             worker,
             flow_log: None,
             sockets: Sockets { data, anycast },
-            io: SocketIo::with_config(config),
+            io: SocketIo::new(),
             overload: OverloadDetector::default(),
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: config.busy_poll.0,
