@@ -28,7 +28,9 @@ pub struct AgentConfig {
     /// cluster whose addresses have all changed.
     pub list_refresh_interval: Option<Duration>,
     /// Whether a flow's backup goes with its retransmissions and with its first segment after a
-    /// silence. See `journal/carrying-the-backup.md`.
+    /// silence. It saves a gateway's query, and is off because it lengthens those segments on cache
+    /// hits too. Turn it on where inside endpoints are far from the gateways. See
+    /// `journal/carrying-the-backup.md`.
     pub attach_backup: bool,
     /// The underlay's MTU. Values below 1,280 count as 1,280.
     pub path_mtu: u16,

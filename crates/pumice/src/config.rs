@@ -43,6 +43,12 @@ pub struct EndpointConfig {
     /// above the round-trip time where latency matters and cores are spare. See
     /// `journal/library-runtime.md`.
     pub busy_poll: ConfigDuration,
+    /// Whether a flow's backup goes with its retransmissions and with its first segment after 1 s
+    /// of silence. A gateway that lacks the flow then needs no query, which saves one round trip to
+    /// the inside endpoint. It is off because that round trip is usually short, while each such
+    /// segment grows by about 100 bytes and bypasses the XDP path. Turn it on where inside
+    /// endpoints are far from the gateways. See `journal/carrying-the-backup.md`.
+    pub attach_backup: bool,
     /// The most flows at one time. Further connections are refused.
     pub max_flows: usize,
     /// The most memory for TCP buffers, beyond 16 KiB for each direction of a connection.
@@ -64,6 +70,7 @@ impl Default for EndpointConfig {
             refresh_interval: Duration::from_secs(5).into(),
             path_mtu: agent.path_mtu,
             busy_poll: ConfigDuration::default(),
+            attach_backup: agent.attach_backup,
             max_flows: agent.max_flow_count,
             max_buffer_bytes: agent.max_buffer_bytes,
         }

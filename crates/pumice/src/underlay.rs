@@ -52,6 +52,7 @@ impl Underlay {
             user_timeout: config.user_timeout.0,
             keepalive_interval: config.keepalive_interval.0,
             list_refresh_interval: Some(config.refresh_interval.0),
+            attach_backup: config.attach_backup,
             path_mtu: config.path_mtu,
             max_flow_count: config.max_flows,
             max_buffer_bytes: config.max_buffer_bytes,

@@ -1,5 +1,6 @@
 //! Tests of whole clusters on the virtual clock.
 
+mod attached_backup;
 mod bundling;
 mod failure_cases;
 mod fixtures;
