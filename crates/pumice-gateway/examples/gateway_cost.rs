@@ -10,7 +10,7 @@ use std::time::{Duration, Instant as Clock};
 
 use fixture::*;
 use pumice_gateway::Event;
-use pumice_wire::{Backup, Frame, Packet, TcpFlags};
+use pumice_wire::{Frame, Packet, TcpFlags};
 
 /// The datagrams of one turn.
 const BATCH_LENGTH: usize = 64;
@@ -84,6 +84,7 @@ fn main() {
 
     let (mut open_stage, mut accept_stage) = (Stage::default(), Stage::default());
     let (mut requests, mut answers) = (Datagrams::new(), Datagrams::new());
+    let mut attached_requests = Datagrams::new();
     for start in (0..flow_count).step_by(BATCH_LENGTH) {
         let device = Peer::create_outside(100 + (start >> 16) as u16);
         let encode_open = |index| (device.address, device.encode_open(index as u16, SERVICE, 0));
@@ -102,12 +103,7 @@ fn main() {
             }
         }
         for frame in Output(accept_stage.run_turns(&mut gateway, &accepts)).get_frames(&device) {
-            let Frame::Accept {
-                backup: Backup(backup),
-                packet,
-                ..
-            } = frame
-            else {
+            let Frame::Accept { backup, packet, .. } = frame else {
                 continue;
             };
             let packet = Packet::parse(packet).unwrap();
@@ -121,12 +117,9 @@ fn main() {
                 &[0; 100],
             );
             requests.push((device.address, device.encode(&[Frame::Packet { packet }])));
-            answers.push((
-                backend.address,
-                backend.encode(&[Frame::Backup {
-                    backup: Backup(backup),
-                }]),
-            ));
+            let frames = [Frame::Backup { backup }, Frame::Packet { packet }];
+            attached_requests.push((device.address, device.encode(&frames)));
+            answers.push((backend.address, backend.encode(&frames[..1])));
         }
     }
     let backend_ids = gateway
@@ -146,14 +139,24 @@ fn main() {
     );
 
     // A stride that is prime visits the flows in another order than they were cached.
-    let shuffled: Datagrams = (0..flow_count)
-        .map(|index| requests[index * 1_000_003 % flow_count].clone())
-        .collect();
-    let mut hit_stage = Stage::default();
-    shuffled
-        .chunks(4096)
-        .for_each(|batch| _ = hit_stage.run_turns(&mut gateway, batch));
-    hit_stage.print("hit", flow_count);
+    let mut measure_shuffled = |name, datagrams: &Datagrams, is_cached: bool| {
+        if !is_cached {
+            gateway.worker.clear_cache();
+        }
+        let shuffled: Datagrams = (0..flow_count)
+            .map(|index| datagrams[index * 1_000_003 % flow_count].clone())
+            .collect();
+        let mut stage = Stage::default();
+        for batch in shuffled.chunks(4096) {
+            stage.run_turns(&mut gateway, batch);
+        }
+        stage.print(name, flow_count);
+    };
+    measure_shuffled("hit", &requests, true);
+    measure_shuffled("hit, attached", &attached_requests, true);
+    measure_shuffled("miss, attached", &attached_requests, false);
+    let attached_length = attached_requests[0].1.len() - requests[0].1.len();
+    println!("attachment     {attached_length} B");
 
     gateway.worker.clear_cache();
     let (mut miss_stage, mut answer_stage) = (Stage::default(), Stage::default());
@@ -165,7 +168,7 @@ fn main() {
     answer_stage.print("answer", flow_count);
     assert_eq!(
         gateway.get_event(Event::PacketForwarded),
-        2 * flow_count as u64
+        4 * flow_count as u64
     );
 
     let mut sweep_stage = Stage::default();
