@@ -11,6 +11,7 @@
 //! left.run("ping -c 1 10.1.0.2");
 //! ```
 
+mod cores;
 mod filter;
 mod namespace;
 mod process;
@@ -20,6 +21,7 @@ use std::io::Write;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+pub use cores::CoreReservation;
 pub use filter::{Fate, LinkFilter};
 pub use namespace::{Namespace, NamespaceGuard};
 pub use process::Process;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Stdio};
 
 use pumice_io::{Signal, send_signal};
-use pumice_testbed::wait_until;
+use pumice_testbed::{CoreReservation, wait_until};
 use serde_json::Value;
 
 use crate::{build_command, expect_exit};
@@ -35,6 +35,7 @@ pub fn create_directory(scenario: &str) -> tempfile::TempDir {
 
 #[test]
 fn smoke_passes_and_its_history_gives_the_same_report() {
+    let _cores = CoreReservation::acquire();
     let directory = create_directory(include_str!("../../../../scenarios/smoke.toml"));
     let report = run_lab(directory.path(), "run scenario.toml --history history", 0);
     assert_eq!(report["flows"]["swept"], 4050);
@@ -51,6 +52,7 @@ fn smoke_passes_and_its_history_gives_the_same_report() {
 
 #[test]
 fn every_fault_passes_in_shared_processes() {
+    let _cores = CoreReservation::acquire();
     let scenario = include_str!("../../../../scenarios/every-fault.toml");
     let scenario = scenario.replace("[cluster]", "[cluster]\nendpoints_per_process = 5");
     let report = run_lab(create_directory(&scenario).path(), "run scenario.toml", 0);
@@ -64,6 +66,7 @@ fn every_fault_passes_in_shared_processes() {
 
 #[test]
 fn seeded_random_faults_pass() {
+    let _cores = CoreReservation::acquire();
     let directory = create_directory(include_str!("../../../../scenarios/random-faults.toml"));
     let report = run_lab(directory.path(), "run scenario.toml", 0);
     assert!(report["recovery_ms"]["count"].as_u64().unwrap() > 0);

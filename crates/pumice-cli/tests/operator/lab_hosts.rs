@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
-use pumice_testbed::Process;
+use pumice_testbed::{CoreReservation, Process};
 
 use crate::lab::{create_directory, run_lab};
 use crate::{build_command, expect_exit};
@@ -61,6 +61,7 @@ fn run_hosts(directory: &Path, indices: &[usize], during_load: impl FnOnce()) {
 
 #[test]
 fn every_fault_passes_on_four_hosts_and_a_missing_summary_is_invalid() {
+    let _cores = CoreReservation::acquire();
     let scenario = include_str!("../../../../scenarios/every-fault.toml");
     let scenario = scenario.replace("[cluster]", "[cluster]\nendpoints_per_process = 3");
     let directory = create_directory(&scenario);
@@ -81,6 +82,7 @@ fn every_fault_passes_on_four_hosts_and_a_missing_summary_is_invalid() {
 
 #[test]
 fn flows_survive_an_external_gateway_and_a_burst_has_its_count_over_all_hosts() {
+    let _cores = CoreReservation::acquire();
     let directory = create_directory(
         r#"
         duration = "6s"

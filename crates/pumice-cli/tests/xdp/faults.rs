@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use pumice_node::admin::fetch_status;
 use pumice_node::config::AdminAddress;
-use pumice_testbed::{Namespace, Process, check_requirements, wait_until};
+use pumice_testbed::{CoreReservation, Namespace, Process, check_requirements, wait_until};
 
 const GATEWAY_HOST_COUNT: usize = 4;
 /// The time that the processes of all hosts get to start on a busy machine.
@@ -50,6 +50,7 @@ fn build_command(directory: &Path, arguments: &str) -> Command {
 /// Runs `scenario`, asserts that the checker passes it, and returns for each gateway the highest
 /// count of packets that its program forwarded, with the count of all that it forwarded then.
 fn run_scenario(scenario: &str) -> Vec<(u64, u64)> {
+    let _cores = CoreReservation::acquire();
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
     Process::spawn(&mut build_command(directory, "init")).wait_for_success();
