@@ -1,14 +1,18 @@
 //! The load balancers under test. Each spreads datagrams for the gateway address over the backends.
 
+mod conntrackd;
+mod haproxy;
 mod nftables;
 mod nginx;
 
 use std::path::Path;
 
+use pumice_node::config::NodeConfig;
 use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::Process;
 use tempfile::TempDir;
 
+pub use self::conntrackd::Replication;
 use crate::cpu::list_threads;
 use crate::topology::{GATEWAY_ADDRESS, Link, Topology};
 
@@ -25,10 +29,18 @@ pub enum ContenderKind {
     Nftables,
     /// The stream module's UDP proxy.
     Nginx,
+    /// NAT whose connections one conntrackd replicates to another.
+    Conntrackd,
+    /// HAProxy in TCP mode, with one thread.
+    Haproxy,
 }
 
 /// A running load balancer, which stops when this is dropped.
 pub struct Contender {
+    /// What it is.
+    pub kind: ContenderKind,
+    /// The two daemons, if it has conntrackd.
+    pub replication: Option<Replication>,
     /// The gateway, if it is Pumice.
     pub cluster: Option<LocalCluster>,
     /// The flows that it can hold, at most as many as were asked for.
@@ -46,26 +58,48 @@ impl Contender {
         flow_count: u32,
         backend_count: u16,
     ) -> Self {
+        Self::start_with(kind, topology, program, flow_count, backend_count, |_| {})
+    }
+
+    /// Like [`Self::start`]. `configure` changes Pumice's configuration.
+    pub fn start_with(
+        kind: ContenderKind,
+        topology: &Topology,
+        program: &Path,
+        flow_count: u32,
+        backend_count: u16,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().to_owned();
         let mut contender = Self {
+            kind,
+            replication: None,
             cluster: None,
             flow_count,
             processes: Vec::new(),
             _directory: directory,
         };
         match kind {
-            ContenderKind::Nftables => {
+            ContenderKind::Nftables | ContenderKind::Conntrackd => {
                 nftables::install_rules(&topology.gateway, &path, backend_count);
                 contender.flow_count = flow_count.min(nftables::read_flow_limit());
+                contender.replication = (kind == ContenderKind::Conntrackd)
+                    .then(|| Replication::start(&topology.gateway, &path));
+            }
+            ContenderKind::Haproxy => {
+                contender.processes = vec![haproxy::start(&topology.gateway, &path, backend_count)]
             }
             ContenderKind::Nginx => {
                 contender.processes =
                     nginx::start(&topology.gateway, &path, flow_count, backend_count);
             }
             _ => {
-                contender.cluster =
-                    Some(topology.gateway.call(|| start_pumice(kind, program, &path)))
+                contender.cluster = Some(
+                    topology
+                        .gateway
+                        .call(|| start_pumice(kind, program, &path, configure)),
+                )
             }
         }
         contender
@@ -73,20 +107,37 @@ impl Contender {
 
     /// Its threads in user space.
     pub fn list_threads(&self) -> Vec<u32> {
+        self.list_processes()
+            .into_iter()
+            .flat_map(list_threads)
+            .collect()
+    }
+
+    /// The ids of its processes.
+    pub fn list_processes(&self) -> Vec<u32> {
+        let daemons = self
+            .replication
+            .iter()
+            .flat_map(|replication| &replication.daemons);
         let gateways = self.cluster.iter().flat_map(LocalCluster::gateways);
         (gateways.flat_map(|gateway| gateway.get_process_id()))
-            .chain(self.processes.iter().map(Process::get_id))
-            .flat_map(list_threads)
+            .chain(self.processes.iter().chain(daemons).map(Process::get_id))
             .collect()
     }
 }
 
-fn start_pumice(kind: ContenderKind, program: &Path, directory: &Path) -> LocalCluster {
+fn start_pumice(
+    kind: ContenderKind,
+    program: &Path,
+    directory: &Path,
+    configure: impl FnOnce(&mut NodeConfig),
+) -> LocalCluster {
     let mut template = LocalCluster::create_template();
     template.listen = GATEWAY_ADDRESS.into();
     if kind != ContenderKind::Sockets {
         template.xdp.interfaces = Link::ALL.map(Link::get_gateway_interface).into();
         template.xdp.generic = kind == ContenderKind::GenericXdp;
     }
+    configure(&mut template);
     LocalCluster::start(program, directory, template, 1).unwrap()
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, ValueEnum};
 
 use crate::{
-    Bundling, Contender, ContenderKind, CpuMeter, Load, LoadOptions, Topology, pin_thread,
+    Bundling, Contender, ContenderKind, CpuMeter, Load, LoadOptions, Topology, Workload, pin_thread,
 };
 
 /// One for the contender, two for the load's receive threads, and the rest for generators.
@@ -138,6 +138,8 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case, seed: u64) ->
         .for_each(|&thread_id| pin_thread(thread_id, &cores[..1]));
     topology.pin_load_threads([cores[1], cores[2]]);
     let options = LoadOptions {
+        workload: Workload::Exchanges,
+        lane_count: 1,
         backend_count: arguments.backends,
         window: arguments.window,
         is_uniform: arguments.uniform,

@@ -6,13 +6,17 @@
 //! `pumice-cli` call one function for each comparison. `docs/performance.md` has the method.
 //! Every failure is a panic.
 
+mod comparison;
+pub mod connections;
 mod contenders;
 mod cpu;
 pub mod forwarding;
 mod load;
+pub mod memory;
+pub mod scaling;
 mod topology;
 
-pub use contenders::{Contender, ContenderKind};
+pub use contenders::{Contender, ContenderKind, Replication};
 pub use cpu::{CpuMeter, list_threads, pin_thread};
-pub use load::{Bundling, Load, LoadOptions, Totals};
+pub use load::{Bundling, Load, LoadOptions, Totals, Workload};
 pub use topology::{Link, Topology};

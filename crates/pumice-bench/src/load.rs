@@ -3,6 +3,7 @@
 //! Every contender gets the same datagrams: Pumice's, with 100 bytes of TCP payload. Each packet
 //! that arrives is checked for its addresses, its translation, its checksums and its payload.
 
+mod connections;
 mod frames;
 mod generator;
 
@@ -12,7 +13,7 @@ use std::sync::{Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pumice_io::PacketSocket;
+use pumice_io::{Fanout, PacketSocket};
 use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::scripted::ScriptedBackend;
 use pumice_wire::{LeaseNonce, SessionId, Tuple};
@@ -21,10 +22,12 @@ use self::frames::convert_to_v4;
 use self::generator::Generator;
 use crate::cpu::pin_thread;
 use crate::topology::GATEWAY_ADDRESS;
-use crate::{Contender, Link, Topology};
+use crate::{Contender, ContenderKind, Link, Topology};
 
 /// The requests in flight count as lost after this long without any reply.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A paced load starts this many requests together.
+const PACED_BURST_LENGTH: u64 = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Which endpoints put several packets in one datagram. Only Pumice can forward those.
@@ -38,12 +41,28 @@ pub enum Bundling {
     All,
 }
 
+/// What one request of a load is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Workload {
+    /// An exchange on one of the flows that the load has opened.
+    Exchanges,
+    /// A handshake, one exchange and a close: eight packets.
+    ShortConnections,
+    /// A handshake and one exchange, after which the connection stays open.
+    IdleConnections,
+}
+
 /// The shape of a load.
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
+    /// What a request is.
+    pub workload: Workload,
+    /// The independent closed loops, one for each worker. Several need a [`Topology`] with as
+    /// many queues, and generator `n` and queue `n` on cores that equal `n` modulo this.
+    pub lane_count: usize,
     /// The number of backends.
     pub backend_count: u16,
-    /// The requests in flight.
+    /// The requests in flight in each lane.
     pub window: u64,
     /// Whether all flows are equally busy. Otherwise the flow of rank n gets a share near 1/n.
     pub is_uniform: bool,
@@ -75,6 +94,21 @@ struct Binding {
     tuple: Tuple,
 }
 
+/// One closed loop. Its request `n` has the number `n * lane_count + lane` in the load.
+#[derive(Default)]
+#[repr(align(128))]
+struct Lane {
+    /// Generators send this many requests.
+    request_limit: AtomicU64,
+    request_count: AtomicU64,
+    reply_count: AtomicU64,
+    datagram_count: AtomicU64,
+    /// The sum of the indexes of the requests that got their reply.
+    reply_index_sum: AtomicU64,
+    /// The connections whose close has ended at the backend.
+    closed_count: AtomicU64,
+}
+
 /// The state that generator threads share.
 pub struct Load {
     options: LoadOptions,
@@ -83,20 +117,16 @@ pub struct Load {
     control_address: Option<SocketAddrV4>,
     backends: Vec<(ScriptedBackend, Mutex<LeaseNonce>)>,
     bindings: Vec<OnceLock<Binding>>,
-    /// Generators send requests up to this number.
-    request_limit: AtomicU64,
-    request_count: AtomicU64,
-    reply_count: AtomicU64,
-    datagram_count: AtomicU64,
-    /// The sum of the numbers of the requests that got their reply.
-    reply_number_sum: AtomicU64,
+    lanes: Vec<Lane>,
+    /// Whether the contender terminates TCP, and so leaves checksums to the device.
+    is_proxied: bool,
     /// The heartbeats that have no answer yet.
     open_heartbeat_count: AtomicU64,
     is_stopped: AtomicBool,
 }
 
 impl Load {
-    /// Opens every flow, sends one request on each, and calls `measure` while the generators run.
+    /// Calls `measure` while the generators run, for exchanges once every flow has had one.
     /// Afterwards it asserts that every request got exactly one reply.
     pub fn run<T>(
         topology: &Topology,
@@ -105,11 +135,17 @@ impl Load {
         measure: impl FnOnce(&Self) -> T,
     ) -> T {
         let load = &Self::new(contender, options);
+        let fanout = if load.lanes.len() == 1 {
+            Fanout::Flow
+        } else {
+            Fanout::Core
+        };
         let bind_sockets = |_| {
             Link::ALL.map(|link| {
                 PacketSocket::bind(
                     &link.get_load_interface(),
                     &topology.get_sending_interface(link),
+                    fanout,
                 )
                 .unwrap()
             })
@@ -129,24 +165,32 @@ impl Load {
             if let Some(cluster) = &contender.cluster {
                 load.wait_for_backends(cluster);
             }
-            for round in 1..=2 {
-                load.request_limit
-                    .store(round * u64::from(contender.flow_count), Relaxed);
-                load.wait_for_replies();
+            if load.options.workload == Workload::Exchanges {
+                for _ in 0..2 {
+                    load.add_requests((load.bindings.len() / load.lanes.len()) as u64);
+                    load.wait_for_replies();
+                }
             }
             let result = measure(load);
             load.wait_for_replies();
-            let count = load.request_count.load(Relaxed);
-            assert_eq!(
-                load.reply_count.load(Relaxed),
-                count,
-                "some replies are duplicates"
-            );
-            assert_eq!(
-                load.reply_number_sum.load(Relaxed),
-                count * (count - 1) / 2,
-                "a reply replaced another"
-            );
+            for lane in &load.lanes {
+                let count = lane.request_count.load(Relaxed);
+                assert_eq!(
+                    lane.reply_count.load(Relaxed),
+                    count,
+                    "some replies are duplicates"
+                );
+                assert_eq!(
+                    lane.reply_index_sum.load(Relaxed),
+                    count * (count - 1) / 2,
+                    "a reply replaced another"
+                );
+                if load.options.workload == Workload::ShortConnections {
+                    pumice_testbed::wait_until("every backend has seen its closes end", || {
+                        lane.closed_count.load(Relaxed) == count
+                    });
+                }
+            }
             result
         })
     }
@@ -172,12 +216,12 @@ impl Load {
                 .as_ref()
                 .map(create_backends)
                 .unwrap_or_default(),
-            bindings: vec![OnceLock::new(); contender.flow_count as usize],
-            request_limit: AtomicU64::new(0),
-            request_count: AtomicU64::new(0),
-            reply_count: AtomicU64::new(0),
-            datagram_count: AtomicU64::new(0),
-            reply_number_sum: AtomicU64::new(0),
+            bindings: vec![
+                OnceLock::new();
+                (contender.flow_count as usize).next_multiple_of(options.lane_count)
+            ],
+            lanes: (0..options.lane_count).map(|_| Lane::default()).collect(),
+            is_proxied: contender.kind == ContenderKind::Haproxy,
             open_heartbeat_count: AtomicU64::new(0),
             is_stopped: AtomicBool::new(false),
             options,
@@ -187,17 +231,22 @@ impl Load {
     /// Sends requests for `duration`, waits for their replies, and returns the totals of that time.
     pub fn send_requests(&self, duration: Duration) -> Totals {
         let read_totals = || {
-            [&self.request_count, &self.reply_count, &self.datagram_count]
-                .map(|count| count.load(Relaxed))
+            [
+                self.sum_counts(|lane| &lane.request_count),
+                self.sum_counts(|lane| &lane.reply_count),
+                self.sum_counts(|lane| &lane.datagram_count),
+            ]
         };
         let old = read_totals();
-        self.request_limit.store(u64::MAX, Relaxed);
+        for lane in &self.lanes {
+            lane.request_limit.store(u64::MAX, Relaxed);
+        }
         thread::sleep(duration);
-        // No generator can be past this limit when it sees it.
-        (self.request_limit).store(
-            self.request_count.load(Relaxed) + self.options.window,
-            Relaxed,
-        );
+        for lane in &self.lanes {
+            // No generator can be past this limit when it sees it.
+            let limit = lane.request_count.load(Relaxed) + self.options.window;
+            lane.request_limit.store(limit, Relaxed);
+        }
         self.wait_for_replies();
         let new = read_totals();
         Totals {
@@ -205,6 +254,29 @@ impl Load {
             reply_count: new[1] - old[1],
             datagram_count: new[2] - old[2],
         }
+    }
+
+    /// Sends `count` requests in each lane, at most `rate` a second, and waits for their replies.
+    pub fn send_paced_requests(&self, count: u64, rate: u32) {
+        let start = Instant::now();
+        for sent_count in (0..count).step_by(PACED_BURST_LENGTH as usize) {
+            thread::sleep((Duration::from_secs(sent_count) / rate).saturating_sub(start.elapsed()));
+            self.add_requests(PACED_BURST_LENGTH.min(count - sent_count));
+        }
+        self.wait_for_replies();
+    }
+
+    fn add_requests(&self, count: u64) {
+        for lane in &self.lanes {
+            lane.request_limit.fetch_add(count, Relaxed);
+        }
+    }
+
+    fn sum_counts(&self, select: fn(&Lane) -> &AtomicU64) -> u64 {
+        self.lanes
+            .iter()
+            .map(|lane| select(lane).load(Relaxed))
+            .sum()
     }
 
     fn wait_for_backends(&self, cluster: &LocalCluster) {
@@ -219,9 +291,9 @@ impl Load {
     fn wait_for_replies(&self) {
         let mut progress = (0, Instant::now());
         loop {
-            let reply_count = self.reply_count.load(Relaxed);
-            let request_count = self.request_count.load(Relaxed);
-            if reply_count >= request_count.max(self.request_limit.load(Relaxed)) {
+            let reply_count = self.sum_counts(|lane| &lane.reply_count);
+            let request_count = self.sum_counts(|lane| &lane.request_count);
+            if reply_count >= request_count.max(self.sum_counts(|lane| &lane.request_limit)) {
                 return;
             }
             if reply_count != progress.0 {

@@ -83,6 +83,11 @@ pub struct Topology {
 impl Topology {
     /// Creates the namespaces, links and routes. `has_bare_frames` says what the gateway receives.
     pub fn create(has_bare_frames: bool) -> Self {
+        Self::create_with_queues(has_bare_frames, 1)
+    }
+
+    /// Like [`Self::create`]. Core `n` sends through queue `n % queue_count` of each device.
+    pub fn create_with_queues(has_bare_frames: bool, queue_count: usize) -> Self {
         let mut redirects = Vec::new();
         let (gateway, load) = (Namespace::create("gateway"), Namespace::create("load"));
         let format_mac = |mac: [u8; 6]| mac.map(|byte| format!("{byte:02x}")).join(":");
@@ -111,6 +116,7 @@ impl Topology {
                 namespace.run(&format!(
                     "ethtool --offload {device} tso off tx-udp-segmentation off"
                 ));
+                set_queue_count(namespace, device, queue_count);
                 namespace.enable_napi(device);
                 set_device_attribute(namespace, device, "threaded", 1);
             }
@@ -120,6 +126,8 @@ impl Topology {
             if has_bare_frames {
                 let (sender, converter) = (format!("{far}s"), format!("{far}c"));
                 load.connect(&sender, &[], &load, &converter, &[]);
+                set_queue_count(&load, &sender, queue_count);
+                set_queue_count(&load, &converter, queue_count);
                 redirects.push(
                     load.call(|| pumice_io::attach_redirect(&converter, &far))
                         .unwrap(),
@@ -145,16 +153,24 @@ impl Topology {
     }
 
     /// The kernel threads that receive for the gateway, and so run XDP, netfilter and forwarding.
+    /// They are in the order of link and then queue.
     pub fn list_gateway_threads(&self) -> Vec<u32> {
         Link::ALL
-            .map(|link| find_napi_thread(&link.get_gateway_interface()))
-            .into()
+            .map(|link| list_napi_threads(&link.get_gateway_interface()))
+            .concat()
+    }
+
+    /// The kernel threads that receive for the load, in the same order.
+    pub fn list_load_threads(&self) -> Vec<u32> {
+        Link::ALL
+            .map(|link| list_napi_threads(&link.get_load_interface()))
+            .concat()
     }
 
     /// Gives the load's receive thread of each link one of `cores`.
     pub fn pin_load_threads(&self, cores: [usize; 2]) {
-        for (link, core) in Link::ALL.into_iter().zip(cores) {
-            pin_thread(find_napi_thread(&link.get_load_interface()), &[core]);
+        for (thread_id, core) in self.list_load_threads().into_iter().zip(cores) {
+            pin_thread(thread_id, &[core]);
         }
     }
 }
@@ -171,7 +187,30 @@ impl Drop for Topology {
     }
 }
 
-fn set_device_attribute(namespace: &Namespace, device: &str, name: &str, value: u32) {
+fn set_queue_count(namespace: &Namespace, device: &str, queue_count: usize) {
+    if queue_count == 1 {
+        return;
+    }
+    namespace.run(&format!(
+        "ethtool --set-channels {device} rx {queue_count} tx {queue_count}"
+    ));
+    for queue in 0..queue_count {
+        let mask: u32 = (queue..32).step_by(queue_count).map(|core| 1 << core).sum();
+        set_device_attribute(
+            namespace,
+            device,
+            &format!("queues/tx-{queue}/xps_cpus"),
+            format!("{mask:x}"),
+        );
+    }
+}
+
+fn set_device_attribute(
+    namespace: &Namespace,
+    device: &str,
+    name: &str,
+    value: impl std::fmt::Display,
+) {
     // Only `ip netns exec` mounts the namespace's own sysfs.
     let script = format!("echo {value} > /sys/class/net/{device}/{name}");
     let mut command = Command::new("ip");
@@ -179,10 +218,16 @@ fn set_device_attribute(namespace: &Namespace, device: &str, name: &str, value: 
     namespace.spawn(&mut command).wait_for_success();
 }
 
-fn find_napi_thread(device: &str) -> u32 {
+/// The kernel numbers a device's NAPI instances in the order of its queues.
+fn list_napi_threads(device: &str) -> Vec<u32> {
     let prefix = format!("napi/{device}-");
-    let thread = iter_process_files("comm").find(|(_, name)| name.starts_with(&prefix));
-    thread
-        .unwrap_or_else(|| panic!("{device} has no NAPI thread"))
-        .0
+    let mut threads: Vec<(u32, u32)> = iter_process_files("comm")
+        .filter_map(|(id, name)| Some((name.strip_prefix(&prefix)?.trim().parse().ok()?, id)))
+        .collect();
+    assert!(!threads.is_empty(), "{device} has no NAPI thread");
+    threads.sort_unstable();
+    threads
+        .into_iter()
+        .map(|(_, thread_id)| thread_id)
+        .collect()
 }

@@ -39,7 +39,7 @@ pub mod tun;
 pub mod xdp;
 
 pub use clock::read_clock;
-pub use packet_socket::{PacketSocket, attach_redirect};
+pub use packet_socket::{Fanout, PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};
 pub use port_reservation::PortReservation;
 pub use process::{

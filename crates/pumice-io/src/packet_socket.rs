@@ -15,6 +15,15 @@ const BATCH_LENGTH: usize = 64;
 const MAX_FRAME_BYTES: usize = 2048 + 64;
 const BUFFER_BYTES: libc::c_int = 64 << 20;
 
+/// How the kernel spreads the frames of an interface over its packet sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fanout {
+    /// By a hash of the flow.
+    Flow,
+    /// By the receiving core modulo the socket count, in the order of binding.
+    Core,
+}
+
 /// A non-blocking `AF_PACKET` socket for IPv4 frames.
 pub struct PacketSocket {
     socket: Socket,
@@ -23,9 +32,9 @@ pub struct PacketSocket {
 }
 
 impl PacketSocket {
-    /// Receives from `input`, whose frames the kernel spreads by flow over all such sockets, and
-    /// sends through `output`.
-    pub fn bind(input: &str, output: &str) -> io::Result<Self> {
+    /// Receives from `input`, whose frames the kernel spreads over all such sockets by `fanout`,
+    /// and sends through `output`.
+    pub fn bind(input: &str, output: &str, fanout: Fanout) -> io::Result<Self> {
         let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
         let index = find_interface_index(input)?;
         // SAFETY: `sockaddr_ll` holds only integers.
@@ -43,7 +52,11 @@ impl PacketSocket {
             set_option(&socket, libc::SOL_SOCKET, name, &BUFFER_BYTES)?;
         }
         set_option(&socket, libc::SOL_PACKET, libc::PACKET_QDISC_BYPASS, &1)?;
-        let fanout = (index & 0xffff) | (libc::PACKET_FANOUT_HASH << 16);
+        let mode = match fanout {
+            Fanout::Flow => libc::PACKET_FANOUT_HASH,
+            Fanout::Core => libc::PACKET_FANOUT_CPU,
+        };
+        let fanout = (index & 0xffff) | (mode << 16);
         set_option(&socket, libc::SOL_PACKET, libc::PACKET_FANOUT, &fanout)?;
         Ok(Self {
             socket,

@@ -22,7 +22,7 @@ pub(super) fn install_rules(namespace: &Namespace, directory: &Path, backend_cou
         "table ip balancer {{
             chain prerouting {{
                 type nat hook prerouting priority dstnat;
-                ip daddr {ip} udp dport {port} dnat to jhash ip saddr mod {backend_count} map {{ {elements} }} : {backend_port}
+                ip daddr {ip} meta l4proto {{ tcp, udp }} th dport {port} dnat to jhash ip saddr mod {backend_count} map {{ {elements} }} : {backend_port}
             }}
             chain postrouting {{
                 type nat hook postrouting priority srcnat;
@@ -37,6 +37,8 @@ pub(super) fn install_rules(namespace: &Namespace, directory: &Path, backend_cou
     for (key, value) in [
         ("netfilter/nf_conntrack_udp_timeout", "3600"),
         ("netfilter/nf_conntrack_udp_timeout_stream", "3600"),
+        // As short as Pumice's, since the default of 120 s would fill the table.
+        ("netfilter/nf_conntrack_tcp_timeout_time_wait", "1"),
         ("netfilter/nf_conntrack_checksum", "0"),
         ("netfilter/nf_conntrack_events", "0"),
         ("ipv4/ip_early_demux", "0"),

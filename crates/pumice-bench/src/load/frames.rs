@@ -2,12 +2,15 @@
 
 use std::net::{SocketAddr, SocketAddrV4};
 
-use etherparse::{Ipv4HeaderSlice, NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
+use etherparse::{
+    EtherType, Ipv4HeaderSlice, NetSlice, PacketBuilder, SlicedPacket, TransportSlice,
+};
 use pumice_io::PacketSocket;
 
 use crate::topology::{GATEWAY_MAC, ROUTER_MAC};
 
-const UDP_CHECKSUM_OFFSET: usize = 14 + 20 + 6;
+pub(super) const ETHERNET_HEADER_LENGTH: usize = 14;
+const UDP_CHECKSUM_OFFSET: usize = ETHERNET_HEADER_LENGTH + 20 + 6;
 
 /// A received datagram.
 pub(super) struct Arrival<'a> {
@@ -57,6 +60,20 @@ impl FrameQueue {
             .write(&mut self.bytes, payload)
             .unwrap();
         self.bytes[start + UDP_CHECKSUM_OFFSET..][..2].fill(0);
+        self.ranges.push_back(start..self.bytes.len());
+    }
+
+    /// Adds an IPv4 `packet` that is not encapsulated.
+    pub fn push_plain(&mut self, packet: &pumice_wire::PacketBuilder<'_>) {
+        let start = self.bytes.len();
+        self.bytes.extend(
+            GATEWAY_MAC
+                .into_iter()
+                .chain(ROUTER_MAC)
+                .chain(EtherType::IPV4.0.to_be_bytes()),
+        );
+        self.bytes.resize(self.bytes.len() + packet.get_length(), 0);
+        packet.write(&mut self.bytes[start + ETHERNET_HEADER_LENGTH..]);
         self.ranges.push_back(start..self.bytes.len());
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -13,18 +14,18 @@ use pumice_testbed::scripted::{
 use pumice_wire::codec::Field;
 use pumice_wire::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, EndpointId, Frame, HeartbeatAck,
-    Outbox, Packet, PacketBuilder, Route, SessionId, SessionOption, TcpFlags, Tuple, Verdict,
-    get_datagram_limit,
+    Outbox, Packet, PacketBuilder, Route, SegmentHeader, SessionId, SessionOption, TcpFlags, Tuple,
+    Verdict, get_datagram_limit,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 use super::frames::{Arrival, FrameQueue, convert_to_v4, parse_frame};
-use super::{Binding, Bundling, Load};
+use super::{Binding, Bundling, Lane, Load, Workload};
 use crate::Link;
 use crate::topology::{get_backend_address, get_backend_number, get_device_address};
 
-const PAYLOAD_LENGTH: usize = 100;
+pub(super) const PAYLOAD_LENGTH: usize = 100;
 const MAX_BURST_LENGTH: u64 = 64;
 /// With the requests, these must fit a ring even if a thread stalls.
 const MAX_OPEN_HEARTBEAT_COUNT: u64 = 16;
@@ -40,13 +41,14 @@ pub(super) struct Generator<'a> {
     start: Instant,
 }
 
-struct Endpoints<'a> {
-    load: &'a Load,
-    queues: [FrameQueue; 2],
+pub(super) struct Endpoints<'a> {
+    pub load: &'a Load,
+    pub lane_index: usize,
+    pub queues: [FrameQueue; 2],
     /// The bundles of each link, by their source address.
-    outboxes: [Outbox; 2],
+    pub outboxes: [Outbox; 2],
     packet_buffer: Vec<u8>,
-    /// The sum of the numbers of the replies, the datagrams and the replies, not yet added to the load's.
+    /// The sum of the indexes of the replies, the datagrams and the replies, not yet added to the lane's.
     counts: [u64; 3],
 }
 
@@ -56,6 +58,7 @@ impl<'a> Generator<'a> {
             sockets,
             endpoints: Endpoints {
                 load,
+                lane_index: index % load.lanes.len(),
                 queues: Default::default(),
                 outboxes: Link::ALL.map(|_| Outbox::new(get_datagram_limit(DEFAULT_PATH_MTU))),
                 packet_buffer: Vec::new(),
@@ -68,18 +71,26 @@ impl<'a> Generator<'a> {
 
     pub fn run(mut self) {
         let load = self.endpoints.load;
+        let (lane_index, lane_count) = (self.endpoints.lane_index, load.lanes.len() as u64);
+        let lane = &load.lanes[lane_index];
+        let is_plain_tcp =
+            load.options.workload != Workload::Exchanges && load.control_address.is_none();
         while !load.is_stopped.load(Relaxed) {
             for link in Link::ALL {
                 for frame in self.sockets[link as usize].receive().unwrap() {
+                    if is_plain_tcp {
+                        self.endpoints.handle_tcp_frame(link, frame);
+                        continue;
+                    }
                     let arrival =
                         parse_frame(frame).unwrap_or_else(|| panic!("invalid frame {frame:02x?}"));
                     self.endpoints.handle_datagram(link, &arrival);
                 }
             }
             let totals = [
-                &load.reply_number_sum,
-                &load.datagram_count,
-                &load.reply_count,
+                &lane.reply_index_sum,
+                &lane.datagram_count,
+                &lane.reply_count,
             ];
             for (total, count) in totals
                 .into_iter()
@@ -91,7 +102,13 @@ impl<'a> Generator<'a> {
             }
             self.push_heartbeat();
             if self.endpoints.queues[Link::Outside as usize].is_empty() {
-                claim_requests(load).for_each(|number| self.endpoints.push_request(number));
+                for index in claim_requests(lane, load.options.window) {
+                    let number = index * lane_count + lane_index as u64;
+                    match load.options.workload {
+                        Workload::Exchanges => self.endpoints.push_request(number),
+                        _ => self.endpoints.open_connection(number),
+                    }
+                }
             }
             for link in Link::ALL {
                 self.endpoints.finish_bundles(link);
@@ -122,14 +139,14 @@ impl<'a> Generator<'a> {
     }
 }
 
-/// The numbers of the requests that fit the window and the limit.
-fn claim_requests(load: &Load) -> Range<u64> {
-    let start = load.request_count.load(Relaxed);
-    let end = (load.reply_count.load(Relaxed) + load.options.window)
-        .min(load.request_limit.load(Relaxed))
+/// The indexes of the requests that fit `window` and the limit.
+fn claim_requests(lane: &Lane, window: u64) -> Range<u64> {
+    let start = lane.request_count.load(Relaxed);
+    let end = (lane.reply_count.load(Relaxed) + window)
+        .min(lane.request_limit.load(Relaxed))
         .min(start + MAX_BURST_LENGTH);
     let is_claimed = start < end
-        && (load
+        && (lane
             .request_count
             .compare_exchange(start, end, Relaxed, Relaxed))
         .is_ok();
@@ -138,25 +155,27 @@ fn claim_requests(load: &Load) -> Range<u64> {
 
 impl Endpoints<'_> {
     /// The flow and the payload of request `number`. The first two rounds take the flows in turn.
-    fn derive_request(&self, number: u64) -> (u32, [u8; PAYLOAD_LENGTH]) {
+    pub fn derive_request(&self, number: u64) -> (u32, [u8; PAYLOAD_LENGTH]) {
         let (options, flow_count) = (&self.load.options, self.load.bindings.len() as u64);
+        let lane_count = options.lane_count as u64;
         let mut random = SmallRng::seed_from_u64(options.seed ^ number);
-        let flow = if number < 2 * flow_count {
-            number
+        let index = if number < 2 * flow_count && options.workload == Workload::Exchanges {
+            number / lane_count
         } else if options.is_uniform {
             random.next_u64()
         } else {
             // The prime factor scatters the busy flows over the order of creation.
-            (flow_count as f64 + 1.0).powf(random.random()) as u64 * 2_654_435_761
+            ((flow_count / lane_count) as f64 + 1.0).powf(random.random()) as u64 * 2_654_435_761
         };
         let mut payload = [0; PAYLOAD_LENGTH];
         random.fill_bytes(&mut payload);
         payload[..8].copy_from_slice(&number.to_be_bytes());
-        ((flow % flow_count) as u32, payload)
+        let flow = index % (flow_count / lane_count) * lane_count + number % lane_count;
+        (flow as u32, payload)
     }
 
     /// The underlay address, datagram header and inner tuple of a flow's device.
-    fn describe_device(&self, flow: u32) -> (SocketAddrV4, DatagramHeader, Tuple) {
+    pub fn describe_device(&self, flow: u32) -> (SocketAddrV4, DatagramHeader, Tuple) {
         let tuple = Tuple {
             source: SocketAddr::from((Ipv4Addr::from_bits(FIRST_CLIENT_IP.to_bits() + flow), 5000))
                 .into(),
@@ -165,10 +184,17 @@ impl Endpoints<'_> {
         match self.load.options.bundling {
             Bundling::All => (
                 get_device_address(flow % PROXY_COUNT),
-                DatagramHeader::default(),
+                DatagramHeader {
+                    lane: self.lane_index as u8,
+                    ..DatagramHeader::default()
+                },
                 tuple,
             ),
-            _ => (get_device_address(flow), create_device_header(0), tuple),
+            _ => (
+                get_device_address(flow),
+                create_device_header(self.lane_index as u8),
+                tuple,
+            ),
         }
     }
 
@@ -197,31 +223,18 @@ impl Endpoints<'_> {
             Link::Outside,
             (address, self.load.data_address),
             header,
-            (tuple, option),
-            &payload,
+            &create_packet((tuple, option), &payload),
         );
     }
 
-    fn push_packet(
+    pub fn push_packet(
         &mut self,
         link: Link,
         (source, destination): (SocketAddrV4, SocketAddrV4),
         header: DatagramHeader,
-        (tuple, option): (Tuple, SessionOption),
-        payload: &[u8],
+        packet: &PacketBuilder<'_>,
     ) {
-        let packet = PacketBuilder {
-            tuple,
-            session: Some(option),
-            header: &create_segment_header(TcpFlags::ACK | TcpFlags::PSH, 1),
-            payload: [payload, &[]],
-        };
-        let route = Route {
-            address: source.into(),
-            header,
-            is_bundled: !header.flags.contains(DatagramFlags::UNBUNDLED),
-            signer: None,
-        };
+        let route = create_route(source, header);
         let outbox = &mut self.outboxes[link as usize];
         packet.write(outbox.allocate_packet(&route, packet.get_length()));
         if destination != self.load.data_address {
@@ -253,7 +266,15 @@ impl Endpoints<'_> {
         let datagram = Datagram::parse(arrival.payload).unwrap();
         let mut packet_count = 0;
         for frame in datagram.iter_frames() {
-            match (link, frame.unwrap()) {
+            let frame = frame.unwrap();
+            if self.load.options.workload != Workload::Exchanges
+                && !matches!(frame, Frame::HeartbeatAck { .. })
+            {
+                packet_count += 1;
+                self.handle_connection_frame(link, arrival, &frame);
+                continue;
+            }
+            match (link, frame) {
                 (_, Frame::Packet { packet }) => {
                     packet_count += 1;
                     self.handle_packet(link, arrival, &Packet::parse(packet).unwrap());
@@ -291,7 +312,7 @@ impl Endpoints<'_> {
             }
             _ => panic!("a backend received {frame:?}"),
         }
-        if let Some(answer) = backend.answer_frame(0, frame) {
+        if let Some(answer) = backend.answer_frame(self.lane_index as u8, frame) {
             self.queues[Link::Inside as usize].push(arrival.destination, arrival.source, &answer);
         }
     }
@@ -322,19 +343,9 @@ impl Endpoints<'_> {
         if link == Link::Inside {
             let binding = self.verify_binding(flow, arrival, packet);
             assert_eq!(option.endpoint_id, EndpointId::OUTSIDE);
-            let mut header = create_inside_header(0);
-            (header.flags).set(
-                DatagramFlags::UNBUNDLED,
-                self.load.options.bundling == Bundling::None,
-            );
             let addresses = (arrival.destination, arrival.source);
-            return self.push_packet(
-                link,
-                addresses,
-                header,
-                (binding.tuple.reverse(), option),
-                &payload,
-            );
+            let reply = create_packet((binding.tuple.reverse(), option), &payload);
+            return self.push_packet(link, addresses, self.create_backend_header(), &reply);
         }
         let (address, _, tuple) = self.describe_device(flow);
         let binding = self.load.bindings[flow as usize].get().unwrap();
@@ -354,13 +365,49 @@ impl Endpoints<'_> {
         self.count_reply(number);
     }
 
-    fn count_reply(&mut self, number: u64) {
-        self.counts[0] += number;
+    pub fn create_backend_header(&self) -> DatagramHeader {
+        let mut header = create_inside_header(self.lane_index as u8);
+        (header.flags).set(
+            DatagramFlags::UNBUNDLED,
+            self.load.options.bundling == Bundling::None,
+        );
+        header
+    }
+
+    pub fn count_reply(&mut self, number: u64) {
+        let lane_count = self.load.lanes.len() as u64;
+        assert_eq!(
+            number % lane_count,
+            self.lane_index as u64,
+            "reply {number} came through another lane's queue"
+        );
+        self.counts[0] += number / lane_count;
         self.counts[2] += 1;
     }
 }
 
-fn create_outside_option(session_id: SessionId) -> SessionOption {
+/// The route of an outbox that bundles by `source`.
+pub(super) fn create_route(source: SocketAddrV4, header: DatagramHeader) -> Route<'static> {
+    Route {
+        address: source.into(),
+        header,
+        is_bundled: !header.flags.contains(DatagramFlags::UNBUNDLED),
+        signer: None,
+    }
+}
+
+fn create_packet((tuple, option): (Tuple, SessionOption), payload: &[u8]) -> PacketBuilder<'_> {
+    static HEADER: LazyLock<SegmentHeader> =
+        LazyLock::new(|| create_segment_header(TcpFlags::ACK | TcpFlags::PSH, 1));
+    PacketBuilder {
+        tuple,
+        session: Some(option),
+        header: &HEADER,
+        payload: [payload, &[]],
+    }
+}
+
+pub(super) fn create_outside_option(session_id: SessionId) -> SessionOption {
     SessionOption {
         endpoint_id: EndpointId::OUTSIDE,
         session_id,

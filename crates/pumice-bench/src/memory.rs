@@ -1,0 +1,136 @@
+//! Memory for each open flow and after its eviction: Pumice beside NAT with conntrackd.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use clap::{Parser, ValueEnum};
+use pumice_testbed::wait_until;
+
+use crate::comparison::{CommonArguments, name_cases};
+use crate::connections::{WINDOW, pin_contender};
+use crate::{Contender, ContenderKind, Load, Topology, Workload};
+
+/// The time after the last eviction at which the memory is read.
+const RELEASE_DELAY: Duration = Duration::from_secs(3);
+
+/// Compares the resident memory of idle flows. It uses eight cores.
+#[derive(Parser)]
+struct Arguments {
+    /// The cases to measure [default: all]
+    #[arg(value_enum)]
+    cases: Vec<Case>,
+    /// The open flows
+    #[arg(long, default_value_t = 300_000, value_parser = clap::value_parser!(u32).range(1..=4_000_000))]
+    flows: u32,
+    /// The flows opened each second. The run fails if a contender is much slower
+    #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Case {
+    Conntrackd,
+    Sockets,
+    Xdp,
+}
+
+/// Runs the comparison that the command line describes. `program` is the `pumice` binary.
+pub fn run(program: &Path) {
+    let arguments = Arguments::parse();
+    let program = arguments.common.program.as_deref().unwrap_or(program);
+    if !pumice_testbed::check_requirements(&["conntrackd", "ethtool", "nft"]) {
+        return;
+    }
+    let columns = [
+        "MB resident without flows",
+        "bytes a flow",
+        "of that, in the kernel",
+        "bytes an idle flow",
+    ];
+    (arguments.common).compare_cases(&name_cases(&arguments.cases), columns, |&case| {
+        measure_case(program, &arguments, case)
+    });
+}
+
+fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
+    let kind = match case {
+        Case::Conntrackd => ContenderKind::Conntrackd,
+        Case::Sockets => ContenderKind::Sockets,
+        Case::Xdp => ContenderKind::Xdp,
+    };
+    let common = &arguments.common;
+    let idle_timeout = Duration::from_secs(2)
+        + Duration::from_secs(arguments.flows.into()) * 5 / 4 / arguments.rate;
+    let topology = Topology::create(true);
+    let contender = Contender::start_with(
+        kind,
+        &topology,
+        program,
+        arguments.flows,
+        common.backends,
+        |config| {
+            config.cache.idle_timeout = idle_timeout.into();
+        },
+    );
+    let generator_cores = pin_contender(&topology, &contender, common.first_core);
+    let options = common.create_load_options(Workload::IdleConnections, WINDOW, &generator_cores);
+    let read_resident_bytes = || {
+        let read_process = |id| read_size_bytes(&format!("/proc/{id}/smaps_rollup"), "Rss:");
+        contender
+            .list_processes()
+            .into_iter()
+            .map(read_process)
+            .sum::<f64>()
+    };
+    // The machine's total, so it is read only for the contender that allocates in the kernel.
+    let read_kernel_bytes = || match case {
+        Case::Conntrackd => read_size_bytes("/proc/meminfo", "SUnreclaim:"),
+        _ => 0.0,
+    };
+    let read_cached_count = || {
+        let status = contender.cluster.as_ref()?.gateways()[0]
+            .fetch_status()
+            .unwrap();
+        Some(status.gauges["cache.flows"])
+    };
+    Load::run(&topology, &contender, options, |load| {
+        let flow_count = u64::from(contender.flow_count);
+        let (base_bytes, base_kernel_bytes) = (read_resident_bytes(), read_kernel_bytes());
+        load.send_paced_requests(flow_count, arguments.rate);
+        if let Some(replication) = &contender.replication {
+            wait_until("the standby has every flow", || {
+                replication.read_replicated_count() == flow_count
+            });
+        }
+        let kernel_bytes = read_kernel_bytes() - base_kernel_bytes;
+        let open_bytes = read_resident_bytes() - base_bytes + kernel_bytes;
+        // conntrack cannot evict an idle flow without breaking it.
+        let idle_bytes = read_cached_count().map_or(open_bytes, |cached_count| {
+            assert_eq!(
+                cached_count, flow_count,
+                "flows expired before the last one was open"
+            );
+            thread::sleep(idle_timeout);
+            wait_until("every flow is evicted", || read_cached_count() == Some(0));
+            thread::sleep(RELEASE_DELAY);
+            read_resident_bytes() - base_bytes
+        });
+        let [open_bytes, kernel_bytes, idle_bytes] =
+            [open_bytes, kernel_bytes, idle_bytes].map(|bytes| bytes / flow_count as f64);
+        [base_bytes / 1e6, open_bytes, kernel_bytes, idle_bytes]
+    })
+}
+
+/// The size after `key` in the file `path`, which gives it in KiB.
+fn read_size_bytes(path: &str, key: &str) -> f64 {
+    let text = fs::read_to_string(path).unwrap();
+    let value = text
+        .split_whitespace()
+        .skip_while(|&word| word != key)
+        .nth(1);
+    value.unwrap().parse::<f64>().unwrap() * 1024.0
+}

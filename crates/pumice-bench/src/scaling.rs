@@ -1,0 +1,148 @@
+//! The forwarding rate of one gateway against its workers and its flows.
+//!
+//! Each worker has a core, which also runs one receive queue of each link, and a closed loop of
+//! its own with two more cores.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+
+use crate::comparison::CommonArguments;
+use crate::{Contender, ContenderKind, CpuMeter, Load, Topology, Workload, pin_thread};
+
+const MAX_WORKER_COUNT: usize = 8;
+/// A veth's ring holds 256 frames, of which heartbeats take some.
+const WINDOW: u64 = 224;
+const WARM_UP_DURATION: Duration = Duration::from_millis(500);
+
+/// Compares gateways with different numbers of workers and flows. Each worker takes three cores.
+#[derive(Parser)]
+struct Arguments {
+    /// The cases to measure, each as WORKERS:FLOWS. The first is the base of the ratios
+    #[arg(value_parser = parse_case, default_values = ["1:300000", "2:300000", "4:300000", "8:300000", "1:3000000"])]
+    cases: Vec<Case>,
+    /// Forward with the XDP program
+    #[arg(long)]
+    xdp: bool,
+    /// Receive each worker's datagrams on the next worker's core, as a card's hash mostly does
+    #[arg(long, conflicts_with = "xdp")]
+    cross_core: bool,
+    /// Make all flows equally busy
+    #[arg(long)]
+    uniform: bool,
+    /// The measured time of one run
+    #[arg(long, default_value_t = 3)]
+    seconds: u64,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(Clone, Copy)]
+struct Case {
+    worker_count: usize,
+    flow_count: u32,
+}
+
+fn parse_case(text: &str) -> Result<Case, String> {
+    let counts = (text.split_once(':'))
+        .and_then(|(workers, flows)| workers.parse().ok().zip(flows.parse().ok()));
+    match counts {
+        Some((worker_count @ 1..=MAX_WORKER_COUNT, flow_count @ 1..=4_000_000)) => Ok(Case {
+            worker_count,
+            flow_count,
+        }),
+        _ => Err(format!(
+            "expected WORKERS:FLOWS, with 1 to {MAX_WORKER_COUNT} workers and 1 to 4000000 flows"
+        )),
+    }
+}
+
+/// Runs the comparison that the command line describes. `program` is the `pumice` binary.
+pub fn run(program: &Path) {
+    let arguments = Arguments::parse();
+    let program = arguments.common.program.as_deref().unwrap_or(program);
+    if !pumice_testbed::check_requirements(&["ethtool"]) {
+        return;
+    }
+    let cases: Vec<_> = (arguments.cases.iter())
+        .map(|&case| (format!("{}:{}", case.worker_count, case.flow_count), case))
+        .collect();
+    let columns = ["packets a second", "packets a CPU-second", "% busy"];
+    let medians = (arguments.common).compare_cases(&cases, columns, |&case| {
+        measure_case(program, &arguments, case)
+    });
+    for ((name, _), median) in cases.iter().zip(&medians).skip(1) {
+        let [rate_ratio, cpu_ratio] = [0, 1].map(|column| median[column] / medians[0][column]);
+        println!(
+            "{name} over {}: {rate_ratio:.2} a second, {cpu_ratio:.2} a CPU-second",
+            cases[0].0
+        );
+    }
+}
+
+fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
+    let (common, worker_count) = (&arguments.common, case.worker_count);
+    let kind = if arguments.xdp {
+        ContenderKind::Xdp
+    } else {
+        ContenderKind::Sockets
+    };
+    let topology = Topology::create_with_queues(true, worker_count);
+    let contender = Contender::start_with(
+        kind,
+        &topology,
+        program,
+        case.flow_count,
+        common.backends,
+        |config| {
+            config.workers = worker_count as _;
+            config.xdp.ipv4_capacity = config.xdp.ipv4_capacity.max(case.flow_count / 3 * 10);
+        },
+    );
+    let first_core = common.first_core.next_multiple_of(worker_count);
+    let cores: Vec<_> = (first_core..).take(3 * worker_count).collect();
+    let (gateway_cores, load_cores) = cores.split_at(worker_count);
+    let (queue_cores, generator_cores) = load_cores.split_at(worker_count);
+    let receive_cores = gateway_cores
+        .iter()
+        .cycle()
+        .skip(arguments.cross_core.into());
+    let receive_threads = topology
+        .list_gateway_threads()
+        .into_iter()
+        .zip(receive_cores);
+    let load_threads = topology
+        .list_load_threads()
+        .into_iter()
+        .zip(queue_cores.iter().cycle());
+    for (thread_id, &core) in receive_threads.chain(load_threads) {
+        pin_thread(thread_id, &[core]);
+    }
+    for thread_id in contender.list_threads() {
+        let index = read_worker_index(thread_id).unwrap_or(0);
+        pin_thread(thread_id, &gateway_cores[index..=index]);
+    }
+    let mut options = common.create_load_options(Workload::Exchanges, WINDOW, generator_cores);
+    (options.lane_count, options.is_uniform) = (worker_count, arguments.uniform);
+    Load::run(&topology, &contender, options, |load| {
+        load.send_requests(WARM_UP_DURATION);
+        let meter =
+            CpuMeter::start([topology.list_gateway_threads(), contender.list_threads()].concat());
+        let start = Instant::now();
+        let totals = load.send_requests(Duration::from_secs(arguments.seconds));
+        let (cpu_seconds, wall_seconds) = (meter.read_seconds(), start.elapsed().as_secs_f64());
+        let packet_count = 2.0 * totals.reply_count as f64;
+        [
+            packet_count / wall_seconds,
+            packet_count / cpu_seconds,
+            100.0 * cpu_seconds / wall_seconds / worker_count as f64,
+        ]
+    })
+}
+
+fn read_worker_index(thread_id: u32) -> Option<usize> {
+    let name = fs::read_to_string(format!("/proc/{thread_id}/comm")).unwrap();
+    name.trim().strip_prefix("worker-")?.parse().ok()
+}
