@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{Incarnation, Instant};
+use pumice_wire::{Incarnation, Instant, SessionId};
 
 use crate::Session;
 
@@ -17,6 +17,9 @@ pub trait SessionOffload: Send {
 
     /// The time since `session` was last used, or `None` if this cache does not have it.
     fn get_idle_time(&self, now: Instant, session: &Session) -> Option<Duration>;
+
+    /// Passes the sessions whose FIN this cache has forwarded since the last call to `handle_session`.
+    fn drain_closing_sessions(&mut self, handle_session: &mut dyn FnMut(SessionId));
 }
 
 /// Where an inside endpoint's packets may be sent, and until when.
@@ -37,6 +40,8 @@ impl SessionOffload for NoOffload {
     fn insert(&mut self, _: Instant, _: &Session) {}
 
     fn remove(&mut self, _: &Session) {}
+
+    fn drain_closing_sessions(&mut self, _: &mut dyn FnMut(SessionId)) {}
 
     fn get_idle_time(&self, _: Instant, _: &Session) -> Option<Duration> {
         None

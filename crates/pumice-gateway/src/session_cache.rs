@@ -17,6 +17,10 @@ use crate::{Session, SessionOffload};
 
 /// A position in a table is 31 bits.
 const MAX_CAPACITY: usize = 1 << 30;
+/// The time between two readings of an offload's closing sessions, if the last one found any.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The same, if it found none.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a use of a session says about its future.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +66,8 @@ pub(crate) struct SessionCache {
     idle_timeout: Duration,
     seed: u64,
     pub offload: Box<dyn SessionOffload>,
+    /// When to read the offload's closing sessions. Absent without an offload.
+    offload_poll_at: Option<Instant>,
 }
 
 impl SessionCache {
@@ -74,7 +80,13 @@ impl SessionCache {
             idle_timeout,
             seed,
             offload: Box::new(NoOffload),
+            offload_poll_at: None,
         }
+    }
+
+    pub fn set_offload(&mut self, offload: Box<dyn SessionOffload>) {
+        self.offload = offload;
+        self.offload_poll_at = Some(Instant::ZERO);
     }
 
     pub fn clear(&mut self) {
@@ -82,6 +94,7 @@ impl SessionCache {
         self.iter().for_each(|session| offload.remove(&session));
         *self = Self {
             offload,
+            offload_poll_at: self.offload_poll_at,
             ..Self::new(self.capacity, self.idle_timeout, self.seed)
         };
     }
@@ -183,15 +196,35 @@ impl SessionCache {
         let deadlines = [
             self.ipv4_table.get_deadline(),
             self.ipv6_table.get_deadline(),
+            self.offload_poll_at.filter(|_| self.len() > 0),
         ];
         deadlines.into_iter().flatten().min()
     }
 
     /// Removes a bounded number of expired entries, and returns that number.
     pub fn sweep(&mut self, now: Instant) -> usize {
+        if self.offload_poll_at.is_some_and(|poll_at| poll_at <= now) {
+            self.poll_offload(now);
+        }
         let old_length = self.len();
         self.ipv4_table.sweep(now, &mut *self.offload);
         self.ipv6_table.sweep(now, &mut *self.offload);
         old_length - self.len()
+    }
+
+    /// A report has no tuple. If it hits another session with that id, it costs that one a recovery at most.
+    fn poll_offload(&mut self, now: Instant) {
+        let mut interval = IDLE_POLL_INTERVAL;
+        self.offload.drain_closing_sessions(&mut |session_id| {
+            interval = BUSY_POLL_INTERVAL;
+            (self
+                .ipv4_table
+                .touch(now, session_id, Usage::Closing, &Some))
+            .or_else(|| {
+                self.ipv6_table
+                    .touch(now, session_id, Usage::Closing, &Some)
+            });
+        });
+        self.offload_poll_at = Some(now + interval);
     }
 }

@@ -160,7 +160,7 @@ impl Worker {
 
     /// Shares the sessions cached from now on with `offload`, whose uses count as this worker's.
     pub fn set_offload(&mut self, offload: Box<dyn SessionOffload>) {
-        self.state.cache.offload = offload;
+        self.state.cache.set_offload(offload);
     }
 
     /// While `is_overloaded`, new connections are refused so that established flows keep up.

@@ -1,5 +1,6 @@
 //! Loads and attaches the program of `pumice-xdp`, and gives access to its maps.
 
+mod fin_reports;
 mod next_hops;
 mod routing_table;
 mod shared_table;
@@ -13,9 +14,11 @@ use aya::programs::{Xdp, XdpMode};
 use aya::{Ebpf, EbpfLoader};
 use pumice_wire::DatagramFlags;
 use pumice_xdp::{
-    EndpointEntry, Ipv4FlowEntry, Outcome, PROBE_COUNT, PackedIp, Parameters, WideFlowEntry,
+    EndpointEntry, FIN_REPORT_SLOT_COUNT, Ipv4FlowEntry, Outcome, PROBE_COUNT, PackedIp,
+    Parameters, WideFlowEntry,
 };
 
+pub use self::fin_reports::FinReports;
 pub use self::next_hops::NextHopTable;
 pub use self::shared_table::SharedTable;
 
@@ -37,6 +40,8 @@ pub struct XdpOptions<'a> {
     pub anycast_address: Option<SocketAddr>,
     /// The lane count in sent datagrams.
     pub worker_count: u8,
+    /// Whether the program forwards FINs and enters them in [`XdpMaps::fin_reports`].
+    pub reports_fins: bool,
     /// Longer IP packets are left to the kernel's stack.
     pub path_mtu: u16,
     /// The capacity of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 2^30.
@@ -62,6 +67,8 @@ pub struct XdpMaps {
     pub wide_flows: SharedTable<WideFlowEntry>,
     /// The directory.
     pub endpoints: SharedTable<EndpointEntry>,
+    /// The sessions whose FIN the program has forwarded.
+    pub fin_reports: FinReports,
     /// The copy of the kernel's routes and neighbours.
     pub next_hops: NextHopTable,
 }
@@ -87,13 +94,16 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         wide_flow_capacity: options.wide_flow_capacity,
         endpoint_capacity: options.endpoint_capacity,
         worker_count: options.worker_count.into(),
+        reports_fins: options.reports_fins.into(),
     });
+    let report_slot_count = u32::from(options.worker_count) * FIN_REPORT_SLOT_COUNT;
     let mut object = EbpfLoader::new()
         .btf(None)
         .override_global("PARAMETERS", &parameters, true)
         .map_max_entries("IPV4_FLOWS", options.ipv4_flow_capacity + PROBE_COUNT)
         .map_max_entries("WIDE_FLOWS", options.wide_flow_capacity + PROBE_COUNT)
         .map_max_entries("ENDPOINTS", options.endpoint_capacity + PROBE_COUNT)
+        .map_max_entries("FIN_REPORTS", report_slot_count)
         .map_max_entries("NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
         .load(OBJECT)
         .map_err(io::Error::other)?;
@@ -104,6 +114,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         ipv4_flows: SharedTable::map(&take_map("IPV4_FLOWS"), options.ipv4_flow_capacity)?,
         wide_flows: SharedTable::map(&take_map("WIDE_FLOWS"), options.wide_flow_capacity)?,
         endpoints: SharedTable::map(&take_map("ENDPOINTS"), options.endpoint_capacity)?,
+        fin_reports: FinReports::map(&take_map("FIN_REPORTS"), report_slot_count)?,
         next_hops: NextHopTable::new(take_map("NEXT_HOPS"), options.interfaces, is_ipv4)?,
     };
     let program = XdpProgram {

@@ -217,7 +217,12 @@ pub struct Parameters {
     pub endpoint_capacity: u32,
     /// The gateway's worker count, from 1 to 255.
     pub worker_count: u32,
+    /// 1 if the program forwards a FIN and reports it, and 0 if every FIN goes to a worker.
+    pub reports_fins: u64,
 }
+
+/// The FIN report slots of each worker. A slot is a session id, or 0 while it is vacant.
+pub const FIN_REPORT_SLOT_COUNT: u32 = 8192;
 
 /// What the program did with a datagram for the gateway. It passes all but the first to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -226,7 +231,7 @@ pub enum Outcome {
     Forwarded,
     /// It is not one unauthenticated `Packet` frame: a bundle, a handshake or a control message.
     NotOnePacket,
-    /// The packet has SYN, FIN or RST.
+    /// The packet has SYN or RST, or a FIN that the program cannot report.
     ControlFlag,
     /// No flow entry matches the packet and its source.
     FlowMiss,

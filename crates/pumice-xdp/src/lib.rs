@@ -13,7 +13,7 @@ mod program;
 mod slot;
 
 pub use entries::{
-    EndpointEntry, FlowEnd, FlowEntry, FlowValue, IPV4_WORD_COUNT, IPV6_WORD_COUNT, Ipv4FlowEntry,
-    NextHop, Outcome, PackedIp, Parameters, WideFlowEntry,
+    EndpointEntry, FIN_REPORT_SLOT_COUNT, FlowEnd, FlowEntry, FlowValue, IPV4_WORD_COUNT,
+    IPV6_WORD_COUNT, Ipv4FlowEntry, NextHop, Outcome, PackedIp, Parameters, WideFlowEntry,
 };
 pub use slot::{PROBE_COUNT, Slot, SlotValue, Tick, get_first_index};

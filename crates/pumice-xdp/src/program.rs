@@ -76,8 +76,8 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowValue<N>>(
     let header_length = PACKET_OFFSET + get_base_header_length(is_inner_ipv4);
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
     let (packet, option) = parse_datagram(datagram, is_inner_ipv4).ok_or(Outcome::NotOnePacket)?;
-    // A worker must see the end of a flow, to shorten its timeout.
-    if (packet.get_flags()).intersects(TcpFlags::SYN | TcpFlags::FIN | TcpFlags::RST) {
+    let tcp_flags = packet.get_flags();
+    if tcp_flags.intersects(TcpFlags::SYN | TcpFlags::RST) {
         return Err(Outcome::ControlFlag);
     }
     let session_id = option.session_id;
@@ -106,9 +106,14 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowValue<N>>(
     let (header, frame) = (datagram.split_first_chunk_mut()).ok_or(Outcome::NotOnePacket)?;
     let lane = DatagramHeader::from_bytes(*header).map_or(0, |header| header.lane);
     let worker_count = get_parameters().worker_count as u8;
+    let lane = lane.checked_rem(worker_count).unwrap_or(0);
+    // The worker must learn of the end of a flow, to shorten its timeout.
+    if tcp_flags.contains(TcpFlags::FIN) && !maps::report_fin(lane, session_id.0) {
+        return Err(Outcome::ControlFlag);
+    }
     *header = DatagramHeader {
         flags,
-        lane: lane.checked_rem(worker_count).unwrap_or(0),
+        lane,
         lane_count: worker_count,
     }
     .to_bytes();

@@ -168,8 +168,26 @@ fn half_closed_flow_stays_while_it_sends_and_then_leaves_both_caches() {
     let fin = fixture.encode(End::Device, TcpFlags::ACK | TcpFlags::FIN, b"");
     fixture.send(End::Device, 0, &fin);
     fixture.receive(End::Backend, select_packet);
-    assert_eq!(fixture.get_metric("xdp.passed_control_flag"), 1);
+    assert_eq!(fixture.get_metric("xdp.passed_control_flag"), 0);
     exchange_in_kernel(&fixture, Duration::from_secs(2));
+    wait_for_eviction(&fixture);
+}
+
+#[test]
+fn fin_goes_to_a_worker_if_there_is_a_flow_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(fixture) = Fixture::start(Options::default(), |config| {
+        config.flow_log = Some(pumice_node::config::FlowLogConfig {
+            directory: directory.path().into(),
+            sync: false,
+        });
+    }) else {
+        return;
+    };
+    let fin = fixture.encode(End::Device, TcpFlags::ACK | TcpFlags::FIN, b"");
+    fixture.send(End::Device, 0, &fin);
+    fixture.receive(End::Backend, select_packet);
+    assert_eq!(fixture.get_metric("xdp.passed_control_flag"), 1);
     wait_for_eviction(&fixture);
 }
 

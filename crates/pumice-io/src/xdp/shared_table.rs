@@ -26,13 +26,10 @@ pub struct SharedTable<V> {
 impl<V: SlotValue + PartialEq> SharedTable<V> {
     /// `map` is an array of `capacity + PROBE_COUNT` slots.
     pub(super) fn map(map: &Map, capacity: u32) -> io::Result<Self> {
-        let Map::Array(data) = map else {
-            return Err(io::ErrorKind::InvalidInput.into());
-        };
-        let mut options = MmapOptions::new();
-        let descriptor = data.fd().as_fd().as_raw_fd();
-        let memory = options.len(Self::get_length(capacity)).populate();
-        Ok(Self::new(memory.map_raw(descriptor)?, capacity))
+        Ok(Self::new(
+            map_array(map, Self::get_length(capacity))?,
+            capacity,
+        ))
     }
 
     fn new(memory: MmapRaw, capacity: u32) -> Self {
@@ -112,6 +109,17 @@ impl<V: SlotValue + PartialEq> SharedTable<V> {
             std::slice::from_raw_parts(first_slot, PROBE_COUNT as usize)
         }
     }
+}
+
+/// Maps the first `length` bytes of the array `map`.
+pub(super) fn map_array(map: &Map, length: usize) -> io::Result<MmapRaw> {
+    let Map::Array(data) = map else {
+        return Err(io::ErrorKind::InvalidInput.into());
+    };
+    MmapOptions::new()
+        .len(length)
+        .populate()
+        .map_raw(data.fd().as_fd().as_raw_fd())
 }
 
 fn convert_instant(instant: Instant) -> Tick {

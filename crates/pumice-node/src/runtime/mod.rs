@@ -94,7 +94,7 @@ impl Node {
         for (data_sockets, index) in data_group.into_iter().zip(0..=u8::MAX) {
             let mut worker = controller.create_worker(index, now);
             if let Some(xdp) = &xdp {
-                worker.set_offload(xdp.create_offload());
+                worker.set_offload(xdp.create_offload(index));
             }
             let mut worker_loop =
                 WorkerLoop::new(worker, data_sockets, anycast_sockets.next(), config);

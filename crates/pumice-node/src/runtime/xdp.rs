@@ -8,9 +8,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_gateway::{Controller, Locator, Session, SessionOffload};
-use pumice_io::xdp::{NextHopTable, SharedTable, XdpOptions, XdpProgram, attach_program};
+use pumice_io::xdp::{
+    FinReports, NextHopTable, SharedTable, XdpOptions, XdpProgram, attach_program,
+};
 use pumice_io::{Waker, read_clock, wait_readable};
-use pumice_wire::{DatagramFlags, Instant};
+use pumice_wire::{DatagramFlags, Instant, SessionId};
 use pumice_xdp::{
     EndpointEntry, FlowEnd, FlowEntry, FlowValue, Ipv4FlowEntry, Outcome, PackedIp, WideFlowEntry,
 };
@@ -51,6 +53,8 @@ impl XdpPath {
             data_address,
             anycast_address: config.anycast,
             worker_count: config.workers as u8,
+            // The flow log records each FIN, with its sender.
+            reports_fins: config.flow_log.is_none(),
             path_mtu: config.path_mtu,
             ipv4_flow_capacity: match data_address {
                 SocketAddr::V4(_) => config.xdp.ipv4_capacity,
@@ -72,6 +76,7 @@ impl XdpPath {
             flows: Arc::new(FlowTables {
                 ipv4: maps.ipv4_flows,
                 wide: maps.wide_flows,
+                fin_reports: maps.fin_reports,
                 is_underlay_ipv4: data_address.is_ipv4(),
             }),
             endpoints: maps.endpoints,
@@ -81,9 +86,12 @@ impl XdpPath {
         })
     }
 
-    /// One worker's access to the flow tables.
-    pub(super) fn create_offload(&self) -> Box<dyn SessionOffload> {
-        Box::new(FlowOffload(self.flows.clone()))
+    /// Worker `lane`'s access to the flow tables.
+    pub(super) fn create_offload(&self, lane: u8) -> Box<dyn SessionOffload> {
+        Box::new(FlowOffload {
+            tables: self.flows.clone(),
+            lane,
+        })
     }
 
     /// Call it before each [`Controller::flush`], so that a departed endpoint gets nothing from
@@ -140,6 +148,7 @@ impl XdpPath {
 struct FlowTables {
     ipv4: SharedTable<Ipv4FlowEntry>,
     wide: SharedTable<WideFlowEntry>,
+    fin_reports: FinReports,
     is_underlay_ipv4: bool,
 }
 
@@ -191,27 +200,37 @@ fn pack_end(locator: Locator) -> FlowEnd {
 }
 
 /// Two sessions with one id share a slot. The program then matches only the later, by its tuple.
-struct FlowOffload(Arc<FlowTables>);
+struct FlowOffload {
+    tables: Arc<FlowTables>,
+    lane: u8,
+}
 
 impl SessionOffload for FlowOffload {
+    fn drain_closing_sessions(&mut self, handle_session: &mut dyn FnMut(SessionId)) {
+        self.tables
+            .fin_reports
+            .drain(self.lane)
+            .for_each(handle_session);
+    }
+
     fn insert(&mut self, now: Instant, session: &Session) {
-        match self.0.is_ipv4_only(session) {
-            true => self.0.insert(&self.0.ipv4, now, session),
-            false => self.0.insert(&self.0.wide, now, session),
+        match self.tables.is_ipv4_only(session) {
+            true => self.tables.insert(&self.tables.ipv4, now, session),
+            false => self.tables.insert(&self.tables.wide, now, session),
         }
     }
 
     fn remove(&mut self, session: &Session) {
-        match self.0.is_ipv4_only(session) {
-            true => self.0.ipv4.remove(session.session_id.0),
-            false => self.0.wide.remove(session.session_id.0),
+        match self.tables.is_ipv4_only(session) {
+            true => self.tables.ipv4.remove(session.session_id.0),
+            false => self.tables.wide.remove(session.session_id.0),
         }
     }
 
     fn get_idle_time(&self, now: Instant, session: &Session) -> Option<Duration> {
-        match self.0.is_ipv4_only(session) {
-            true => self.0.ipv4.get_idle_time(now, session.session_id.0),
-            false => self.0.wide.get_idle_time(now, session.session_id.0),
+        match self.tables.is_ipv4_only(session) {
+            true => self.tables.ipv4.get_idle_time(now, session.session_id.0),
+            false => self.tables.wide.get_idle_time(now, session.session_id.0),
         }
     }
 }

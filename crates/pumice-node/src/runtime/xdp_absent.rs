@@ -18,7 +18,7 @@ impl XdpPath {
         Err(NodeError::Xdp(io::ErrorKind::Unsupported.into()))
     }
 
-    pub(super) fn create_offload(&self) -> Box<dyn SessionOffload> {
+    pub(super) fn create_offload(&self, _: u8) -> Box<dyn SessionOffload> {
         match *self {}
     }
 

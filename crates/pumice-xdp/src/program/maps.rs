@@ -1,4 +1,4 @@
-//! The maps. The loader finds them by name, and sets the lengths of the four tables.
+//! The maps. The loader finds them by name, and sets the lengths of the five tables.
 
 use core::cell::UnsafeCell;
 use core::sync::atomic::Ordering;
@@ -9,8 +9,8 @@ use aya_ebpf::maps::{Array, LpmTrie, PerCpuArray, lpm_trie::Key};
 use pumice_wire::DatagramFlags;
 
 use crate::{
-    EndpointEntry, IPV6_WORD_COUNT, Ipv4FlowEntry, NextHop, Outcome, PROBE_COUNT, PackedIp,
-    Parameters, Slot, SlotValue, WideFlowEntry, get_first_index,
+    EndpointEntry, FIN_REPORT_SLOT_COUNT, IPV6_WORD_COUNT, Ipv4FlowEntry, NextHop, Outcome,
+    PROBE_COUNT, PackedIp, Parameters, Slot, SlotValue, WideFlowEntry, get_first_index,
 };
 
 #[map]
@@ -25,6 +25,8 @@ pub(super) static ENDPOINTS: Array<Slot<EndpointEntry>> =
 #[map]
 static NEXT_HOPS: LpmTrie<[u32; IPV6_WORD_COUNT], NextHop> =
     LpmTrie::with_max_entries(1, BPF_F_NO_PREALLOC);
+#[map]
+static FIN_REPORTS: Array<AtomicU64> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 /// The flags of the datagrams that the gateway sends.
 #[map]
 static FLAGS: Array<u8> = Array::with_max_entries(1, 0);
@@ -63,6 +65,25 @@ pub(super) fn find_slot<V: SlotValue>(
     None
 }
 
+/// Tells worker `lane` that `session_id` is closing, and returns whether it could. If two CPUs
+/// race for a slot, one report is lost, and that flow stays cached until its idle timeout.
+#[inline(always)]
+pub(super) fn report_fin(lane: u8, session_id: u64) -> bool {
+    let index = u32::from(lane) * FIN_REPORT_SLOT_COUNT
+        + get_first_index(session_id, FIN_REPORT_SLOT_COUNT);
+    let Some(slot) = FIN_REPORTS
+        .get(index)
+        .filter(|_| get_parameters().reports_fins != 0)
+    else {
+        return false;
+    };
+    let occupant = slot.load(Ordering::Relaxed);
+    if occupant == 0 {
+        slot.store(session_id, Ordering::Relaxed);
+    }
+    occupant == 0 || occupant == session_id
+}
+
 #[inline(always)]
 pub(super) fn get_datagram_flags() -> Option<DatagramFlags> {
     FLAGS.get(0).copied().map(DatagramFlags::from_bits_retain)
@@ -86,6 +107,9 @@ pub(super) fn find_next_hop(ip: &PackedIp<IPV6_WORD_COUNT>) -> Option<&'static N
 /// The relaxed operations of the standard atomic integers, which this target cannot compile.
 #[repr(transparent)]
 pub(crate) struct Atomic<T>(UnsafeCell<T>);
+
+// SAFETY: every access is one load or one store.
+unsafe impl<T: Send> Sync for Atomic<T> {}
 
 pub(crate) type AtomicU32 = Atomic<u32>;
 pub(crate) type AtomicU64 = Atomic<u64>;
