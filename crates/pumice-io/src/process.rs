@@ -41,6 +41,15 @@ pub fn raise_open_file_limit() -> io::Result<()> {
     Ok(process::setrlimit(Resource::Nofile, limit)?)
 }
 
+/// Returns the heap's free pages to the kernel. glibc by itself returns only those at a heap's end.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the function has no precondition, and locks each arena that it visits.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// What this process has used so far.
 #[derive(Clone, Copy, Debug)]
 pub struct ResourceUsage {

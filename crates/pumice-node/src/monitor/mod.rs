@@ -2,6 +2,7 @@
 //! show. Workers therefore write no log line for a packet, a flow or a recovery.
 
 mod events;
+mod memory;
 mod storm;
 mod summary;
 
@@ -13,6 +14,7 @@ use tokio::time::{MissedTickBehavior, interval};
 pub(crate) use events::EventLogger;
 pub use summary::GatewaySummary;
 
+use self::memory::ShrinkDetector;
 use self::storm::StormDetector;
 use crate::admin::{Status, collect_status};
 use crate::runtime::{Node, RequestError};
@@ -28,6 +30,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     let mut ticks = interval(SAMPLE_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut storm = StormDetector::default();
+    let mut cache_size = ShrinkDetector::default();
     let mut previous = collect_status(node).await?;
     let mut reported = previous.clone();
     let mut sample_count = 0;
@@ -36,6 +39,9 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         let status = collect_status(node).await?;
         let summary = summary::build_summary(node, &previous, &status).await?;
         storm.log_transition(&previous, &status);
+        if cache_size.record_size(status.get_gauge("cache.bytes")) {
+            pumice_io::release_free_memory();
+        }
         match [&previous, &status].map(|status| status.get_gauge("workers.overloaded") > 0) {
             [false, true] => {
                 tracing::warn!("overload began; new connections are refused")
