@@ -75,7 +75,5 @@ About half of the later failures were wrong verdicts. Each change below makes a 
 
 ## Open
 
-- A last gateway that has lost its peers and most of its endpoints reports *starting* for ten leases. It cannot tell that from being cut off itself. It still
-  forwards, but routers that follow its readiness would withdraw the only route for 30 s.
 - The workload always reads, so closed windows, and also cookies and queued queries, are reached only by scripted tests.
 - Two running processes with one identity are outside the assumptions, and are not generated. See [the model check](model-check.md).

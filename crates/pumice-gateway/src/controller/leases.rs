@@ -68,7 +68,12 @@ impl Controller {
         let has_lost_most = |lost_count| lost_count >= MIN_LOST_COUNT && lost_count > leased_count;
         self.is_isolated = match self.peers.get_highest_leased_count() {
             Some(peer_count) => has_lost_most(lapsed_count) && peer_count / 2 > leased_count,
-            None => has_lost_most(recently_lapsed_count) && self.peers.has_had_members(),
+            // This may be the last gateway, so it keeps its route while it can serve any endpoint.
+            None => {
+                leased_count == 0
+                    && has_lost_most(recently_lapsed_count)
+                    && self.peers.has_had_members()
+            }
         };
     }
 }

@@ -47,9 +47,10 @@ impl Peers {
         self.has_had_members
     }
 
+    /// Among the members. A dead peer's report outlasts its membership.
     pub fn get_highest_leased_count(&self) -> Option<u32> {
-        self.reports
-            .values()
+        (self.members.keys())
+            .filter_map(|address| self.reports.get(address))
             .map(|report| report.leased_count)
             .max()
     }
