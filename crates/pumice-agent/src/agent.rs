@@ -146,7 +146,7 @@ impl Io {
             now,
             link: &mut self.link,
             seeds: &self.seeds,
-            codec: self.codec,
+            codec: &self.codec,
             device,
         }
     }

@@ -23,7 +23,7 @@ pub struct AgentConfig {
     pub user_timeout: Duration,
     /// How long a flow may be silent before the agent probes its peer.
     pub keepalive_interval: Duration,
-    /// How often an outside endpoint asks one gateway whether the list has changed, even while
+    /// How often an outside endpoint asks one gateway and one seed whether the list has changed, even while
     /// idle. With `None` it is silent while idle, and needs a seed or its peer's traffic to find a
     /// cluster whose addresses have all changed.
     pub list_refresh_interval: Option<Duration>,

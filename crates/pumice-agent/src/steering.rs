@@ -3,6 +3,7 @@
 mod gateway_list;
 mod list_fetch;
 mod probing;
+mod token;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -11,14 +12,11 @@ use std::time::Duration;
 pub(crate) use gateway_list::{Gateway, GatewayKey, GatewayList};
 use list_fetch::ListFetch;
 pub(crate) use list_fetch::ListPage;
-pub(crate) use probing::{Prober, SHARED_VIEW, TokenCodec};
+pub(crate) use probing::Prober;
 use pumice_wire::{DatagramFlags, DatagramHeader, Instant};
+pub(crate) use token::{RequestKind, SHARED_VIEW, TokenCodec};
 
 use crate::link::Target;
-
-/// A gateway that the newest list omits stays in the view if it was heard this recently. The list
-/// may have come from a gateway that is partitioned from the others.
-const UNLISTED_RETENTION: Duration = Duration::from_secs(5);
 
 /// What this host has observed of one gateway.
 #[derive(Clone, Copy, Debug)]
@@ -129,14 +127,15 @@ impl View {
         self.observations.as_ref()?.get_health(key)
     }
 
-    /// 0 if the gateway is ready and responsive, 1 if it is only responsive, else 2.
+    /// 0 if the gateway is ready and responsive, 1 if it is only responsive, else 2. One that a seed
+    /// omits does not count as ready.
     fn get_class(&self, gateway: &Gateway) -> u8 {
         if self.is_suspected(gateway.key) {
             return 2;
         }
         let health = self.get_health(gateway.key);
         let is_ready = health.and_then(|health| health.is_ready);
-        u8::from(!is_ready.unwrap_or(gateway.is_ready))
+        u8::from(!is_ready.unwrap_or(gateway.is_ready) || gateway.omitted_since.is_some())
     }
 
     pub fn is_usable(&self, key: GatewayKey) -> bool {
@@ -255,7 +254,7 @@ impl View {
         health.lane_count = header.lane_count;
         health.is_suspected = false;
         health.is_ready = Some(is_ready);
-        if old_class != u8::from(!is_ready) {
+        if old_class != self.get_class(&gateway) {
             self.advance_epoch();
         }
     }
@@ -270,28 +269,6 @@ impl View {
         }
         self.list = Arc::new(list);
         self.advance_epoch();
-    }
-
-    /// Replaces the list with `gateways` and the recently heard ones that it omits. Unless
-    /// `gateways` is complete, every gateway that is not suspected stays too.
-    pub fn merge_list(
-        &mut self,
-        now: Instant,
-        is_complete: bool,
-        gateways: impl Iterator<Item = Gateway>,
-    ) {
-        let recent = self
-            .list
-            .iter()
-            .filter(|gateway| {
-                self.was_heard_within(now, gateway.key, UNLISTED_RETENTION)
-                    || !is_complete && !self.is_suspected(gateway.key)
-            })
-            .map(|gateway| Gateway {
-                is_ready: self.get_class(gateway) == 0,
-                ..*gateway
-            });
-        self.set_list(gateways.chain(recent).collect());
     }
 }
 

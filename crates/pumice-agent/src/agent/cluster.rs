@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, build_seed_list};
-use crate::steering::{Gateway, ListPage, Prober, SHARED_VIEW, View};
+use crate::steering::{ListPage, Prober, RequestKind, SHARED_VIEW, View};
 use crate::{AgentState, FlowId};
 
 /// An inside endpoint probes the seeds that have not accepted it at intervals that double from
@@ -92,6 +92,7 @@ impl Agent {
             if std::mem::replace(&mut self.discovery.has_swept, true)
                 && self.view.has_usable_gateway()
             {
+                prober.probe_seed(self.rng.random::<u32>() as usize);
                 let key = self.view.select_best(self.rng.random());
                 return self.view.start_probing(now, key);
             }
@@ -114,14 +115,15 @@ impl Agent {
     fn handle_view_answer(
         &mut self,
         arrival: &Arrival,
+        kind: RequestKind,
         token: u64,
         handle: impl FnOnce(&mut View, &mut Prober<'_>, Duration) -> bool,
     ) -> Result<(), DropReason> {
         let now = arrival.now;
-        let (owner, age) = self
-            .io
-            .codec
-            .decode(now, token)
+        // The gateway that routers chose for the anycast address answers from its own.
+        let (owner, age) = (std::iter::once(arrival.sender.address).chain(self.config.anycast))
+            .filter_map(|address| self.io.codec.decode(now, kind, address, token))
+            .find(|(owner, _)| *owner == SHARED_VIEW || self.config.is_device_per_flow)
             .ok_or(DropReason::Unauthenticated)?;
         let (view, mut prober) = if owner == SHARED_VIEW {
             (&mut self.view, self.io.get_prober(now, None))
@@ -153,15 +155,21 @@ impl Agent {
     ) -> Result<(), DropReason> {
         let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let is_inside = self.registration.is_some();
-        self.handle_view_answer(arrival, token, |view, prober, round_trip| {
-            view.add_round_trip_sample(round_trip);
-            // A starting gateway's list is incomplete, so it is worth a fetch only for news.
-            let is_unlisted = view.get_list().find(arrival.key).is_none();
-            if is_inside || is_ready || is_unlisted || !view.has_usable_gateway() {
-                view.handle_list_version(prober, arrival.sender.address, list_version);
-            }
-            false
-        })?;
+        self.handle_view_answer(
+            arrival,
+            RequestKind::Probe,
+            token,
+            |view, prober, round_trip| {
+                view.add_round_trip_sample(round_trip);
+                // A starting gateway's list is incomplete, so it is worth a fetch only for news.
+                let is_unlisted = view.get_list().find(arrival.key).is_none();
+                let has_news = is_ready || is_unlisted || !view.has_usable_gateway();
+                if is_inside || has_news && view.is_list_source(prober, arrival.key) {
+                    view.handle_list_version(prober, arrival.sender.address, list_version);
+                }
+                false
+            },
+        )?;
         if let Some(registration) = &mut self.registration
             && self.view.get_list().find(arrival.key).is_none()
         {
@@ -179,17 +187,14 @@ impl Agent {
         let is_outside = self.registration.is_none();
         let is_complete = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let mut complete_list = None;
-        self.handle_view_answer(arrival, token, |view, prober, _| {
+        self.handle_view_answer(arrival, RequestKind::List, token, |view, prober, _| {
+            if is_outside && !view.is_list_source(prober, arrival.key) {
+                return false;
+            }
             complete_list = view.handle_list_page(prober, arrival.sender.address, page);
             let gateways = complete_list.as_ref().filter(|_| is_outside);
             gateways
-                .map(|gateways| {
-                    view.merge_list(
-                        arrival.now,
-                        is_complete,
-                        gateways.iter().map(Gateway::from_info),
-                    )
-                })
+                .map(|gateways| view.merge_list(prober, arrival.key, is_complete, gateways))
                 .is_some()
         })?;
         if let (Some(registration), Some(gateways), None) =

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 
-use pumice_wire::{GatewayInfo, GatewayState};
+use pumice_wire::{GatewayInfo, GatewayState, Instant};
 
 /// The finalizer of SplitMix64. Every endpoint must rank gateways alike, so it has no seed.
 const fn mix_bits(value: u64) -> u64 {
@@ -48,6 +48,8 @@ pub(crate) struct Gateway {
     /// 0 if unknown.
     pub lane_count: u8,
     pub is_ready: bool,
+    /// When a seed's list first omitted it, unless a later list has named it.
+    pub omitted_since: Option<Instant>,
 }
 
 impl Gateway {
@@ -57,6 +59,7 @@ impl Gateway {
             address,
             lane_count: 0,
             is_ready: true,
+            omitted_since: None,
         }
     }
 

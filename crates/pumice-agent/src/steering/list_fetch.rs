@@ -1,4 +1,4 @@
-//! Fetching the gateway list, page by page.
+//! Fetching the gateway list page by page, and whose list counts.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -6,12 +6,19 @@ use std::time::Duration;
 use pumice_wire::codec::Field;
 use pumice_wire::{Frame, GatewayInfo, Instant, LIST_REQUEST_PADDING};
 
-use super::{Prober, View};
+use super::{Gateway, GatewayKey, Prober, RequestKind, View};
 
 /// Gateways disagree on the list while gossip spreads, so each disagreement must not cost a fetch.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while no gateway is usable.
 const URGENT_FETCH_INTERVAL: Duration = Duration::from_millis(50);
+/// A version is only its sender's claim, so a seed's list is fetched again at this age.
+const SEED_LIST_LIFETIME: Duration = Duration::from_secs(60);
+/// A gateway that the newest list omits stays in the view if it was heard this recently. The list
+/// may have come from a gateway that is partitioned from the others.
+const UNLISTED_RETENTION: Duration = Duration::from_secs(5);
+/// One that the seeds omit stays for at most this long, however often it is heard.
+const MAX_OMISSION_DURATION: Duration = Duration::from_secs(30);
 /// Ten times the design size. A longer list is ignored.
 const MAX_GATEWAY_COUNT: u16 = 4096;
 
@@ -20,9 +27,23 @@ pub(super) struct ListFetch {
     /// The version of the last complete list.
     known_version: Option<u64>,
     last_request: Option<Instant>,
-    /// The pages so far of the list `partial_version`.
+    last_seed_request: Option<Instant>,
+    /// When the view's list needs a seed's confirmation. `None` if it is not a fetched one.
+    seed_check_time: Option<Instant>,
+    /// The pages so far of the list that `partial_origin` names by its sender and version.
     partial_entries: Vec<GatewayInfo>,
-    partial_version: u64,
+    partial_origin: Option<(GatewayKey, u64)>,
+}
+
+impl ListFetch {
+    /// Whether a list was fetched that no seed has confirmed within [`SEED_LIST_LIFETIME`].
+    pub fn is_seed_check_due(&self, now: Instant) -> bool {
+        self.seed_check_time.is_some_and(|time| time <= now)
+    }
+}
+
+fn is_recent(time: Option<Instant>, now: Instant, duration: Duration) -> bool {
+    time.is_some_and(|time| now - time < duration)
 }
 
 /// The fields of a `List` frame.
@@ -42,20 +63,70 @@ impl View {
         address: SocketAddr,
         version: u64,
     ) {
-        let fetch = &self.observations.get_or_insert_default().fetch;
-        if fetch.known_version == Some(version) {
-            return;
-        }
-        let last_request = fetch.last_request;
+        let now = prober.now;
+        let is_seed = prober.is_seed(GatewayKey::from_address(address));
+        let has_omitted_gateway = (self.list.iter()).any(|gateway| gateway.omitted_since.is_some());
         let interval = if self.has_usable_gateway() {
             FETCH_INTERVAL
         } else {
             URGENT_FETCH_INTERVAL
         };
-        if last_request.is_none_or(|time| prober.now - time >= interval) {
-            self.observations.get_or_insert_default().fetch.last_request = Some(prober.now);
+        let fetch = &mut self.observations.get_or_insert_default().fetch;
+        let is_check_due = is_seed && (has_omitted_gateway || fetch.is_seed_check_due(now));
+        // Seeds have their own limit, so that no other gateway can keep them from being asked.
+        let last_request = if is_seed {
+            fetch.last_seed_request
+        } else {
+            fetch.last_request
+        };
+        if (is_check_due || fetch.known_version != Some(version))
+            && !is_recent(last_request, now, interval)
+        {
+            fetch.last_request = Some(now);
+            if is_seed {
+                fetch.last_seed_request = Some(now);
+            }
             request_page(prober, address, 0);
         }
+    }
+
+    /// Whether an outside endpoint takes a list from `key`. Only a seed can overrule a seed, unless
+    /// no gateway is usable.
+    pub fn is_list_source(&self, prober: &Prober<'_>, key: GatewayKey) -> bool {
+        let gateway = self.list.find(key);
+        prober.is_seed(key)
+            || gateway.is_some_and(|gateway| gateway.omitted_since.is_none())
+            || !self.has_usable_gateway()
+    }
+
+    /// Replaces the list with the `gateways` that `source` sent, and the recently heard ones that it
+    /// omits. Unless `gateways` is complete, every gateway that is not suspected stays too.
+    pub fn merge_list(
+        &mut self,
+        prober: &Prober<'_>,
+        source: GatewayKey,
+        is_complete: bool,
+        gateways: &[GatewayInfo],
+    ) {
+        let now = prober.now;
+        let is_authoritative = is_complete && prober.is_seed(source);
+        let is_retained = |gateway: &&Gateway| {
+            (self.was_heard_within(now, gateway.key, UNLISTED_RETENTION)
+                || !is_complete && !self.is_suspected(gateway.key))
+                && (gateway.omitted_since).is_none_or(|time| now - time < MAX_OMISSION_DURATION)
+        };
+        let retained = self.list.iter().filter(is_retained).map(|gateway| {
+            let is_omitted = is_authoritative && !prober.is_seed(gateway.key);
+            Gateway {
+                is_ready: self.get_class(gateway) == 0,
+                omitted_since: gateway.omitted_since.or(is_omitted.then_some(now)),
+                ..*gateway
+            }
+        });
+        let listed = gateways.iter().map(Gateway::from_info);
+        self.set_list(listed.chain(retained).collect());
+        let fetch = &mut self.observations.get_or_insert_default().fetch;
+        fetch.seed_check_time = Some(now + SEED_LIST_LIFETIME * u32::from(is_authoritative));
     }
 
     /// Takes a page from the gateway at `address`, and returns the list if it is now complete.
@@ -66,12 +137,16 @@ impl View {
         mut page: ListPage<'_>,
     ) -> Option<Vec<GatewayInfo>> {
         let fetch = &mut self.observations.get_or_insert_default().fetch;
-        if page.offset == 0 {
+        let key = GatewayKey::from_address(address);
+        let is_seed_sending = !fetch.partial_entries.is_empty()
+            && (fetch.partial_origin).is_some_and(|(sender, _)| prober.is_seed(sender))
+            && is_recent(fetch.last_seed_request, prober.now, FETCH_INTERVAL);
+        if page.offset == 0 && (prober.is_seed(key) || !is_seed_sending) {
             fetch.partial_entries.clear();
-            fetch.partial_version = page.version;
+            fetch.partial_origin = Some((key, page.version));
         }
         let start = usize::from(page.offset);
-        if page.version != fetch.partial_version
+        if fetch.partial_origin != Some((key, page.version))
             || start != fetch.partial_entries.len()
             || page.total_count > MAX_GATEWAY_COUNT
         {
@@ -94,7 +169,7 @@ impl View {
 }
 
 fn request_page(prober: &mut Prober<'_>, address: SocketAddr, offset: u16) {
-    prober.send_request(address, |token| Frame::ListRequest {
+    prober.send_request(RequestKind::List, address, |token| Frame::ListRequest {
         token,
         offset,
         padding: LIST_REQUEST_PADDING,

@@ -6,11 +6,9 @@ use std::time::Duration;
 use pumice_wire::codec::Padding;
 use pumice_wire::{Frame, Instant};
 
-use super::{GatewayKey, GatewayList, Observations, View};
+use super::{GatewayKey, GatewayList, Observations, RequestKind, SHARED_VIEW, TokenCodec, View};
 use crate::link::{Link, Target};
 
-/// The owner of the view that all flows but devices share.
-pub(crate) const SHARED_VIEW: u32 = u32::MAX;
 /// A gateway is probed when it has been silent through this many segments that need an answer.
 const UNANSWERED_SEGMENT_LIMIT: u8 = 4;
 /// With the interval below, a busy host leaves a dead gateway 40 ms after its first lost segment.
@@ -25,33 +23,15 @@ const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RECHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A host without suspects checks this often whether the gateway list has changed.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(600);
-const MAX_TOKEN_AGE: Duration = Duration::from_secs(4);
 /// Makes a `Probe` as long as its reply.
 const PROBE_PADDING: Padding = Padding(6);
-
-/// Hides a view's owner and the send time in a token, so that a request needs no state.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct TokenCodec(pub u64);
-
-impl TokenCodec {
-    fn encode(self, now: Instant, owner: u32) -> u64 {
-        self.0 ^ (u64::from(owner) << 32 | u64::from(now.as_micros() as u32))
-    }
-
-    /// The owner and the age of a recent token.
-    pub fn decode(self, now: Instant, token: u64) -> Option<(u32, Duration)> {
-        let plain = self.0 ^ token;
-        let age = Duration::from_micros((now.as_micros() as u32).wrapping_sub(plain as u32).into());
-        (age <= MAX_TOKEN_AGE).then_some(((plain >> 32) as u32, age))
-    }
-}
 
 /// What a view needs to send requests.
 pub(crate) struct Prober<'a> {
     pub now: Instant,
     pub link: &'a mut Link,
     pub seeds: &'a GatewayList,
-    pub codec: TokenCodec,
+    pub codec: &'a TokenCodec,
     /// The index and the application's token of the device that owns the view.
     pub device: Option<(u32, u64)>,
 }
@@ -59,11 +39,12 @@ pub(crate) struct Prober<'a> {
 impl Prober<'_> {
     pub(super) fn send_request(
         &mut self,
+        kind: RequestKind,
         address: SocketAddr,
         make_frame: impl FnOnce(u64) -> Frame<'static>,
     ) {
         let owner = self.device.map_or(SHARED_VIEW, |(index, _)| index);
-        let token = self.codec.encode(self.now, owner);
+        let token = self.codec.encode(self.now, kind, address, owner);
         // Varying the lane keeps one stalled worker from condemning its gateway.
         let lane = (self.now.as_millis() as u8).wrapping_add(owner as u8);
         self.link
@@ -73,8 +54,20 @@ impl Prober<'_> {
         }
     }
 
-    fn send_probe(&mut self, address: SocketAddr) {
-        self.send_request(address, |token| Frame::Probe {
+    /// Probes the seed that `selector` picks, so that a list from another source does not last.
+    pub fn probe_seed(&mut self, selector: usize) {
+        let index = selector % self.seeds.len().max(1);
+        if let Some(seed) = self.seeds.iter().nth(index) {
+            self.send_probe(seed.address);
+        }
+    }
+
+    pub fn is_seed(&self, key: GatewayKey) -> bool {
+        self.seeds.find(key).is_some()
+    }
+
+    pub(super) fn send_probe(&mut self, address: SocketAddr) {
+        self.send_request(RequestKind::Probe, address, |token| Frame::Probe {
             token,
             padding: PROBE_PADDING,
         });
@@ -142,6 +135,9 @@ impl View {
             prober.send_probe(gateway.address);
         }
         let observations = self.observations.get_or_insert_default();
+        if observations.fetch.is_seed_check_due(prober.now) {
+            prober.probe_seed(prober.now.as_millis() as usize);
+        }
         observations.recheck_interval = if has_suspect {
             (observations.recheck_interval * 2).clamp(MIN_RECHECK_INTERVAL, MAX_RECHECK_INTERVAL)
         } else {

@@ -3,6 +3,7 @@
 mod amplification;
 mod floods;
 mod forgery;
+mod gateway_list;
 mod lying_endpoint;
 mod memory;
 mod replay;

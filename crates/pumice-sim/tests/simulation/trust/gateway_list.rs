@@ -1,0 +1,172 @@
+//! Who can change an outside endpoint's gateway list, and for how long.
+
+use std::time::Duration;
+
+use pumice_sim::{SECOND, SERVICE};
+use pumice_wire::codec::encode;
+use pumice_wire::{GatewayInfo, GatewayState};
+
+use super::*;
+use crate::fixtures::*;
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns a cluster of one gateway, the address of that gateway and a device that has just started.
+fn create_device() -> (TestCluster, SocketAddr, ProcessId) {
+    let mut cluster = TestCluster::new();
+    cluster.agent_config.list_refresh_interval = Some(REFRESH_INTERVAL);
+    let [gateway] = cluster.add_gateways();
+    cluster.add_backend(1);
+    cluster.wait_until_ready();
+    let (address, device) = (cluster.get_address(gateway), cluster.add_device());
+    (cluster, address, device)
+}
+
+/// Runs until `device` sends a `ListRequest` or, unless `is_list`, a `Probe`. Returns its token.
+fn wait_for_token(cluster: &mut TestCluster, device: ProcessId, is_list: bool) -> u64 {
+    let address = cluster.get_address(device);
+    let find_token = |cluster: &TestCluster| {
+        let datagrams = cluster.network.sent.iter().map(|(_, datagram)| datagram);
+        (datagrams.filter(|datagram| datagram.source == address))
+            .flat_map(Datagram::iter_frames)
+            .find_map(|frame| match frame {
+                Frame::Probe { token, .. } if !is_list => Some(token),
+                Frame::ListRequest { token, .. } if is_list => Some(token),
+                _ => None,
+            })
+    };
+    cluster.wait_until(|cluster| find_token(cluster).is_some());
+    find_token(cluster).unwrap()
+}
+
+/// Injects a list that names only [`STRANGER`].
+fn inject_list(
+    cluster: &mut TestCluster,
+    (source, destination): (SocketAddr, SocketAddr),
+    token: u64,
+    list_version: u64,
+) {
+    let entries = &encode(&GatewayInfo {
+        data_address: STRANGER,
+        control_address: STRANGER,
+        lane_count: 1,
+        state: GatewayState::Ready,
+    });
+    let frame = Frame::List {
+        token,
+        list_version,
+        total_count: 1,
+        offset: 0,
+        entries,
+    };
+    cluster.inject(0, Datagram::from_frame(source, destination, frame));
+}
+
+fn is_stranger_listed(cluster: &TestCluster, device: ProcessId) -> bool {
+    cluster
+        .get_endpoint(device)
+        .unwrap()
+        .stack
+        .get_status()
+        .gateway_count
+        > 1
+}
+
+/// Runs for `seconds`, while [`STRANGER`] answers every request, each time with a new version.
+fn run_with_stranger(cluster: &mut TestCluster, seconds: u64) {
+    for step in 0..seconds * 200 {
+        cluster.run_for(SECOND / 200);
+        for (_, request) in std::mem::take(&mut cluster.network.sent) {
+            let (device, list_version) = (request.source, step);
+            for frame in request
+                .iter_frames()
+                .filter(|_| request.destination == STRANGER)
+            {
+                match frame {
+                    Frame::Probe { token, .. } => {
+                        let frame = Frame::ProbeReply {
+                            token,
+                            list_version,
+                        };
+                        cluster.inject(0, Datagram::from_frame(STRANGER, device, frame));
+                    }
+                    Frame::ListRequest { token, .. } => {
+                        inject_list(cluster, (STRANGER, device), token, list_version)
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn token_counts_only_for_its_address_its_request_and_its_time() {
+    // Whether the token is of a ListRequest, whether the source is the gateway, and the delay.
+    for (case, is_accepted) in [
+        ((true, true, SECOND), true),
+        ((false, true, SECOND), false),
+        ((true, false, SECOND), false),
+        ((true, true, 4_300_000), false),
+    ] {
+        let (is_list, is_gateway, delay) = case;
+        let (mut cluster, gateway, device) = create_device();
+        let token = wait_for_token(&mut cluster, device, is_list);
+        cluster.run_for(delay);
+        let source = if is_gateway { gateway } else { STRANGER };
+        let addresses = (source, cluster.get_address(device));
+        inject_list(&mut cluster, addresses, token, 1);
+        cluster.run_for(1000);
+        let status = cluster.get_endpoint(device).unwrap().stack.get_status();
+        let actual = (
+            is_stranger_listed(&cluster, device),
+            status.counters.unauthenticated_count,
+        );
+        assert_eq!(actual, (is_accepted, u64::from(!is_accepted)), "{case:?}");
+    }
+}
+
+#[test]
+fn seed_replaces_a_forged_list_whose_gateway_keeps_answering() {
+    let (mut cluster, gateway, device) = create_device();
+    let token = wait_for_token(&mut cluster, device, true);
+    cluster.run_for(SECOND);
+    let addresses = (gateway, cluster.get_address(device));
+    inject_list(&mut cluster, addresses, token, 1);
+    run_with_stranger(&mut cluster, 1);
+    assert!(is_stranger_listed(&cluster, device));
+
+    for _ in 0..10 {
+        run_with_stranger(&mut cluster, REFRESH_INTERVAL.as_secs());
+        open_flows(&mut cluster, device, SERVICE, 8);
+        let is_captured = |datagram: &Datagram, frame: &Frame<'_>| {
+            datagram.destination == STRANGER && matches!(frame, Frame::Open { .. })
+        };
+        assert_eq!(count_frames(&cluster, is_captured), 0);
+    }
+    assert!(!is_stranger_listed(&cluster, device));
+}
+
+#[test]
+fn seed_replaces_a_forged_list_that_has_the_true_version() {
+    let (mut cluster, gateway, device) = create_device();
+    let token = wait_for_token(&mut cluster, device, true);
+    cluster.run_for(SECOND);
+    let datagrams = cluster.network.sent.iter().map(|(_, datagram)| datagram);
+    let mut versions = datagrams
+        .flat_map(Datagram::iter_frames)
+        .filter_map(|frame| match frame {
+            Frame::List { list_version, .. } => Some(list_version),
+            _ => None,
+        });
+    let (version, addresses) = (
+        versions.next().unwrap(),
+        (gateway, cluster.get_address(device)),
+    );
+    drop(versions);
+    inject_list(&mut cluster, addresses, token, version);
+    cluster.run_for(SECOND);
+    assert!(is_stranger_listed(&cluster, device));
+    let elapsed = cluster.wait_until(|cluster| !is_stranger_listed(cluster, device));
+    assert!(elapsed < 65 * SECOND, "elapsed = {elapsed} µs");
+}
