@@ -18,6 +18,7 @@ mod process;
 pub mod scripted;
 
 use std::io::Write;
+use std::net::TcpStream;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -57,6 +58,14 @@ pub fn skip_test(reason: &str) {
     let line = format!("SKIPPED {}: {reason}\n", thread.name().unwrap_or("test"));
     // The test harness captures `eprintln!`, but not the stream itself.
     let _ = std::io::stderr().write_all(line.as_bytes());
+}
+
+/// Makes each read and write of `stream` fail after [`TIMEOUT`], and each write leave at once.
+pub fn set_timeouts(stream: TcpStream) -> TcpStream {
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+    stream.set_nodelay(true).unwrap();
+    stream
 }
 
 /// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].

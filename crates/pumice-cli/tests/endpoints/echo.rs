@@ -43,11 +43,14 @@ pub fn start_echo_backend(runtime: &Runtime, config: EndpointConfig) -> Endpoint
 
 pub async fn serve_echo(mut listener: Listener) {
     while let Ok(stream) = listener.accept().await {
-        tokio::spawn(async move {
-            let (mut reader, mut writer) = tokio::io::split(stream);
-            tokio::io::copy(&mut reader, &mut writer).await
-        });
+        tokio::spawn(echo_stream(stream));
     }
+}
+
+pub async fn echo_stream(stream: Stream) -> std::io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    tokio::io::copy(&mut reader, &mut writer).await?;
+    writer.shutdown().await
 }
 
 /// Retries while a gateway does not know the backend yet.

@@ -8,7 +8,7 @@ use std::process::Command;
 use pumice::EndpointConfig;
 use pumice_node::config::NodeConfig;
 use pumice_node::local_cluster::LocalCluster;
-use pumice_testbed::{Process, TIMEOUT, wait_for_value};
+use pumice_testbed::{Process, set_timeouts, wait_for_value};
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pumice");
@@ -156,12 +156,6 @@ impl Server {
 
 pub fn connect_tcp(address: SocketAddr) -> io::Result<TcpStream> {
     TcpStream::connect(address).map(set_timeouts)
-}
-
-fn set_timeouts(socket: TcpStream) -> TcpStream {
-    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-    socket.set_write_timeout(Some(TIMEOUT)).unwrap();
-    socket
 }
 
 /// Sends a message each way.

@@ -14,10 +14,10 @@ use pumice_wire::{
 };
 use tokio::task::JoinSet;
 
-use crate::echo::{create_runtime, run};
+use crate::echo::{create_runtime, echo_stream, run};
 use crate::failure_cases::read_metric;
 use crate::fixture::*;
-use crate::library::{Endpoints, assert_echoed, echo_stream};
+use crate::library::{Endpoints, assert_echoed};
 
 const FLOW_COUNT: usize = 20_000;
 const ENDED_SESSION_COUNT: u16 = 10_000;

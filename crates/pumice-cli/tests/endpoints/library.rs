@@ -10,7 +10,7 @@ use pumice_node::config::ServiceConfig;
 use pumice_testbed::{TIMEOUT, skip_test, wait_for_value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::echo::{create_runtime, run};
+use crate::echo::{connect_service, create_runtime, echo_stream, run};
 use crate::fixture::*;
 
 /// A backend and an outside client. Their tasks run on other threads, also between `run` calls.
@@ -41,24 +41,10 @@ impl Endpoints {
         }
     }
 
-    /// Retries while a gateway does not know the backend yet.
     pub async fn open_streams(&mut self, destination: SocketAddr) -> (Stream, Stream) {
-        loop {
-            match self.client.connect(destination).await {
-                Ok(stream) => return (stream, self.listener.accept().await.unwrap()),
-                Err(error) => assert_eq!(get_flow_error(&error), Some(NO_BACKEND)),
-            }
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
+        let stream = connect_service(&self.client, destination).await;
+        (stream, self.listener.accept().await.unwrap())
     }
-}
-
-const NO_BACKEND: FlowError = FlowError::Refused(RefuseReason::NoBackend);
-
-pub async fn echo_stream(stream: Stream) -> io::Result<()> {
-    let (mut reader, mut writer) = tokio::io::split(stream);
-    tokio::io::copy(&mut reader, &mut writer).await?;
-    writer.shutdown().await
 }
 
 pub async fn assert_echoed(stream: &mut Stream, seed: &str, length: usize) {

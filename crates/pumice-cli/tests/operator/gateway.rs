@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use pumice_io::{PortReservation, Signal, send_signal};
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::{AdminAddress, NodeConfig};
+use pumice_testbed::TIMEOUT;
 use pumice_wire::codec::Padding;
 use pumice_wire::{Datagram, DatagramFlags, DatagramHeader, Frame, GatewayState, Outbox, Route};
 
 use crate::{build_command, create_cluster_directory, expect_exit};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
 const WORKER_COUNT: u8 = 3;
 
 struct Gateway {

@@ -9,7 +9,7 @@ use pumice_io::Signal;
 use pumice_node::admin::Status;
 use pumice_node::config::{NodeConfig, RouteConfig, ServiceConfig};
 use pumice_node::local_cluster::LocalCluster;
-use pumice_testbed::{Namespace, Process, TIMEOUT, check_requirements, wait_until};
+use pumice_testbed::{Namespace, Process, TIMEOUT, check_requirements, set_timeouts, wait_until};
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pumice");
@@ -261,11 +261,4 @@ pub fn accept_stream(listener: &TcpListener) -> TcpStream {
         .set_read_timeout(Some(TIMEOUT))
         .unwrap();
     set_timeouts(listener.accept().unwrap().0)
-}
-
-pub fn set_timeouts(stream: TcpStream) -> TcpStream {
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    stream.set_write_timeout(Some(TIMEOUT)).unwrap();
-    stream.set_nodelay(true).unwrap();
-    stream
 }

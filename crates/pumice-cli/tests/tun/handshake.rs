@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_config::PortRange;
-use pumice_testbed::{Fate, LinkFilter, wait_until};
+use pumice_testbed::{Fate, LinkFilter, set_timeouts, wait_until};
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::fixture::{CLIENT_IP, Network, SERVICE_IPV4, accept_stream, set_timeouts};
+use crate::fixture::{CLIENT_IP, Network, SERVICE_IPV4, accept_stream};
 use crate::streams::{Transfer, assert_reset, exchange_messages};
 
 /// Drops each datagram on the client's link that has a frame for which `should_drop` holds.
