@@ -20,3 +20,5 @@ more keep it. That is untested under a storm that overloads so many survivors; a
 
 **What remains.** Each waiting flow resends every second, so that a returning path is found within 2 s. If more flows wait than the cluster
 forwards in about a second, the overload sustains itself. `storm` still did that in its sweep when other programs took about a third of the machine.
+
+Real machines then hit both this and the early sweep: see [the next bug](congestion-collapse.md).

@@ -10,14 +10,19 @@ const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 const SILENCE_MARGIN: Duration = Duration::from_millis(35);
 /// The second resend waits at least this long, so that a slow recovery causes no further load.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// Resends continue at this interval whatever TCP's backoff, so a returning path is found at once.
+/// Resends reach this interval whatever TCP's backoff, so a returning path is found at once.
 /// Four fit the 2 s of a recovery, in which one may meet a dead gateway and one a cold one.
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(450);
 /// The longest wait for an answer on a slow path, and the interval while the window is closed.
 const SLOW_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// After this many resends the outage is a long one, and the interval grows to the one below.
-const LONG_OUTAGE_RESEND_COUNT: u8 = 100;
-const LONG_OUTAGE_INTERVAL: Duration = Duration::from_secs(2);
+/// After this silence the interval is a quarter of the silence. Without that backoff, the waiting flows
+/// keep a saturated network saturated: see `journal/bugs/congestion-collapse.md`.
+const BACKOFF_START: Duration = Duration::from_secs(3);
+const BACKOFF_DIVISOR: u32 = 4;
+/// The backoff ends this long before `user_timeout`, so a path that returns by then is found.
+const FINAL_SEARCH_TIME: Duration = Duration::from_secs(3);
+/// The count of resends wraps to this, which is past every special case of the first ones.
+const WRAPPED_RESEND_COUNT: u8 = 100;
 
 bitflags::bitflags! {
     /// How far the close of a flow has come.
@@ -70,7 +75,7 @@ pub(crate) struct Liveness {
     last_window: u16,
     /// The low bits of the end of the last segment with data, SYN or FIN.
     last_content_end: u16,
-    /// The resends since `waiting_since`. It wraps within the long-outage range.
+    /// The resends since `waiting_since`. It wraps to [`WRAPPED_RESEND_COUNT`].
     pub resend_count: u8,
     /// The bursts of duplicates received in a row, modulo 256.
     pub duplicate_count: u8,
@@ -79,6 +84,8 @@ pub(crate) struct Liveness {
     /// Whether the next progress measures one round trip.
     is_sample_valid: bool,
     is_round_trip_measured: bool,
+    /// The `resend_count` of the last resend that `Unreachable` brought forward.
+    follow_up_count: u8,
     closing: Closing,
     knowledge: SequenceKnowledge,
 }
@@ -100,6 +107,7 @@ impl Liveness {
             is_probing: false,
             is_sample_valid: false,
             is_round_trip_measured: false,
+            follow_up_count: 0,
             closing: Closing::empty(),
             knowledge: SequenceKnowledge::Exact,
         }
@@ -334,6 +342,7 @@ impl Liveness {
     pub fn restart_wait(&mut self, now: Instant) {
         self.waiting_since = now;
         self.resend_count = 0;
+        self.follow_up_count = 0;
         self.is_sample_valid = false;
         self.postpone_resend(now, self.get_silence_timeout());
     }
@@ -344,20 +353,33 @@ impl Liveness {
     }
 
     /// Counts a resend and schedules the next one.
-    pub fn handle_resend(&mut self, now: Instant) {
+    pub fn handle_resend(&mut self, now: Instant, user_timeout: Duration) {
         self.is_sample_valid = false;
         let silence_timeout = self.get_silence_timeout();
-        let interval = if self.resend_count < LONG_OUTAGE_RESEND_COUNT {
-            let factor = 1 << self.resend_count.min(4);
-            (silence_timeout.max(MIN_REPEAT_INTERVAL) * factor).min(MAX_REPEAT_INTERVAL)
-        } else {
-            LONG_OUTAGE_INTERVAL
-        };
+        let factor = 1 << self.resend_count.min(4);
+        let mut interval =
+            (silence_timeout.max(MIN_REPEAT_INTERVAL) * factor).min(MAX_REPEAT_INTERVAL);
+        let waited = now - self.waiting_since;
+        let silence = waited.min(self.get_idle_time(now));
+        if silence >= BACKOFF_START {
+            let until_final_search = user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME);
+            interval = interval.max((silence / BACKOFF_DIVISOR).min(until_final_search));
+        }
         self.resend_count = self
             .resend_count
             .checked_add(1)
-            .unwrap_or(LONG_OUTAGE_RESEND_COUNT);
+            .unwrap_or(WRAPPED_RESEND_COUNT);
         self.postpone_resend(now, interval.max(silence_timeout.min(SLOW_REPEAT_INTERVAL)));
+    }
+
+    /// Suspends the backoff for one resend, since a gateway that has answered `Unreachable` may be
+    /// able to recover the flow a moment later. That resend's own answer earns no further one.
+    pub fn schedule_follow_up(&mut self, now: Instant) {
+        let is_backing_off = self.get_resend_deadline() > now + SLOW_REPEAT_INTERVAL;
+        if is_backing_off && self.follow_up_count != self.resend_count {
+            self.follow_up_count = self.resend_count.wrapping_add(1);
+            self.postpone_resend(now, MAX_REPEAT_INTERVAL);
+        }
     }
 
     /// A repetition of the last ACK.

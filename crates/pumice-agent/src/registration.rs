@@ -42,6 +42,8 @@ struct Lease {
     last_sent: Instant,
     last_heard: Instant,
     last_echoed_uptime_millis: u64,
+    /// Of the last heartbeat that was answered.
+    round_trip: Duration,
     unanswered_count: u8,
     accepted_until: Option<Instant>,
     fenced_since: Option<Instant>,
@@ -58,16 +60,23 @@ impl Lease {
             last_sent: Instant::ZERO,
             last_heard: now,
             last_echoed_uptime_millis: 0,
+            round_trip: Duration::ZERO,
             unanswered_count: 0,
             accepted_until: None,
             fenced_since: None,
         }
     }
 
+    /// Keeps about one heartbeat in flight. Otherwise each late challenge starts another chain of
+    /// heartbeats, and the chains lengthen the queue that made it late.
+    fn get_min_interval(&self) -> Duration {
+        self.round_trip.clamp(MIN_INTERVAL, self.period / 2)
+    }
+
     fn hasten_heartbeat(&mut self, now: Instant) {
         self.next_heartbeat = self
             .next_heartbeat
-            .min(now.max(self.last_sent + MIN_INTERVAL));
+            .min(now.max(self.last_sent + self.get_min_interval()));
     }
 }
 
@@ -190,6 +199,7 @@ impl Registration {
         if self.is_leaving && !self.leases.contains_key(&key) {
             return None;
         }
+        let round_trip = self.get_round_trip_time(now, ack);
         let lease = self
             .leases
             .entry(key)
@@ -207,6 +217,7 @@ impl Registration {
         lease.period =
             Duration::from_millis(ack.period_millis.into()).clamp(STARTING_INTERVAL, MAX_PERIOD);
         lease.last_heard = now;
+        lease.round_trip = round_trip.unwrap_or(lease.round_trip);
         if self.is_leaving {
             if ack.verdict == Verdict::Challenge {
                 self.hasten_heartbeat(now, key);
@@ -222,7 +233,7 @@ impl Registration {
         let was_fenced = lease.fenced_since.is_some();
         // The jitter keeps endpoints that started together from sending together.
         let interval = match ack.gateway.state {
-            GatewayState::Starting => STARTING_INTERVAL,
+            GatewayState::Starting => STARTING_INTERVAL.max(lease.get_min_interval()),
             _ => lease.period.mul_f32(rng.random_range(0.85..1.0)),
         };
         lease.next_heartbeat = lease.last_sent + interval;
@@ -317,7 +328,8 @@ impl Registration {
                 link.push_frame(target, &Frame::Heartbeat { body: &body });
                 let retry_interval = FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
                 lease.last_sent = now;
-                lease.next_heartbeat = now + retry_interval.min(lease.period / 2);
+                lease.next_heartbeat =
+                    now + retry_interval.clamp(lease.get_min_interval(), lease.period / 2);
                 lease.unanswered_count = lease.unanswered_count.saturating_add(1);
             }
             self.deadline = self.deadline.min(lease.next_heartbeat);

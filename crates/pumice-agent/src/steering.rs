@@ -45,6 +45,8 @@ struct Observations {
     probe_round_trip: Duration,
     next_sweep: Instant,
     sweep_offset: usize,
+    /// No gateway has been heard since a sample was probed, so its timeout starts a sweep.
+    is_sample_unanswered: bool,
     next_last_resort_probe: Instant,
     next_recheck: Instant,
     recheck_interval: Duration,
@@ -244,10 +246,9 @@ impl View {
             return;
         };
         let old_class = self.get_class(&gateway);
-        let health = self
-            .observations
-            .get_or_insert_default()
-            .get_or_insert_health(key);
+        let observations = self.observations.get_or_insert_default();
+        observations.is_sample_unanswered = false;
+        let health = observations.get_or_insert_health(key);
         health.last_heard = Some(now);
         health.probe_deadline = Instant::MAX;
         health.unanswered_count = 0;

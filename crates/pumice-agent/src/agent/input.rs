@@ -6,10 +6,12 @@ use pumice_wire::{
     Datagram, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError, ResetCause,
     SegmentHeader, SessionId, SessionOption, TcpFlags,
 };
+use rand::Rng;
 
 use super::{Agent, Arrival, Delivery};
 use crate::flow::Phase;
 use crate::link::Target;
+use crate::steering::Candidates;
 use crate::steering::{GatewayKey, ListPage};
 use crate::{Ending, FlowError};
 
@@ -257,12 +259,23 @@ impl Agent {
         {
             return Err(DropReason::Unexpected);
         }
-        self.deny_session(
-            arrival,
-            session_id,
-            endpoint_id,
-            self.get_deny_reason(session_id),
-        );
+        let reason = self.get_deny_reason(session_id);
+        self.deny_session(arrival, session_id, endpoint_id, reason);
+        // The peer has missed the last ACK, so the path to this gateway may be broken one way.
+        if reason == DenyReason::Closed && self.config.anycast.is_none() {
+            let choice = self.rng.random();
+            let other = (self.view).select_other(choice, arrival.key, 0, Candidates::All);
+            if let Some(sender) =
+                (self.view.get_target(other, choice)).filter(|_| other != arrival.key)
+            {
+                self.deny_session(
+                    &Arrival { sender, ..*arrival },
+                    session_id,
+                    endpoint_id,
+                    reason,
+                );
+            }
+        }
         Ok(())
     }
 

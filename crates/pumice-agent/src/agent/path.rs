@@ -18,15 +18,16 @@ const UNRESTRICTED_RESEND_COUNT: u8 = 5;
 /// more frequent ones keep an overloaded cluster overloaded: see `journal/bugs/storm-collapse.md`.
 const FIRST_SWEEP_RESEND_COUNT: u8 = 2;
 const SWEEP_PERIOD: u8 = 4;
-/// From this many gateways on, a flow also sweeps at its second resend. One failure's storm is
-/// then spread over so many survivors that silence after a move means a second failure.
+/// From this many gateways on, a flow also probes at its second resend: a host every gateway, and a
+/// device a sample of them first. One failure's storm is then spread over so many survivors that
+/// silence after a move means a second failure.
 const LARGE_CLUSTER_SIZE: usize = 16;
 /// After this many resends, `Unreachable` no longer hastens the next one.
 const MAX_HASTENED_RESEND_COUNT: u8 = 8;
 /// The flows of a dead gateway move in batches of this size, one a millisecond.
 const MOVE_BATCH_LENGTH: usize = 256;
 const MOVE_INTERVAL: Duration = Duration::from_millis(1);
-/// Every flow that waits for an answer has a timer within this time.
+/// Every flow that has waited less than 8 s for an answer has a timer within this time.
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(2100);
 
 impl Agent {
@@ -182,7 +183,7 @@ impl Agent {
             return self.resend_segment(now, index);
         }
         let flow = &mut self.flows[index];
-        let (key, has_moved) = (flow.gateway, flow.has_moved);
+        let (key, flow_key, has_moved) = (flow.gateway, flow.flow_key, flow.has_moved);
         let resend_count = flow.liveness.resend_count;
         let round_trip = flow.liveness.get_round_trip_time();
         let recent = flow.liveness.get_silence_timeout() / 2;
@@ -195,6 +196,9 @@ impl Agent {
         match resend_count {
             _ if !is_gateway_silent => {}
             0 if is_sole_flow => view.suspect_gateway(now, key),
+            1 if is_sole_flow && view.get_list().len() >= LARGE_CLUSTER_SIZE => {
+                view.probe_sample(&mut prober, flow_key, key, round_trip);
+            }
             1 if view.get_list().len() >= LARGE_CLUSTER_SIZE => {
                 view.sweep_gateways(&mut prober, round_trip);
             }
@@ -216,7 +220,7 @@ impl Agent {
         } else if liveness.has_unacknowledged_content() && !is_opening {
             // On an unchanged path TCP's own retransmission is enough. The likely cause of the
             // silence is a queue, which further copies would lengthen.
-            liveness.handle_resend(now);
+            liveness.handle_resend(now, self.config.user_timeout);
             return self.schedule_flow(index);
         }
         self.resend_segment(now, index);
@@ -244,7 +248,7 @@ impl Agent {
     fn resend_segment(&mut self, now: Instant, index: u32) {
         self.counters.resend_count += 1;
         let flow = &mut self.flows[index];
-        flow.liveness.handle_resend(now);
+        flow.liveness.handle_resend(now, self.config.user_timeout);
         if flow.liveness.has_unacknowledged_content() {
             self.notify(index, NoticeKind::Resend);
         } else {
@@ -283,6 +287,9 @@ impl Agent {
             if self.flows[index].gateway != arrival.key {
                 self.resend_segment(arrival.now, index);
             }
+        } else {
+            self.flows[index].liveness.schedule_follow_up(arrival.now);
+            self.schedule_flow(index);
         }
         Ok(())
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use pumice_wire::codec::Padding;
 use pumice_wire::{Frame, Instant};
 
-use super::{GatewayKey, GatewayList, Observations, RequestKind, SHARED_VIEW, TokenCodec, View};
+use super::{
+    Candidates, GatewayKey, GatewayList, Observations, RequestKind, SHARED_VIEW, TokenCodec, View,
+};
 use crate::link::{Link, Target};
 
 /// A gateway is probed when it has been silent through this many segments that need an answer.
@@ -17,6 +19,10 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// The probes of one sweep. The next sweep continues with the following gateways.
 const MAX_SWEEP_LENGTH: usize = 48;
+/// With a third of the gateways dead, 1% of samples go unanswered and lead to a sweep.
+const SAMPLE_LENGTH: usize = 4;
+/// Short enough for the sweep after it to find the last of 40 gateways within 500 ms.
+const MIN_SAMPLE_TIMEOUT: Duration = Duration::from_millis(80);
 const MIN_SWEEP_TIMEOUT: Duration = Duration::from_millis(100);
 /// A host probes its suspected gateways when it sends, at intervals that double between these.
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -170,6 +176,30 @@ impl View {
         observations.next_recheck = now + MIN_RECHECK_INTERVAL;
     }
 
+    /// Probes `current` and the few gateways that the flow would try next, and sweeps only if none
+    /// answers. Those that do not answer become suspected.
+    pub fn probe_sample(
+        &mut self,
+        prober: &mut Prober<'_>,
+        flow_key: u32,
+        current: GatewayKey,
+        round_trip: Duration,
+    ) {
+        let deadline = prober.now + MIN_SAMPLE_TIMEOUT.max(round_trip * 2);
+        let mut keys: Vec<_> = (0..=SAMPLE_LENGTH)
+            .map(|rank| self.select_other(flow_key, current, rank, Candidates::Preferred))
+            .chain([current])
+            .collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let observations = self.observations.get_or_insert_default();
+        observations.is_sample_unanswered = true;
+        for gateway in keys.into_iter().filter_map(|key| self.list.find(key)) {
+            prober.send_probe(gateway.address);
+            observations.schedule_probes(gateway.key, deadline, 0);
+        }
+    }
+
     /// Probes every gateway and seed at once. Those that do not answer become suspected.
     pub fn sweep_gateways(&mut self, prober: &mut Prober<'_>, round_trip: Duration) {
         let observations = self.observations.get_or_insert_default();
@@ -251,8 +281,13 @@ impl View {
             .iter()
             .map(|health| health.probe_deadline);
         observations.deadline = deadlines.filter(|deadline| *deadline != Instant::MAX).min();
+        let needs_sweep =
+            !silent_keys.is_empty() && std::mem::take(&mut observations.is_sample_unanswered);
         for key in &silent_keys {
             self.suspect_gateway(now, *key);
+        }
+        if needs_sweep {
+            self.sweep_gateways(prober, interval);
         }
         !silent_keys.is_empty()
     }

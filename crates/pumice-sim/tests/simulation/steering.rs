@@ -135,6 +135,65 @@ fn flow_uses_a_different_gateway_for_each_direction_if_it_must() {
     cluster.close(connection);
 }
 
+/// Returns how many datagrams the opener of `connection` sends in `duration` after one request.
+fn count_request_datagrams(
+    cluster: &mut TestCluster,
+    connection: Connection,
+    duration: Micros,
+) -> usize {
+    let device = cluster.get_address(connection.opener.process);
+    let first_index = cluster.network.sent.len();
+    cluster.send(connection.opener, b"request");
+    cluster.run_for(duration);
+    let datagrams = cluster.network.sent[first_index..].iter();
+    datagrams
+        .filter(|(_, datagram)| datagram.source == device)
+        .count()
+}
+
+#[test]
+fn resends_back_off_in_a_long_outage() {
+    let (mut cluster, [gateway], connection) = create_flow::<1>();
+    cluster.kill(gateway);
+    let datagram_count = count_request_datagrams(&mut cluster, connection, 60 * SECOND);
+    assert!(
+        (10..60).contains(&datagram_count),
+        "datagram_count = {datagram_count}"
+    );
+}
+
+#[test]
+fn device_whose_first_two_gateways_are_dead_does_not_probe_all_forty() {
+    let (mut cluster, _, connection) = create_flow::<40>();
+    let first = cluster.find_gateway(connection.opener).unwrap();
+    cluster.kill(first);
+    cluster.send(connection.opener, b"request");
+    cluster.wait_until(|cluster| cluster.find_gateway(connection.opener).is_some());
+    let second = cluster.find_gateway(connection.opener).unwrap();
+    cluster.kill(second);
+    let datagram_count = count_request_datagrams(&mut cluster, connection, SECOND);
+    assert!(datagram_count < 25, "datagram_count = {datagram_count}");
+    let received = &cluster.get_flow(connection.acceptor).received;
+    assert!(received.ends_with(b"requestrequest"));
+}
+
+#[test]
+fn heartbeats_do_not_multiply_when_the_round_trip_exceeds_the_lease() {
+    let (mut cluster, [_], _) = create_flow::<1>();
+    cluster.network.latency = 2 * SECOND;
+    cluster.run_for(40 * SECOND);
+    let first_index = cluster.network.sent.len();
+    cluster.run_for(10 * SECOND);
+    let datagram_count = cluster.network.sent.len() - first_index;
+    assert!(
+        (20..200).contains(&datagram_count),
+        "datagram_count = {datagram_count}"
+    );
+    cluster.network.latency = 5 * MILLISECOND;
+    cluster.run_for(5 * SECOND);
+    cluster.wait_until_ready();
+}
+
 #[test]
 fn path_that_returns_just_within_user_timeout_is_found() {
     let (mut cluster, [gateway], connection) = create_flow::<1>();
