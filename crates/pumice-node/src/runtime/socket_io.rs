@@ -71,7 +71,12 @@ impl SocketIo {
 
     /// Sends the contents of `outbox` from `socket`, and clears it.
     pub(super) fn send(&mut self, socket: &UdpSocket, outbox: &mut Outbox, now: Instant) {
-        let transmits = outbox.finish().map(|transmit| Transmit {
+        let pending = outbox.finish();
+        // Bundles go first, so that inside endpoints answer while the single datagrams are sent.
+        // Sent last, each query would just miss the next turn, and wait for all of it.
+        let bundles = pending.clone().filter(|transmit| transmit.is_bundled);
+        let singles = pending.filter(|transmit| !transmit.is_bundled);
+        let transmits = bundles.chain(singles).map(|transmit| Transmit {
             destination: transmit.destination,
             payload: transmit.bytes,
             is_coalescible: transmit.is_bundled,

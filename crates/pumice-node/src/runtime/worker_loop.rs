@@ -15,9 +15,9 @@ use super::socket_io::{SocketCounters, SocketIo};
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
-/// The work of one turn on an outside socket, in small packets: about 20 ms at most. A worker
+/// The work of one turn on an outside socket, in small packets: about 15 ms in all. A worker
 /// with a backlog must bundle well, or it spends its time on datagrams with one frame each.
-const OUTSIDE_WORK_BUDGET: usize = 2048;
+const OUTSIDE_WORK_BUDGET: usize = 1536;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
 const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
