@@ -173,6 +173,21 @@ fn group_devices(schedule: &Schedule, machines: &[Machine]) -> anyhow::Result<Ve
     Ok(groups.collect())
 }
 
+/// Returns the fraction of the scenario's flows that have an end at `role`.
+fn get_flow_share(schedule: &Schedule, role: Role) -> f64 {
+    let (mut role_count, mut total_count) = (0, 0);
+    for (index, class) in schedule.scenario().flows.iter().enumerate() {
+        let roles = match class.direction {
+            Direction::Inbound => [Role::Device, Role::Backend],
+            Direction::Outbound => [Role::Client, Role::Server],
+            Direction::Internal => [Role::Client, Role::Backend],
+        };
+        total_count += schedule.get_flow_count(index);
+        role_count += schedule.get_flow_count(index) * u64::from(roles.contains(&role));
+    }
+    role_count as f64 / total_count.max(1) as f64
+}
+
 fn group_endpoints(
     schedule: &Schedule,
     timeline: &Timeline,
@@ -188,14 +203,19 @@ fn group_endpoints(
     }
     let indices = list_machines(machines, role)?;
     let group_size = schedule.scenario().cluster.endpoints_per_process as usize;
+    // Where roles share a machine, threads beyond a role's share of the flows only preempt others.
+    let flow_share = get_flow_share(schedule, role);
     let groups_per_machine = targets.len().div_ceil(group_size).div_ceil(indices.len());
     let groups =
         targets
             .chunks(group_size)
             .zip(indices.iter().cycle())
             .map(|(targets, &machine)| {
-                let thread_share =
-                    machines[machine].get_thread_budget() as usize / groups_per_machine;
+                let mut thread_budget = f64::from(machines[machine].get_thread_budget());
+                if machines[machine].roles.len() > 1 {
+                    thread_budget = (thread_budget * flow_share).ceil();
+                }
+                let thread_share = thread_budget as usize / groups_per_machine;
                 Group {
                     machine,
                     targets: targets.to_vec(),

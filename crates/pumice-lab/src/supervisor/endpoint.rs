@@ -146,8 +146,12 @@ impl EndpointSlot {
             .stdin(Stdio::piped())
             .stdout(context.update_pipe.try_clone()?);
         if life.is_none() {
-            // Large flow tables get transparent huge pages, which shortens every lookup.
-            command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+            // Large flow tables get transparent huge pages, which shortens every lookup, and a
+            // burst's buffers are reused from the thread's own cache.
+            command.env(
+                "GLIBC_TUNABLES",
+                "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=65535",
+            );
         }
         let name = get_process_name(&context.placement.groups[self.group].get_name(), generation);
         let file_name = get_stream_file_name(&name);
