@@ -4,7 +4,9 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice::{Endpoint, EndpointConfig, FlowError, Listener, RefuseReason, Stream, get_flow_error};
+use pumice::{
+    Endpoint, EndpointConfig, FlowError, Listener, RefuseReason, ResetCause, Stream, get_flow_error,
+};
 use pumice_io::{PortReservation, Signal};
 use pumice_node::config::ServiceConfig;
 use pumice_testbed::{TIMEOUT, skip_test, wait_for_value};
@@ -224,7 +226,12 @@ fn failures_are_errors_that_name_their_cause() {
         for _ in 0..2 {
             let error = read_error(&mut stream).await;
             assert_eq!(error.kind(), ErrorKind::ConnectionReset);
-            assert_eq!(get_flow_error(&error), Some(FlowError::ResetByPeer));
+            // The denial of a repeated final ACK can overtake the RST.
+            let causes = [FlowError::ResetByPeer, FlowError::Reset(ResetCause::Denied)];
+            assert!(
+                causes.map(Some).contains(&get_flow_error(&error)),
+                "{error}"
+            );
         }
         assert_eq!(
             stream.write(b"a").await.unwrap_err().kind(),
