@@ -173,13 +173,14 @@ fn new_socket_on_an_old_tuple_gets_a_new_session() {
     // Its reset is lost with the agent, so the state file still has the flow.
     client_agent.process.kill();
     drop(old_client);
+    // A child of another test holds every socket of this process between `fork` and `exec`.
+    wait_until("the old socket is gone", || {
+        network.client.run("ss -Htn").is_empty()
+    });
     client_agent.restart(&network.client);
     let (client, server) = connect();
     client_agent.restart(&network.client);
-    // If an ACK was lost with the agent too, the retransmission has provoked the reset already.
-    match old_server.write_all(b"stale") {
-        Ok(()) => assert_reset(&old_server),
-        Err(error) => assert_eq!(error.kind(), ErrorKind::ConnectionReset),
-    }
+    old_server.write_all(b"stale").unwrap();
+    assert_reset(&old_server);
     exchange_messages(&server, &client);
 }
