@@ -257,6 +257,9 @@ impl View {
         health.is_ready = Some(is_ready);
         if old_class != self.get_class(&gateway) {
             self.advance_epoch();
+            if !is_ready && gateway.is_ready {
+                self.forget_list_version();
+            }
         }
     }
 

@@ -56,6 +56,14 @@ pub(crate) struct ListPage<'a> {
 }
 
 impl View {
+    /// Makes the next version that arrives cause a fetch. A gateway that drains and restarts
+    /// restores the known version, and only a new list ends the state that its datagrams reported.
+    #[cold]
+    pub(super) fn forget_list_version(&mut self) {
+        let observations = self.observations.get_or_insert_default();
+        observations.fetch.known_version = None;
+    }
+
     /// Fetches the list from the gateway at `address`, unless its `version` is the known one.
     pub fn handle_list_version(
         &mut self,

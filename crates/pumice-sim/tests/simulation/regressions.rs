@@ -1,6 +1,8 @@
 //! The bugs in `journal/bugs/` that the simulator found, scripted so that no change of the
 //! generator or of a timer can make a test miss its case.
 
+use std::time::Duration;
+
 use pumice_agent::FlowError;
 use pumice_gateway::{Event, Secret};
 use pumice_sim::{
@@ -246,4 +248,37 @@ fn retired_key_resets_a_flow_only_if_its_holder_still_has_that_key() {
             [expected; 2]
         );
     }
+}
+
+#[test]
+fn gateway_that_drains_and_restarts_between_two_refreshes_gets_flows_again() {
+    let mut cluster = TestCluster::new();
+    cluster.agent_config.list_refresh_interval = Some(Duration::from_secs(5));
+    let [_seed] = cluster.add_gateways();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    // It is not a seed, so no refresh probes it.
+    let [upgraded] = cluster.add_gateways();
+    cluster.wait_until_ready();
+    cluster.update_membership();
+    cluster.run_for(11 * SECOND);
+    let count_flows_through = |cluster: &mut TestCluster, gateway| {
+        let is_through_gateway = |_: &u32| {
+            let connection = cluster.connect(device, SERVICE);
+            cluster.exchange(connection.opener, connection.acceptor);
+            cluster.find_gateway(connection.opener) == Some(gateway)
+        };
+        (0..32).filter(is_through_gateway).count()
+    };
+    assert!(count_flows_through(&mut cluster, upgraded) > 0);
+
+    cluster.update_gateway(upgraded, |gateway, now| gateway.controller.start_drain(now));
+    cluster.update_membership();
+    count_flows_through(&mut cluster, upgraded);
+    // The list's version is again the one that the device has fetched.
+    let upgraded = cluster.restart_gateway(upgraded);
+    cluster.wait_until_ready();
+    cluster.update_membership();
+    cluster.run_for(6 * SECOND);
+    assert!(count_flows_through(&mut cluster, upgraded) > 0);
 }
