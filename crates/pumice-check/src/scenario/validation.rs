@@ -112,7 +112,7 @@ fn validate_cluster(Scenario { cluster, .. }: &Scenario) -> Validation {
     let table = Table("cluster.".into());
     for (key, value, range) in [
         ("gateways", cluster.gateways, 1..=MAX_GATEWAYS),
-        ("workers", cluster.workers, 1..=256),
+        ("workers", cluster.workers, 1..=255),
         ("backends", cluster.backends, 0..=MAX_ENDPOINTS),
         ("services", cluster.services, 0..=MAX_ENDPOINTS),
         ("clients", cluster.clients, 0..=MAX_ENDPOINTS),
