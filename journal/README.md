@@ -1,0 +1,61 @@
+# Journal
+
+Each file records one decision or one bug: the problem, the options with their numbers, and the wrong guesses. Figures here are those of their time.
+The [manual](../README.md#documentation) has the current ones.
+
+## Decisions
+
+| file | question |
+|---|---|
+| [origin](origin.md) | What comes from the ASRP drafts, and what is our own? |
+| [wire-format](wire-format.md) | What goes in a datagram, when kernel traversals are the cost? |
+| [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
+| [steering](steering.md) | When does a flow leave its gateway? |
+| [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
+| [session-cache](session-cache.md) | How does a flow fit in 96 bytes, with no pause for growth? |
+| [directory](directory.md) | How do workers read leases that the controller keeps renewing? |
+| [membership](membership.md) | How do gateways find each other? |
+| [balancing](balancing.md) | How do weights, least-connections and affinity work without shared state? |
+| [key-rotation](key-rotation.md) | When is it safe to retire a key, and what may a reload change? |
+| [hostile-input](hostile-input.md) | What can forged datagrams and floods do? |
+| [batched-io](batched-io.md) | How are datagrams batched, and spread over workers on one port? |
+| [xdp](xdp.md) | How are cache hits forwarded in the driver? |
+| [monitoring](monitoring.md) | How is a gateway observed without slowing its workers? |
+| [flow-log](flow-log.md) | How does the flow log stay complete when a gateway dies? |
+| [own-tcp](own-tcp.md) | Why a TCP of our own, and how does it hold a million connections? |
+| [library-runtime](library-runtime.md) | How does the library drive that TCP, and how fast is one stream? |
+| [tun-agent](tun-agent.md) | What changes when Linux's TCP runs above the agent? |
+| [agent-state-file](agent-state-file.md) | How does the TUN agent restart without ending a connection? |
+
+## Verification
+
+| file | question |
+|---|---|
+| [checker](checker.md) | How does one checker judge the lab, many hosts and the simulator? |
+| [load-generator](load-generator.md) | How is a storm generated beside the gateways under test? |
+| [simulation](simulation.md) | How are whole clusters replayed from a seed? |
+| [model-check](model-check.md) | Are the handshake and the reset rules safe in every interleaving? |
+| [planted-faults](planted-faults.md) | Can the tests fail? |
+| [independent-check](independent-check.md) | Do the promises hold for a checker that shares no code? |
+| [operator-trial](operator-trial.md) | Does an operator's day work from the manual alone? |
+
+## Bugs
+
+- [Conflict retries cycled through full addresses](bugs/conflict-retries-cycle.md)
+- [Three ways in which endpoints kept a saturated network saturated](bugs/congestion-collapse.md)
+- [One observed probe gave away the gateway list](bugs/forged-gateway-list.md)
+- [A handshake with an outside acceptor outlived its key](bugs/handshake-outlives-its-key.md)
+- [An idle cache decayed instead of emptying](bugs/idle-sweep-decay.md)
+- [The last gateway withdrew its route](bugs/last-gateway-withdraws.md)
+- [A closed flow kept its tuple until the keepalive](bugs/orphan-waits-for-ever.md)
+- [An outside endpoint lost a cluster whose addresses had all changed](bugs/outside-endpoint-loses-the-cluster.md)
+- [Two costs that grew with the square of the cluster](bugs/quadratic-cold-start.md)
+- [Recoveries that starved others or never ended](bugs/recovery-never-gives-up.md)
+- [A repeated out-of-order segment did not count as a duplicate](bugs/repeated-out-of-order-segment.md)
+- [Under ECMP, a reset could not pass a lapsed lease](bugs/reset-lost-at-a-lapsed-lease.md)
+- [A gateway that was upgraded quickly got no more flows](bugs/restarted-gateway-stays-unused.md)
+- [Six ways in which steering missed its bound](bugs/slow-failover.md)
+- [Spoofed sources gained bytes, slots and memory](bugs/spoofed-sources.md)
+- [A late answer under a retired key reset a healthy flow](bugs/stale-answer-under-a-retired-key.md)
+- [A storm that never drained](bugs/storm-collapse.md)
+- [Tail probes kept a gap from ever being repaired](bugs/tail-probe-livelock.md)
