@@ -23,7 +23,7 @@ Both were built. `drop_on_miss` starts the same recovery and caches the answer, 
 
 - **Dropping doubles the stall.** It adds about 180 ms to the median. The packet that misses is already the agent's first resend, so the next copy comes with TCP's own timeout or the second resend,
   which waits at least 200 ms. No run meets the targets of 250 ms for the longest recovery and 300 ms for the stall's p99.9.
-- **It saves almost no memory:** about 2 MiB over all gateways. A packet is held for tens of milliseconds, so few are held at once.
+- **It saves almost no memory:** at most 2 MiB in the peak. A packet is held for tens of milliseconds, so few are held at once.
 - **It saves no CPU** beyond the noise. The retransmission costs another trip through the kernel, which is dearer than a copy.
 - **Bystanders may gain a little.** Their p99.9 is 15 and 32 ms lower in two rounds, and equal in one.
 
