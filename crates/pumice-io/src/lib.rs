@@ -43,8 +43,8 @@ pub use packet_socket::{Fanout, PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};
 pub use port_reservation::PortReservation;
 pub use process::{
-    ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, lower_thread_priority,
-    raise_open_file_limit, release_free_memory, send_signal,
+    ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,
+    release_free_memory, send_signal,
 };
 #[cfg(feature = "tokio")]
 pub use readiness::ReadReadiness;

@@ -34,11 +34,6 @@ pub fn send_signal(child: &mut Child, signal: Signal) -> io::Result<()> {
     Ok(())
 }
 
-/// Gives the calling thread, and those that it starts, a tenth of the usual scheduling weight.
-pub fn lower_thread_priority() -> io::Result<()> {
-    Ok(process::nice(10).map(drop)?)
-}
-
 /// Raises this process's soft limit of open files to the hard limit.
 pub fn raise_open_file_limit() -> io::Result<()> {
     let mut limit = process::getrlimit(Resource::Nofile);

@@ -62,9 +62,7 @@ impl Machine {
     pub(crate) fn get_thread_budget(&self) -> u32 {
         match self.roles.len() {
             1 => self.core_count,
-            // The roles together get many more threads than cores, which the scheduler can then
-            // share evenly. With only a few more, the threads that share a core finish late.
-            _ => (self.core_count * 3 / 4).max(1),
+            _ => (self.core_count * 3 / 8).max(1),
         }
     }
 }

@@ -253,7 +253,7 @@ mod tests {
         let addresses = list_addresses(
             &Placement::new(load_full_size(), &HostList::new(vec![machine])).unwrap(),
         );
-        assert_eq!(addresses.len(), 42 * 2 + 3000 + 300 + 200 + 24);
+        assert_eq!(addresses.len(), 42 * 2 + 3000 + 300 + 200 + 12);
         assert_eq!(
             addresses.iter().collect::<BTreeSet<_>>().len(),
             addresses.len()

@@ -59,10 +59,6 @@ pub fn run_endpoint_process(
     let placement = spec.compute_placement()?;
     let members = (placement.groups.get(group).cloned())
         .with_context(|| format!("the run has no process group {group}"))?;
-    if members.worker_count > 1 {
-        // These threads outnumber the cores, and must not take those of the gateways under test.
-        pumice_io::lower_thread_priority()?;
-    }
     let file_name = get_stream_file_name(&get_process_name(&members.get_name(), generation));
     let stream = StreamWriter::create(&spec.history_directory.join(&file_name))
         .with_context(|| format!("cannot create {file_name}"))?;
