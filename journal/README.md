@@ -12,6 +12,8 @@ The [manual](../README.md#documentation) has the current ones.
 | [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
 | [steering](steering.md) | When does a flow leave its gateway? |
 | [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
+| [carrying-the-backup](carrying-the-backup.md) | Should a packet carry its backup, to save the query? |
+| [holding-packets](holding-packets.md) | Should a gateway hold or drop a packet that misses? |
 | [session-cache](session-cache.md) | How does a flow fit in 96 bytes, with no pause for growth? |
 | [directory](directory.md) | How do workers read leases that the controller keeps renewing? |
 | [membership](membership.md) | How do gateways find each other? |
@@ -19,6 +21,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [key-rotation](key-rotation.md) | When is it safe to retire a key, and what may a reload change? |
 | [hostile-input](hostile-input.md) | What can forged datagrams and floods do? |
 | [batched-io](batched-io.md) | How are datagrams batched, and spread over workers on one port? |
+| [bundling](bundling.md) | What do bundles and batching gain, and cost? |
 | [xdp](xdp.md) | How are cache hits forwarded in the driver? |
 | [monitoring](monitoring.md) | How is a gateway observed without slowing its workers? |
 | [flow-log](flow-log.md) | How does the flow log stay complete when a gateway dies? |

@@ -20,8 +20,9 @@ The load went through `pumice connect` and two `pumice serve` to the page's web 
 |---|---|---|---|---|
 | 1 | 3,576 | 0 | 0.17 s | a release build made minutes earlier, while the installation compiled; the page as it was |
 | 2 | 4,567 | 0 | 0.87 s | the installed program; the corrected page |
+| 3 | 4,229 | 0 | 0.22 s | installed again with the fix below, on four cores |
 
-The machine's 32 cores had a load average of 50 to 90, so the times say little.
+The machine's 32 cores were shared, with a load average of up to 90, so the times say little.
 
 ## What misled
 
@@ -40,4 +41,5 @@ The protocol page named `catch_up_timeout` as if it were a setting.
 ## Other pages
 
 These ran as written, or with only paths changed: the commands of Configuration, `up`, `serve` and `connect`, `status`, `flows`, `explain`, `flow-log`, each GET path of the admin API, `completions`, `sim`, `lab run` and `lab check`.
+With the README's commands, a 100 MiB download arrived intact although all three gateways were killed at once.
 The trial did not run the Debian package, systemd, PostgreSQL, ECMP, XDP, Wireshark, several hosts or the benchmarks.

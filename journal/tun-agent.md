@@ -75,3 +75,18 @@ is written to the queue that it was last read from.
 
 The aim for the round trip was 100 µs above the extra hops. On one core the agents add 65 µs (108 against 44). When cores are idle they add about 350 µs
 (550 against 200), **which misses it**: four more wake-ups, each as slow as the relay's own. With `busy_poll` in agents and gateways the whole round trip is 148 to 185 µs.
+
+## A racy test, and its second reading
+
+`new_socket_on_an_old_tuple_gets_a_new_session` could fail when the old flow's last ACK died with the agent: the server retransmitted, and was reset before the test's stale write.
+A model that wrote none of the three changes read them.
+
+| commit | change | as strict as before? |
+|---|---|---|
+| `f27715c` | accepts a reset at the write as well as after it | **No.** It also passes if the old flow is reset before the new one exists, so that the two never share the tuple. |
+| `a222ce3` | waits until the server's send queue is empty before the kill | **Yes.** It adds a precondition, and changes no assertion or timeout. But it left the weaker assertion in place. |
+| `bdb40e8` | restores the original assertion, and waits until the old socket is gone | **Yes.** |
+
+The wait of `a222ce3` cannot pass vacuously. The third field of `ss -Htn` is Send-Q, the old flow is the backend's only connection, and an empty output times out. The kill, both restarts
+and the final exchange are unchanged. The old flow is now always idle when its tuple is reused, which is the case that the test names. **Verdict: with `bdb40e8` the test is as strict as the original.**
+It does not cover a retransmission at that moment, and never did so reliably.
