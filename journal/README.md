@@ -41,6 +41,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [planted-faults](planted-faults.md) | Can the tests fail? |
 | [independent-check](independent-check.md) | Do the promises hold for a checker that shares no code? |
 | [operator-trial](operator-trial.md) | Does an operator's day work from the manual alone? |
+| [flaky-tests](flaky-tests.md) | Why did the process tests fail on a busy machine? |
 
 ## Bugs
 

@@ -1,0 +1,21 @@
+# Flaky tests
+
+The process tests were written one at a time, and each passed alone. Run whole and repeatedly at a load average of 55 to 100 on 24 cores,
+the `endpoints`, `tun` and `operator` binaries failed in about a third of their runs. Each failure had one of these causes.
+
+| symptom | cause | fix |
+|---|---|---|
+| A restarted gateway failed with `Address already in use`. | Local gateways bound port 0, and another socket took the port while the gateway was down. `pumice up` had the same race. A loopback address for each test, the earlier defence, does not stop a socket that binds the wildcard address. | `PortReservation`: ports below the ephemeral range, locked by an abstract Unix socket. |
+| A burst of 101 flows through a dead gateway had 100 stalls. | From the code, not reproduced: a flow that moves to that gateway while idle and back during the exchange has the same path before and after. It counted as a bystander, and escaped the P4 check. | A transmission to a failed gateway marks the exchange as stalled. |
+| 64 simultaneous SYNs for 64 ports got a refusal. | From the code: a repeated SYN runs its own conflict retries and gets a second port, until the opener denies that session. | The protocol states it. The test requires a denied session for each refusal, and still fills the pool. |
+| `iperf3 --bidir` moved no data, before any fault. | Both senders had full windows and no retransmission. That fits `iperf3` pairing its connections by the order of `accept`, which two gateways can change. It was not confirmed by a capture. | One run for each direction. |
+| A health log line was missing. | Another thread writes the log. | Wait for the line. |
+| A port was in use after its socket was dropped. | A child of a parallel test holds every descriptor between `fork` and `exec`. | Wait until `ss` shows no socket. |
+| An aborted stream reported a denial in place of an RST. | The denial of a repeated final ACK can arrive first. Both are explicit resets. | The test accepts either. |
+| Lab runs violated P4 and the deadline of P5, by up to 5 s. | They shared their cores with compilers and with each other. P1 to P3 and P6 held. | `CoreReservation`: four cores for each run, or one run at a time. The bounds are unchanged. |
+
+The last cause remains on a machine that other programs keep busy. With priority on two cores, the longest recovery was 1.15 s
+in `every-fault`, 1.07 s in `random-faults` and 0.64 s in `smoke`, against the bound of 2 s.
+
+A machine on which tools were installed by hand hides a missing install step. `.ci/run` was therefore also run in an overlay of the root file system,
+with every package outside the base image, the BPF toolchain and cargo's registry removed.
