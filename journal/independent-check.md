@@ -61,11 +61,11 @@ No run had a wrong byte, a false end of the stream or a shared tuple. No flow br
 
 **The open case.** Three gateways died, and two of their three successors 0.7 s later, so five of six listed gateways were dead. One message from a backend took 2,200 ms on a machine that was not starved.
 That fits resends at 0.2, 1.2 and 2.2 s, one gateway at a time. P4 counts from the first packet at a survivor, which the record does not show, so this may be no violation.
-The same seed passed four other times. The limit stays, so the long form can fail on it.
+The same seed passed four other times. The limit stays, so the long form can fail on it. The search has since been [rebuilt](bugs/slow-search.md).
 
 **The corrected rule.** That one identity has displaced another is known only to the gateways that saw both. After they restart, the old identifier is
 unknown, which by design resets nothing, so its peers wait for `user_timeout`. The check had demanded 4 s. It now counts from the start of the identity's next process, and without
-one it waits out `user_timeout` (45 s here) and demands the reset then. The corrections in the table changed a fault test after it failed, and no second reader has reviewed them.
+one it waits out `user_timeout` (45 s here) and demands the reset then. The corrections in the table changed a fault test after it failed; [the second reading](#second-reading-of-the-corrections) is below.
 
 ## Where the docs promised too much
 
@@ -94,7 +94,7 @@ does this (2.5 s of overlap, a 1 s interval), so the two together are strict eno
   **That is safe within the stated trust model**, at the strength of TCP's own handshake.
 - The entry's "only to an endpoint that no real gateway answers" holds only for the start. A token is the time XOR one secret, and a `List` with a valid token counts from any source. So one probe reveals
   the secret, and its receiver can replace the list until the process restarts, also after the real gateways are back. For an outside server, one inside client could so capture the other clients' flows.
-  The docs now say this. Tokens keyed by address and period would stop a past observer, but not a sender that has listed itself. That needs signed lists, which are not built.
+  The docs now say this. Tokens keyed by address and period would stop a past observer, but not a sender that has listed itself. That needs signed lists, which are not built. Tokens are [now keyed, and seeds overrule other lists](bugs/forged-gateway-list.md).
 
 ### Other changes
 
@@ -106,6 +106,19 @@ does this (2.5 s of overlap, a 1 s interval), so the two together are strict eno
 | `b15f165`, `31402c6`, `42c344b`: P6 is timed from the successor's registration; two delays are allowed | Accepted: the lease still bounds every case. |
 | `31402c6`: the healed phase gets 12 leases instead of 5 s | Accepted: it is no promise's bound, and the same commit makes the faults harder. |
 | `62d3624`, `3ad86a5`: no short P5 deadline after a drop, or for a server that may have moved | Accepted: they remove only the short deadline. |
-| `b15f165`, `201a0e3`, `67f320c`: lost probes, table overflows, repeated router outages and late duplicates from a dead gateway count as drops | **Looser than the lab's P4 rule**, which exempts only a flow whose own packet was dropped or whose holder was unreachable. The last three exempt *every* flow at that instant. Lost probes, shrunken tables and router outages are injected losses, which is fair. A late duplicate that delays a failover is a weakness of the agent, exempted and not fixed. The docs now name it. P1 to P3 are unaffected. |
+| `b15f165`, `201a0e3`, `67f320c`: lost probes, table overflows, repeated router outages and late duplicates from a dead gateway count as drops | **Looser than the lab's P4 rule**, which exempts only a flow whose own packet was dropped or whose holder was unreachable. The last three exempt *every* flow at that instant. Lost probes, shrunken tables and router outages are injected losses, which is fair. A late duplicate that delays a failover is a weakness of the agent, exempted and not fixed. It has since been [fixed](bugs/late-duplicate-revives-a-gateway.md), and the waiver removed. P1 to P3 are unaffected. |
 | the simulator cuts an open-loop load to what a 2 kB window carries | Accepted from its description in `simulation.md`: a backlog that no fault caused says nothing about recovery. |
 | `4d66169`: a longer drain in the readiness test; `e2899fa`, `9b254af`: flood and relay tests | As strict or stricter. |
+
+## Second reading of the corrections
+
+By a reader that wrote neither the check nor the corrections, from the code and not from new runs.
+
+| correction | verdict |
+|---|---|
+| The capture ignores `Relay` between gateways. | Accepted. P2 is about what reaches an endpoint. |
+| After another identity takes the address, the reset is due at `user_timeout`. | Accepted. It is the lab's P5 rule for `replace`, and the reset is still demanded. The fast reset by a gateway that saw both identities is now held only by the two tests that P6 names. |
+| A reset is timed from the next process of the identity, and a fenced sender's from its exit. | Accepted for the peer, **but wider than its reason.** `is_reset_in_time` takes the latest evidence of *every* life of either identity that ended before the reset, not only of the flow's own two processes. A reset that is already overdue is excused if the successor then fails too, or by a later `replace`, for up to 45 s. A missing reset is still caught. It should count only faults that begin before the deadline so far. |
+| Healing drops the slow queue, and arrivals during that fault are not timed. | Accepted with a reservation. The capture sees arrival and not departure, so the rule was wrong under delay. But the cause of the one failure was never proved, and P6's address rule is now blind during one network fault in seven. |
+
+No correction touches the rules for bytes, ends of streams, tuples or P1. `checker_tests.rs` still breaks the reset rule with and without evidence.

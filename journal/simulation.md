@@ -65,7 +65,7 @@ About half of the later failures were wrong verdicts. Each change below makes a 
 | checker | P5 gave 2 s for a server's restart, though the flow ended at its previous address. | No short bound if the life is uncertain. |
 | checker | P5 estimated the next packet as if earlier ones had not been dropped. | Drops since the first unanswered packet count. |
 | generator | An open-loop load exceeded what a 2 kB window carries. | The load is cut to the window. |
-| simulator | P4 failed with a recovery table of one entry a worker, through several ECMP outages in a row, while a host's probes were cut off, and while late duplicates made a dead gateway look alive. | These are logged as injected losses, which waive only the 2 s bounds. |
+| simulator | P4 failed with a recovery table of one entry a worker, through several ECMP outages in a row, and while a host's probes were cut off. | These are logged as injected losses, which waive only the 2 s bounds. A fourth case, [late duplicates](bugs/late-duplicate-revives-a-gateway.md), was a bug of the agent and is no longer waived. |
 
 ## Wrong guesses
 

@@ -23,8 +23,8 @@ so Linux's TCP gets the same failover.
 
 ## Guards against feedback
 
-- The first two resends include exactly one move, and the second waits at least 200 ms. A test delays a backup by 400 ms and sees one move.
-- The second resend probes all gateways at once and moves only if its own is silent while another answers. This also finds the last survivor of 40 in under 500 ms.
+- The first two resends include exactly one move, and the second waits at least 250 ms. A test delays a backup by 400 ms and sees one move.
+- The second resend starts a [widening search](bugs/slow-search.md) and moves only if its own gateway is silent while another answers. This also finds the last survivor of 40 in under 500 ms.
 - An ambiguous round-trip sample still raises the estimate, by at most a factor of two. With Karn's rule alone, a path whose delay has grown past the timeout
   would raise a false alarm on every exchange and never give a sample again.
 

@@ -37,6 +37,7 @@ Found by arithmetic before it happened. In a cluster of 16 or more, a device pro
 4.2 million devices would have done so: 76 million datagrams at the survivors, several times the storm itself.
 
 **Fix.** It probes its next four choices, and everything only if none answers within 80 ms. With 100 ms the last survivor of 40 took 502 ms, above that test's bound of 500.
+The [widening search](slow-search.md) has since replaced this sample, and passes the same test.
 
 Tests, in the simulator's `steering.rs`: `resends_back_off_in_a_long_outage`, `heartbeats_do_not_multiply_when_the_round_trip_exceeds_the_lease`,
 `device_whose_first_two_gateways_are_dead_does_not_probe_all_forty`.

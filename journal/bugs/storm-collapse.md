@@ -16,9 +16,10 @@ resend and repeat at every fourth. One turn runs at most 512 timers. Cache misse
 
 **Cost.** A device whose second choice is dead too waits 0.7 s where it waited 0.3 s. In `demo`, which leaves silent devices with three dead gateways,
 stall p99 is 0.82 s. Removing the early sweep everywhere failed the test that a device finds the last of 40 gateways in 500 ms (802 ms), so clusters of 16 or
-more keep it. That is untested under a storm that overloads so many survivors; a sweep that doubles its width each round trip and stops at the first answer would serve both.
+more keep it. That is untested under a storm that overloads so many survivors; a sweep that doubles its width each round trip and stops at the first answer would serve both. That is [now built](slow-search.md).
 
 **What remains.** Each waiting flow resends every second, so that a returning path is found within 2 s. If more flows wait than the cluster
 forwards in about a second, the overload sustains itself. `storm` still did that in its sweep when other programs took about a third of the machine.
 
 Real machines then hit both this and the early sweep: see [the next bug](congestion-collapse.md).
+[Backing off on late answers](overload-sustains-itself.md) complements that.

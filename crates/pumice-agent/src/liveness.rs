@@ -9,7 +9,7 @@ const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The peer's ACK delay of 20 ms, and 15 ms for scheduling.
 const SILENCE_MARGIN: Duration = Duration::from_millis(35);
 /// The second resend waits at least this long, so that a slow recovery causes no further load.
-const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Resends reach this interval whatever TCP's backoff, so a returning path is found at once.
 /// Four fit the 2 s of a recovery, in which one may meet a dead gateway and one a cold one.
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(450);
@@ -40,6 +40,8 @@ bitflags::bitflags! {
 pub(crate) struct Observation {
     /// It answers something that was sent.
     pub has_progress: bool,
+    /// It does so before the first silence timeout.
+    pub is_timely: bool,
     /// It carries data, a SYN or a FIN, and so will be acknowledged.
     pub has_content: bool,
     /// The peer repeats itself, so its last answer may have been lost.
@@ -173,6 +175,10 @@ impl Liveness {
         Duration::from_micros(self.round_trip_micros.into())
     }
 
+    pub fn get_waiting_time(&self, now: Instant) -> Duration {
+        now - self.waiting_since
+    }
+
     pub fn get_idle_time(&self, now: Instant) -> Duration {
         now - self.last_receive_time
     }
@@ -280,6 +286,7 @@ impl Liveness {
         let idle_time = self.get_idle_time(now);
         let observation = Observation {
             has_progress,
+            is_timely: has_progress && self.resend_count == 0,
             has_content: end != header.sequence,
             is_duplicate,
             follows_silence: idle_time >= self.get_silence_timeout(),
@@ -352,8 +359,13 @@ impl Liveness {
         self.resend_offset_millis = u32::try_from(offset.as_millis()).unwrap_or(u32::MAX);
     }
 
-    /// Counts a resend and schedules the next one.
-    pub fn handle_resend(&mut self, now: Instant, user_timeout: Duration) {
+    /// Counts a resend and schedules the next one. `overload_backoff` is a minimum for that interval.
+    pub fn handle_resend(
+        &mut self,
+        now: Instant,
+        user_timeout: Duration,
+        overload_backoff: Option<Duration>,
+    ) {
         self.is_sample_valid = false;
         let silence_timeout = self.get_silence_timeout();
         let factor = 1 << self.resend_count.min(4);
@@ -361,9 +373,10 @@ impl Liveness {
             (silence_timeout.max(MIN_REPEAT_INTERVAL) * factor).min(MAX_REPEAT_INTERVAL);
         let waited = now - self.waiting_since;
         let silence = waited.min(self.get_idle_time(now));
-        if silence >= BACKOFF_START {
+        let silence_backoff = (silence >= BACKOFF_START).then(|| silence / BACKOFF_DIVISOR);
+        if let Some(backoff) = silence_backoff.max(overload_backoff) {
             let until_final_search = user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME);
-            interval = interval.max((silence / BACKOFF_DIVISOR).min(until_final_search));
+            interval = interval.max(backoff.min(until_final_search));
         }
         self.resend_count = self
             .resend_count

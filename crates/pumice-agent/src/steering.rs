@@ -3,6 +3,7 @@
 mod gateway_list;
 mod list_fetch;
 mod probing;
+mod search;
 mod token;
 
 use std::num::NonZeroU32;
@@ -14,6 +15,8 @@ use list_fetch::ListFetch;
 pub(crate) use list_fetch::ListPage;
 pub(crate) use probing::Prober;
 use pumice_wire::{DatagramFlags, DatagramHeader, Instant};
+use search::Search;
+use token::is_sent_since;
 pub(crate) use token::{RequestKind, SHARED_VIEW, TokenCodec};
 
 use crate::link::Target;
@@ -22,9 +25,12 @@ use crate::link::Target;
 #[derive(Clone, Copy, Debug)]
 struct Health {
     key: GatewayKey,
+    /// The latest time at which it was evidently alive.
     last_heard: Option<Instant>,
     /// The next probe, or the verdict when `remaining_probe_count` is 0.
     probe_deadline: Instant,
+    /// When the pending probes were scheduled, or the suspicion arose without any.
+    doubted_since: Instant,
     /// When the oldest of the `unanswered_count` segments was sent.
     first_unanswered: Instant,
     unanswered_count: u8,
@@ -45,11 +51,10 @@ struct Observations {
     probe_round_trip: Duration,
     next_sweep: Instant,
     sweep_offset: usize,
-    /// No gateway has been heard since a sample was probed, so its timeout starts a sweep.
-    is_sample_unanswered: bool,
     next_last_resort_probe: Instant,
     next_recheck: Instant,
     recheck_interval: Duration,
+    search: Search,
     fetch: ListFetch,
 }
 
@@ -66,6 +71,7 @@ impl Observations {
                 key,
                 last_heard: None,
                 probe_deadline: Instant::MAX,
+                doubted_since: Instant::ZERO,
                 first_unanswered: Instant::ZERO,
                 unanswered_count: 0,
                 remaining_probe_count: 0,
@@ -78,6 +84,17 @@ impl Observations {
         });
         &mut self.health[index]
     }
+}
+
+/// What a frame says of its gateway's life. The network may deliver a copy after the gateway's death.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Evidence {
+    /// A segment with a new acknowledgment or new content.
+    Fresh,
+    /// The answer to a request that was sent this long ago.
+    Answer(Duration),
+    /// Anything else, which may be such a copy.
+    Repeatable,
 }
 
 /// Which gateways a choice may fall on.
@@ -228,15 +245,22 @@ impl View {
         })
     }
 
-    /// Records a valid datagram from the gateway `key`.
+    /// Records a valid datagram from the gateway `key`. A gateway that is suspected, or awaits its
+    /// verdict, is cleared only by `evidence` that is newer than the doubt.
     #[inline]
-    pub fn handle_heard(&mut self, now: Instant, key: GatewayKey, header: DatagramHeader) {
+    pub fn handle_heard(
+        &mut self,
+        now: Instant,
+        key: GatewayKey,
+        header: DatagramHeader,
+        evidence: Evidence,
+    ) {
         let is_ready = !header.flags.contains(DatagramFlags::NOT_READY);
-        if self
-            .first_suspect
-            .take_if(|tag| *tag == key.get_tag())
-            .is_some()
-        {
+        if self.first_suspect == Some(key.get_tag()) {
+            if evidence == Evidence::Repeatable {
+                return;
+            }
+            self.first_suspect = None;
             self.advance_epoch();
         }
         if is_ready && self.observations.is_none() {
@@ -246,10 +270,28 @@ impl View {
             return;
         };
         let old_class = self.get_class(&gateway);
-        let observations = self.observations.get_or_insert_default();
-        observations.is_sample_unanswered = false;
-        let health = observations.get_or_insert_health(key);
-        health.last_heard = Some(now);
+        let health = self
+            .observations
+            .get_or_insert_default()
+            .get_or_insert_health(key);
+        let is_doubted = health.is_suspected
+            || health.probe_deadline != Instant::MAX && health.remaining_probe_count == 0;
+        match evidence {
+            Evidence::Repeatable if is_doubted => return,
+            Evidence::Answer(age)
+                if is_doubted && !is_sent_since(now, age, health.doubted_since) =>
+            {
+                return;
+            }
+            _ => {}
+        }
+        health.last_heard = health.last_heard.max(match evidence {
+            Evidence::Fresh => Some(now),
+            Evidence::Answer(age) => Some(Instant::from_micros(
+                now.as_micros() - age.as_micros() as u64 / 2,
+            )),
+            Evidence::Repeatable => None,
+        });
         health.probe_deadline = Instant::MAX;
         health.unanswered_count = 0;
         health.lane_count = header.lane_count;

@@ -12,6 +12,7 @@ use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
 use crate::backup_store::check_backup;
 use crate::link::Target;
+use crate::steering::Evidence;
 
 /// With the interval below, an endpoint reseals 25,600 backups a second.
 const RESEAL_BATCH_LENGTH: u32 = 256;
@@ -55,7 +56,7 @@ impl Agent {
             .filter(|&index| self.endpoint_id.is_inside() || !self.flows[index].may_be_forged());
         let reason = match index {
             Some(index) => {
-                self.note_gateway_heard(arrival, Some(index));
+                self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
                 let flow = &self.flows[index];
                 if let Some(backup) = flow.backup.get_intact(session_id) {
                     self.counters.answer_count += 1;

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, build_seed_list};
-use crate::steering::{ListPage, Prober, RequestKind, SHARED_VIEW, View};
+use crate::steering::{Evidence, ListPage, Prober, RequestKind, SHARED_VIEW, View};
 use crate::{AgentState, FlowId};
 
 /// An inside endpoint probes the seeds that have not accepted it at intervals that double from
@@ -138,10 +138,10 @@ impl Agent {
         };
         let was_suspected = view.is_suspected(arrival.key);
         let has_new_list = handle(view, &mut prober, age);
-        view.handle_heard(now, arrival.key, arrival.header);
+        view.handle_heard(now, arrival.key, arrival.header, Evidence::Answer(age));
         if owner != SHARED_VIEW {
             self.rescue_flow(now, owner);
-        } else if has_new_list || was_suspected {
+        } else if has_new_list || was_suspected || self.view.has_search_just_ended(now) {
             self.queue_stranded_flows(now);
         }
         Ok(())
@@ -160,7 +160,14 @@ impl Agent {
             RequestKind::Probe,
             token,
             |view, prober, round_trip| {
+                if is_ready {
+                    view.handle_search_answer(prober.now, round_trip);
+                }
                 view.add_round_trip_sample(round_trip);
+                // A list request is a full datagram, and can wait until the congestion has passed.
+                if view.is_congested(prober.now) && view.get_list().find(arrival.key).is_some() {
+                    return false;
+                }
                 // A starting gateway's list is incomplete, so it is worth a fetch only for news.
                 let is_unlisted = view.get_list().find(arrival.key).is_none();
                 let has_news = is_ready || is_unlisted || !view.has_usable_gateway();

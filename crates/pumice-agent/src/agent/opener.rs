@@ -9,6 +9,7 @@ use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival, NoticeKind};
 use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase};
+use crate::steering::Evidence;
 use crate::steering::View;
 use crate::{AgentState, ConnectError, FlowId};
 
@@ -80,7 +81,7 @@ impl Agent {
             Phase::Opening { cookie, .. } if *cookie != new_cookie => *cookie = new_cookie,
             _ => return Err(DropReason::Unexpected),
         }
-        self.note_gateway_heard(arrival, Some(index));
+        self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
         self.notify(index, NoticeKind::Resend);
         Ok(())
     }

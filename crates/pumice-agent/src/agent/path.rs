@@ -9,19 +9,18 @@ use super::{Agent, Arrival, NoticeKind};
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::liveness::Observation;
-use crate::steering::{Candidates, get_lane};
+use crate::steering::{Candidates, Evidence, get_lane};
 
 /// From this resend on, every second one may try a suspected or draining gateway.
 const UNRESTRICTED_RESEND_COUNT: u8 = 5;
-/// A flow probes every gateway at this resend, about 0.7 s into a silence, and at every
-/// [`SWEEP_PERIOD`]th after it. Each sweep costs every gateway a datagram each way, so earlier or
-/// more frequent ones keep an overloaded cluster overloaded: see `journal/bugs/storm-collapse.md`.
-const FIRST_SWEEP_RESEND_COUNT: u8 = 2;
-const SWEEP_PERIOD: u8 = 4;
-/// From this many gateways on, a flow also probes at its second resend: a host every gateway, and a
-/// device a sample of them first. One failure's storm is then spread over so many survivors that
-/// silence after a move means a second failure.
-const LARGE_CLUSTER_SIZE: usize = 16;
+/// Under overload a move costs a cache miss, so a flow leaves a responsive gateway only at every
+/// resend of this period. That still gets it around a partition.
+const OVERLOAD_MOVE_PERIOD: u8 = 7;
+/// Under overload, resends are as far apart as the overload and the wait are old, so their interval
+/// doubles. It starts at this, which keeps a false alarm within 2 s, and stops at a fraction
+/// of `user_timeout`.
+const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(1500);
+const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
 /// After this many resends, `Unreachable` no longer hastens the next one.
 const MAX_HASTENED_RESEND_COUNT: u8 = 8;
 /// The flows of a dead gateway move in batches of this size, one a millisecond.
@@ -84,14 +83,19 @@ impl Agent {
 
     /// Credits a valid frame to its gateway, in the view of the flow at `index` or the shared one.
     #[inline]
-    pub(super) fn note_gateway_heard(&mut self, arrival: &Arrival, index: Option<u32>) {
+    pub(super) fn note_gateway_heard(
+        &mut self,
+        arrival: &Arrival,
+        index: Option<u32>,
+        evidence: Evidence,
+    ) {
         self.anycast_lane_count = arrival.header.lane_count;
         self.io.link.is_unbundled_requested =
             arrival.header.flags.contains(DatagramFlags::UNBUNDLED);
         if self.config.anycast.is_none() {
             let own_view = index.and_then(|index| self.flows[index].view.as_mut());
             let view = own_view.unwrap_or(&mut self.view);
-            view.handle_heard(arrival.now, arrival.key, arrival.header);
+            view.handle_heard(arrival.now, arrival.key, arrival.header, evidence);
         }
     }
 
@@ -103,8 +107,20 @@ impl Agent {
         index: u32,
         observation: Observation,
     ) {
-        self.note_gateway_heard(arrival, Some(index));
+        let evidence =
+            if observation.has_progress || observation.has_content && !observation.is_duplicate {
+                Evidence::Fresh
+            } else {
+                Evidence::Repeatable
+            };
+        self.note_gateway_heard(arrival, Some(index), evidence);
         let flow = &mut self.flows[index];
+        if observation.is_timely {
+            flow.view
+                .as_mut()
+                .unwrap_or(&mut self.view)
+                .clear_overload();
+        }
         if observation.has_progress && std::mem::take(&mut flow.has_moved) {
             // The search has found a gateway that works for this flow, whatever the view says of it.
             flow.view_epoch = flow.view.as_ref().unwrap_or(&self.view).epoch;
@@ -182,8 +198,9 @@ impl Agent {
         if self.config.anycast.is_some() {
             return self.resend_segment(now, index);
         }
+        let backoff = self.get_backoff(now, index);
         let flow = &mut self.flows[index];
-        let (key, flow_key, has_moved) = (flow.gateway, flow.flow_key, flow.has_moved);
+        let (key, has_moved, flow_key) = (flow.gateway, flow.has_moved, flow.flow_key);
         let resend_count = flow.liveness.resend_count;
         let round_trip = flow.liveness.get_round_trip_time();
         let recent = flow.liveness.get_silence_timeout() / 2;
@@ -194,21 +211,22 @@ impl Agent {
 
         let is_gateway_silent = !view.was_heard_within(now, key, recent);
         match resend_count {
-            _ if !is_gateway_silent => {}
-            0 if is_sole_flow => view.suspect_gateway(now, key),
-            1 if is_sole_flow && view.get_list().len() >= LARGE_CLUSTER_SIZE => {
-                view.probe_sample(&mut prober, flow_key, key, round_trip);
-            }
-            1 if view.get_list().len() >= LARGE_CLUSTER_SIZE => {
-                view.sweep_gateways(&mut prober, round_trip);
-            }
-            0 | 1 if !is_sole_flow => view.start_probing(now, key),
-            _ if resend_count % SWEEP_PERIOD == FIRST_SWEEP_RESEND_COUNT => {
-                view.sweep_gateways(&mut prober, round_trip);
-            }
+            _ if backoff.is_some() => {}
+            0 if is_gateway_silent && is_sole_flow => view.suspect_gateway(now, key),
+            0 | 1 if is_gateway_silent && !is_sole_flow => view.start_probing(now, key),
             _ => {}
         }
+        let has_search_begun = resend_count > u8::from(!is_gateway_silent)
+            && view.start_search(&mut prober, key, flow_key, round_trip);
+        // A gateway that answers probes but cannot serve the flow must not hide the seeds.
+        if has_search_begun && resend_count >= UNRESTRICTED_RESEND_COUNT {
+            view.probe_seeds(&mut prober);
+        }
         let should_move = match resend_count {
+            _ if backoff.is_some() => {
+                !view.is_usable(key) && view.has_usable_gateway()
+                    || resend_count % OVERLOAD_MOVE_PERIOD == OVERLOAD_MOVE_PERIOD - 1
+            }
             0 => is_gateway_silent,
             1 => is_gateway_silent && !has_moved,
             _ => true,
@@ -216,17 +234,17 @@ impl Agent {
         let is_opening = matches!(self.flows[index].phase, Phase::Opening { .. });
         let liveness = &mut self.flows[index].liveness;
         if should_move {
-            self.move_flow(index);
-        } else if liveness.has_unacknowledged_content() && !is_opening {
+            self.move_flow(now, index);
+        } else if liveness.has_unacknowledged_content() && !is_opening && resend_count < 2 {
             // On an unchanged path TCP's own retransmission is enough. The likely cause of the
             // silence is a queue, which further copies would lengthen.
-            liveness.handle_resend(now, self.config.user_timeout);
+            liveness.handle_resend(now, self.config.user_timeout, backoff);
             return self.schedule_flow(index);
         }
         self.resend_segment(now, index);
     }
 
-    fn move_flow(&mut self, index: u32) {
+    fn move_flow(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
         let view = flow.view.as_ref().unwrap_or(&self.view);
         let resend_count = flow.liveness.resend_count;
@@ -238,17 +256,35 @@ impl Agent {
                 Candidates::Preferred,
             ),
         };
-        flow.gateway = view.select_other(flow.flow_key, flow.gateway, rank.into(), candidates);
+        // Later resends go through every gateway in turn, since one that answers probes may still
+        // be cut off from the peer.
+        flow.gateway = (view.select_responder(now, flow.flow_key, flow.gateway))
+            .filter(|_| resend_count < 2)
+            .unwrap_or_else(|| {
+                view.select_other(flow.flow_key, flow.gateway, rank.into(), candidates)
+            });
         flow.view_epoch = view.epoch;
         flow.has_moved = true;
         self.counters.move_count += 1;
     }
 
+    /// The interval between the resends of the flow at `index`, if its gateways are overloaded.
+    fn get_backoff(&self, now: Instant, index: u32) -> Option<Duration> {
+        let view = self.flows[index].view.as_ref().unwrap_or(&self.view);
+        let limit = self.config.user_timeout / MIN_RESENDS_PER_USER_TIMEOUT;
+        let age = view
+            .get_overload_age(now)?
+            .min(self.flows[index].liveness.get_waiting_time(now));
+        Some(age.max(MIN_OVERLOAD_BACKOFF).min(limit))
+    }
+
     /// Makes the peer of the flow at `index` answer.
     fn resend_segment(&mut self, now: Instant, index: u32) {
         self.counters.resend_count += 1;
+        let backoff = self.get_backoff(now, index);
         let flow = &mut self.flows[index];
-        flow.liveness.handle_resend(now, self.config.user_timeout);
+        flow.liveness
+            .handle_resend(now, self.config.user_timeout, backoff);
         if flow.liveness.has_unacknowledged_content() {
             self.notify(index, NoticeKind::Resend);
         } else {
@@ -271,7 +307,7 @@ impl Agent {
             .flows
             .find_by_session(session_id)
             .ok_or(DropReason::Unexpected)?;
-        self.note_gateway_heard(arrival, Some(index));
+        self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
         if let Some(registration) = &mut self.registration {
             // The gateway may have restarted, and not know this endpoint.
             registration.hasten_heartbeat(arrival.now, arrival.key);
@@ -281,9 +317,9 @@ impl Agent {
             return Ok(());
         }
         if !flow.can_resend() {
-            self.move_flow(index);
+            self.move_flow(arrival.now, index);
         } else if flow.liveness.resend_count < MAX_HASTENED_RESEND_COUNT {
-            self.move_flow(index);
+            self.move_flow(arrival.now, index);
             if self.flows[index].gateway != arrival.key {
                 self.resend_segment(arrival.now, index);
             }
@@ -305,30 +341,34 @@ impl Agent {
                 .get_mut(index)
                 .filter(is_live)
                 .map(|flow| flow.get_id(index))
-                && self.is_stranded(index)
+                && self.is_stranded(now, index)
             {
                 self.move_queue.push_back(id);
             }
         }
     }
 
-    /// Whether the flow at `index` waits on a lost gateway although a better one is known.
-    fn is_stranded(&self, index: u32) -> bool {
+    /// Whether the flow at `index` waits on a lost gateway although a better one is known. Under
+    /// congestion its own gateway may only be slower, so it waits for its next resend.
+    fn is_stranded(&self, now: Instant, index: u32) -> bool {
         let flow = &self.flows[index];
         let view = flow.view.as_ref().unwrap_or(&self.view);
         let is_lost = |key| view.is_suspected(key) || view.get_list().find(key).is_none();
         flow.can_resend()
             && self.config.anycast.is_none()
+            && !view.is_congested(now)
+            && !view.is_search_pending(now)
             && is_lost(flow.gateway)
             && !is_lost(view.select_best(flow.flow_key))
     }
 
     /// Moves the flow at `index` to the best gateway and resends, if it is stranded.
     pub(super) fn rescue_flow(&mut self, now: Instant, index: u32) {
-        if self.is_stranded(index) {
+        if self.is_stranded(now, index) {
             let flow = &mut self.flows[index];
             let view = flow.view.as_ref().unwrap_or(&self.view);
-            flow.gateway = view.select_best(flow.flow_key);
+            flow.gateway = (view.select_responder(now, flow.flow_key, flow.gateway))
+                .unwrap_or_else(|| view.select_best(flow.flow_key));
             flow.view_epoch = view.epoch;
             flow.has_moved = true;
             self.counters.move_count += 1;

@@ -7,7 +7,7 @@ use pumice_wire::codec::Padding;
 use pumice_wire::{Frame, Instant};
 
 use super::{
-    Candidates, GatewayKey, GatewayList, Observations, RequestKind, SHARED_VIEW, TokenCodec, View,
+    Gateway, GatewayKey, GatewayList, Observations, RequestKind, SHARED_VIEW, TokenCodec, View,
 };
 use crate::link::{Link, Target};
 
@@ -19,10 +19,6 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// The probes of one sweep. The next sweep continues with the following gateways.
 const MAX_SWEEP_LENGTH: usize = 48;
-/// With a third of the gateways dead, 1% of samples go unanswered and lead to a sweep.
-const SAMPLE_LENGTH: usize = 4;
-/// Short enough for the sweep after it to find the last of 40 gateways within 500 ms.
-const MIN_SAMPLE_TIMEOUT: Duration = Duration::from_millis(80);
 const MIN_SWEEP_TIMEOUT: Duration = Duration::from_millis(100);
 /// A host probes its suspected gateways when it sends, at intervals that double between these.
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -86,21 +82,49 @@ impl Observations {
     }
 
     /// Suspects `key` unless it answers `probe_count` probes, the first of them at `deadline`.
-    fn schedule_probes(&mut self, key: GatewayKey, deadline: Instant, probe_count: u8) {
+    fn schedule_probes(
+        &mut self,
+        now: Instant,
+        key: GatewayKey,
+        deadline: Instant,
+        probe_count: u8,
+    ) {
         let health = self.get_or_insert_health(key);
         if health.probe_deadline == Instant::MAX && !health.is_suspected {
+            health.doubted_since = now;
             health.probe_deadline = deadline;
             health.remaining_probe_count = probe_count;
             self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
         }
     }
+
+    /// Probes `gateway` once, and suspects it unless it answers within `timeout`.
+    pub(super) fn challenge_gateway(
+        &mut self,
+        prober: &mut Prober<'_>,
+        gateway: &Gateway,
+        timeout: Duration,
+    ) {
+        prober.send_probe(gateway.address);
+        self.schedule_probes(prober.now, gateway.key, prober.now + timeout, 0);
+    }
+}
+
+/// How long a single probe may go unanswered on a path with `round_trip`.
+pub(super) fn get_verdict_timeout(round_trip: Duration) -> Duration {
+    MIN_SWEEP_TIMEOUT.max(round_trip * 2)
 }
 
 impl View {
     #[inline]
     pub fn get_deadline(&self) -> Instant {
-        let deadline = self.observations.as_ref().and_then(|state| state.deadline);
-        deadline.unwrap_or(Instant::MAX)
+        self.observations.as_ref().map_or(Instant::MAX, |state| {
+            let deadlines = [state.deadline, state.search.next_round];
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(Instant::MAX, Instant::min)
+        })
     }
 
     /// Records a segment to the listed gateway `key` that the peer must answer.
@@ -115,7 +139,7 @@ impl View {
             1 => health.first_unanswered = prober.now,
             UNANSWERED_SEGMENT_LIMIT => {
                 let deadline = health.first_unanswered + observations.get_probe_interval();
-                observations.schedule_probes(key, deadline, PROBE_COUNT);
+                observations.schedule_probes(prober.now, key, deadline, PROBE_COUNT);
             }
             _ => {}
         }
@@ -127,6 +151,9 @@ impl View {
     /// Probes the suspected gateways or, if there are none, `current` for its list version.
     #[cold]
     fn recheck_gateways(&mut self, prober: &mut Prober<'_>, current: GatewayKey) {
+        if self.is_congested(prober.now) || self.is_searching(prober.now) {
+            return;
+        }
         let has_suspect = self
             .list
             .iter()
@@ -155,7 +182,7 @@ impl View {
     pub fn start_probing(&mut self, now: Instant, key: GatewayKey) {
         if self.list.find(key).is_some() {
             let observations = self.observations.get_or_insert_default();
-            observations.schedule_probes(key, now, PROBE_COUNT);
+            observations.schedule_probes(now, key, now, PROBE_COUNT);
         }
     }
 
@@ -170,34 +197,13 @@ impl View {
         }
         let observations = self.observations.get_or_insert_default();
         let health = observations.get_or_insert_health(key);
+        if health.probe_deadline == Instant::MAX && !health.is_suspected {
+            health.doubted_since = now;
+        }
         health.is_suspected = true;
         health.probe_deadline = Instant::MAX;
         observations.recheck_interval = MIN_RECHECK_INTERVAL;
         observations.next_recheck = now + MIN_RECHECK_INTERVAL;
-    }
-
-    /// Probes `current` and the few gateways that the flow would try next, and sweeps only if none
-    /// answers. Those that do not answer become suspected.
-    pub fn probe_sample(
-        &mut self,
-        prober: &mut Prober<'_>,
-        flow_key: u32,
-        current: GatewayKey,
-        round_trip: Duration,
-    ) {
-        let deadline = prober.now + MIN_SAMPLE_TIMEOUT.max(round_trip * 2);
-        let mut keys: Vec<_> = (0..=SAMPLE_LENGTH)
-            .map(|rank| self.select_other(flow_key, current, rank, Candidates::Preferred))
-            .chain([current])
-            .collect();
-        keys.sort_unstable();
-        keys.dedup();
-        let observations = self.observations.get_or_insert_default();
-        observations.is_sample_unanswered = true;
-        for gateway in keys.into_iter().filter_map(|key| self.list.find(key)) {
-            prober.send_probe(gateway.address);
-            observations.schedule_probes(gateway.key, deadline, 0);
-        }
     }
 
     /// Probes every gateway and seed at once. Those that do not answer become suspected.
@@ -207,7 +213,6 @@ impl View {
             return;
         }
         observations.next_sweep = prober.now + SWEEP_INTERVAL;
-        let deadline = prober.now + MIN_SWEEP_TIMEOUT.max(round_trip * 2);
         let length = self.list.len().min(MAX_SWEEP_LENGTH);
         for gateway in self
             .list
@@ -216,8 +221,7 @@ impl View {
             .skip(observations.sweep_offset)
             .take(length)
         {
-            prober.send_probe(gateway.address);
-            observations.schedule_probes(gateway.key, deadline, 0);
+            observations.challenge_gateway(prober, gateway, get_verdict_timeout(round_trip));
         }
         observations.sweep_offset = (observations.sweep_offset + length) % self.list.len().max(1);
         self.probe_seeds(prober);
@@ -256,6 +260,13 @@ impl View {
     /// Sends the probes that are due, and returns whether a gateway has become suspected.
     pub fn handle_timeout(&mut self, prober: &mut Prober<'_>) -> bool {
         let now = prober.now;
+        let next_round = self
+            .observations
+            .as_ref()
+            .and_then(|state| state.search.next_round);
+        if next_round.is_some_and(|time| time <= now) {
+            self.run_search_round(prober);
+        }
         let is_due =
             |state: &&mut Box<Observations>| state.deadline.is_some_and(|time| time <= now);
         let Some(observations) = self.observations.as_mut().filter(is_due) else {
@@ -269,6 +280,7 @@ impl View {
             }
             if health.remaining_probe_count == 0 {
                 health.probe_deadline = Instant::MAX;
+                health.is_suspected = true;
                 silent_keys.push(health.key);
             } else if let Some(gateway) = self.list.find(health.key) {
                 health.remaining_probe_count -= 1;
@@ -281,13 +293,8 @@ impl View {
             .iter()
             .map(|health| health.probe_deadline);
         observations.deadline = deadlines.filter(|deadline| *deadline != Instant::MAX).min();
-        let needs_sweep =
-            !silent_keys.is_empty() && std::mem::take(&mut observations.is_sample_unanswered);
         for key in &silent_keys {
             self.suspect_gateway(now, *key);
-        }
-        if needs_sweep {
-            self.sweep_gateways(prober, interval);
         }
         !silent_keys.is_empty()
     }

@@ -54,3 +54,8 @@ impl TokenCodec {
         Some((owner.try_into().ok()?, age))
     }
 }
+
+/// Whether a token of `age`, which is rounded to ticks, was sent at or after `time`.
+pub(super) fn is_sent_since(now: Instant, age: Duration, time: Instant) -> bool {
+    age <= now - time + Duration::from_micros(TICK_MICROS)
+}

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use pumice_check::Micros;
+use pumice_wire::DatagramFlags;
 
 use crate::{Datagram, Network};
 
@@ -27,6 +28,31 @@ pub enum Fate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuleId(usize);
 
+/// The finite capacity of the process at `address`, with a bounded queue before it. As at a gateway,
+/// a PRIORITY datagram passes the queue, but uses capacity.
+#[derive(Clone, Copy, Debug)]
+struct Bottleneck {
+    address: SocketAddr,
+    service_time: Micros,
+    max_queue_delay: Micros,
+    busy_until: Micros,
+}
+
+impl Bottleneck {
+    /// Returns the time that `datagram` waits, or `None` if the queue is full.
+    fn enqueue_datagram(&mut self, now: Micros, datagram: &Datagram) -> Option<Micros> {
+        let is_priority = pumice_wire::Datagram::parse(&datagram.bytes)
+            .is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::PRIORITY));
+        let backlog = self.busy_until.saturating_sub(now);
+        if !is_priority && backlog > self.max_queue_delay {
+            return None;
+        }
+        let frame_count = datagram.iter_frames().count() as u64;
+        self.busy_until = now + backlog + frame_count * self.service_time;
+        Some(if is_priority { 0 } else { backlog })
+    }
+}
+
 type Rule = Box<dyn FnMut(&Datagram) -> Fate>;
 
 /// Delivers in order after a fixed latency, unless a rule says otherwise.
@@ -40,6 +66,7 @@ pub struct ScriptedNetwork {
     /// The datagrams that rules have held.
     pub held: Vec<Datagram>,
     rules: Vec<Option<Rule>>,
+    bottlenecks: Vec<Bottleneck>,
 }
 
 impl Default for ScriptedNetwork {
@@ -50,6 +77,7 @@ impl Default for ScriptedNetwork {
             sent: Vec::new(),
             held: Vec::new(),
             rules: Vec::new(),
+            bottlenecks: Vec::new(),
         }
     }
 }
@@ -74,6 +102,22 @@ impl ScriptedNetwork {
                 Fate::Pass
             }
         })
+    }
+
+    /// Makes each frame to `address` take `service_time`. A datagram without PRIORITY is dropped if it
+    /// would wait longer than `max_queue_delay`.
+    pub fn limit_capacity(
+        &mut self,
+        address: SocketAddr,
+        service_time: Micros,
+        max_queue_delay: Micros,
+    ) {
+        self.bottlenecks.push(Bottleneck {
+            address,
+            service_time,
+            max_queue_delay,
+            busy_until: 0,
+        });
     }
 
     /// Removes a rule. The datagrams that it held stay held.
@@ -105,6 +149,14 @@ impl Network for ScriptedNetwork {
                 }
             }
         }
-        deliver(self.latency, datagram);
+        let mut bottlenecks = self.bottlenecks.iter_mut();
+        let queue_delay = bottlenecks
+            .find(|bottleneck| bottleneck.address == datagram.destination)
+            .map_or(Some(0), |bottleneck| {
+                bottleneck.enqueue_datagram(now, &datagram)
+            });
+        if let Some(queue_delay) = queue_delay {
+            deliver(self.latency + queue_delay, datagram);
+        }
     }
 }

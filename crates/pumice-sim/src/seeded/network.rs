@@ -101,8 +101,6 @@ pub struct FaultyNetwork {
     pub unbound: Vec<(Micros, Datagram)>,
     /// For each gateway host and endpoint address, the incarnation that it last accepted.
     pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
-    /// The source and the arrival of each duplicate that is later than a search for gateways.
-    pub late_copies: Vec<(SocketAddr, Micros)>,
     /// A hash of every datagram sent, and of its time.
     pub digest: crc32fast::Hasher,
     pub datagram_count: u64,
@@ -123,7 +121,6 @@ impl FaultyNetwork {
             drops: Vec::new(),
             control_faults: HashMap::new(),
             unbound: Vec::new(),
-            late_copies: Vec::new(),
             acceptances: HashMap::new(),
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
@@ -219,9 +216,6 @@ impl Network for FaultyNetwork {
                 Effect::Delay(limit) => extra_delay = self.random.random_range(0..=limit),
                 Effect::Duplicate(limit) => {
                     let delay = self.random.random_range(0..=limit);
-                    if delay > SWEEP_INTERVAL {
-                        self.late_copies.push((datagram.source, now + delay));
-                    }
                     deliver(self.latency + delay, datagram.clone());
                 }
             }

@@ -206,16 +206,6 @@ impl Run<'_> {
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
             self.record_overflows(id);
         }
-        // A late duplicate from a dead gateway makes it look alive, which delays a failover.
-        for &(source, at) in &self.cluster.network.late_copies {
-            let is_dead = |gateway| !self.plan.routes.is_live(gateway, at);
-            self.loss_times.extend(
-                self.plan
-                    .find_gateway(source)
-                    .filter(|&gateway| is_dead(gateway))
-                    .map(|_| at),
-            );
-        }
         for &at in &self.loss_times {
             let drops = self.history.ends.iter().map(|end| DropRecord {
                 session: end.session,

@@ -5,6 +5,7 @@ mod bundling;
 mod failure_cases;
 mod fixtures;
 mod harness;
+mod overload;
 mod readiness;
 mod regressions;
 mod seeds;

@@ -5,7 +5,10 @@ use std::time::Duration;
 use pumice_agent::FlowError;
 use pumice_check::Micros;
 use pumice_gateway::Event;
-use pumice_sim::{Connection, Fate, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_sim::{Connection, Datagram, Fate, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_wire::Frame;
+
+use crate::fixtures::{count_frames, exchange_all, open_flows, transfer_all};
 
 const MILLISECOND: Micros = 1000;
 
@@ -83,7 +86,7 @@ fn slow_recovery_moves_a_flow_only_once() {
             datagram.source == backend
                 && datagram
                     .iter_frames()
-                    .any(|frame| matches!(frame, pumice_wire::Frame::Backup { .. }))
+                    .any(|frame| matches!(frame, Frame::Backup { .. }))
         });
     assert!(time_exchange(&mut cluster, connection) > 400 * MILLISECOND);
     let status = cluster.update_stack(connection.opener.process, |stack, _| stack.get_status());
@@ -261,4 +264,114 @@ fn keepalive_keeps_a_live_flow_and_clears_one_whose_peer_vanished() {
     );
     cluster.run_for(100 * SECOND);
     cluster.exchange(live.acceptor, live.opener);
+}
+
+/// Kills the gateway of `connection`, and all the others but the one at `survivor_index` among them.
+fn kill_all_but_one(
+    cluster: &mut TestCluster,
+    gateways: &[ProcessId],
+    connection: Connection,
+    survivor_index: usize,
+) {
+    let current = cluster.find_gateway(connection.opener).unwrap();
+    let mut victims = gateways.to_vec();
+    victims.retain(|&gateway| gateway != current);
+    victims[survivor_index] = current;
+    for victim in victims {
+        cluster.kill(victim);
+    }
+}
+
+#[test]
+fn either_end_finds_the_last_survivor_of_six() {
+    let stalls = [false, true].map(|is_backend_first| {
+        [0, 1, 2, 3, 4].map(|survivor_index| {
+            let (mut cluster, gateways, connection) = create_flow::<6>();
+            kill_all_but_one(&mut cluster, &gateways, connection, survivor_index);
+            let mut ends = [connection.opener, connection.acceptor];
+            ends.rotate_left(is_backend_first.into());
+            transfer_all(&mut cluster, vec![ends.into()])
+        })
+    });
+    assert!(
+        stalls
+            .as_flattened()
+            .iter()
+            .all(|&stall| stall < 500 * MILLISECOND),
+        "stalls = {stalls:?} µs"
+    );
+}
+
+#[test]
+fn backend_finds_the_last_survivor_after_two_waves_of_kills() {
+    let stalls = [0, 1, 2, 3, 4, 5].map(|rotation| {
+        let (mut cluster, mut gateways, first) = create_flow::<6>();
+        let connections = open_flows(&mut cluster, first.opener.process, SERVICE, 6);
+        exchange_all(&mut cluster, &connections);
+        gateways.rotate_left(rotation);
+        let mut max_stall = 0;
+        for wave in gateways[1..].chunks(3) {
+            for &victim in wave {
+                cluster.kill(victim);
+            }
+            for connection in &connections {
+                let ends = (connection.acceptor, connection.opener);
+                max_stall = max_stall.max(transfer_all(&mut cluster, vec![ends]));
+            }
+        }
+        max_stall
+    });
+    assert!(
+        stalls.iter().all(|&stall| stall < 600 * MILLISECOND),
+        "stalls = {stalls:?} µs"
+    );
+}
+
+#[test]
+fn device_whose_first_move_is_slow_sends_no_probe() {
+    let (mut cluster, _, connection) = create_flow::<40>();
+    let gateway = cluster.find_gateway(connection.opener).unwrap();
+    cluster.kill(gateway);
+    let device = cluster.get_address(connection.opener.process);
+    cluster
+        .network
+        .add_filter(Fate::Delay(190 * MILLISECOND), move |datagram| {
+            datagram.source == device
+        });
+    cluster.network.sent.clear();
+    cluster.transfer(connection.opener, connection.acceptor, b"request");
+    cluster.run_for(SECOND);
+    let is_probe = |datagram: &Datagram, frame: &Frame<'_>| {
+        datagram.source == device && matches!(frame, Frame::Probe { .. })
+    };
+    assert_eq!(count_frames(&cluster, is_probe), 0);
+    let status = cluster.update_stack(connection.opener.process, |stack, _| stack.get_status());
+    assert_eq!(
+        (status.counters.move_count, status.counters.resend_count),
+        (1, 1)
+    );
+}
+
+#[test]
+fn late_duplicates_from_dead_gateways_do_not_delay_a_failover() {
+    let stalls = [0, 1, 2, 3, 4].map(|survivor_index| {
+        let (mut cluster, gateways, connection) = create_flow::<6>();
+        let device = cluster.get_address(connection.opener.process);
+        let datagrams = cluster.network.sent.iter().map(|(_, datagram)| datagram);
+        let copies: Vec<_> = datagrams
+            .filter(|datagram| datagram.destination == device)
+            .cloned()
+            .collect();
+        kill_all_but_one(&mut cluster, &gateways, connection, survivor_index);
+        for step in 0..100 {
+            for copy in &copies {
+                cluster.inject((70 + step * 20) * MILLISECOND, copy.clone());
+            }
+        }
+        transfer_all(&mut cluster, vec![(connection.opener, connection.acceptor)])
+    });
+    assert!(
+        stalls.iter().all(|&stall| stall < 500 * MILLISECOND),
+        "stalls = {stalls:?} µs"
+    );
 }
