@@ -7,7 +7,8 @@
 suspects are probed again. The useful share of the capacity falls below the offered load, and flows reach `user_timeout`, which breaks P1.
 
 **Fix.** Silence cannot tell overload from an outage, but a late answer can. If the first answer to a search takes over 500 ms and two round trips, the host backs off: resends double from 1.5 s to an eighth of `user_timeout`,
-flows stay on their gateway, suspects are not rechecked and a search has one round. A timely answer ends that. An outage gives no late answers, so it keeps the 450 ms.
+flows stay on their gateway, suspects are not rechecked and a search has one round. A timely answer ends that. An outage gives no late answers, so it has only the
+[backoff on silence](congestion-collapse.md), which was built at the same time and is in none of the rows below but the last.
 
 | time to drain, by queue length | 0.1 s | 0.3 s | 1 s | 3 s |
 |---|---|---|---|---|

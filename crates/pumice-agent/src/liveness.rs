@@ -191,6 +191,11 @@ impl Liveness {
         }
     }
 
+    /// Whether the round trip, and not [`MAX_REPEAT_INTERVAL`], sets the time between resends.
+    pub fn is_path_slow(&self) -> bool {
+        self.get_silence_timeout() > MAX_REPEAT_INTERVAL
+    }
+
     pub fn get_resend_deadline(&self) -> Instant {
         self.get_deadline_after(Duration::from_millis(self.resend_offset_millis.into()))
     }

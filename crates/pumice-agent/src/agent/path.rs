@@ -233,11 +233,13 @@ impl Agent {
         };
         let is_opening = matches!(self.flows[index].phase, Phase::Opening { .. });
         let liveness = &mut self.flows[index].liveness;
+        let may_skip_resend = resend_count < 2 && (backoff.is_some() || !liveness.is_path_slow());
         if should_move {
             self.move_flow(now, index);
-        } else if liveness.has_unacknowledged_content() && !is_opening && resend_count < 2 {
+        } else if liveness.has_unacknowledged_content() && !is_opening && may_skip_resend {
             // On an unchanged path TCP's own retransmission is enough. The likely cause of the
-            // silence is a queue, which further copies would lengthen.
+            // silence is a queue, which further copies would lengthen. On a slow path both timers
+            // are so long that a skipped resend would use up the 2 s of a recovery.
             liveness.handle_resend(now, self.config.user_timeout, backoff);
             return self.schedule_flow(index);
         }
