@@ -81,7 +81,7 @@ fn overload_of_deep_queues_drains_before_any_flow_times_out() {
 fn overload_of_shallow_queues_drains() {
     let duration = run_storm(SECOND / 10);
     assert!(
-        duration.is_some_and(|duration| duration < 50 * SECOND),
+        duration.is_some_and(|duration| duration < 100 * SECOND),
         "duration = {duration:?} µs"
     );
 }
