@@ -20,6 +20,9 @@ The new test of that case was drafted with a limit of 500 ms, and has 600 ms.
 **Seed 22178** then missed P4 by 105 ms. A backend's silence timeout had grown to 0.94 s under delays, and its second resend was left to TCP, whose timeout was longer still. So one lost ACK cost 1.9 s.
 A flow whose silence timeout is over 450 ms now sends every resend itself.
 
+**Seed 97835** missed it by 1.1 s. Delays had raised a host's probe interval to 0.8 s, and that slow series of probes kept the search from setting its own verdict. Now the earlier verdict counts.
+The only live gateway was also starting, so the search stayed unanswered and held the flows back; it now does so only for 100 ms after its last round.
+
 **Cost.** A device whose first move takes more than 250 ms probes 0.4 s earlier than it did in a small cluster. If every gateway is that slow, no answer stops the search. So a slow answer moves no flow and fetches no list, and
 the next search waits 1.7 s. Within the 250 ms the agent sends nothing, though TCP's own timeout may repeat the segment once.
 

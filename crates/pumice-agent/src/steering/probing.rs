@@ -82,6 +82,7 @@ impl Observations {
     }
 
     /// Suspects `key` unless it answers `probe_count` probes, the first of them at `deadline`.
+    /// Of two schedules, the one with the earlier verdict counts.
     fn schedule_probes(
         &mut self,
         now: Instant,
@@ -89,8 +90,13 @@ impl Observations {
         deadline: Instant,
         probe_count: u8,
     ) {
+        let interval = self.get_probe_interval();
+        let get_verdict_time = |deadline, count: u8| deadline + interval * u32::from(count);
         let health = self.get_or_insert_health(key);
-        if health.probe_deadline == Instant::MAX && !health.is_suspected {
+        let is_earlier = health.probe_deadline == Instant::MAX
+            || get_verdict_time(deadline, probe_count)
+                < get_verdict_time(health.probe_deadline, health.remaining_probe_count);
+        if is_earlier && !health.is_suspected {
             health.doubted_since = now;
             health.probe_deadline = deadline;
             health.remaining_probe_count = probe_count;

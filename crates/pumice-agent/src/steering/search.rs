@@ -30,6 +30,7 @@ const RESULT_LIFETIME: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(super) struct Search {
     start_time: Instant,
+    last_round: Instant,
     pub next_round: Option<Instant>,
     next_start: Instant,
     /// The start of the first of the searches in a row that have had no answer.
@@ -82,6 +83,7 @@ impl View {
         }
         *search = Search {
             start_time: now,
+            last_round: now,
             next_round: None,
             next_start: now + interval,
             unanswered_since: if search.is_unanswered() {
@@ -116,6 +118,7 @@ impl View {
         let start = search.cursor % self.list.len().max(1);
         search.remaining_count -= width;
         search.round_width *= 2;
+        search.last_round = prober.now;
         let is_last = search.remaining_count == 0 || search.round_width > MAX_ROUND_WIDTH;
         let interval = round_trip.clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
         search.next_round = (!is_last).then(|| prober.now + interval);
@@ -172,7 +175,7 @@ impl View {
     pub fn is_search_pending(&self, now: Instant) -> bool {
         self.observations.as_ref().is_some_and(|state| {
             let search = &state.search;
-            search.is_unanswered() && now - search.start_time < ANSWERED_SEARCH_INTERVAL
+            search.is_unanswered() && now - search.last_round < MAX_ROUND_INTERVAL
         })
     }
 
