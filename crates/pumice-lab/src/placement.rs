@@ -194,7 +194,7 @@ fn group_endpoints(
     machines: &[Machine],
     role: Role,
 ) -> anyhow::Result<Vec<Group>> {
-    let targets: Vec<_> = timeline
+    let mut targets: Vec<_> = timeline
         .iter_targets()
         .filter(|target| target.role == role)
         .collect();
@@ -205,7 +205,12 @@ fn group_endpoints(
     let group_size = schedule.scenario().cluster.endpoints_per_process as usize;
     // Where roles share a machine, threads beyond a role's share of the flows only preempt others.
     let flow_share = get_flow_share(schedule, role);
-    let groups_per_machine = targets.len().div_ceil(group_size).div_ceil(indices.len());
+    let group_count = targets.len().div_ceil(group_size);
+    let groups_per_machine = group_count.div_ceil(indices.len());
+    // With `skew`, the first servers get most of the load, so they go to different processes.
+    if role == Role::Server {
+        targets.sort_by_key(|target| target.index as usize % group_count);
+    }
     let groups =
         targets
             .chunks(group_size)
@@ -259,6 +264,17 @@ mod tests {
             addresses.len()
         );
         assert!(addresses.iter().all(|address| address.port() <= 32_767));
+    }
+
+    #[test]
+    fn the_busiest_servers_are_in_different_processes() {
+        let machine = Machine::new("127.9.9.1:10000".parse().unwrap(), 32);
+        let placement = Placement::new(load_full_size(), &HostList::new(vec![machine])).unwrap();
+        let first_servers: Vec<_> = (placement.groups.iter())
+            .filter(|group| group.targets[0].role == Role::Server)
+            .map(|group| group.targets[0].index)
+            .collect();
+        assert_eq!(first_servers, [0, 1, 2, 3, 4, 5, 6, 7]);
     }
 
     #[test]
