@@ -73,7 +73,7 @@ impl Lease {
         self.round_trip.clamp(MIN_INTERVAL, self.period / 2)
     }
 
-    fn hasten_heartbeat(&mut self, now: Instant) {
+    fn expedite_heartbeat(&mut self, now: Instant) {
         self.next_heartbeat = self
             .next_heartbeat
             .min(now.max(self.last_sent + self.get_min_interval()));
@@ -137,7 +137,7 @@ impl Registration {
     pub fn add_gateway(&mut self, now: Instant, info: GatewayInfo) {
         let key = GatewayKey::from_address(info.data_address);
         self.leases.entry(key).or_insert(Lease::new(now, info));
-        self.hasten_heartbeat(now, key);
+        self.expedite_heartbeat(now, key);
     }
 
     pub fn set_listed_gateways(&mut self, now: Instant, gateways: &[GatewayInfo]) {
@@ -156,17 +156,17 @@ impl Registration {
         self.deadline = now;
     }
 
-    pub fn hasten_heartbeat(&mut self, now: Instant, key: GatewayKey) {
+    pub fn expedite_heartbeat(&mut self, now: Instant, key: GatewayKey) {
         if let Some(lease) = self.leases.get_mut(&key) {
-            lease.hasten_heartbeat(now);
+            lease.expedite_heartbeat(now);
             self.deadline = self.deadline.min(lease.next_heartbeat);
         }
     }
 
-    pub fn hasten_all_heartbeats(&mut self, now: Instant) {
+    pub fn expedite_all_heartbeats(&mut self, now: Instant) {
         self.leases
             .values_mut()
-            .for_each(|lease| lease.hasten_heartbeat(now));
+            .for_each(|lease| lease.expedite_heartbeat(now));
         self.deadline = now;
     }
 
@@ -220,7 +220,7 @@ impl Registration {
         lease.round_trip = round_trip.unwrap_or(lease.round_trip);
         if self.is_leaving {
             if ack.verdict == Verdict::Challenge {
-                self.hasten_heartbeat(now, key);
+                self.expedite_heartbeat(now, key);
             } else if lease.unanswered_count > 0
                 && ack.echoed_uptime_millis > (lease.last_sent - self.start_time).as_millis() as u64
             {
@@ -243,11 +243,11 @@ impl Registration {
                 lease.accepted_until = Some(now + lease.period * LEASE_PERIOD_COUNT);
                 lease.fenced_since = None;
             }
-            Verdict::Challenge => lease.hasten_heartbeat(now),
+            Verdict::Challenge => lease.expedite_heartbeat(now),
             Verdict::RaiseCounter => {
                 lease.fenced_since = None;
                 if now >= self.contested_until {
-                    lease.hasten_heartbeat(now);
+                    lease.expedite_heartbeat(now);
                 }
             }
             Verdict::Fenced => {
@@ -274,7 +274,7 @@ impl Registration {
             && !self.is_contested(now)
         {
             self.counter = ack.rival_counter.saturating_add(1);
-            self.hasten_all_heartbeats(now);
+            self.expedite_all_heartbeats(now);
         }
         None
     }

@@ -8,7 +8,7 @@ use arbitrary::Arbitrary;
 use pumice_agent::AgentState;
 use pumice_gateway::issue_credential;
 use pumice_sim::{
-    Connection, Datagram, End, Fate, ProcessId, SERVER, SERVICE, SERVICE_V6, TestCluster,
+    Connection, Datagram, End, FilterAction, ProcessId, SERVER, SERVICE, SERVICE_V6, TestCluster,
 };
 use pumice_wire::{DatagramFlags, EndpointId, Frame, Incarnation, InnerAddress, MacKey, Signer};
 
@@ -202,7 +202,10 @@ impl Run {
             }
             Fault::RestartBackend => {}
             Fault::Outage(log2) => {
-                let rule = self.cluster.network.add_filter(Fate::Drop, |_| true);
+                let rule = self
+                    .cluster
+                    .network
+                    .add_filter(FilterAction::Drop, |_| true);
                 self.cluster.run_for(100 << (log2 % 14));
                 self.cluster.network.remove_rule(rule);
             }

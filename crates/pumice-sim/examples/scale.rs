@@ -5,7 +5,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use pumice_sim::{Fate, Gateway, Micros, SECOND, TestCluster};
+use pumice_sim::{FilterAction, Gateway, Micros, SECOND, TestCluster};
 use pumice_wire::GatewayState;
 
 const SEED_COUNT: usize = 3;
@@ -45,7 +45,7 @@ fn main() {
     let counted = totals.clone();
     cluster.network.add_rule(move |datagram| {
         counted.update(|(count, bytes)| (count + 1, bytes + datagram.bytes.len()));
-        Fate::Pass
+        FilterAction::Pass
     });
     let print_traffic = |phase: &str, seconds: f64| {
         let (count, bytes) = totals.take();

@@ -15,7 +15,7 @@ const PAYLOAD_OFFSET: usize = 28;
 
 /// What happens to a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum FilterAction {
     /// It is forwarded.
     Pass,
     /// It is lost.
@@ -26,7 +26,7 @@ pub enum Fate {
     Delay(Duration),
 }
 
-/// Decides the fate of each IPv4 UDP datagram that a router forwards from or to one host.
+/// Decides the action for each IPv4 UDP datagram that a router forwards from or to one host.
 pub struct LinkFilter {
     /// The thread ends when this is dropped.
     _stop_sender: Sender<()>,
@@ -38,7 +38,7 @@ impl LinkFilter {
     pub fn start(
         router: &Namespace,
         host_ip: &str,
-        mut decide: impl FnMut(&[u8]) -> Fate + Send + 'static,
+        mut decide: impl FnMut(&[u8]) -> FilterAction + Send + 'static,
     ) -> Self {
         let queue = router.call(|| TunQueue::open("filter")).unwrap();
         router.set_sysctl("net/ipv4/conf/all/rp_filter", "0");
@@ -62,10 +62,12 @@ impl LinkFilter {
                         // The offloaded checksum is incomplete, and IPv4 allows none.
                         bytes[OFFLOAD_HEADER_LENGTH + PAYLOAD_OFFSET - 2..][..2].fill(0);
                         match decide(&packet[PAYLOAD_OFFSET..]) {
-                            Fate::Pass => pending.push((now, bytes)),
-                            Fate::Drop => {}
-                            Fate::Duplicate => pending.extend([(now, bytes.clone()), (now, bytes)]),
-                            Fate::Delay(delay) => pending.push((now + delay, bytes)),
+                            FilterAction::Pass => pending.push((now, bytes)),
+                            FilterAction::Drop => {}
+                            FilterAction::Duplicate => {
+                                pending.extend([(now, bytes.clone()), (now, bytes)])
+                            }
+                            FilterAction::Delay(delay) => pending.push((now + delay, bytes)),
                         }
                     }
                     Some(_) => {}

@@ -23,7 +23,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 pub use cores::CoreReservation;
-pub use filter::{Fate, LinkFilter};
+pub use filter::{FilterAction, LinkFilter};
 pub use namespace::{Namespace, NamespaceGuard};
 pub use process::Process;
 

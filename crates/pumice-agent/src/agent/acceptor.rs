@@ -45,7 +45,7 @@ impl Agent {
 
     fn announce_offers(&mut self, now: Instant) {
         if let Some(registration) = &mut self.registration {
-            registration.hasten_all_heartbeats(now);
+            registration.expedite_all_heartbeats(now);
         }
     }
 

@@ -140,7 +140,7 @@ impl Agent {
         let has_new_list = handle(view, &mut prober, age);
         view.handle_heard(now, arrival.key, arrival.header, Evidence::Answer(age));
         if owner != SHARED_VIEW {
-            self.rescue_flow(now, owner);
+            self.fail_over_flow(now, owner);
         } else if has_new_list || was_suspected || self.view.has_search_just_ended(now) {
             self.queue_stranded_flows(now);
         }
@@ -180,7 +180,7 @@ impl Agent {
         if let Some(registration) = &mut self.registration
             && self.view.get_list().find(arrival.key).is_none()
         {
-            registration.hasten_heartbeat(arrival.now, arrival.key);
+            registration.expedite_heartbeat(arrival.now, arrival.key);
         }
         Ok(())
     }
@@ -223,7 +223,7 @@ impl Agent {
                 Frame::HeartbeatAck { mut body } => {
                     registration.add_gateway(arrival.now, HeartbeatAck::read(&mut body)?.gateway)
                 }
-                _ => registration.hasten_heartbeat(arrival.now, arrival.key),
+                _ => registration.expedite_heartbeat(arrival.now, arrival.key),
             }
         }
         Err(DropReason::Unexpected)
@@ -280,12 +280,12 @@ impl Agent {
         {
             self.view.set_list(registration.build_list());
             self.queue_stranded_flows(now);
-            self.hasten_discovery(now);
+            self.expedite_discovery(now);
         }
     }
 
     /// Looks for other gateways at once if an inside endpoint has no usable one.
-    pub(super) fn hasten_discovery(&mut self, now: Instant) {
+    pub(super) fn expedite_discovery(&mut self, now: Instant) {
         if self.discovery.interval > URGENT_DISCOVERY_INTERVAL && !self.view.has_usable_gateway() {
             self.restart_discovery(now);
         }

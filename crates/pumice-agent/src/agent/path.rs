@@ -21,8 +21,8 @@ const OVERLOAD_MOVE_PERIOD: u8 = 7;
 /// of `user_timeout`.
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(1500);
 const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
-/// After this many resends, `Unreachable` no longer hastens the next one.
-const MAX_HASTENED_RESEND_COUNT: u8 = 8;
+/// After this many resends, `Unreachable` no longer expedites the next one.
+const MAX_EXPEDITED_RESEND_COUNT: u8 = 8;
 /// The flows of a dead gateway move in batches of this size, one a millisecond.
 const MOVE_BATCH_LENGTH: usize = 256;
 const MOVE_INTERVAL: Duration = Duration::from_millis(1);
@@ -178,7 +178,7 @@ impl Agent {
 
         if !is_listed || (!is_ready && !view.has_usable_gateway()) {
             if let Some(registration) = &mut self.registration {
-                registration.hasten_heartbeat(arrival.now, arrival.key);
+                registration.expedite_heartbeat(arrival.now, arrival.key);
             } else {
                 // An unlisted sender has proved only that it knows the session, so it is asked
                 // for a list only when no known gateway is left to ask.
@@ -312,7 +312,7 @@ impl Agent {
         self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
         if let Some(registration) = &mut self.registration {
             // The gateway may have restarted, and not know this endpoint.
-            registration.hasten_heartbeat(arrival.now, arrival.key);
+            registration.expedite_heartbeat(arrival.now, arrival.key);
         }
         let flow = &self.flows[index];
         if flow.gateway != arrival.key || self.config.anycast.is_some() {
@@ -320,7 +320,7 @@ impl Agent {
         }
         if !flow.can_resend() {
             self.move_flow(arrival.now, index);
-        } else if flow.liveness.resend_count < MAX_HASTENED_RESEND_COUNT {
+        } else if flow.liveness.resend_count < MAX_EXPEDITED_RESEND_COUNT {
             self.move_flow(arrival.now, index);
             if self.flows[index].gateway != arrival.key {
                 self.resend_segment(arrival.now, index);
@@ -365,7 +365,7 @@ impl Agent {
     }
 
     /// Moves the flow at `index` to the best gateway and resends, if it is stranded.
-    pub(super) fn rescue_flow(&mut self, now: Instant, index: u32) {
+    pub(super) fn fail_over_flow(&mut self, now: Instant, index: u32) {
         if self.is_stranded(now, index) {
             let flow = &mut self.flows[index];
             let view = flow.view.as_ref().unwrap_or(&self.view);
@@ -385,7 +385,7 @@ impl Agent {
                 return;
             };
             if self.flows.get_by_id(id).is_some() {
-                self.rescue_flow(now, id.index);
+                self.fail_over_flow(now, id.index);
             }
         }
     }

@@ -85,7 +85,7 @@ impl Agent {
         }
         if self.view.handle_timeout(&mut self.io.get_prober(now, None)) {
             self.queue_stranded_flows(now);
-            self.hasten_discovery(now);
+            self.expedite_discovery(now);
         }
         if !self.move_queue.is_empty() && self.next_move_time <= now {
             self.move_queued_flows(now);
@@ -123,7 +123,7 @@ impl Agent {
                     .as_mut()
                     .is_some_and(|view| view.handle_timeout(&mut prober))
                 {
-                    self.rescue_flow(now, index);
+                    self.fail_over_flow(now, index);
                 }
                 let flow = &self.flows[index];
                 if flow.can_resend() && flow.liveness.get_resend_deadline() <= now {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_config::PortRange;
-use pumice_testbed::{Fate, LinkFilter, set_timeouts, wait_until};
+use pumice_testbed::{FilterAction, LinkFilter, set_timeouts, wait_until};
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -22,8 +22,8 @@ fn filter_frames(
     LinkFilter::start(&network.router, CLIENT_IP, move |bytes| {
         let frames = Datagram::parse(bytes).unwrap().iter_frames();
         match frames.map(Result::unwrap).any(&mut should_drop) {
-            true => Fate::Drop,
-            false => Fate::Pass,
+            true => FilterAction::Drop,
+            false => FilterAction::Pass,
         }
     })
 }

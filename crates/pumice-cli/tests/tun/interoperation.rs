@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice::{Endpoint, Listener, Stream};
-use pumice_testbed::{Fate, LinkFilter, Namespace, TIMEOUT, wait_until};
+use pumice_testbed::{FilterAction, LinkFilter, Namespace, TIMEOUT, wait_until};
 use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -51,11 +51,11 @@ impl Peers {
         let (is_dropping, mut rng) = (is_link_down.clone(), rand::rngs::StdRng::seed_from_u64(1));
         let filter = LinkFilter::start(&network.router, CLIENT_IP, move |_| {
             match rng.random_range(0..100) {
-                _ if is_dropping.load(Relaxed) => Fate::Drop,
-                0..3 => Fate::Drop,
-                3..13 => Fate::Delay(Duration::from_millis(rng.random_range(1..5))),
-                13..15 => Fate::Duplicate,
-                _ => Fate::Pass,
+                _ if is_dropping.load(Relaxed) => FilterAction::Drop,
+                0..3 => FilterAction::Drop,
+                3..13 => FilterAction::Delay(Duration::from_millis(rng.random_range(1..5))),
+                13..15 => FilterAction::Duplicate,
+                _ => FilterAction::Pass,
             }
         });
         Some(Self {

@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 pub use crafting::CraftedSegment;
 pub use endpoint::{FlowLog, ScriptedEndpoint};
 pub use flows::{Connection, End};
-pub use network::{Fate, RuleId, ScriptedNetwork};
+pub use network::{FilterAction, RuleId, ScriptedNetwork};
 
 use crate::{Cluster, Gateway, ProcessId, Program};
 
@@ -39,7 +39,7 @@ pub const SERVER: InnerAddress = InnerAddress {
     ip: IpAddr::V4(Ipv4Addr::new(198, 51, 100, 1)),
     port: 443,
 };
-/// An address to which no process is bound. Route it with [`Fate::Redirect`].
+/// An address to which no process is bound. Route it with [`FilterAction::Redirect`].
 pub const ANYCAST: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 0, 255, 1)), 7000);
 
 const SERVICE_NAME: &str = "web";
@@ -356,8 +356,9 @@ impl TestCluster {
             self.get_address(sender).ip(),
             self.get_address(receiver).ip(),
         );
-        self.network.add_filter(Fate::Drop, move |datagram| {
-            (datagram.source.ip(), datagram.destination.ip()) == link
-        })
+        self.network
+            .add_filter(FilterAction::Drop, move |datagram| {
+                (datagram.source.ip(), datagram.destination.ip()) == link
+            })
     }
 }

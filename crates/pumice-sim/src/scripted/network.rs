@@ -9,7 +9,7 @@ use crate::{Datagram, Network};
 
 /// What a rule does with a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum FilterAction {
     /// Leaves the datagram to the next rule. If there is none, it is delivered.
     Pass,
     /// Discards it.
@@ -53,7 +53,7 @@ impl Bottleneck {
     }
 }
 
-type Rule = Box<dyn FnMut(&Datagram) -> Fate>;
+type Rule = Box<dyn FnMut(&Datagram) -> FilterAction>;
 
 /// Delivers in order after a fixed latency, unless a rule says otherwise.
 pub struct ScriptedNetwork {
@@ -84,22 +84,22 @@ impl Default for ScriptedNetwork {
 
 impl ScriptedNetwork {
     /// Adds `rule` after the existing ones.
-    pub fn add_rule(&mut self, rule: impl FnMut(&Datagram) -> Fate + 'static) -> RuleId {
+    pub fn add_rule(&mut self, rule: impl FnMut(&Datagram) -> FilterAction + 'static) -> RuleId {
         self.rules.push(Some(Box::new(rule)));
         RuleId(self.rules.len() - 1)
     }
 
-    /// Adds a rule that gives `fate` to each datagram that satisfies `predicate`.
+    /// Adds a rule that applies `action` to each datagram that satisfies `predicate`.
     pub fn add_filter(
         &mut self,
-        fate: Fate,
+        action: FilterAction,
         mut predicate: impl FnMut(&Datagram) -> bool + 'static,
     ) -> RuleId {
         self.add_rule(move |datagram| {
             if predicate(datagram) {
-                fate
+                action
             } else {
-                Fate::Pass
+                FilterAction::Pass
             }
         })
     }
@@ -138,12 +138,12 @@ impl Network for ScriptedNetwork {
         }
         for rule in self.rules.iter_mut().flatten() {
             match rule(&datagram) {
-                Fate::Pass => {}
-                Fate::Redirect(destination) => datagram.destination = destination,
-                Fate::Drop => return,
-                Fate::Hold => return self.held.push(datagram),
-                Fate::Delay(delay) => return deliver(self.latency + delay, datagram),
-                Fate::Duplicate => {
+                FilterAction::Pass => {}
+                FilterAction::Redirect(destination) => datagram.destination = destination,
+                FilterAction::Drop => return,
+                FilterAction::Hold => return self.held.push(datagram),
+                FilterAction::Delay(delay) => return deliver(self.latency + delay, datagram),
+                FilterAction::Duplicate => {
                     deliver(self.latency, datagram.clone());
                     break;
                 }

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use pumice_sim::{
-    ANYCAST, Connection, Datagram, End, Fate, Micros, ProcessId, SECOND, SERVICE, TestCluster,
+    ANYCAST, Connection, Datagram, End, FilterAction, Micros, ProcessId, SECOND, SERVICE,
+    TestCluster,
 };
 use pumice_wire::{Frame, InnerAddress};
 
@@ -28,9 +29,9 @@ impl Router {
         cluster.agent_config.anycast = Some(ANYCAST);
         cluster.network.add_rule(move |datagram| {
             if datagram.destination == ANYCAST {
-                Fate::Redirect(routing.borrow()(datagram))
+                FilterAction::Redirect(routing.borrow()(datagram))
             } else {
-                Fate::Pass
+                FilterAction::Pass
             }
         });
         router

@@ -1,6 +1,6 @@
 //! The scripted cluster carries each kind of flow, and its rules take effect.
 
-use pumice_sim::{ANYCAST, Fate, SECOND, SERVER, SERVICE, SERVICE_V6, TestCluster};
+use pumice_sim::{ANYCAST, FilterAction, SECOND, SERVER, SERVICE, SERVICE_V6, TestCluster};
 
 #[test]
 fn every_kind_of_flow_survives_its_gateway() {
@@ -33,7 +33,7 @@ fn held_datagrams_arrive_only_when_released() {
     cluster.agent_config.anycast = Some(ANYCAST);
     cluster
         .network
-        .add_filter(Fate::Redirect(gateway), |datagram| {
+        .add_filter(FilterAction::Redirect(gateway), |datagram| {
             datagram.destination == ANYCAST
         });
     cluster.add_backend(1);
@@ -41,12 +41,14 @@ fn held_datagrams_arrive_only_when_released() {
     cluster.wait_until_ready();
     let connection = cluster.connect(device, SERVICE);
 
-    cluster.network.add_filter(Fate::Hold, move |datagram| {
-        datagram.source == gateway
-            && datagram
-                .iter_packets()
-                .any(|packet| packet.payload == b"late")
-    });
+    cluster
+        .network
+        .add_filter(FilterAction::Hold, move |datagram| {
+            datagram.source == gateway
+                && datagram
+                    .iter_packets()
+                    .any(|packet| packet.payload == b"late")
+        });
     cluster.send(connection.opener, b"late");
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_flow(connection.acceptor).received, b"");

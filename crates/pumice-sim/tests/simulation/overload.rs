@@ -1,6 +1,6 @@
 //! Storms that exceed the capacity of the survivors. Times are virtual, so they are exact.
 
-use pumice_sim::{Connection, Fate, Micros, SECOND, SERVICE, TestCluster};
+use pumice_sim::{Connection, FilterAction, Micros, SECOND, SERVICE, TestCluster};
 
 use crate::fixtures::*;
 
@@ -112,7 +112,7 @@ fn device_leaves_a_gateway_that_dies_just_after_an_overload_within_two_seconds()
     let device = cluster.get_address(connection.opener.process);
     let rule = cluster
         .network
-        .add_filter(Fate::Delay(SECOND), move |datagram| {
+        .add_filter(FilterAction::Delay(SECOND), move |datagram| {
             datagram.destination == device
         });
     cluster.send(connection.opener, b"x");

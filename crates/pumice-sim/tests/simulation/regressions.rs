@@ -6,7 +6,7 @@ use std::time::Duration;
 use pumice_agent::FlowError;
 use pumice_gateway::{Event, Secret};
 use pumice_sim::{
-    ANYCAST, Connection, Datagram, Fate, ProcessId, SECOND, SERVER, SERVICE, TestCluster,
+    ANYCAST, Connection, Datagram, FilterAction, ProcessId, SECOND, SERVER, SERVICE, TestCluster,
 };
 use pumice_wire::{Backup, Frame, KeyId, RefuseReason, ResetCause, TcpFlags};
 
@@ -65,7 +65,7 @@ fn handshake_with_an_outside_acceptor_outlives_its_key() {
         let client = cluster.add_client(1);
         cluster.add_server();
         cluster.wait_until_ready();
-        let rule = cluster.network.add_filter(Fate::Hold, has_accept);
+        let rule = cluster.network.add_filter(FilterAction::Hold, has_accept);
         let opener = cluster.start_connect(client, 0, SERVER);
         cluster.wait_until(|cluster| !cluster.network.held.is_empty());
 
@@ -119,7 +119,7 @@ fn outage_of_the_handshake_does_not_slow_a_later_failover() {
     cluster.add_backend(1);
     let device = cluster.add_device();
     cluster.wait_until_ready();
-    let rule = cluster.network.add_filter(Fate::Drop, |datagram| {
+    let rule = cluster.network.add_filter(FilterAction::Drop, |datagram| {
         datagram
             .iter_packets()
             .any(|packet| !packet.get_flags().contains(TcpFlags::SYN))
@@ -154,13 +154,15 @@ fn silent_receiver_follows_its_peer_to_an_unlisted_gateway() {
     let current = cluster.find_gateway(opener).unwrap();
     let addresses = gateways.map(|gateway| cluster.get_address(gateway));
     cluster.kill(current);
-    cluster.network.add_filter(Fate::Drop, move |datagram| {
-        addresses.contains(&datagram.destination) && has_payload(datagram)
-    });
+    cluster
+        .network
+        .add_filter(FilterAction::Drop, move |datagram| {
+            addresses.contains(&datagram.destination) && has_payload(datagram)
+        });
 
     // Only one copy of the segment arrives, so no duplicate can prompt another ACK.
     cluster.transfer(acceptor, opener, b"request");
-    cluster.network.add_filter(Fate::Drop, has_payload);
+    cluster.network.add_filter(FilterAction::Drop, has_payload);
     cluster.run_for(SECOND);
     let length = cluster.update_flow(acceptor, |stack, flow, _| {
         stack.get_unacknowledged_length(flow)
@@ -177,7 +179,7 @@ fn reset_is_relayed_around_a_lapsed_lease() {
         let address = cluster.get_address(first);
         cluster
             .network
-            .add_filter(Fate::Redirect(address), |datagram| {
+            .add_filter(FilterAction::Redirect(address), |datagram| {
                 datagram.destination == ANYCAST
             });
         cluster.agent_config.anycast = Some(ANYCAST);
@@ -212,12 +214,14 @@ fn retired_key_resets_a_flow_only_if_its_holder_still_has_that_key() {
         let backend_address = cluster.get_address(backend);
         let hold_answers = |cluster: &mut TestCluster| {
             cluster.update_gateway(gateway, |gateway, _| gateway.workers[0].clear_cache());
-            let rule = cluster.network.add_filter(Fate::Hold, move |datagram| {
-                datagram.source == backend_address
-                    && datagram
-                        .iter_frames()
-                        .any(|frame| matches!(frame, Frame::Backup { .. }))
-            });
+            let rule = cluster
+                .network
+                .add_filter(FilterAction::Hold, move |datagram| {
+                    datagram.source == backend_address
+                        && datagram
+                            .iter_frames()
+                            .any(|frame| matches!(frame, Frame::Backup { .. }))
+                });
             cluster.send(opener, b"request");
             cluster.run_for(SECOND / 200);
             cluster.network.remove_rule(rule);

@@ -5,7 +5,9 @@ use std::time::Duration;
 use pumice_agent::FlowError;
 use pumice_check::Micros;
 use pumice_gateway::Event;
-use pumice_sim::{Connection, Datagram, Fate, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_sim::{
+    Connection, Datagram, FilterAction, ProcessId, SECOND, SERVER, SERVICE, TestCluster,
+};
 use pumice_wire::Frame;
 
 use crate::fixtures::{count_frames, exchange_all, open_flows, transfer_all};
@@ -82,7 +84,7 @@ fn slow_recovery_moves_a_flow_only_once() {
     let backend = cluster.get_address(connection.acceptor.process);
     cluster
         .network
-        .add_filter(Fate::Delay(400 * MILLISECOND), move |datagram| {
+        .add_filter(FilterAction::Delay(400 * MILLISECOND), move |datagram| {
             datagram.source == backend
                 && datagram
                     .iter_frames()
@@ -103,7 +105,7 @@ fn busy_inside_host_leaves_a_dead_gateway_within_50_ms() {
     // The flows' own timers, which follow this 200 ms round trip, cannot be what moves them.
     cluster
         .network
-        .add_filter(Fate::Delay(200 * MILLISECOND), move |datagram| {
+        .add_filter(FilterAction::Delay(200 * MILLISECOND), move |datagram| {
             datagram.source == server
         });
     cluster.wait_until_ready();
@@ -335,7 +337,7 @@ fn device_whose_first_move_is_slow_sends_no_probe() {
     let device = cluster.get_address(connection.opener.process);
     cluster
         .network
-        .add_filter(Fate::Delay(190 * MILLISECOND), move |datagram| {
+        .add_filter(FilterAction::Delay(190 * MILLISECOND), move |datagram| {
             datagram.source == device
         });
     cluster.network.sent.clear();

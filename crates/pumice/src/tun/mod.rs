@@ -178,7 +178,7 @@ impl TunAgent {
             if stop_count > 0 {
                 let deadline = *drain_deadline.get_or_insert_with(|| {
                     tracing::info!(flows = status.active_flow_count, "draining");
-                    self.path.bridge.lock().hasten_checks(now);
+                    self.path.bridge.lock().expedite_checks(now);
                     now + self.config.drain_timeout
                 });
                 self.is_draining = true;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use pumice_agent::FlowError;
 use pumice_gateway::Event;
-use pumice_sim::{Fate, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_sim::{FilterAction, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
 use pumice_wire::{EndpointId, Frame, ResetCause};
 
 use crate::fixtures::*;
@@ -49,7 +49,7 @@ fn directory_that_fills_late_never_causes_a_reset() {
             true => (connection.opener, connection.acceptor),
             false => (connection.acceptor, connection.opener),
         };
-        let loss = cluster.network.add_filter(Fate::Drop, |datagram| {
+        let loss = cluster.network.add_filter(FilterAction::Drop, |datagram| {
             (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Heartbeat { .. }))
         });
         cluster.restart_gateway(gateway);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use pumice_agent::FlowError;
 use pumice_gateway::{DropReason, Event};
-use pumice_sim::{Connection, Fate, SECOND, SERVICE, SERVICE_V6, TestCluster};
+use pumice_sim::{Connection, FilterAction, SECOND, SERVICE, SERVICE_V6, TestCluster};
 use pumice_wire::{
     DEFAULT_PATH_MTU, Frame, RefuseReason, get_datagram_limit, get_max_segment_size,
 };
@@ -50,9 +50,11 @@ fn both_directions_and_a_duplicated_backup_make_one_cache_entry() {
     let Connection { opener, acceptor } = open_inbound_flow(&mut cluster);
     cluster.kill(first);
     router.route_all(cluster.get_address(survivor));
-    cluster.network.add_filter(Fate::Duplicate, |datagram| {
-        (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Backup { .. }))
-    });
+    cluster
+        .network
+        .add_filter(FilterAction::Duplicate, |datagram| {
+            (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Backup { .. }))
+        });
     transfer_all(&mut cluster, vec![(opener, acceptor), (acceptor, opener)]);
     exchange_all(&mut cluster, &[Connection { opener, acceptor }]);
     let counters = cluster.sum_counters();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pumice_agent::FlowError;
 use pumice_gateway::Event;
-use pumice_sim::{Connection, Fate, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_sim::{Connection, FilterAction, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
 use pumice_wire::{Frame, RefuseReason, ResetCause, TcpFlags};
 
 use crate::fixtures::*;
@@ -190,8 +190,9 @@ fn client_of_a_dropped_flow_is_reset_and_the_next_user_of_its_port_sees_nothing(
         let old = cluster.connect(old_client, SERVER);
         exchange_all(&mut cluster, &[old]);
         let server = cluster.get_address(server);
-        let loss =
-            (cluster.network).add_filter(Fate::Drop, move |datagram| datagram.source == server);
+        let loss = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.source == server
+        });
         cluster.update_flow(old.acceptor, |stack, flow, now| stack.abort(now, flow));
         cluster.run_for(LINGER);
         cluster.network.remove_rule(loss);

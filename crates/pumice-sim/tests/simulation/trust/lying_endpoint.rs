@@ -2,7 +2,7 @@
 
 use pumice_agent::FlowError;
 use pumice_gateway::{DropReason, Event};
-use pumice_sim::{Fate, SECOND, SERVER, SERVICE};
+use pumice_sim::{FilterAction, SECOND, SERVER, SERVICE};
 use pumice_wire::{DenyReason, RefuseReason, RejectReason, ResetCause};
 
 use super::*;
@@ -148,7 +148,9 @@ fn server_that_always_reports_a_conflict_gets_a_bounded_number_of_ports_from_the
     cluster.wait_until_ready();
     cluster
         .network
-        .add_filter(Fate::Hold, move |datagram| datagram.destination == server);
+        .add_filter(FilterAction::Hold, move |datagram| {
+            datagram.destination == server
+        });
     for (free_port, max_syn_count) in [(5001, 20), (22, 1)] {
         let opener = cluster.start_connect(client, 0, SERVER);
         let mut syn_count = 0;
@@ -196,9 +198,9 @@ fn outside_acceptor_completes_no_handshake_that_bypasses_the_gateways() {
     cluster.wait_until_ready();
     let mut segment = craft_syn(SERVER, 1);
     segment.destination = cluster.get_address(server);
-    cluster
-        .network
-        .add_filter(Fate::Hold, |datagram| datagram.destination == STRANGER);
+    cluster.network.add_filter(FilterAction::Hold, |datagram| {
+        datagram.destination == STRANGER
+    });
     cluster.inject(0, forge_syn((STRANGER, segment.destination), &segment, 100));
     cluster.run_for(1);
     for reply in std::mem::take(&mut cluster.network.held) {

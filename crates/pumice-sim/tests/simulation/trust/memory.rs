@@ -1,6 +1,6 @@
 //! Outside peers cannot make a backend's TCP buffers exceed `max_buffer_bytes`.
 
-use pumice_sim::{Connection, Fate, SECOND, SERVICE};
+use pumice_sim::{Connection, FilterAction, SECOND, SERVICE};
 
 use super::*;
 use crate::fixtures::*;
@@ -102,11 +102,13 @@ fn lost_segment_is_repaired_although_the_receiver_has_no_memory_for_the_probes()
     cluster.transfer(flow.opener, flow.acceptor, &[7; 100_000]);
     // The first segment and its retransmissions are lost for a time, so the buffer fills behind it.
     let sequence = cluster.craft_next_sent(flow.opener).header.sequence;
-    let loss = cluster.network.add_filter(Fate::Drop, move |datagram| {
-        datagram.iter_packets().any(|packet| {
-            !packet.payload.is_empty() && packet.parse_header().unwrap().sequence == sequence
-        })
-    });
+    let loss = cluster
+        .network
+        .add_filter(FilterAction::Drop, move |datagram| {
+            datagram.iter_packets().any(|packet| {
+                !packet.payload.is_empty() && packet.parse_header().unwrap().sequence == sequence
+            })
+        });
     cluster.send(flow.opener, &[8; 100_000]);
     cluster.run_for(20 * SECOND);
     cluster.network.remove_rule(loss);

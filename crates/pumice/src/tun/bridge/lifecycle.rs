@@ -181,7 +181,7 @@ impl Bridge {
 
     /// Makes every check due, so that a drain does not wait for a flow whose socket has gone
     /// unseen, as one does that closes just before a restart.
-    pub fn hasten_checks(&mut self, now: Instant) {
+    pub fn expedite_checks(&mut self, now: Instant) {
         for (_, id) in std::mem::take(&mut self.checks) {
             self.schedule_check(id, now);
         }
