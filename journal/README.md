@@ -12,6 +12,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
 | [steering](steering.md) | When does a flow leave its gateway? |
 | [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
+| [storm](storm.md) | What made the storm's stalls short? |
 | [carrying-the-backup](carrying-the-backup.md) | Should a packet carry its backup, to save the query? |
 | [holding-packets](holding-packets.md) | Should a gateway hold or drop a packet that misses? |
 | [session-cache](session-cache.md) | How does a flow fit in 96 bytes, with no pause for growth? |
@@ -36,6 +37,8 @@ The [manual](../README.md#documentation) has the current ones.
 |---|---|
 | [checker](checker.md) | How does one checker judge the lab, many hosts and the simulator? |
 | [load-generator](load-generator.md) | How is a storm generated beside the gateways under test? |
+| [multi-host-lab](multi-host-lab.md) | How does one scenario run on many machines with no remote shell? |
+| [real-machines](real-machines.md) | What do real partitions, power losses and a soak show? |
 | [simulation](simulation.md) | How are whole clusters replayed from a seed? |
 | [model-check](model-check.md) | Are the handshake and the reset rules safe in every interleaving? |
 | [planted-faults](planted-faults.md) | Can the tests fail? |
@@ -51,14 +54,17 @@ The [manual](../README.md#documentation) has the current ones.
 - [A handshake with an outside acceptor outlived its key](bugs/handshake-outlives-its-key.md)
 - [An idle cache decayed instead of emptying](bugs/idle-sweep-decay.md)
 - [The last gateway withdrew its route](bugs/last-gateway-withdraws.md)
+- [A late duplicate made a dead gateway look alive](bugs/late-duplicate-revives-a-gateway.md)
 - [A closed flow kept its tuple until the keepalive](bugs/orphan-waits-for-ever.md)
 - [An outside endpoint lost a cluster whose addresses had all changed](bugs/outside-endpoint-loses-the-cluster.md)
+- [An overload that sustained itself](bugs/overload-sustains-itself.md)
 - [Two costs that grew with the square of the cluster](bugs/quadratic-cold-start.md)
 - [Recoveries that starved others or never ended](bugs/recovery-never-gives-up.md)
 - [A repeated out-of-order segment did not count as a duplicate](bugs/repeated-out-of-order-segment.md)
 - [Under ECMP, a reset could not pass a lapsed lease](bugs/reset-lost-at-a-lapsed-lease.md)
 - [A gateway that was upgraded quickly got no more flows](bugs/restarted-gateway-stays-unused.md)
 - [Six ways in which steering missed its bound](bugs/slow-failover.md)
+- [A slow search when most gateways are dead](bugs/slow-search.md)
 - [Spoofed sources gained bytes, slots and memory](bugs/spoofed-sources.md)
 - [A late answer under a retired key reset a healthy flow](bugs/stale-answer-under-a-retired-key.md)
 - [A storm that never drained](bugs/storm-collapse.md)

@@ -40,6 +40,6 @@ The protocol page named `catch_up_timeout` as if it were a setting.
 
 ## Other pages
 
-These ran as written, or with only paths changed: the commands of Configuration, `up`, `serve` and `connect`, `status`, `flows`, `explain`, `flow-log`, each GET path of the admin API, `completions`, `sim`, `lab run` and `lab check`.
+These ran as written, or with only paths changed: the commands of Configuration, `up`, `serve` and `connect`, `status`, `flows`, `explain`, `flow-log`, each GET path of the admin API, `completions`, `demo`, `sim`, `lab run` and `lab check`.
 With the README's commands, a 100 MiB download arrived intact although all three gateways were killed at once.
 The trial did not run the Debian package, systemd, PostgreSQL, ECMP, XDP, Wireshark, several hosts or the benchmarks.
