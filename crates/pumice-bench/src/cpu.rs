@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rustix::process::Pid;
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
 /// The threads of process `process_id` and of its descendants.
@@ -36,11 +36,17 @@ pub(crate) fn iter_process_files(name: &str) -> impl Iterator<Item = (u32, Strin
         })
 }
 
-/// Restricts thread `thread_id`, or the calling thread if it is 0, to `cores`.
+/// Restricts thread `thread_id`, or the calling thread if it is 0, to `cores`. It also gets the
+/// caller's priority, so that `nice` covers the kernel's threads too.
 pub fn pin_thread(thread_id: u32, cores: &[usize]) {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     sched_setaffinity(Pid::from_raw(thread_id.cast_signed()), &set).unwrap();
+    setpriority_process(
+        Pid::from_raw(thread_id.cast_signed()),
+        getpriority_process(None).unwrap(),
+    )
+    .unwrap();
 }
 
 /// The scheduler's run time of a set of threads. Unless the kernel has `IRQ_TIME_ACCOUNTING`, that
