@@ -1,7 +1,7 @@
 //! CPU time for each short connection: Pumice beside NAT with conntrackd, and beside HAProxy.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 
@@ -27,6 +27,9 @@ struct Arguments {
     /// The measured time of one run, at that rate
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=600))]
     seconds: u64,
+    /// Set Pumice's `max_batch_delay` to 0
+    #[arg(long)]
+    no_batch_delay: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -80,7 +83,18 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     };
     let common = &arguments.common;
     let topology = Topology::create(true);
-    let contender = Contender::start(kind, &topology, program, DEVICE_COUNT, common.backends);
+    let contender = Contender::start_with(
+        kind,
+        &topology,
+        program,
+        DEVICE_COUNT,
+        common.backends,
+        |config| {
+            if arguments.no_batch_delay {
+                config.max_batch_delay = Duration::ZERO.into();
+            }
+        },
+    );
     let generator_cores = pin_contender(&topology, &contender, common.first_core);
     let mut options =
         common.create_load_options(Workload::ShortConnections, WINDOW, &generator_cores);

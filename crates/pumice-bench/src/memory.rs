@@ -12,6 +12,9 @@ use crate::comparison::{CommonArguments, name_cases};
 use crate::connections::{WINDOW, pin_contender};
 use crate::{Contender, ContenderKind, Load, Topology, Workload};
 
+/// The slab caches of a conntrack entry and of its extensions, whose size varies by kernel.
+const CONNTRACK_SLABS: [&str; 3] = ["nf_conntrack", "kmalloc-128", "kmalloc-256"];
+const MAX_BASE_CONNTRACK_BYTES: f64 = 2e6;
 /// The time after the last eviction at which the memory is read.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
@@ -25,7 +28,7 @@ struct Arguments {
     #[arg(long, default_value_t = 300_000, value_parser = clap::value_parser!(u32).range(1..=4_000_000))]
     flows: u32,
     /// The flows opened each second. The run fails if a contender is much slower
-    #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     #[command(flatten)]
     common: CommonArguments,
@@ -65,6 +68,12 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
     let common = &arguments.common;
     let idle_timeout = Duration::from_secs(2)
         + Duration::from_secs(arguments.flows.into()) * 5 / 4 / arguments.rate;
+    if case == Case::Conntrackd {
+        // A deleted namespace frees its entries later.
+        wait_until("conntrack has few entries on this machine", || {
+            read_slab_bytes(CONNTRACK_SLABS[0]) < MAX_BASE_CONNTRACK_BYTES
+        });
+    }
     let topology = Topology::create(true);
     let contender = Contender::start_with(
         kind,
@@ -79,16 +88,15 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
     let generator_cores = pin_contender(&topology, &contender, common.first_core);
     let options = common.create_load_options(Workload::IdleConnections, WINDOW, &generator_cores);
     let read_resident_bytes = || {
-        let read_process = |id| read_size_bytes(&format!("/proc/{id}/smaps_rollup"), "Rss:");
         contender
             .list_processes()
             .into_iter()
-            .map(read_process)
+            .map(read_process_bytes)
             .sum::<f64>()
     };
     // The machine's total, so it is read only for the contender that allocates in the kernel.
     let read_kernel_bytes = || match case {
-        Case::Conntrackd => read_size_bytes("/proc/meminfo", "SUnreclaim:"),
+        Case::Conntrackd => CONNTRACK_SLABS.map(read_slab_bytes).iter().sum(),
         _ => 0.0,
     };
     let read_cached_count = || {
@@ -125,12 +133,22 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
     })
 }
 
-/// The size after `key` in the file `path`, which gives it in KiB.
-fn read_size_bytes(path: &str, key: &str) -> f64 {
+fn read_process_bytes(process_id: u32) -> f64 {
+    let [kibibytes] = read_numbers(&format!("/proc/{process_id}/smaps_rollup"), "Rss:");
+    kibibytes * 1024.0
+}
+
+fn read_slab_bytes(name: &str) -> f64 {
+    let [active_count, _, object_bytes] = read_numbers("/proc/slabinfo", name);
+    active_count * object_bytes
+}
+
+/// The numbers after the word `key` in the file `path`.
+fn read_numbers<const N: usize>(path: &str, key: &str) -> [f64; N] {
     let text = fs::read_to_string(path).unwrap();
-    let value = text
+    let mut words = text
         .split_whitespace()
         .skip_while(|&word| word != key)
-        .nth(1);
-    value.unwrap().parse::<f64>().unwrap() * 1024.0
+        .skip(1);
+    std::array::from_fn(|_| words.next().unwrap().parse().unwrap())
 }

@@ -15,13 +15,15 @@ use crate::{Contender, ContenderKind, CpuMeter, Load, Topology, Workload, pin_th
 const MAX_WORKER_COUNT: usize = 8;
 /// A veth's ring holds 256 frames, of which heartbeats take some.
 const WINDOW: u64 = 224;
+/// Two of the load's queues share a core, which their timers must not fill.
+const LOAD_POLL_INTERVAL_NANOS: u32 = 100_000;
 const WARM_UP_DURATION: Duration = Duration::from_millis(500);
 
 /// Compares gateways with different numbers of workers and flows. Each worker takes three cores.
 #[derive(Parser)]
 struct Arguments {
     /// The cases to measure, each as WORKERS:FLOWS. The first is the base of the ratios
-    #[arg(value_parser = parse_case, default_values = ["1:300000", "2:300000", "4:300000", "8:300000", "1:3000000"])]
+    #[arg(value_parser = parse_case, default_values = ["1:300000", "2:300000", "4:300000", "8:300000", "8:3000000"])]
     cases: Vec<Case>,
     /// Forward with the XDP program
     #[arg(long)]
@@ -89,7 +91,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     } else {
         ContenderKind::Sockets
     };
-    let topology = Topology::create_with_queues(true, worker_count);
+    let topology = Topology::create_with_queues(true, worker_count, LOAD_POLL_INTERVAL_NANOS);
     let contender = Contender::start_with(
         kind,
         &topology,
@@ -98,6 +100,8 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
         common.backends,
         |config| {
             config.workers = worker_count as _;
+            // A turn of 3 ms would hold the whole window, and so limit the rate to what the window allows.
+            config.max_batch_delay = Duration::ZERO.into();
             config.xdp.ipv4_capacity = config.xdp.ipv4_capacity.max(case.flow_count / 3 * 10);
         },
     );

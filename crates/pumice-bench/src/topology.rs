@@ -83,11 +83,16 @@ pub struct Topology {
 impl Topology {
     /// Creates the namespaces, links and routes. `has_bare_frames` says what the gateway receives.
     pub fn create(has_bare_frames: bool) -> Self {
-        Self::create_with_queues(has_bare_frames, 1)
+        Self::create_with_queues(has_bare_frames, 1, LOAD_POLL_INTERVAL_NANOS)
     }
 
-    /// Like [`Self::create`]. Core `n` sends through queue `n % queue_count` of each device.
-    pub fn create_with_queues(has_bare_frames: bool, queue_count: usize) -> Self {
+    /// Like [`Self::create`]. Core `n` sends through queue `n % queue_count` of each device,
+    /// and the load polls each of its queues every `poll_interval_nanos`.
+    pub fn create_with_queues(
+        has_bare_frames: bool,
+        queue_count: usize,
+        poll_interval_nanos: u32,
+    ) -> Self {
         let mut redirects = Vec::new();
         let (gateway, load) = (Namespace::create("gateway"), Namespace::create("load"));
         let format_mac = |mac: [u8; 6]| mac.map(|byte| format!("{byte:02x}")).join(":");
@@ -121,7 +126,7 @@ impl Topology {
                 set_device_attribute(namespace, device, "threaded", 1);
             }
             // The load polls on a timer. Waking it would cost the gateway an IPI for each packet.
-            set_device_attribute(&load, &far, "gro_flush_timeout", LOAD_POLL_INTERVAL_NANOS);
+            set_device_attribute(&load, &far, "gro_flush_timeout", poll_interval_nanos);
             set_device_attribute(&load, &far, "napi_defer_hard_irqs", 1_000_000);
             if has_bare_frames {
                 let (sender, converter) = (format!("{far}s"), format!("{far}c"));
