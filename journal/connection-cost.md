@@ -70,3 +70,8 @@ The trim runs on the monitor's thread and locks each arena in turn, so a worker 
 
 Measuring conntrack failed three times. The machine's `SUnreclaim` gave 652, −2,641 and −1,208 bytes a flow. The extensions were in `kmalloc-256`, not in `kmalloc-128` as assumed.
 And a deleted namespace frees its entries later, so one run saw no growth at all; the benchmark now waits for that.
+
+## A second series that failed
+
+A repeat at a load average of 52 to 55 gave 79.5 µs for conntrackd and 47.5 for XDP (0.60), and then stopped: the kernel under HAProxy sent RSTs to devices. The likely cause is a stall beyond TCP's timeout,
+since the stateless generator answers a retransmission as a new segment. That was not confirmed.

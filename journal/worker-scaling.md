@@ -1,0 +1,36 @@
+# Scaling with workers and flows
+
+## Problem
+
+Eight workers should forward seven times what one does, and ten times the flows should cost at most 30%.
+
+## Roofline
+
+Workers share no table that they write, so the limit is 8. About 85% of a packet's 8.3 µs is the kernel's. Ten times the flows can add at most about three cache misses to a lookup,
+for the shard, the index and the entry: 0.3 µs at 100 ns each, or 4%. Building the load was the whole job, and the product was not changed.
+
+## The load
+
+A veth's ring holds 256 frames and drops the rest, so one window for eight workers would lose packets whenever one queue stalls. Each worker has its own loop instead: multi-queue veths, XPS from core *n*
+to queue *n*, and packet sockets that fan out by core. A reply in another lane's queue fails the run. This balances the workers exactly, which real traffic does not; `docs/performance.md` has that bound.
+
+| setup | load average | 1 worker | 8 workers | gateway cores busy |
+|---|---|---|---|---|
+| first run | 56 to 78 | 79,000 a second | 127,000 | 78%, 13% |
+| `nice -n -20`, kernel threads included | 50 | 91,000 | 419,000 | 75%, 42% |
+| `max_batch_delay = 0`, and the load polls every 100 µs instead of 10 | 16 | 98,000 | 945,000 | 100%, 100% |
+
+The last row changes two things, and the machine was quieter too, so the gains cannot be separated. The clue was one worker at 75%, which noise did not explain. With 1,000 backends a moderated turn
+lasts up to 3 ms, and a request and its reply take two turns. A window of 224 then allows about 75,000 packets a second, however fast the worker is. Real senders have no such shared window.
+
+## Result
+
+In the two rounds with full cores, 8 workers gave 9.6 and 8.4 times one. In the one such round with 3,000,000 flows, the rate fell by 9%. The other rounds had idle gateway cores, at load averages of 29 to 47,
+and gave 3.8 times and a fall of 50%. The rate for each CPU-second did not fall with idle cores, so there is no sign of contention between workers. Three clean rounds need an idle machine.
+
+## Open: lost requests
+
+Two runs with 8 workers failed because requests got no reply, one of them 141 of 600,000 while the flows were being opened. The cause was not found. One guess: when the generator that sends heartbeats is preempted,
+the gateway challenges up to 1,000 backends at once, and those frames are outside the window that protects the rings.
+
+XDP was not scaled. One generator for each worker cannot load it.
