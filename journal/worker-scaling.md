@@ -31,6 +31,6 @@ and gave 3.8 times and a fall of 50%. The rate for each CPU-second did not fall 
 ## Open: lost requests
 
 Two runs with 8 workers failed because requests got no reply, one of them 141 of 600,000 while the flows were being opened. The cause was not found. One guess: when the generator that sends heartbeats is preempted,
-the gateway challenges up to 1,000 backends at once, and those frames are outside the window that protects the rings.
+the gateway challenges up to 1,000 backends at once, and those frames are outside the window that protects the rings. A further run, with the devices' drop counters sampled, lost nothing.
 
 XDP was not scaled. One generator for each worker cannot load it.
