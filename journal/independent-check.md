@@ -118,7 +118,16 @@ By a reader that wrote neither the check nor the corrections, from the code and 
 |---|---|
 | The capture ignores `Relay` between gateways. | Accepted. P2 is about what reaches an endpoint. |
 | After another identity takes the address, the reset is due at `user_timeout`. | Accepted. It is the lab's P5 rule for `replace`, and the reset is still demanded. The fast reset by a gateway that saw both identities is now held only by the two tests that P6 names. |
-| A reset is timed from the next process of the identity, and a fenced sender's from its exit. | Accepted for the peer, **but wider than its reason.** `is_reset_in_time` takes the latest evidence of *every* life of either identity that ended before the reset, not only of the flow's own two processes. A reset that is already overdue is excused if the successor then fails too, or by a later `replace`, for up to 45 s. A missing reset is still caught. It should count only faults that begin before the deadline so far. |
+| A reset is timed from the next process of the identity, and a fenced sender's from its exit. | Accepted for the peer, **but wider than its reason.** `is_reset_in_time` takes the latest evidence of *every* life of either identity that ended before the reset, not only of the flow's own two processes. A reset that is already overdue is excused if the successor then fails too, or by a later `replace`, for up to 45 s. A missing reset is still caught. It now counts only faults that begin before the deadline so far. |
 | Healing drops the slow queue, and arrivals during that fault are not timed. | Accepted with a reservation. The capture sees arrival and not departure, so the rule was wrong under delay. But the cause of the one failure was never proved, and P6's address rule is now blind during one network fault in seven. |
 
 No correction touches the rules for bytes, ends of streams, tuples or P1. `checker_tests.rs` still breaks the reset rule with and without evidence.
+
+## Review of the overload tests
+
+By a reader that did not write them. Three limits of new tests were changed before they were first committed.
+
+| change | verdict |
+|---|---|
+| the search among dead gateways: 500 to 600 ms; the drain with short queues: 50 to 100 s | Accepted. They were drafts of tuning goals, not promises, and both tests still demand that no flow breaks. |
+| a returning path is found within 500 ms: the outage went from 20 s to 2.5 s | **Weaker, and a real loss.** After a long outage a flow now finds its path only at its next, backed-off resend. That is the price of ending the congestion collapse. No promise bounds it, since P4 starts at a packet that reaches a survivor, and the test of a path that returns 3 s before `user_timeout` is unchanged and passes. |

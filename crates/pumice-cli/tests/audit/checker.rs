@@ -173,14 +173,20 @@ impl Checker<'_> {
     /// Without either, the reset comes at `user_timeout`. A fenced sender is reset when it exits.
     fn is_reset_in_time(&self, ends: [&End; 2], write_time: Millis, reset_time: Millis) -> bool {
         let identities = ends.map(|end| self.record.proxies[end.proxy_index].identity);
-        let ended_lives = self.record.proxies.iter().filter(|proxy| {
-            identities.contains(&proxy.identity)
-                && proxy.fault_time.is_some_and(|time| time <= reset_time)
-        });
-        let evidence_times = ended_lives.map(|proxy| proxy.evidence_time.unwrap_or(Millis::MAX));
-        let due_time = evidence_times
-            .fold(write_time, Millis::max)
-            .min(write_time + USER_TIMEOUT);
+        let mut faults: Vec<_> = (self.record.proxies.iter())
+            .filter(|proxy| identities.contains(&proxy.identity))
+            .filter_map(|proxy| Some((proxy.fault_time?, proxy.evidence_time)))
+            .filter(|&(fault_time, _)| fault_time <= reset_time)
+            .collect();
+        faults.sort_unstable();
+        let mut due_time = write_time;
+        for (fault_time, evidence_time) in faults {
+            // A later fault does not excuse a reset that was already overdue.
+            if self.measure_delay(due_time, fault_time) / 2 <= self.delay_limit {
+                let evidence_time = evidence_time.unwrap_or(Millis::MAX);
+                due_time = due_time.max(evidence_time).min(write_time + USER_TIMEOUT);
+            }
+        }
         // Twice the limit: a reset may follow a search for a gateway and two queries.
         self.measure_delay(due_time, reset_time) / 2 <= self.delay_limit
     }
