@@ -15,7 +15,7 @@ use crate::echo::*;
 use crate::fixture::*;
 
 /// Runs `pumice ARGUMENTS` against gateway `index`.
-fn run_command(fixture: &Fixture, index: usize, arguments: &str) -> Output {
+pub fn run_command(fixture: &Fixture, index: usize, arguments: &str) -> Output {
     let mut command = Command::new(PROGRAM);
     command.args(arguments.split(' ')).arg("--config");
     command

@@ -104,6 +104,15 @@ fn backend_is_never_its_own_acceptor() {
     let backend = site.backends[0].clone();
     site.assert_refused(&backend, SERVICE_ADDRESS, RefuseReason::OwnService);
     let other_id = site.add_backend(SERVICE_NAME, 1);
+    // A gateway accepts an endpoint before its balancer has that endpoint's offer.
+    let arguments = format!("explain --endpoint 1 --from 10.0.0.1:5 --to {SERVICE_ADDRESS}");
+    for index in site.list_gateways() {
+        wait_until("the balancer has the other backend", || {
+            crate::monitoring::run_command(&site.fixture, index, &arguments)
+                .status
+                .success()
+        });
+    }
     for _ in 0..50 {
         let mut flow = site.open_flow(&backend, SERVICE_ADDRESS).unwrap();
         assert_eq!(flow.backend_id, other_id);
