@@ -45,6 +45,12 @@ Each row ran on another machine, and they differ by a third, so only the two sid
   10 of 37 busy threads shared cores. The median stayed inside the earlier range and the generator used a quarter more CPU, so `425da34` removed it. It did have the
   better worst run, and may deserve a longer trial.
 
+## Delaying connections before refusing them
+
+The first idle runs of `storm-ecmp` and `storm-one-survivor` broke no flow but were invalid, six of six: workers refused 15,000 to 86,000 connections once their backlog
+was 500 ms old. That limit assumed that a storm is over by then. A refusal fails the application's connect, and costs a plain send at the worst moment. A worker now drops
+SYNs from 500 ms on, so that they are repeated, and refuses only from 3 s on. The scenarios and the lab's rules are unchanged.
+
 ## Wrong guesses
 
 - That `nice` would protect a run on a busy machine. With scheduler autogroups it applies only within one session, and even the group's weight was not enough.

@@ -159,6 +159,8 @@ labelled_enum! {
         RecoveryFull = "recovery_full",
         /// The memory for held packets, or the share of this holder, source or session, is full.
         HoldFull = "hold_full",
+        /// It is a SYN, and the worker has a backlog that may end before the opener gives up.
+        OpenDeferred = "open_deferred",
         /// It was held, and its recovery did not succeed.
         RecoveryFailed = "recovery_failed",
         /// It is an answer that nothing waits for.

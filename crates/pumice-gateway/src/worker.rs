@@ -68,6 +68,7 @@ struct WorkerState {
     flow_events: FlowEvents,
     pool_use: PoolUse,
     is_overloaded: bool,
+    is_deferring_opens: bool,
 }
 
 /// One call into a worker, with one reading of the clock and one snapshot.
@@ -97,6 +98,7 @@ impl Worker {
             flow_events: FlowEvents::default(),
             pool_use: PoolUse::new(seed),
             is_overloaded: false,
+            is_deferring_opens: false,
         };
         Self { subscriber, state }
     }
@@ -161,6 +163,11 @@ impl Worker {
     /// Shares the sessions cached from now on with `offload`, whose uses count as this worker's.
     pub fn set_offload(&mut self, offload: Box<dyn SessionOffload>) {
         self.state.cache.set_offload(offload);
+    }
+
+    /// While `is_deferring_opens`, SYNs are dropped, so that their openers try again later.
+    pub fn set_deferring_opens(&mut self, is_deferring_opens: bool) {
+        self.state.is_deferring_opens = is_deferring_opens;
     }
 
     /// While `is_overloaded`, new connections are refused so that established flows keep up.

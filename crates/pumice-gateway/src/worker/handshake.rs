@@ -40,6 +40,9 @@ impl<'a> Turn<'a> {
         padding: Padding,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
+        if self.state.is_deferring_opens {
+            return Err(DropReason::OpenDeferred);
+        }
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
         let (opener_route, opener_counter) = match input.sender {
             Sender::Inside(endpoint) => (self.get_inside_route(endpoint), endpoint.counter),

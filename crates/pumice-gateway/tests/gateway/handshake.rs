@@ -194,6 +194,15 @@ fn refusals_name_their_reason() {
             create_refusal(reason)
         );
     }
+    gateway.worker.set_deferring_opens(true);
+    gateway.send_open(&device, 1, SERVICE);
+    let counters = gateway.worker.get_counters();
+    assert_eq!(
+        counters.get_drop(pumice_gateway::DropReason::OpenDeferred),
+        1
+    );
+    assert_eq!(counters.get_refusal(RefuseReason::Overloaded), 0);
+    gateway.worker.set_deferring_opens(false);
     gateway.worker.set_overloaded(true);
     assert_eq!(
         gateway

@@ -4,16 +4,27 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-/// A failover storm is a backlog of a few hundred milliseconds that ends by itself, and must not
-/// refuse connections. A quarter of P4's 2 s leaves time for shedding to take effect.
+/// A quarter of P4's 2 s leaves time for shedding to take effect.
 const BACKLOG_TOLERANCE: Duration = Duration::from_millis(500);
+/// A failover storm is a backlog that ends by itself, so it only delays connections. One that lasts
+/// this long is a lack of capacity, and openers are better served by a refusal.
+const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 
-/// A worker is overloaded from the time that it has had a backlog for [`BACKLOG_TOLERANCE`] and a
-/// receive queue is half full, until it has emptied its sockets.
+/// What a worker does with new connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Admission {
+    #[default]
+    Accept,
+    Defer,
+    Refuse,
+}
+
+/// A worker sheds from the time that it has had a backlog for [`BACKLOG_TOLERANCE`] and a receive
+/// queue is half full, until it has emptied its sockets.
 #[derive(Default)]
 pub(super) struct OverloadDetector {
     backlog_start: Option<Instant>,
-    is_overloaded: bool,
+    pub(super) admission: Admission,
 }
 
 impl OverloadDetector {
@@ -26,37 +37,43 @@ impl OverloadDetector {
     ) {
         if !has_backlog {
             *self = Self::default();
-        } else if !self.is_overloaded {
-            let backlog_start = *self.backlog_start.get_or_insert(now);
-            self.is_overloaded = now - backlog_start >= BACKLOG_TOLERANCE && is_queue_half_full();
+            return;
         }
-    }
-
-    pub(super) fn is_overloaded(&self) -> bool {
-        self.is_overloaded
+        let backlog_time = now - *self.backlog_start.get_or_insert(now);
+        if self.admission != Admission::Accept
+            || backlog_time >= BACKLOG_TOLERANCE && is_queue_half_full()
+        {
+            self.admission = if backlog_time < REFUSAL_DELAY {
+                Admission::Defer
+            } else {
+                Admission::Refuse
+            };
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Admission::{Accept, Defer, Refuse};
     use super::*;
 
     #[test]
-    fn overload_needs_a_long_and_deep_backlog_and_ends_with_it() {
+    fn shedding_needs_a_long_and_deep_backlog_and_ends_with_it() {
         let mut detector = OverloadDetector::default();
         for (millis, has_backlog, is_half_full, expected) in [
-            (0, true, true, false),
-            (499, true, true, false),
-            (500, true, false, false),
-            (501, true, true, true),
-            (502, true, false, true),
-            (503, false, false, false),
-            (504, true, true, false),
+            (0, true, true, Accept),
+            (499, true, true, Accept),
+            (500, true, false, Accept),
+            (501, true, true, Defer),
+            (2999, true, false, Defer),
+            (3000, true, false, Refuse),
+            (3001, false, false, Accept),
+            (3002, true, true, Accept),
         ] {
             detector.record_turn(Instant::from_micros(millis * 1000), has_backlog, || {
                 is_half_full
             });
-            assert_eq!(detector.is_overloaded(), expected, "at {millis} ms");
+            assert_eq!(detector.admission, expected, "at {millis} ms");
         }
     }
 }

@@ -10,7 +10,7 @@ use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
-use super::overload::OverloadDetector;
+use super::overload::{Admission, OverloadDetector};
 use super::socket_io::{SocketCounters, SocketIo};
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
@@ -91,7 +91,7 @@ impl WorkerLoop {
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.overload.is_overloaded()
+        self.overload.admission != Admission::Accept
     }
 
     pub(crate) fn is_flow_log_blocked(&self) -> bool {
@@ -179,7 +179,10 @@ impl EventLoop for WorkerLoop {
         self.io.send(&self.sockets.data.priority, outbox, now);
         self.overload
             .record_turn(now, has_backlog, || self.sockets.is_queue_half_full());
-        self.worker.set_overloaded(self.overload.is_overloaded());
+        let admission = self.overload.admission;
+        self.worker
+            .set_deferring_opens(admission == Admission::Defer);
+        self.worker.set_overloaded(admission == Admission::Refuse);
         if !has_backlog && !min_turn_time.is_zero() {
             std::thread::sleep((turn_start + min_turn_time) - read_clock());
         }

@@ -72,7 +72,9 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "service_flows" => "Flows that the backends of a service report.",
         "uptime_seconds" => "Time since the start.",
         "workers" => "Forwarding threads.",
-        "workers_overloaded" => "Workers that refuse new connections because of a backlog.",
+        "workers_overloaded" => {
+            "Workers that delay or refuse new connections because of a backlog."
+        }
         "xdp_bytes" => "Kernel memory of the XDP program's flow and endpoint tables.",
         "xdp_endpoints" => "Directory entries that the XDP program has.",
         "xdp_forwarded" => "Packets that the XDP program forwarded.",
