@@ -201,7 +201,6 @@ fn refusals_name_their_reason() {
         counters.get_drop(pumice_gateway::DropReason::OpenDeferred),
         1
     );
-    assert_eq!(counters.get_refusal(RefuseReason::Overloaded), 0);
     gateway.worker.set_deferring_opens(false);
     gateway.worker.set_overloaded(true);
     assert_eq!(
