@@ -39,6 +39,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [load-generator](load-generator.md) | How is a storm generated beside the gateways under test? |
 | [multi-host-lab](multi-host-lab.md) | How does one scenario run on many machines with no remote shell? |
 | [real-machines](real-machines.md) | What do real partitions, power losses and a soak show? |
+| [full-size](full-size.md) | What happened at 13 million flows and 400,000 connections a second? |
 | [simulation](simulation.md) | How are whole clusters replayed from a seed? |
 | [model-check](model-check.md) | Are the handshake and the reset rules safe in every interleaving? |
 | [planted-faults](planted-faults.md) | Can the tests fail? |

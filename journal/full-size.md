@@ -19,7 +19,9 @@ The tunnel is one thread, so larger VMs do not help. The current figures are in 
 | `zone-loss`, with real power loss | Collapsed; stopped about 45 s later, still saturated | 21 million packets in 2 s is five times what 26 VMs pass. |
 | 80 gateways again | Void | The tunnels were still delivering the previous run. One took 90 s to empty. Later runs use other ports and wait for idle links. |
 | 80 gateways, storm in 200 ms | Steady at full rate for 25 s with 13 million flows, then **collapsed** at the storm; stopped | By estimate the storm queues 0.6 s at each gateway. Every exchange of the 400,000 a second then looks like a failure, resends, moves and probes. |
-@@RUNS@@
+| 80 gateways, storm in 5 s, with the [widening search](bugs/slow-search.md) | 13.07 million flows and 399,979 connections/s; **failed** P5 for 3 flows; invalid by 28 flows | All three were on one device VM, within 0.1 s of the sweep. A stalled tunnel followed by the overload backoff would fit, but the next run had replaced the records. The 28 are probably flows of backends that restarted during the burst. |
+| `zone-loss-slow`, with real power loss | Passed | Its burst is ten times as long as the target's. |
+| `ecmp-modulo` on 40 gateways, with half of the endpoint VMs | Overloaded at the burst; stopped | The backends' VMs were at 100% of their cores. |
 
 A stopped run has no verdict. I stopped them to keep time and machines for other runs; each would have failed.
 
