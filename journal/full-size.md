@@ -22,8 +22,11 @@ The tunnel is one thread, so larger VMs do not help. The current figures are in 
 | 80 gateways, storm in 5 s, with the [widening search](bugs/slow-search.md) | 13.07 million flows and 399,979 connections/s; **failed** P5 for 3 flows; invalid by 28 flows | All three were on one device VM, within 0.1 s of the sweep. A stalled tunnel followed by the overload backoff would fit, but the next run had replaced the records. The 28 are probably flows of backends that restarted during the burst. |
 | `zone-loss-slow`, with real power loss | Passed | Its burst is ten times as long as the target's. |
 | `ecmp-modulo` on 40 gateways, with half of the endpoint VMs | Overloaded at the burst; stopped | The backends' VMs were at 100% of their cores. |
+| `full-size-storm` and `cold-join` | Void | The power loss had also ended my queued commands on 14 VMs, so some gateways never started. |
+| `cold-join` | Ready in 123 to 172 ms; an idle gateway uses 15% of a core | Not profiled. At 3,400 heartbeats a second that is 45 µs each, so I suspect a wake-up for every one. |
+| `full-size-storm`: 40 gateways, 20,000 connections/s | **Collapsed** at the storm; stopped | Its first 15 s met the void run's backlog, but it was steady before the storm. Devices then sent five times as much as while opening, so the storm's own resends and probes suffice, even with the widening search. |
 
-A stopped run has no verdict. I stopped them to keep time and machines for other runs; each would have failed.
+A stopped run has no verdict. I stopped them to keep time and machines for other runs; I expect that each would have failed.
 
 ## Options for the full rate
 
@@ -38,3 +41,6 @@ A stopped run has no verdict. I stopped them to keep time and machines for other
 The design assumes that a slow path is rare, so that a false alarm costs one lookup. When a shared queue passes the silence timeout, every flow raises one at once, and that at least doubles the
 packets of a connection. A network loaded above about half of its capacity then does not recover while the load lasts. Gateways should refuse new connections when
 heartbeat round trips rise, as they do when their own sockets back up. That is not built.
+
+That alone would not have saved the last run. A device cannot tell slow gateways from dead ones, so once the queue outlasts its search it probes all forty, and 300,000 devices doing so are
+12 million datagrams. The search needs a cap that holds under overload, at the price of finding the last of 40 survivors more slowly.
