@@ -193,7 +193,10 @@ impl Sender {
     pub fn take_probe(&mut self, now: Instant) -> Option<SentSegment> {
         let mut index = self.scoreboard.find_last_missing()?;
         let is_repeat = self.scoreboard.get_segment(index)?.transmission == Transmission::Probe;
-        if is_repeat && self.has_ack_without_delivery {
+        // The oldest segment's ACK is cumulative, so it also counts if it is repeated without SACK
+        // blocks. A false alarm then repeats the whole flight, so that must be short.
+        let is_flight_short = index <= self.scoreboard.get_first_index() + 1;
+        if is_flight_short || is_repeat && self.has_ack_without_delivery {
             index = self.scoreboard.get_first_index();
         } else {
             self.has_ack_without_delivery = false;

@@ -149,7 +149,9 @@ impl Agent {
             let is_replied_to = !is_listed && !is_alternating && !is_sender_unproven;
             *reply_target = is_replied_to.then(|| Box::new(arrival.sender));
         }
-        let is_followed = is_listed && (observation.is_duplicate || (is_ready && is_invited));
+        // After a silence, a gateway that is not ready is still the only one known to work.
+        let is_eligible = is_ready || (!flow.is_opener && observation.follows_silence);
+        let is_followed = is_listed && (observation.is_duplicate || (is_eligible && is_invited));
         if !is_searching && (is_alternating || is_followed) {
             flow.view_epoch = view.epoch;
             flow.gateway = if is_alternating {
