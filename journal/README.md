@@ -12,6 +12,8 @@ The [manual](../README.md#documentation) has the current ones.
 | [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
 | [steering](steering.md) | When does a flow leave its gateway? |
 | [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
+| [connection-cost](connection-cost.md) | What does a short connection cost a gateway? |
+| [worker-scaling](worker-scaling.md) | How do workers and large caches scale? |
 | [storm](storm.md) | What made the storm's stalls short? |
 | [carrying-the-backup](carrying-the-backup.md) | Should a packet carry its backup, to save the query? |
 | [holding-packets](holding-packets.md) | Should a gateway hold or drop a packet that misses? |
@@ -65,6 +67,7 @@ The [manual](../README.md#documentation) has the current ones.
 - [Under ECMP, a reset could not pass a lapsed lease](bugs/reset-lost-at-a-lapsed-lease.md)
 - [A gateway that was upgraded quickly got no more flows](bugs/restarted-gateway-stays-unused.md)
 - [Six ways in which steering missed its bound](bugs/slow-failover.md)
+- [A lost SACK stalled a failover](bugs/lost-sack-after-failover.md)
 - [A slow search when most gateways are dead](bugs/slow-search.md)
 - [Spoofed sources gained bytes, slots and memory](bugs/spoofed-sources.md)
 - [A late answer under a retired key reset a healthy flow](bugs/stale-answer-under-a-retired-key.md)

@@ -19,3 +19,13 @@ in `every-fault`, 1.07 s in `random-faults` and 0.64 s in `smoke`, against the b
 
 A machine on which tools were installed by hand hides a missing install step. `.ci/run` was therefore also run in an overlay of the root file system,
 with every package outside the base image, the BPF toolchain and cargo's registry removed.
+
+## Second reading
+
+By a reader that did not make the changes, from their descriptions above.
+
+| change | verdict |
+|---|---|
+| one refusal is allowed for each denied session | Accepted. P3 and the full pool are still checked, and the refusal is explicit. It shows a real limit: a repeated SYN can hold a second port for a round trip. |
+| `iperf3` runs once in each direction | Accepted with a reservation. Both directions still cross every kill, but the stall of `--bidir` was explained by inference, not by a capture. |
+| an abort may be reported as a denial | Accepted. Either is an error that names a cause, and never a clean end of stream. |
