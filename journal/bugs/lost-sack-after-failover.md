@@ -10,7 +10,6 @@ that ACK through a live one, but an agent's ACK has no SACK blocks, so the sende
 That change made seed 22178 miss P4 by 123 ms. A backend got the first segment after a silence through a starting gateway, and answered through its
 own, which was dead. An acceptor now follows a gateway that is not ready if the segment ends a silence.
 
-**Still open.** Seed 213340 resets a flow 1.1 s after P5's deadline. After seconds of long delays the device had backed off for overload. Its segment
-at 7.7 s got no answer, and it waited 4.3 s to repeat it, although its probes were answered at once from 7.8 s on. The end of an overload should
-bring the pending resends forward. On a host with many flows that needs pacing, and a test on real machines, since this backoff is what limits
-[congestion collapse](congestion-collapse.md). The seed is not in the regression list, which holds only seeds that pass.
+Seed 213340 then reset a flow 1.1 s after P5's deadline: a device waited 4.3 s to repeat one segment. The first guess was that the end of an overload should bring
+backed-off resends forward. That was built, changed nothing for this seed, and was dropped. The cause was that a host that had backed off left its first two resends to TCP
+even on a slow path, where TCP's timeout is several seconds. It now skips them only on a fast path.

@@ -235,7 +235,7 @@ impl Agent {
         };
         let is_opening = matches!(self.flows[index].phase, Phase::Opening { .. });
         let liveness = &mut self.flows[index].liveness;
-        let may_skip_resend = resend_count < 2 && (backoff.is_some() || !liveness.is_path_slow());
+        let may_skip_resend = resend_count < 2 && !liveness.is_path_slow();
         if should_move {
             self.move_flow(now, index);
         } else if liveness.has_unacknowledged_content() && !is_opening && may_skip_resend {
