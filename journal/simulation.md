@@ -40,7 +40,9 @@ through the sweep gave 4 failures in the next 20,000, and five bugs in the end. 
 | 20,000 and 100,000, with lasting partitions | 4 and 6 | [an endless recovery](bugs/recovery-never-gives-up.md), two ends alternating in step, [lost resets](bugs/reset-lost-at-a-lapsed-lease.md) |
 | 300,000 and 300,000 | at least 20, and 5 | the second path of the lost resets, a slow relay, and a dead predecessor that silenced its successor's denials for two periods |
 | the first million | 2 | [false resets under a retired key](bugs/stale-answer-under-a-retired-key.md) |
-| the second million, at `041a1ca` | 0 | |
+| the second million, at `041a1ca` | 0 | 1.2 billion datagrams, 8.8 million flows, 31 million recoveries, 116,000 retired keys; the rarest outcome row 16,000 times |
+| three more, after the steering rewrite and each fix | 1, 2, 1 | [late recoveries on slow paths](bugs/lost-sack-after-failover.md) |
+| the last million, at `ff2b46f` | 0 | |
 
 The first million ran with overflow checks and debug assertions (617 s on 10 cores), and the second as a plain release build (349 s):
 `pumice sim --count 1000000 --threads 10 --marks`. Both are seeds 0 to 999,999, so the second shows that the fixes hold, not that new seeds would find nothing.

@@ -61,7 +61,7 @@ SYNs from 500 ms on, so that they are repeated, and refuses only from 3 s on. Th
 
 A recovered flow costs about 12.5 µs at the gateway, 11 µs at the backend and 11 µs in the device generator (quarter profile, less the background load).
 One machine plays all three, so the storm and the new connections need about 12.4 CPU-seconds, or 390 ms of every vCPU. The last flow is
-scheduled at 200 ms, so it cannot stall less than about 65 + 390 + 20 − 200 = 275 ms here. Runs are 100 to 200 ms above that. The generator itself is late:
+scheduled at 200 ms, so it cannot stall less than about 65 + 390 + 20 − 200 = 275 ms here. The longest stalls are 110 to 280 ms above that, and once 520. The generator itself is late:
 storm arrival is 260 to 530 ms. Once a queue passes 180 ms, TCP's retransmissions add load too.
 
 Not tried, in order of promise:
