@@ -55,7 +55,9 @@ an abort arrive, and the tuples of the 1% of flows whose segments the capture mi
 | 55 | 2 `MissingReset` | The sender was being fenced, and was reset when its proxy exited. The rule now allows that. |
 | | 1 `DepartedAddress`: a segment 6.4 s after a crash | Probably held in the slow `htb` class, which kept its queue after the fault; not proved. Healing now drops the queue, and arrivals during the fault are not timed. |
 | | **1 `SlowRecovery`: 2,200 ms, seed 8** | **Open**, see below. |
-| 40, the final check on `1e5c960` | 0 failed; the longest delay was 1,097 ms | 31,534 established flows, 153,947 timed messages, 11,436 reuses of a tuple, 1,803 writes on lost flows |
+| 40, on `1e5c960` | 0 failed; the longest delay was 1,097 ms | 31,534 established flows, 153,947 timed messages, 11,436 reuses of a tuple, 1,803 writes on lost flows |
+| 40, after the steering rewrite, with the stricter reset rule | 0 failed; the longest delay was 862 ms | 32,233 established flows |
+| 40, after the last fix, `ff2b46f` | 0 failed; the longest delay was 1,112 ms | 31,596 established flows |
 
 No run had a wrong byte, a false end of the stream or a shared tuple. No flow broke without cause, apart from the SIGHUP.
 
