@@ -55,3 +55,21 @@ Exchanges completed in each 100 ms, for the entries from 19.8 s to 21.2 s. The g
 4fec398 3927 3991 3374 57074 88217 79333 52562 32511 6712 8477 5402 4142 4387 4834 4934
 4fec398 3929 3985 3193 57848 91532 82585 60174 22122 6397 5865 4057 4019 4407 4817 4932
 ```
+
+## Runs at `ff2b46f`
+
+Gateways now delay new connections before refusing them. `storm` and `storm-one-survivor` were built from `391fb0c`, which differs only in documentation.
+The fields are scenario, passed, valid, broken, refused, arrival in ms, and the gateways' and endpoints' CPU-seconds. Each list is count, p50, p99, p99.9, max.
+The vCPUs waited for the host 1.03, 0.15 and 0.2 s in the `storm-ecmp` runs, and 0.57, 0.29 and 3.4 s in the pairs of the other two.
+
+```text
+storm-ecmp True True broken 0 refused 0 arrival 506.349 cpu 149 238 ('stall_ms', [300608, 553, 1327, 1425, 1457]) ('recovery_ms', [300497, 253, 782, 856, 873]) ('bystander_ms', [1579392, 25, 197, 762, 965])
+storm True True broken 0 refused 0 arrival 330.536 cpu 121 200 ('stall_ms', [301087, 194, 389, 455, 464]) ('recovery_ms', [300984, 92, 244, 279, 283]) ('bystander_ms', [1578913, 24, 33, 165, 279])
+storm-one-survivor True True broken 0 refused 0 arrival 221.345 cpu 85 130 ('stall_ms', [301881, 272, 598, 664, 1001]) ('recovery_ms', [301778, 180, 502, 557, 836]) ('bystander_ms', [788119, 24, 27, 436, 870])
+storm-ecmp True True broken 0 refused 0 arrival 315.303 cpu 130 206 ('stall_ms', [300618, 430, 926, 963, 984]) ('recovery_ms', [300477, 124, 541, 561, 577]) ('bystander_ms', [1579382, 25, 71, 455, 596])
+storm True True broken 0 refused 0 arrival 312.13 cpu 112 189 ('stall_ms', [300350, 183, 324, 344, 355]) ('recovery_ms', [300265, 74, 153, 163, 170]) ('bystander_ms', [1579650, 24, 30, 117, 176])
+storm-one-survivor True True broken 0 refused 0 arrival 213.313 cpu 75 114 ('stall_ms', [302075, 245, 545, 573, 747]) ('recovery_ms', [301961, 153, 451, 477, 619]) ('bystander_ms', [787925, 24, 26, 332, 657])
+storm-ecmp True True broken 0 refused 0 arrival 298.397 cpu 129 207 ('stall_ms', [300574, 438, 946, 987, 1001]) ('recovery_ms', [300465, 140, 569, 598, 610]) ('bystander_ms', [1579426, 25, 132, 489, 619])
+storm True True broken 0 refused 0 arrival 315.148 cpu 128 217 ('stall_ms', [304471, 214, 461, 483, 491]) ('recovery_ms', [304373, 111, 283, 297, 310]) ('bystander_ms', [1575529, 24, 42, 208, 302])
+storm-one-survivor True True broken 0 refused 0 arrival 234.369 cpu 91 143 ('stall_ms', [301858, 287, 598, 676, 1109]) ('recovery_ms', [301738, 188, 496, 578, 920]) ('bystander_ms', [788142, 24, 27, 465, 929])
+```
