@@ -22,6 +22,7 @@ use pumice_wire::{
 
 use self::catch_up::CatchUp;
 use self::key_reports::KeyReports;
+pub use self::leases::compute_min_lease;
 use self::peers::Peers;
 use self::registry::Registry;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
@@ -327,6 +328,11 @@ impl Controller {
     /// The live gateways, this one included, sorted by data address.
     pub fn get_gateways(&self) -> &[GatewayInfo] {
         &self.gateway_list.gateways
+    }
+
+    /// The endpoints that had a lease at the latest pass over the directory.
+    pub fn get_leased_count(&self) -> u32 {
+        self.leased_count
     }
 
     /// The totals since the controller was created.

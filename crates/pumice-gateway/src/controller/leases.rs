@@ -8,14 +8,24 @@ use pumice_wire::{Instant, Verdict};
 use super::heartbeat::must_raise_counter;
 use super::{Controller, DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
 
-/// The heartbeats a second that the period allows, which is about 5% of a core.
-const MAX_HEARTBEAT_RATE: u32 = 3200;
+/// The heartbeats a second that the period allows, which is about 4% of a core.
+const MAX_HEARTBEAT_RATE: u32 = 2000;
 /// The challenges to an endpoint that does not answer, one a pass. It then has to speak first.
 const MAX_CHALLENGE_COUNT: u8 = 8;
 /// Fewer lapsed endpoints than this say more about them than about the gateway.
 const MIN_LOST_COUNT: u32 = 3;
 /// Without news from peers, an endpoint counts as lost for this many leases, and then as dead.
 const LOST_LEASE_COUNT: u32 = 10;
+
+/// The shortest lease that a gateway with `endpoint_count` leased endpoints grants, whatever its
+/// configured heartbeat period.
+pub fn compute_min_lease(endpoint_count: u32) -> Duration {
+    compute_period(endpoint_count) * LEASE_PERIOD_COUNT
+}
+
+fn compute_period(endpoint_count: u32) -> Duration {
+    Duration::from_millis(u64::from(endpoint_count) * 1000 / u64::from(MAX_HEARTBEAT_RATE))
+}
 
 impl Controller {
     pub(super) fn check_leases(&mut self, now: Instant) {
@@ -61,9 +71,7 @@ impl Controller {
         for endpoint_id in withdrawn_ids {
             self.registry.set_offers(endpoint_id, &[]);
         }
-        let period_millis = u64::from(leased_count) * 1000 / u64::from(MAX_HEARTBEAT_RATE);
-        self.heartbeat_period =
-            Duration::from_millis(period_millis).max(self.config.heartbeat_period);
+        self.heartbeat_period = compute_period(leased_count).max(self.config.heartbeat_period);
         self.leased_count = leased_count;
         let has_lost_most = |lost_count| lost_count >= MIN_LOST_COUNT && lost_count > leased_count;
         self.is_isolated = match self.peers.get_highest_leased_count() {

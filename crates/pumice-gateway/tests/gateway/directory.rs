@@ -193,7 +193,7 @@ fn full_directory_forgets_only_entries_out_of_lease() {
 #[test]
 fn period_grows_with_the_endpoint_count() {
     let mut gateway = Gateway::new(10, |config| config.heartbeat_period = SECOND / 2);
-    for id in 1..=3200 {
+    for id in 1..=2000 {
         let mut peer = Peer {
             weight: 0,
             ..Peer::create_inside(id)

@@ -182,11 +182,14 @@ pub fn run_scenario(
             (HostList::new(vec![machine]), 0, key_file)
         }
     };
+    let defaults = RunLog::new(scenario.clone());
+    let endpoint_count = scenario.cluster.backends + scenario.cluster.clients;
     let log = RunLog {
+        lease: (defaults.lease).max(to_micros(pumice_gateway::compute_min_lease(endpoint_count))),
         host_index: hosts.count_supervisors(machine_index),
         host_count: hosts.count_supervisors(hosts.machines.len()),
         clock_tolerance: to_micros(hosts.clock_tolerance),
-        ..RunLog::new(scenario.clone())
+        ..defaults
     };
     let spec = RunSpec {
         scenario: scenario.clone(),

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use pumice_gateway::Controller;
 use pumice_io::{UdpSocket, Waker, read_clock, wait_readable};
@@ -18,6 +19,11 @@ use crate::reload::ReloadCounts;
 
 /// Small datagrams in one turn: about a millisecond of heartbeats between publications.
 const WORK_BUDGET: usize = 256;
+/// The longest that a heartbeat waits for the next turn. It adds to the round trip that an
+/// endpoint measures, so it stays below the 10 ms between an endpoint's probes.
+const BATCHED_TURN_TIME: Duration = Duration::from_millis(8);
+/// With fewer heartbeats a second, a turn would have too few to save a wake-up.
+const MIN_BATCHED_ENDPOINT_COUNT: u32 = 500;
 
 pub(crate) struct ControlLoop {
     pub(crate) controller: Controller,
@@ -117,14 +123,14 @@ impl EventLoop for ControlLoop {
         if is_woken {
             waker.reset();
         }
+        let turn_start = read_clock();
         // Input comes before timers, so that answers that queued during a pause still count.
-        if is_readable {
-            self.io.receive(&self.socket, WORK_BUDGET, |now, batch| {
+        let has_backlog = is_readable
+            && self.io.receive(&self.socket, WORK_BUDGET, |now, batch| {
                 for (source, payload) in batch.iter() {
                     self.controller.handle_datagram(now, source, payload);
                 }
             })?;
-        }
         let now = read_clock();
         if self.controller.get_deadline() <= now {
             self.controller.handle_timeout(now);
@@ -135,6 +141,13 @@ impl EventLoop for ControlLoop {
         }
         self.io.send(&self.socket, self.controller.flush(now), now);
         self.event_logger.log_changes(&mut self.controller);
+        // A wake-up with cold caches costs several times as much as a heartbeat.
+        if !is_woken
+            && !has_backlog
+            && self.controller.get_leased_count() >= MIN_BATCHED_ENDPOINT_COUNT
+        {
+            std::thread::sleep((turn_start + BATCHED_TURN_TIME) - read_clock());
+        }
         Ok(())
     }
 }
