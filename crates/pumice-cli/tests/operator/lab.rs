@@ -83,6 +83,20 @@ fn run_whose_burst_finds_too_few_flows_exits_with_1() {
 }
 
 #[test]
+fn burst_finds_its_count_although_a_backend_restarts_during_it() {
+    let _cores = CoreReservation::acquire();
+    let scenario = r#"
+duration = "3s"
+cluster = { gateways = 1, backends = 4, user_timeout = "5s" }
+flows = [{ name = "device", direction = "inbound", count = 400, stop = "200ms", initiator = "acceptor" }]
+events = [
+    { at = "2s", action = "burst", flows = "device", via = ["gateway:0"], count = 100, over = "500ms" },
+    { at = "2100ms", action = "restart", targets = ["backend:0"] },
+]"#;
+    run_lab(create_directory(scenario).path(), "run scenario.toml", 0);
+}
+
+#[test]
 fn bad_scenario_exits_with_2() {
     let directory = create_directory(&SMALL_SCENARIO.replace("backends", "backend"));
     expect_exit(

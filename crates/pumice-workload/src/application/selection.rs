@@ -61,6 +61,9 @@ impl<'a> Application<'a> {
             self.next_selection_event = self
                 .find_event(event + 1, is_burst)
                 .max(event + usize::from(burst.is_none()));
+            if burst.is_some_and(|burst| self.is_stopped_during(at, burst)) {
+                continue;
+            }
             self.selections.push(Selection {
                 at,
                 burst: burst.map(|burst| (event, burst)),
@@ -80,6 +83,15 @@ impl<'a> Application<'a> {
                 || self.start_due_exchanges(stack, selection)
         });
         self.selections = selections;
+    }
+
+    /// Whether this host's life ends before it could start all of its share of `burst`, which is
+    /// due `at`. No other host would take over the rest, so it leaves the whole `count` to them.
+    fn is_stopped_during(&self, at: Micros, burst: &Burst) -> bool {
+        let life = self.plan.find_life(self.host.endpoint);
+        !burst.via.is_empty()
+            && burst.count.is_some()
+            && life.is_some_and(|life| life.end <= at + burst.over)
     }
 
     /// Lets the selections whose scan has passed `index` consider that newly live flow.
