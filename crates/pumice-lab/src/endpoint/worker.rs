@@ -17,6 +17,10 @@ use crate::message::{Update, WorkerStatus};
 /// The least time between two wake-ups, like a network card's interrupt moderation. A busy thread
 /// then handles batches, and a gateway on the same machine does not pay for waking it per datagram.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(1);
+/// A turn of a shared host sends a datagram to each gateway worker, so turns of this length for
+/// each worker limit its partly filled bundles to 20,000 a second.
+const BUNDLING_TIME_PER_WORKER: Duration = Duration::from_micros(50);
+const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(5);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const RECEIVE_BATCH_LENGTH: usize = 64;
 const RECORD_BATCH_LENGTH: usize = 1024;
@@ -121,6 +125,7 @@ impl<'a> Worker<'a> {
     pub fn run(mut self) -> anyhow::Result<Traffic> {
         let control = &self.process.control;
         let is_own_process = self.process.placement.groups[self.process.group].is_own_process;
+        let wake_interval = self.compute_wake_interval();
         let (mut has_started, mut status_deadline, mut woke_at) =
             (false, Instant::ZERO, Instant::ZERO);
         while !control.is_finishing.load(Ordering::Acquire) {
@@ -133,6 +138,7 @@ impl<'a> Worker<'a> {
                     .iter_mut()
                     .for_each(|state| state.deadline = Instant::ZERO);
             }
+            let turn_start = read_clock();
             let (has_input, deadline) = self.run_stations()?;
             if is_own_process
                 && !self.stations.is_empty()
@@ -146,10 +152,13 @@ impl<'a> Worker<'a> {
                 status_deadline = now + STATUS_INTERVAL;
             }
             let mut timeout = deadline.min(status_deadline) - now;
+            // Work that became due during the turn would start a short turn, with small bundles.
+            let may_sleep =
+                !timeout.is_zero() || (wake_interval > MIN_WAKE_INTERVAL && deadline > turn_start);
             if has_input {
                 timeout = Duration::ZERO;
-            } else if !timeout.is_zero() && now < woke_at + MIN_WAKE_INTERVAL {
-                let rest = woke_at + MIN_WAKE_INTERVAL - now;
+            } else if may_sleep && now < woke_at + wake_interval {
+                let rest = woke_at + wake_interval - now;
                 std::thread::sleep(rest);
                 timeout = timeout.saturating_sub(rest);
                 woke_at = now + rest;
@@ -166,6 +175,17 @@ impl<'a> Worker<'a> {
         }
         self.buffers.recorder.flush();
         Ok(traffic)
+    }
+
+    /// Returns the least time between two wake-ups of this thread.
+    fn compute_wake_interval(&self) -> Duration {
+        let placement = &self.process.placement;
+        let scenario = placement.plan.schedule.scenario();
+        let is_shared_host = placement.groups[self.process.group].targets[0].role == Role::Device
+            && (scenario.flows.iter()).any(|class| scenario.get_outside_link(class).shared_hosts);
+        let worker_count = scenario.cluster.gateways * scenario.cluster.workers;
+        (BUNDLING_TIME_PER_WORKER * worker_count * u32::from(is_shared_host))
+            .clamp(MIN_WAKE_INTERVAL, MAX_WAKE_INTERVAL)
     }
 
     /// Returns whether input may remain, and the earliest deadline.
