@@ -32,6 +32,8 @@ impl AgentState {
 /// Totals since the agent started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
+    /// Well-formed segments received, other than SYNs and SYN-ACKs.
+    pub segment_count: u64,
     /// Datagrams and frames dropped because they do not parse or fail a checksum.
     pub malformed_count: u64,
     /// Frames dropped for lack of a valid tag or token.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pumice_agent::{Stack, Trace};
 use pumice_check::{Micros, NEVER, Outcome, Record};
-use pumice_wire::{Credential, Instant, Transmit};
+use pumice_wire::{Credential, Frame, Instant, Transmit};
 use serde::{Deserialize, Serialize};
 
 use crate::network::{find_packet_bytes, iter_frames};
@@ -28,11 +28,15 @@ pub struct Notice {
     pub at: Micros,
 }
 
-/// What a host has sent.
+/// What a host has sent and received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     /// Inner packets.
     pub packet_count: u64,
+    /// Those of them that are neither a SYN nor a SYN-ACK.
+    pub sent_segment_count: u64,
+    /// Such packets that the link delivered to the host.
+    pub received_segment_count: u64,
     /// Bytes beyond plain IP and TCP.
     pub overhead_bytes: u64,
     /// Datagrams that a full queue dropped, which the scenario did not ask for.
@@ -42,6 +46,8 @@ pub struct Traffic {
 impl std::ops::AddAssign for Traffic {
     fn add_assign(&mut self, other: Self) {
         self.packet_count += other.packet_count;
+        self.sent_segment_count += other.sent_segment_count;
+        self.received_segment_count += other.received_segment_count;
         self.overhead_bytes += other.overhead_bytes;
         self.overflow_count += other.overflow_count;
     }
@@ -270,9 +276,10 @@ impl<'a> Host<'a> {
         self.application.get_progress()
     }
 
-    /// Returns what the host has sent.
+    /// Returns what the host has sent and received.
     pub fn get_traffic(&self) -> Traffic {
         Traffic {
+            received_segment_count: self.stack.get_status().counters.segment_count,
             overflow_count: self.link.get_overflow_count(),
             ..self.traffic
         }
@@ -293,9 +300,12 @@ impl Traffic {
     /// Counts one sent datagram, and returns the number of inner packets in it.
     fn count_datagram(&mut self, datagram: &[u8]) -> u64 {
         let (mut packet_count, mut packet_bytes) = (0, 0);
-        for packet in iter_frames(datagram).filter_map(|frame| find_packet_bytes(&frame)) {
-            packet_count += 1;
-            packet_bytes += packet.len();
+        for frame in iter_frames(datagram) {
+            self.sent_segment_count += u64::from(matches!(frame, Frame::Packet { .. }));
+            if let Some(packet) = find_packet_bytes(&frame) {
+                packet_count += 1;
+                packet_bytes += packet.len();
+            }
         }
         self.packet_count += packet_count;
         self.overhead_bytes += UNDERLAY_HEADER_LENGTH

@@ -194,6 +194,7 @@ impl Agent {
         deliver: &mut Deliver<'_>,
     ) -> Result<(), DropReason> {
         let segment = Segment::parse(bytes, false)?;
+        self.counters.segment_count += 1;
         let Some(index) = self.find_segment_flow(&segment) else {
             return self.deny_segment(arrival, &segment);
         };

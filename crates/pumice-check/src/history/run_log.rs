@@ -54,7 +54,11 @@ pub struct Resources {
     pub endpoint_peak_rss_bytes: u64,
     /// Inner packets that endpoints sent.
     pub endpoint_packets: u64,
-    /// Bytes that they sent beyond plain IP and TCP: encapsulation, the option, control messages.
+    /// Those of them that are neither a SYN nor a SYN-ACK.
+    pub segments_sent: u64,
+    /// Such packets that endpoints received.
+    pub segments_received: u64,
+    /// Bytes that endpoints sent beyond plain IP and TCP: encapsulation, the option, control messages.
     pub endpoint_overhead_bytes: u64,
     /// Datagrams lost to a full socket buffer or queue at an endpoint, against the scenario.
     pub endpoint_overflow_drops: u64,
@@ -69,6 +73,8 @@ impl Resources {
         self.endpoint_cpu_s += other.endpoint_cpu_s;
         self.endpoint_peak_rss_bytes += other.endpoint_peak_rss_bytes;
         self.endpoint_packets += other.endpoint_packets;
+        self.segments_sent += other.segments_sent;
+        self.segments_received += other.segments_received;
         self.endpoint_overhead_bytes += other.endpoint_overhead_bytes;
         self.endpoint_overflow_drops += other.endpoint_overflow_drops;
     }

@@ -113,6 +113,8 @@ fn build_report(schedule: &Schedule, summary: Summary) -> Report {
             overhead_bytes_per_packet: resources.endpoint_overhead_bytes as f64
                 / resources.endpoint_packets.max(1) as f64,
             overflow_drops: resources.endpoint_overflow_drops,
+            segments_sent: resources.segments_sent,
+            segments_received: resources.segments_received,
         },
         classes: (scenario.flows.iter().zip(summary.classes.chunks(1)))
             .map(|(class, summaries)| (class.name.clone(), build_class_report(summaries)))

@@ -152,6 +152,10 @@ pub struct EndpointUsage {
     /// Datagrams lost to a full socket buffer or queue. They exempt no flow, so any make the
     /// latencies worse than the cluster alone would.
     pub overflow_drops: u64,
+    /// Segments sent, other than SYNs and SYN-ACKs. Each retransmission counts.
+    pub segments_sent: u64,
+    /// Such segments received. Unless the scenario duplicates datagrams, the rest were lost.
+    pub segments_received: u64,
 }
 
 /// A fault at its actual time, or a burst at its scheduled time.

@@ -17,6 +17,8 @@ fn json_has_every_documented_key() {
         endpoint_cpu_s: 2.5,
         endpoint_peak_rss_bytes: 9,
         endpoint_packets: 4,
+        segments_sent: 3,
+        segments_received: 2,
         endpoint_overhead_bytes: 206,
     };
     let report = run.check_alone();
@@ -43,7 +45,8 @@ fn json_has_every_documented_key() {
         ),
         (
             "/endpoints",
-            json!({"cpu_s": 2.5, "peak_rss_bytes": 9, "overhead_bytes_per_packet": 51.5, "overflow_drops": 7}),
+            json!({"cpu_s": 2.5, "peak_rss_bytes": 9, "overhead_bytes_per_packet": 51.5, "overflow_drops": 7,
+                "segments_sent": 3, "segments_received": 2}),
         ),
         (
             "/classes/device/flows",

@@ -398,6 +398,8 @@ impl<'a> Supervisor<'a> {
                 resources.endpoint_cpu_s += cpu_s;
                 resources.endpoint_peak_rss_bytes += peak_rss_bytes;
                 resources.endpoint_packets += traffic.packet_count;
+                resources.segments_sent += traffic.sent_segment_count;
+                resources.segments_received += traffic.received_segment_count;
                 resources.endpoint_overhead_bytes += traffic.overhead_bytes;
                 resources.endpoint_overflow_drops += traffic.overflow_count;
             }
