@@ -1,13 +1,18 @@
 //! The ring buffer under the send and receive buffers. Every operation works on whole slices.
 
-use std::collections::VecDeque;
+use pumice_wire::inline_queue::InlineQueue;
+
+/// A message of up to this length needs no allocation besides that of its buffer's owner.
+const INLINE_BYTES: usize = 96;
 
 #[derive(Debug, Default)]
-pub(crate) struct ByteQueue(VecDeque<u8>);
+pub(crate) struct ByteQueue(InlineQueue<u8, INLINE_BYTES>);
 
 impl ByteQueue {
     pub fn with_capacity(capacity: usize) -> Self {
-        Self(VecDeque::with_capacity(capacity))
+        let mut queue = Self::default();
+        queue.0.reserve_total(capacity);
+        queue
     }
 
     pub fn len(&self) -> usize {
@@ -19,20 +24,19 @@ impl ByteQueue {
     }
 
     pub fn get_capacity(&self) -> usize {
-        self.0.capacity()
+        self.0.get_heap_capacity()
     }
 
     /// Appends `data`. The capacity grows in powers of two, so a limit that is one is not exceeded.
     pub fn append(&mut self, data: &[u8]) {
-        self.reserve_total(self.len() + data.len());
-        self.0.extend(data);
+        self.0.extend_from_slice(data);
     }
 
     /// Stores `data` at `offset`, filling any gap after the current end with zeros.
     pub fn write_at(&mut self, offset: usize, data: &[u8]) {
         if offset > self.len() {
-            self.reserve_total(offset + data.len());
-            self.0.resize(offset, 0);
+            self.0.reserve_total(offset + data.len());
+            self.0.push_copies(0, offset - self.len());
         }
         let (overlap, extension) = data.split_at(data.len().min(self.len() - offset));
         let (front, back) = self.0.as_mut_slices();
@@ -55,14 +59,7 @@ impl ByteQueue {
     }
 
     pub fn remove_front(&mut self, count: usize) {
-        self.0.drain(..count);
-    }
-
-    fn reserve_total(&mut self, length: usize) {
-        if length > self.0.capacity() {
-            self.0
-                .reserve_exact(length.next_power_of_two() - self.len());
-        }
+        self.0.remove_front(count);
     }
 }
 

@@ -5,8 +5,9 @@
 //! segments whose status it changes, plus a binary search for each SACK block.
 
 use core::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
+use pumice_wire::inline_queue::InlineQueue;
 use pumice_wire::{Instant, SackBlock, SequenceNumber};
 
 /// Enough for a 4 MiB window of 256-byte segments. At the limit, new data waits for an ACK.
@@ -52,24 +53,24 @@ impl SentSegment {
     }
 }
 
-/// The queues that exist only after a loss or a probe. Outdated entries are skipped when reached.
+/// The queues that are used only after a loss or a probe. Outdated entries are skipped when reached.
 #[derive(Debug, Default)]
 struct RepairQueues {
     lost_indexes: BinaryHeap<Reverse<u64>>,
     /// Index and serial, in serial order.
-    retransmissions: VecDeque<(u64, u64)>,
+    retransmissions: InlineQueue<(u64, u64), 1>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Scoreboard {
-    segments: VecDeque<SentSegment>,
+    segments: InlineQueue<SentSegment, 1>,
     first_index: u64,
     next_serial: u64,
     /// No original transmission with a lower index is in flight.
     original_cursor: u64,
     in_flight_bytes: u32,
     sacked_count: u32,
-    repair: Option<Box<RepairQueues>>,
+    repair: RepairQueues,
 }
 
 impl Scoreboard {
@@ -103,9 +104,6 @@ impl Scoreboard {
     }
 
     pub fn record_original(&mut self, now: Instant, start: SequenceNumber, length: u32) {
-        if self.segments.capacity() == 0 {
-            self.segments.reserve_exact(1);
-        }
         self.segments.push_back(SentSegment {
             start,
             length,
@@ -131,10 +129,13 @@ impl Scoreboard {
         segment.serial = self.next_serial;
         segment.transmission = transmission;
         self.next_serial += 1;
-        let queue = &mut self.repair.get_or_insert_default().retransmissions;
+        let queue = &mut self.repair.retransmissions;
         // Repeated probes of one segment must not grow the queue.
-        queue.pop_back_if(|entry| entry.0 == index);
-        queue.push_back((index, segment.serial));
+        let last_entry = queue.iter_mut().next_back();
+        match last_entry.filter(|entry| entry.0 == index) {
+            Some(entry) => entry.1 = segment.serial,
+            None => queue.push_back((index, segment.serial)),
+        }
         *segment
     }
 
@@ -144,7 +145,7 @@ impl Scoreboard {
         acknowledgment: SequenceNumber,
         mut visit: impl FnMut(&SentSegment),
     ) {
-        while let Some(segment) = self.segments.front_mut()
+        while let Some(segment) = self.segments.get_mut(0)
             && segment.start.is_before(acknowledgment)
         {
             let length = segment.length.min(acknowledgment - segment.start);
@@ -169,7 +170,7 @@ impl Scoreboard {
     pub fn mark_sacked(&mut self, block: SackBlock, mut visit: impl FnMut(&SentSegment)) {
         let first = self
             .segments
-            .partition_point(|segment| segment.start.is_before(block.start));
+            .find_partition_point(|segment| segment.start.is_before(block.start));
         let mut position = first;
         while let Some(&segment) = self.segments.get(position)
             && !segment.get_end().is_after(block.end)
@@ -193,17 +194,14 @@ impl Scoreboard {
         let position = (index - self.first_index) as usize;
         if self.segments[position].status == Status::InFlight {
             self.set_status(position, Status::Lost);
-            self.repair
-                .get_or_insert_default()
-                .lost_indexes
-                .push(Reverse(index));
+            self.repair.lost_indexes.push(Reverse(index));
         }
     }
 
     /// Marks every segment that is not SACKed as lost. A SACKed first segment shows that the
     /// receiver has discarded data (RFC 2018, 8), and then the SACKed ones are lost too.
     pub fn mark_all_lost(&mut self) {
-        let has_reneged = self.segments.front().is_some_and(SentSegment::is_sacked);
+        let has_reneged = self.segments.get(0).is_some_and(SentSegment::is_sacked);
         let mut repair = RepairQueues::default();
         for position in 0..self.segments.len() {
             if has_reneged || !self.segments[position].is_sacked() {
@@ -213,29 +211,27 @@ impl Scoreboard {
                     .push(Reverse(self.first_index + position as u64));
             }
         }
-        self.repair = Some(Box::new(repair));
+        self.repair = repair;
     }
 
     /// The index of the lost segment with the lowest sequence number.
     pub fn find_first_lost(&mut self) -> Option<u64> {
         loop {
-            let Reverse(index) = *self.repair.as_ref()?.lost_indexes.peek()?;
+            let Reverse(index) = *self.repair.lost_indexes.peek()?;
             if self
                 .get_segment(index)
                 .is_some_and(|segment| segment.status == Status::Lost)
             {
                 return Some(index);
             }
-            self.repair.as_mut()?.lost_indexes.pop();
+            self.repair.lost_indexes.pop();
         }
     }
 
     /// The index of the segment with the highest sequence number that is not SACKed.
     pub fn find_last_missing(&self) -> Option<u64> {
-        let position = self
-            .segments
-            .iter()
-            .rposition(|segment| !segment.is_sacked())?;
+        let position =
+            (0..self.segments.len()).rfind(|&position| !self.segments[position].is_sacked())?;
         Some(self.first_index + position as u64)
     }
 
@@ -265,14 +261,14 @@ impl Scoreboard {
 
     fn find_oldest_retransmission(&mut self) -> Option<(u64, SentSegment)> {
         loop {
-            let (index, serial) = *self.repair.as_ref()?.retransmissions.front()?;
+            let (index, serial) = *self.repair.retransmissions.get(0)?;
             match self.get_segment(index) {
                 Some(&segment)
                     if segment.status == Status::InFlight && segment.serial == serial =>
                 {
                     return Some((index, segment));
                 }
-                _ => self.repair.as_mut()?.retransmissions.pop_front(),
+                _ => self.repair.retransmissions.pop_front(),
             };
         }
     }

@@ -14,6 +14,8 @@ mod datagram;
 mod error;
 mod frame;
 mod identifiers;
+#[cfg(feature = "std")]
+pub mod inline_queue;
 mod key_report;
 #[cfg(feature = "std")]
 mod outbox;

@@ -36,7 +36,7 @@ fn exchange_allocates_little_and_an_idle_connection_holds_nothing() {
     });
     println!("{usage:?}, connection size: {}", size_of::<Connection>());
     assert_eq!(usage.bytes_current, 0);
-    assert!(usage.count_total <= 10 && usage.bytes_total <= 1024);
+    assert!(usage.count_total <= 4 && usage.bytes_total <= 1024);
     assert!(size_of::<Connection>() <= 128);
     for connection in [client, server] {
         assert_eq!(

@@ -23,10 +23,7 @@ impl Application<'_> {
         if kind == ExchangeKind::Sweep {
             flow.sweep = Sweep::Started;
         }
-        let queue =
-            (flow.exchanges).get_or_insert_with(|| self.spare_queues.pop().unwrap_or_default());
-        queue.reserve_exact(usize::from(queue.capacity() == 0));
-        queue.push_back(Exchange {
+        flow.exchanges.push_back(Exchange {
             kind,
             scheduled_at,
             request_offset: 0,
@@ -53,9 +50,8 @@ impl Application<'_> {
                 let kind = if flow.due_response_count > 0 {
                     flow.due_response_count -= 1;
                     MessageKind::Response
-                } else if let Some(queue) = &mut flow.exchanges
-                    && flow.unwritten_request_count > 0
-                {
+                } else if flow.unwritten_request_count > 0 {
+                    let queue = &mut flow.exchanges;
                     let position = queue.len() - flow.unwritten_request_count as usize;
                     flow.unwritten_request_count -= 1;
                     queue[position].request_offset = flow.writer.offset;
@@ -155,13 +151,10 @@ impl Application<'_> {
     /// Returns whether a request awaited the response.
     fn handle_response(&mut self, stack: &mut Stack, index: usize, id: FlowId) -> bool {
         let flow = &mut self.flows[index];
-        let unwritten_count = flow.unwritten_request_count as usize;
-        let queue = (flow.exchanges.as_mut()).filter(|queue| queue.len() > unwritten_count);
-        let Some(mut exchange) = queue.and_then(|queue| queue.pop_front()) else {
+        let is_awaited = flow.exchanges.len() > flow.unwritten_request_count as usize;
+        let Some(mut exchange) = is_awaited.then(|| flow.exchanges.pop_front()).flatten() else {
             return false;
         };
-        self.spare_queues
-            .extend(flow.exchanges.take_if(|queue| queue.is_empty()));
         let acknowledged_at = *exchange.acknowledged_at.get_or_insert(self.time);
         // A gateway that failed during the recovery was no survivor.
         exchange.first_live.take_if(|first| {
@@ -180,7 +173,7 @@ impl Application<'_> {
         if exchange.kind == ExchangeKind::Sweep {
             flow.sweep = Sweep::Completed;
         }
-        if self.plan.schedule.get_class(id).is_short() && flow.exchanges.is_none() {
+        if self.plan.schedule.get_class(id).is_short() && flow.exchanges.is_empty() {
             flow.is_shut_down = true;
             stack.shutdown(flow.handle);
         }

@@ -1,6 +1,5 @@
 //! The state of one end of a flow, and the records made from it.
 
-use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 
 use pumice_agent::FlowInfo;
@@ -8,6 +7,7 @@ use pumice_check::{
     EndRecord, Endpoint, ExchangeKind, ExchangeRecord, FlowId, GatewayPath, Micros, Outcome, Peer,
     Side, Sweep, Unanswered,
 };
+use pumice_wire::inline_queue::InlineQueue;
 use pumice_wire::{EndpointId, InnerAddress, Tuple};
 
 use super::framing::{Reader, Writer};
@@ -45,9 +45,6 @@ pub(super) struct Exchange {
     pub first_live: Option<LiveTransmission>,
     pub acknowledged_at: Option<Micros>,
 }
-
-/// A flow's open exchanges, oldest first. Few flows have any, so flows borrow these from a pool.
-pub(super) type ExchangeQueue = Box<VecDeque<Exchange>>;
 
 /// The identity of a connection, which must not change after establishment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +96,8 @@ pub(super) struct Flow {
     pub reader: Reader,
     pub writer: Writer,
     pub acknowledged_bytes: u64,
-    pub exchanges: Option<ExchangeQueue>,
+    /// The open exchanges, oldest first.
+    pub exchanges: InlineQueue<Exchange, 1>,
     /// The newest `exchanges`, whose requests are not started.
     pub unwritten_request_count: u32,
     /// Requests read whose response is not completely written.
@@ -139,7 +137,7 @@ impl Flow {
             reader: Reader::default(),
             writer: Writer::default(),
             acknowledged_bytes: 0,
-            exchanges: None,
+            exchanges: InlineQueue::default(),
             unwritten_request_count: 0,
             unanswered_request_count: 0,
             due_response_count: 0,
@@ -165,9 +163,7 @@ impl Flow {
 
     /// Returns the exchanges begun in either role and not finished.
     pub fn count_pending_exchanges(&self) -> u32 {
-        self.exchanges
-            .as_ref()
-            .map_or(0, |queue| queue.len() as u32)
+        self.exchanges.len() as u32
             + self.unanswered_request_count
             + u32::from(self.reader.is_within_request())
     }
@@ -180,7 +176,6 @@ impl Flow {
     /// Yields the exchanges whose request is started and not acknowledged, newest first.
     pub fn iter_unacknowledged(&mut self) -> impl Iterator<Item = &mut Exchange> {
         (self.exchanges.iter_mut())
-            .flat_map(|queue| queue.iter_mut())
             .rev()
             .skip(self.unwritten_request_count as usize)
             .take_while(|exchange| exchange.acknowledged_at.is_none())

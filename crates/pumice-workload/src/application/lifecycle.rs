@@ -164,8 +164,8 @@ impl Application<'_> {
         outcome: Outcome,
     ) -> pumice_agent::FlowId {
         let flow = self.flows.remove(index);
-        if let Some((id, queue)) = flow.id.zip(flow.exchanges.as_ref()) {
-            self.records.extend(queue.iter().map(|exchange| {
+        if let Some(id) = flow.id {
+            self.records.extend(flow.exchanges.iter().map(|exchange| {
                 Record::Exchange(flow.build_exchange_record((id, self.side), exchange, None))
             }));
         }

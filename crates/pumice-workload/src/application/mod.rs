@@ -24,7 +24,7 @@ use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use self::flow::{ExchangeQueue, Flow, LiveTransmission};
+use self::flow::{Flow, LiveTransmission};
 use self::selection::Selection;
 use crate::{HostId, Notice, Plan, Tally};
 
@@ -93,7 +93,6 @@ pub struct Application<'a> {
     time: Micros,
     flows: Slab<Flow>,
     last_serial: u32,
-    spare_queues: Vec<ExchangeQueue>,
     timers: BinaryHeap<Reverse<Timer>>,
     opens: Vec<Opens<'a>>,
     /// Bursts and the sweep, while their flows are being found or started.
@@ -163,7 +162,6 @@ impl<'a> Application<'a> {
             time: 0,
             flows: Slab::new(),
             last_serial: 0,
-            spare_queues: Vec::new(),
             timers: BinaryHeap::new(),
             opens: opens.collect(),
             selections: Vec::new(),
