@@ -118,7 +118,7 @@ pub struct Agent {
     reseal: backups::Reseal,
     timers: TimerQueue,
     keepalive: timers::Scan,
-    notices: VecDeque<Notice>,
+    pub(crate) notices: VecDeque<Notice>,
 
     io: Io,
     view: View,

@@ -133,6 +133,8 @@ impl Stack {
     /// Runs the timers that have expired at `now`.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.agent.handle_timeout(now);
+        let notices = self.agent.notices.iter();
+        (self.sockets).prefetch_sockets(notices.map(|notice| notice.flow.index));
         self.handle_notices(now);
         self.sockets.handle_timeout(now);
     }

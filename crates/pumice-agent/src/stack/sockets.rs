@@ -350,9 +350,8 @@ impl Sockets {
             while let Some(segment) = socket.connection.poll_segment(config, now) {
                 agent.send_segment(now, id, &segment.header, segment.payload);
             }
-            if let Some(deadline) = socket.connection.get_deadline() {
-                self.timers.schedule(&mut socket.timer, id.index, deadline);
-            }
+            let deadline = socket.connection.get_deadline().unwrap_or(Instant::MAX);
+            self.timers.schedule(&mut socket.timer, id.index, deadline);
         }
     }
 }
