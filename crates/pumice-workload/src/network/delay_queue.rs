@@ -3,21 +3,41 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use pumice_wire::{DatagramHeader, HEADER_LENGTH, Instant};
+use pumice_wire::Instant;
 
 /// 1 GiB is 10 ms of 800 Gbit/s, or 1 s of 8 Gbit/s. Past it, datagrams are dropped and counted.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
 /// Emptied buckets kept for reuse. Further ones are freed.
 const MAX_SPARE_COUNT: usize = 256;
 
+/// What is known of a datagram besides its bytes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Envelope {
+    /// The gateway's address.
+    pub address: SocketAddr,
+    /// The gateway's index, in a sent datagram.
+    pub gateway: u16,
+    /// Tells the devices of a shard apart, in a sent datagram.
+    pub device: u32,
+    pub is_bundled: bool,
+}
+
+impl Envelope {
+    pub fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            gateway: 0,
+            device: 0,
+            is_bundled: false,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Entry {
-    address: SocketAddr,
-    /// Sixteen bits each: the rank and the gateway, and once sorted the header and the length.
-    order: u64,
+    envelope: Envelope,
     start: u32,
     length: u16,
-    is_bundled: bool,
 }
 
 /// The datagrams that are due at one instant.
@@ -28,29 +48,16 @@ pub(super) struct Bucket {
 }
 
 impl Bucket {
-    /// Yields each datagram's address, its bytes, and whether it is bundled.
-    pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8], bool)> {
-        self.entries.iter().map(|entry| {
-            let bytes = &self.bytes[entry.start as usize..][..entry.length.into()];
-            (entry.address, bytes, entry.is_bundled)
-        })
+    pub fn get_datagram_count(&self) -> usize {
+        self.entries.len()
     }
 
-    /// Makes the datagrams that segmentation offload can merge adjacent, and their headers equal:
-    /// each lane is reduced modulo `worker_count`, as the gateway would reduce it.
-    pub fn sort_for_offload(&mut self, worker_count: u8) {
-        for entry in &mut self.entries {
-            let bytes = self.bytes[entry.start as usize..].first_chunk_mut::<HEADER_LENGTH>();
-            if let Some(bytes) = bytes
-                && let Ok(mut header) = DatagramHeader::from_bytes(*bytes)
-            {
-                header.lane %= worker_count;
-                *bytes = header.to_bytes();
-                let lane_and_flags = u16::from_be_bytes([header.lane, header.flags.bits()]);
-                entry.order |= u64::from(lane_and_flags) << 16 | u64::from(!entry.length);
-            }
-        }
-        self.entries.sort_unstable_by_key(|entry| entry.order);
+    /// Yields the datagrams in the order in which they were queued.
+    pub fn iter_datagrams(&self) -> impl Iterator<Item = (&Envelope, &[u8])> {
+        self.entries.iter().map(|entry| {
+            let bytes = &self.bytes[entry.start as usize..][..entry.length.into()];
+            (&entry.envelope, bytes)
+        })
     }
 }
 
@@ -65,15 +72,7 @@ pub(super) struct DelayQueue {
 }
 
 impl DelayQueue {
-    /// Datagrams of one bucket that have different ranks leave in the order of their ranks.
-    pub fn push_datagram(
-        &mut self,
-        due: Instant,
-        address: SocketAddr,
-        bytes: &[u8],
-        is_bundled: bool,
-        (rank, gateway): (u16, u16),
-    ) {
+    pub fn push_datagram(&mut self, due: Instant, envelope: Envelope, bytes: &[u8]) {
         if self.queued_bytes + bytes.len() > MAX_QUEUED_BYTES {
             self.overflow_count += 1;
             return;
@@ -82,11 +81,9 @@ impl DelayQueue {
         let bucket =
             (self.buckets.entry(due)).or_insert_with(|| self.spares.pop().unwrap_or_default());
         bucket.entries.push(Entry {
-            address,
-            order: u64::from(rank) << 48 | u64::from(gateway) << 32,
+            envelope,
             start: bucket.bytes.len() as u32,
             length: bytes.len() as u16,
-            is_bundled,
         });
         bucket.bytes.extend_from_slice(bytes);
     }

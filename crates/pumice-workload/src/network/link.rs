@@ -10,20 +10,21 @@ use pumice_wire::{Instant, Transmit};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::delay_queue::DelayQueue;
+use super::delay_queue::{DelayQueue, Envelope};
 use super::iter_sessions;
+use super::offload::OffloadSorter;
 use crate::timeline::contains_time;
 use crate::{HostId, Plan};
 
 /// The extra delay of a reordered datagram.
 const REORDER_DELAY: Micros = 10_000;
-/// Delays are rounded up to a tick of a twentieth of the mean delay, within this range, so that
+/// Delays are rounded up to a tick of a tenth of the mean delay, within this range, so that
 /// one wake-up and one system call serve many datagrams.
-const TICK_RANGE: Range<Micros> = 50..500;
+const TICK_RANGE: Range<Micros> = 50..1000;
 /// One call of [`Link::deliver_due`] starts no further tick once it has passed on this many.
 const DELIVERY_BUDGET: usize = 1024;
-/// The entries of [`Link::ranks`]. Devices that share one only merge into fewer offloaded runs.
-const RANK_TABLE_LENGTH: usize = 4096;
+/// A batch of [`Link::send_due`] takes no further tick once it has this many datagrams.
+const SEND_BATCH_LENGTH: usize = 2048;
 
 /// The path between one host and the gateways.
 #[derive(Debug)]
@@ -37,9 +38,8 @@ pub struct Link<'a> {
     random: SmallRng,
     /// Stands for the host's address in the routers' hash.
     host_hash: u64,
-    /// For a hash of each device: the last due time of its datagrams, and how many share it. This
-    /// keeps each device's datagrams in order when a bucket is sorted. Empty for other hosts.
-    ranks: Vec<(Instant, u16)>,
+    /// Present if each flow is a device of its own.
+    sorter: Option<OffloadSorter>,
     outbound: DelayQueue,
     inbound: DelayQueue,
 }
@@ -55,11 +55,11 @@ impl<'a> Link<'a> {
             conditions,
             delay,
             jitter,
-            tick: ((delay + jitter / 2) / 20).clamp(TICK_RANGE.start, TICK_RANGE.end),
+            tick: ((delay + jitter / 2) / 10).clamp(TICK_RANGE.start, TICK_RANGE.end),
             isolations: plan.timeline.get_isolations(host.endpoint.target),
             random: SmallRng::seed_from_u64(plan.hash_with_seed(("link", host))),
             host_hash: plan.hash_with_seed(plan.get_socket(host)),
-            ranks: vec![Default::default(); if has_devices { RANK_TABLE_LENGTH } else { 0 }],
+            sorter: has_devices.then(OffloadSorter::default),
             outbound: DelayQueue::default(),
             inbound: DelayQueue::default(),
         }
@@ -80,7 +80,7 @@ impl<'a> Link<'a> {
         records: &mut Vec<Record>,
     ) -> Option<u16> {
         let plan = self.plan;
-        let token = if self.ranks.is_empty() { 0 } else { token };
+        let token = if self.sorter.is_some() { token } else { 0 };
         let (gateway, destination) = if transmit.destination == plan.options.anycast {
             let gateway =
                 (plan.routes).select_gateway(self.host_hash ^ token, time + self.delay)?;
@@ -101,29 +101,15 @@ impl<'a> Link<'a> {
         if copy_count == 0 && plan.routes.is_live(gateway, arrival_time) {
             record_drop(transmit.bytes, time, records);
         }
+        let envelope = Envelope {
+            address: destination,
+            gateway,
+            device: token as u32,
+            is_bundled: transmit.is_bundled,
+        };
         for _ in 0..copy_count {
             let due = self.draw_due_time(now);
-            let rank = match self.ranks.get_mut(token as usize % RANK_TABLE_LENGTH) {
-                Some(entry) => {
-                    *entry = (
-                        due,
-                        if entry.0 == due {
-                            entry.1.saturating_add(1)
-                        } else {
-                            0
-                        },
-                    );
-                    entry.1
-                }
-                None => 0,
-            };
-            (self.outbound).push_datagram(
-                due,
-                destination,
-                transmit.bytes,
-                transmit.is_bundled,
-                (rank, gateway),
-            );
+            self.outbound.push_datagram(due, envelope, transmit.bytes);
         }
         Some(gateway)
     }
@@ -151,7 +137,7 @@ impl<'a> Link<'a> {
                 due if due == now && !is_immediate => is_immediate = true,
                 due => self
                     .inbound
-                    .push_datagram(due, source, bytes, false, (0, 0)),
+                    .push_datagram(due, Envelope::new(source), bytes),
             }
         }
         is_immediate
@@ -165,7 +151,7 @@ impl<'a> Link<'a> {
         {
             let datagrams: Vec<_> = bucket
                 .iter_datagrams()
-                .map(|(source, bytes, _)| (source, bytes))
+                .map(|(envelope, bytes)| (envelope.address, bytes))
                 .collect();
             delivered_count += datagrams.len();
             datagrams.chunks(BATCH_LENGTH).for_each(&mut deliver);
@@ -184,19 +170,32 @@ impl<'a> Link<'a> {
         now: Instant,
         mut send: impl FnMut(&mut dyn Iterator<Item = Transmit<'_>>),
     ) {
-        while let Some(mut bucket) = self.outbound.pop_due_bucket(now) {
-            if !self.ranks.is_empty() {
-                bucket.sort_for_offload(self.plan.schedule.scenario().cluster.workers as u8);
+        let worker_count = self.plan.schedule.scenario().cluster.workers as u8;
+        while let Some(bucket) = self.outbound.pop_due_bucket(now) {
+            let Some(sorter) = &mut self.sorter else {
+                send(
+                    &mut bucket.iter_datagrams().map(|(envelope, bytes)| Transmit {
+                        destination: envelope.address,
+                        bytes,
+                        is_bundled: envelope.is_bundled,
+                    }),
+                );
+                self.outbound.recycle_bucket(bucket);
+                continue;
+            };
+            // A late shard sends several ticks together, so its runs get longer.
+            let mut datagram_count = bucket.get_datagram_count();
+            let mut buckets = vec![bucket];
+            while datagram_count < SEND_BATCH_LENGTH
+                && let Some(bucket) = self.outbound.pop_due_bucket(now)
+            {
+                datagram_count += bucket.get_datagram_count();
+                buckets.push(bucket);
             }
-            let datagrams = bucket.iter_datagrams();
-            send(
-                &mut datagrams.map(|(destination, bytes, is_bundled)| Transmit {
-                    destination,
-                    bytes,
-                    is_bundled,
-                }),
-            );
-            self.outbound.recycle_bucket(bucket);
+            send(&mut sorter.sort_datagrams(&buckets, worker_count));
+            buckets
+                .into_iter()
+                .for_each(|bucket| self.outbound.recycle_bucket(bucket));
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod delay_queue;
 mod link;
+mod offload;
 mod routes;
 mod stray;
 #[cfg(test)]
