@@ -20,6 +20,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [holding-packets](holding-packets.md) | Should a gateway hold or drop a packet that misses? |
 | [session-cache](session-cache.md) | How does a flow fit in 96 bytes, with no pause for growth? |
 | [directory](directory.md) | How do workers read leases that the controller keeps renewing? |
+| [heartbeat-cost](heartbeat-cost.md) | Why did an idle gateway use 15% of a core? |
 | [membership](membership.md) | How do gateways find each other? |
 | [balancing](balancing.md) | How do weights, least-connections and affinity work without shared state? |
 | [key-rotation](key-rotation.md) | When is it safe to retire a key, and what may a reload change? |

@@ -22,8 +22,7 @@ and no I/O. `gateway_cost`, alternately, on a busy 32-core EPYC VM; one shard is
 | 3,000 (three runs) | 32, 32, 31 µs | 9, 14, 9 µs |
 | 30,000 (one run) | 261 µs | 11 µs |
 
-A renewal takes 1.3 to 2.4 µs at either size, so the two system calls around it are the cost of a heartbeat. The period grows to keep the rate at 3,200 a second. That
-figure comes from the UDP cost of about 6 µs a datagram each way; the 5% of a core was not measured here.
+A renewal takes 1.3 to 2.4 µs at either size, so the two system calls around it are the cost of a heartbeat. [The cost of heartbeats](heartbeat-cost.md) has the measurements.
 
 ## Which process is younger
 
