@@ -252,6 +252,10 @@ impl Registration {
             }
             Verdict::Fenced => {
                 self.contested_until = now + lease.period * 2;
+                if !was_fenced {
+                    // The gateway dates this process by the nonce, and a fresh one may prove it younger.
+                    lease.expedite_heartbeat(now);
+                }
                 let fenced_since = *lease.fenced_since.get_or_insert(now);
                 if now - fenced_since > lease.period * FENCE_PERIOD_COUNT {
                     return Some(AgentState::Fenced);

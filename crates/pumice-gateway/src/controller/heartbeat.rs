@@ -210,6 +210,7 @@ impl Controller {
             if heartbeat.uptime_millis < entry.report.uptime_millis {
                 return;
             }
+            claimant.report.narrow_start_bounds(&entry.report);
             endpoint.counter = endpoint.counter.max(old.counter);
             if (old.counter, old.address, &old.credential)
                 == (endpoint.counter, endpoint.address, &endpoint.credential)

@@ -31,6 +31,19 @@ pub(super) struct Report {
     pub key_usages: Vec<KeyUsage>,
 }
 
+impl Report {
+    /// Keeps what an `earlier` report of the same process proved. A routine heartbeat echoes a nonce
+    /// that is a period old, so by itself it would let an older process pass for the younger one.
+    /// Bounds that clock drift has made disjoint are replaced.
+    pub fn narrow_start_bounds(&mut self, earlier: &Self) {
+        let (own, other) = (&self.start_bounds, &earlier.start_bounds);
+        let intersection = *own.start().max(other.start())..=*own.end().min(other.end());
+        if !intersection.is_empty() {
+            self.start_bounds = intersection;
+        }
+    }
+}
+
 pub(super) struct Entry {
     pub endpoint: Arc<Endpoint>,
     pub report: Report,

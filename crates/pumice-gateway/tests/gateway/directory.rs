@@ -121,6 +121,24 @@ fn delayed_heartbeat_does_not_make_its_process_look_younger() {
 }
 
 #[test]
+fn routine_heartbeat_does_not_make_its_process_look_older() {
+    let mut gateway = Gateway::new(10, |_| {});
+    let mut old = Peer {
+        started_at: gateway.now,
+        ..Peer::create_inside(1)
+    };
+    gateway.register(&mut old);
+    gateway.advance(MILLISECOND * 300);
+    let mut new = old.create_successor(gateway.now, 101);
+    assert_eq!(gateway.register(&mut new), Verdict::Accepted);
+    gateway.advance(SECOND);
+    gateway.send_heartbeat(&mut new);
+    old.counter = 102;
+    assert_eq!(gateway.register(&mut old), Verdict::Fenced);
+    assert_eq!(gateway.lookup(&old), Some(new.address));
+}
+
+#[test]
 fn goodbye_takes_effect_at_once_and_for_good() {
     let (mut gateway, mut peer) = Gateway::with_backend(|_| {});
     gateway.send_heartbeat(&mut Peer {
