@@ -36,6 +36,9 @@ pub struct AgentConfig {
     pub path_mtu: u16,
     /// At this many flows, `connect` fails and SYNs are rejected.
     pub max_flow_count: usize,
+    /// Beyond this many handshakes from unvalidated addresses, openers must answer a cookie first,
+    /// which costs one round trip. The default is 50,000 new flows a second at a 20 ms round trip.
+    pub max_unvalidated_count: usize,
     /// The most memory for the buffers of the built-in TCP, beyond 16 KiB for each direction of a
     /// flow. Near it buffers stop growing, which slows flows and fails none.
     pub max_buffer_bytes: usize,
@@ -55,6 +58,7 @@ impl Default for AgentConfig {
             attach_backup: false,
             path_mtu: DEFAULT_PATH_MTU,
             max_flow_count: 16 << 20,
+            max_unvalidated_count: 1024,
             max_buffer_bytes: 1 << 30,
         }
     }

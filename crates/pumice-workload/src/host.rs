@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pumice_agent::{Stack, Trace};
 use pumice_check::{Micros, NEVER, Outcome, Record};
-use pumice_wire::{Credential, Frame, Instant, Transmit};
+use pumice_wire::{Credential, Frame, Instant, SessionId, Transmit};
 use serde::{Deserialize, Serialize};
 
 use crate::network::{find_packet_bytes, iter_frames};
@@ -269,6 +269,18 @@ impl<'a> Host<'a> {
     pub fn leave(&mut self, now: Instant) {
         self.seed_change_time = NEVER;
         self.stack.leave(now);
+    }
+
+    /// See [`Application::set_reading_paused`].
+    pub fn set_reading_paused(&mut self, now: Instant, is_paused: bool) {
+        (self.application).set_reading_paused(now, &mut self.stack, is_paused);
+    }
+
+    /// See [`Application::note_closed_window`].
+    pub fn note_closed_window(&mut self, now: Instant, session_id: SessionId) {
+        if let Some((_, token)) = self.stack.find_flow(session_id) {
+            self.application.note_closed_window(now, token);
+        }
     }
 
     /// Returns the application's totals.

@@ -11,9 +11,6 @@ use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase};
 use crate::{FlowId, ListenError, Listener};
 
-/// Beyond this many handshakes from unvalidated addresses, openers must answer a cookie first.
-/// It is 50,000 new flows a second at a 20 ms round trip, and crossing it costs one round trip.
-const MAX_UNVALIDATED_HANDSHAKES: usize = 1024;
 /// About 64 MB. Beyond it SYNs are rejected: a handshake is never evicted, because its opener may
 /// be established.
 const MAX_HANDSHAKES: usize = 1 << 17;
@@ -190,7 +187,7 @@ impl Agent {
             || flows.handshake_count >= MAX_HANDSHAKES
         {
             Some(RejectReason::Overloaded)
-        } else if !is_validated && flows.unvalidated_count >= MAX_UNVALIDATED_HANDSHAKES {
+        } else if !is_validated && flows.unvalidated_count >= self.config.max_unvalidated_count {
             Some(RejectReason::CookieRequired)
         } else if flows.find_by_tuple(&syn.packet.tuple.reverse()).is_some()
             || flows.find_by_session(syn.session.session_id).is_some()

@@ -80,7 +80,7 @@ impl Application<'_> {
                 self.establish_flow(stack, index);
                 self.read_messages(stack, index);
             }
-            EventKind::Readable => self.read_messages(stack, index),
+            EventKind::Readable => self.read_unless_paused(stack, index),
             EventKind::Writable => self.write_messages(stack, index),
             EventKind::Closed => {
                 self.read_messages(stack, index);

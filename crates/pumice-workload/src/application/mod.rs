@@ -103,6 +103,7 @@ pub struct Application<'a> {
     next_damage_event: usize,
     /// Every flow with a lower index is settled.
     settled_index: usize,
+    is_reading_paused: bool,
     random: SmallRng,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -168,6 +169,7 @@ impl<'a> Application<'a> {
             next_selection_event: 0,
             next_damage_event: 0,
             settled_index: 0,
+            is_reading_paused: false,
             random: SmallRng::seed_from_u64(plan.hash_with_seed(("application", host))),
             read_buffer: vec![0; BUFFER_BYTES],
             write_buffer: vec![0; BUFFER_BYTES],
@@ -304,6 +306,34 @@ impl<'a> Application<'a> {
             .find(|&index| (self.flows.get(index)).is_some_and(|flow| !self.is_settled(flow)));
         self.settled_index = unsettled_index.unwrap_or(self.flows.capacity());
         unsettled_index.is_none()
+    }
+
+    /// Stops or resumes reading from every flow, so that receive windows close and reopen.
+    pub fn set_reading_paused(&mut self, now: Instant, stack: &mut Stack, is_paused: bool) {
+        self.set_time(now);
+        self.is_reading_paused = is_paused;
+        for index in 0..self.flows.capacity() {
+            if (self.flows.get(index)).is_some_and(|flow| flow.established_at.is_some()) {
+                self.read_unless_paused(stack, index);
+            }
+        }
+    }
+
+    /// Notes that the peer of the flow with `token` advertised a closed window. That answers a window
+    /// probe, though it acknowledges no byte and raises no event.
+    pub fn note_closed_window(&mut self, now: Instant, token: u64) {
+        let time = self.get_time(now);
+        if let Some(index) = self.find_index(token) {
+            let flow = &mut self.flows[index];
+            flow.first_unanswered = None;
+            (flow.iter_unacknowledged()).for_each(|exchange| exchange.acknowledged_at = Some(time));
+        }
+    }
+
+    fn read_unless_paused(&mut self, stack: &mut Stack, index: usize) {
+        if !self.is_reading_paused {
+            self.read_messages(stack, index);
+        }
     }
 
     /// Returns the totals so far.
