@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_gateway::{
     Controller, Counters, DropReason, GatewayConfig, Settings, SettingsError, Worker,
 };
-use pumice_wire::{Instant, Outbox};
+use pumice_wire::{Instant, Outbox, SessionId};
 
 use crate::{Datagram, Process};
 
@@ -16,8 +16,8 @@ pub struct Gateway {
     pub controller: Controller,
     /// Share the data address.
     pub workers: Vec<Worker>,
-    /// The turns in which a full recovery table dropped a packet.
-    pub overflow_times: Vec<Instant>,
+    /// The sessions of each datagram from which a full recovery table dropped a packet.
+    pub overflows: Vec<(Instant, SessionId)>,
     data_address: SocketAddr,
     control_address: SocketAddr,
 }
@@ -39,7 +39,7 @@ impl Gateway {
         Ok(Self {
             controller,
             workers,
-            overflow_times: Vec::new(),
+            overflows: Vec::new(),
             data_address,
             control_address,
         })
@@ -86,23 +86,25 @@ impl Process for Gateway {
 
         let worker_count = self.workers.len();
         for (index, worker) in self.workers.iter_mut().enumerate() {
-            let overflow_count = count_overflows(worker);
             let mut is_due = worker
                 .get_deadline()
                 .is_some_and(|deadline| deadline <= now);
             for datagram in iter_inbox(self.data_address) {
                 let lane = datagram.bytes.get(2).copied().unwrap_or(0);
                 if usize::from(lane) % worker_count == index {
+                    let overflow_count = count_overflows(worker);
                     worker.handle_datagram(now, datagram.source, &datagram.bytes);
+                    if count_overflows(worker) > overflow_count {
+                        let sessions = datagram.list_sessions().into_iter();
+                        self.overflows
+                            .extend(sessions.map(|session_id| (now, session_id)));
+                    }
                     is_due = true;
                 }
             }
             if is_due {
                 worker.handle_timeout(now);
                 drain_outbox(worker.flush(now), self.data_address, outbox);
-            }
-            if count_overflows(worker) > overflow_count {
-                self.overflow_times.push(now);
             }
         }
     }

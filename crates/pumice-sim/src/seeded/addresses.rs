@@ -5,6 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use pumice_check::Target;
 use pumice_workload::SocketId;
 
+use crate::Datagram;
+
 pub const DATA_PORT: u16 = 7000;
 pub const CONTROL_PORT: u16 = 6999;
 
@@ -20,6 +22,10 @@ pub fn get_host_address(target: Target, is_ipv6: bool) -> IpAddr {
 
 pub fn is_control_address(address: SocketAddr) -> bool {
     address.port() == CONTROL_PORT
+}
+
+pub fn is_control_datagram(datagram: &Datagram) -> bool {
+    is_control_address(datagram.source) || is_control_address(datagram.destination)
 }
 
 pub fn get_socket_address(socket: SocketId, is_ipv6: bool) -> SocketAddr {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_agent::Stack;
 use pumice_check::{Endpoint, Micros, Outcome, Record, Role, Target};
 use pumice_gateway::issue_credential;
-use pumice_wire::{Instant, SessionId};
+use pumice_wire::{Instant, Packet, SessionId, TcpFlags};
 use pumice_workload::{Host, HostId};
 
 use super::addresses::get_socket_address;
@@ -18,11 +18,20 @@ const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
 pub struct LoadEndpoint<'a> {
     pub host: Host<'a>,
     pub address: SocketAddr,
+    /// The segments received with a window of 0. Absent unless the seed stops applications reading.
+    pub closed_window_count: Option<u64>,
 }
 
 impl Process for LoadEndpoint<'_> {
     fn run_turn(&mut self, now: Instant, inbox: &[Datagram], outbox: &mut Vec<Datagram>) {
         for datagram in inbox {
+            if let Some(count) = &mut self.closed_window_count {
+                let packets = datagram.iter_packets().filter(has_closed_window);
+                for option in packets.filter_map(|packet| packet.get_session_option().ok()) {
+                    self.host.note_closed_window(now, option.session_id);
+                    *count += 1;
+                }
+            }
             self.host
                 .handle_datagram(now, datagram.source, &datagram.bytes);
         }
@@ -47,6 +56,11 @@ impl Process for LoadEndpoint<'_> {
     }
 }
 
+fn has_closed_window(packet: &Packet<'_>) -> bool {
+    (packet.parse_header())
+        .is_ok_and(|header| header.window == 0 && !header.flags.contains(TcpFlags::RST))
+}
+
 impl Run<'_> {
     pub fn start_hosts(
         &mut self,
@@ -65,7 +79,7 @@ impl Run<'_> {
         let is_pending =
             self.cluster
                 .get_endpoint(id)
-                .is_some_and(|LoadEndpoint { host, address }| {
+                .is_some_and(|LoadEndpoint { host, address, .. }| {
                     let has_accepted = |(.., gateway): (_, _, &Gateway)| {
                         let link = (gateway.get_addresses()[0].ip(), *address);
                         self.cluster.network.acceptances.get(&link)
@@ -90,6 +104,9 @@ impl Run<'_> {
             .map(|claims| issue_credential(&self.settings.keys.cluster_secret, claims));
         let mut config = plan.get_agent_config(id, credential, time);
         config.keepalive_interval = tuning.keepalive_interval;
+        if let Some(count) = tuning.max_unvalidated_count {
+            config.max_unvalidated_count = count;
+        }
         let mut tcp_config = pumice_tcp::Config::default();
         if let Some(bytes) = tuning.tcp_buffer_bytes {
             (
@@ -115,7 +132,12 @@ impl Run<'_> {
         let mut host = Host::with_stack((plan, self.tally), id, stack, clock);
         host.start_load(Instant::from_micros(clock.as_micros() - time));
         let address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
-        let program = Program::Endpoint(LoadEndpoint { host, address }.into());
+        let endpoint = LoadEndpoint {
+            host,
+            address,
+            closed_window_count: tuning.has_closed_windows.then_some(0),
+        };
+        let program = Program::Endpoint(endpoint.into());
         let process = self.cluster.spawn(program, &[address], clock);
         let life = plan
             .find_life(id.endpoint)

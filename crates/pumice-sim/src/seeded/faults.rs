@@ -74,6 +74,10 @@ impl FaultGenerator<'_> {
         self.repeat(0.3, 3, |faults| faults.add_process(Role::Gateway));
         self.repeat(0.15, 1, |faults| faults.add_process(Role::Backend));
         self.add_episodes(0.85, 6, &[Role::Gateway], GATEWAY_EPISODES);
+        if self.script.tuning.has_superseded_processes {
+            let roles = [Role::Backend, Role::Client];
+            self.add_episodes(1.0, 2, &roles, &[(Action::Move, None)]);
+        }
         self.add_episodes(
             0.4,
             4,
@@ -122,6 +126,9 @@ impl FaultGenerator<'_> {
             let at = faults.draw_time();
             faults.script.steps.push((at, step));
         });
+        if self.script.tuning.has_closed_windows {
+            self.repeat(1.0, 4, Self::add_reading_pause);
+        }
     }
 
     /// With `probability`, calls `add` between 1 and `max_count` times.
@@ -263,6 +270,17 @@ impl FaultGenerator<'_> {
             ]));
         }
         self.script.scenario.events.push(event);
+    }
+
+    fn add_reading_pause(&mut self) {
+        let mut targets = self.list_hosts();
+        targets.retain(|target| target.role != Role::Gateway);
+        let (target, span) = (self.generator.draw_item(&targets), self.draw_span());
+        let start = self.generator.draw_item(&[self.window.start, span.start]);
+        self.script.steps.extend([
+            (start, Step::SetReadingPaused(target, true)),
+            (span.end, Step::SetReadingPaused(target, false)),
+        ]);
     }
 
     /// Cuts one or both directions between some gateways and some other hosts.

@@ -31,6 +31,7 @@ impl Run<'_> {
             expects_peers: self.plan.options.gateways.len() > 1,
             ..defaults
         };
+        (self.cluster.network.heartbeat_filter).clear_host(addresses.data.ip());
         let clock = self.draw_clock();
         let gateway = Gateway::new(
             config,
@@ -51,7 +52,7 @@ impl Run<'_> {
     }
 
     /// A table that the seed has shrunk to a few entries is an injected loss: the 2 s bounds cannot
-    /// hold while it overflows. Everything else must.
+    /// hold for the flows that it drops. Everything else must.
     pub fn record_overflows(&mut self, id: ProcessId) {
         let tuning = &self.script.tuning;
         let is_shrunk = tuning
@@ -60,11 +61,10 @@ impl Run<'_> {
             .is_some();
         if let Some(gateway) = self.cluster.get_gateway(id).filter(|_| is_shrunk) {
             let (now, clock) = (self.cluster.now(), self.cluster.read_clock(id));
-            let times = gateway
-                .overflow_times
-                .iter()
-                .map(|&instant| now - to_micros(clock - instant));
-            self.loss_times.extend(times);
+            let overflows: Vec<_> = (gateway.overflows.iter())
+                .map(|&(instant, session_id)| (now - to_micros(clock - instant), session_id))
+                .collect();
+            self.cluster.network.loss_log.overflows.extend(overflows);
         }
     }
 

@@ -2,11 +2,13 @@
 
 mod addresses;
 mod endpoints;
+mod exemptions;
 mod faults;
 mod gateways;
 mod network;
 mod run;
 mod script;
+mod superseded;
 mod verdict;
 
 use std::collections::BTreeMap;

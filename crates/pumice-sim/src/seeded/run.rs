@@ -32,6 +32,8 @@ pub enum Task {
         id: ProcessId,
         event: usize,
     },
+    /// A superseded process continues after a pause.
+    Resume(ProcessId),
     /// The gateway with this index learns the current members.
     SetPeers(u32),
     /// It reloads the current settings.
@@ -50,6 +52,8 @@ pub enum Task {
 pub struct Instance {
     /// A gateway has one; an endpoint has one for each link profile.
     pub processes: Vec<(ProcessId, Option<HostId>)>,
+    /// Processes of earlier lives that still run with the same identity.
+    pub superseded_processes: Vec<ProcessId>,
     /// The event that is draining it.
     pub drain_event: Option<usize>,
     pub is_isolated: bool,
@@ -71,8 +75,6 @@ pub struct Run<'a> {
     /// Of the gateways that have exited.
     pub counters: Counters,
     pub retired_key_count: u64,
-    /// The times of injected losses that may have hit any flow.
-    pub loss_times: Vec<Micros>,
     task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -159,7 +161,7 @@ impl<'a> Run<'a> {
             seed,
             tuning.latency,
             disturbances,
-            lease,
+            tuning.heartbeat_period,
         ));
         (cluster.batch_delay, cluster.is_tracing) = (tuning.batch_delay, is_tracing);
         let mut run = Self {
@@ -177,7 +179,6 @@ impl<'a> Run<'a> {
             faults: BTreeMap::new(),
             counters: Counters::default(),
             retired_key_count: 0,
-            loss_times: Vec::new(),
             task_queue: BTreeMap::new(),
             task_count: 0,
         };
@@ -240,6 +241,7 @@ impl<'a> Run<'a> {
                 }
             }
             Task::PollRegistration { id, event } => self.poll_registration(id, event),
+            Task::Resume(id) => self.cluster.set_paused(id, false),
             Task::SetPeers(index) => self.set_peers(index),
             Task::Reload(index) => self.reload_settings(index),
             Task::Seal { key_id, lag } => self.start_sealing(key_id, lag),
@@ -260,6 +262,13 @@ impl<'a> Run<'a> {
                     .entry(target)
                     .or_default()
                     .wall_clock_offset_millis += millis;
+            }
+            Task::Step(Step::SetReadingPaused(target, is_paused)) => {
+                for id in self.iter_processes(target) {
+                    self.cluster.update_endpoint(id, |endpoint, now| {
+                        endpoint.host.set_reading_paused(now, is_paused);
+                    });
+                }
             }
             Task::Step(Step::RevokeReplaced) => self.revoke_replaced_identities(),
             Task::Step(Step::RotateKey { lag, seals_at_once }) => self.add_key(lag, seals_at_once),
@@ -292,6 +301,7 @@ impl<'a> Run<'a> {
                     fault.finished_at = NEVER;
                     self.start_drain(target, index);
                 }
+                Action::Move if self.can_supersede(target) => self.supersede_hosts(target),
                 _ => self.stop_life(target),
             }
             let lives = self.plan.timeline.get_lives(target);
@@ -326,6 +336,7 @@ impl<'a> Run<'a> {
     }
 
     fn stop_life(&mut self, target: Target) {
+        self.stop_superseded_hosts(target);
         for id in self.iter_processes(target) {
             self.finish_host(id, pumice_check::Outcome::Died);
             self.record_overflows(id);

@@ -30,6 +30,8 @@ pub enum Step {
     UpdateMembership,
     /// The endpoint's wall clock steps by this many milliseconds.
     ShiftWallClock(Target, i64),
+    /// The endpoint's application stops or resumes reading.
+    SetReadingPaused(Target, bool),
     /// The identities that `replace` has ended are revoked.
     RevokeReplaced,
     /// A key rotation starts, and each gateway takes each phase up to `lag` later. With
@@ -52,6 +54,12 @@ pub struct Tuning {
     pub max_held_bytes: Option<usize>,
     pub tcp_buffer_bytes: Option<u32>,
     pub keepalive_interval: Duration,
+    /// The handshakes that a backend holds before it requires cookies.
+    pub max_unvalidated_count: Option<usize>,
+    /// Whether applications stop reading, with receive buffers that one message fills.
+    pub has_closed_windows: bool,
+    /// Whether an inside endpoint's old process keeps running after a `move`.
+    pub has_superseded_processes: bool,
 }
 
 /// The whole input of one run.
@@ -126,8 +134,6 @@ impl Script {
             ..Scenario::default()
         };
         scenario.network.outside.shared_hosts = Some(generator.draw_flag(0.3));
-        // A draw here would change the script of every regression seed. None has this remainder.
-        scenario.cluster.attach_backup = seed % 17 == 15;
         for index in 0..generator.draw_count(1..=3) {
             let class = draw_class(generator, &scenario.cluster, index, fault_span, has_silence);
             scenario.flows.push(class);
@@ -138,6 +144,7 @@ impl Script {
             disturbances: Vec::new(),
             steps: Vec::new(),
         };
+        script.select_variants(seed, generator);
         script.limit_load_to_window();
         let mut windows = Vec::from_iter(Some(100 * MILLISECOND..fault_span));
         if has_silence {
@@ -154,6 +161,24 @@ impl Script {
         add_faults(&mut script, generator, &windows);
         script.steps.sort_by_key(|step| step.0);
         script
+    }
+
+    /// Remainders select these variants, because a draw would change the script of every regression
+    /// seed.
+    fn select_variants(&mut self, seed: u64, generator: &mut Generator) {
+        self.scenario.cluster.attach_backup = seed % 17 == 15;
+        let tuning = &mut self.tuning;
+        tuning.has_superseded_processes = matches!(seed % 29, 9 | 10);
+        if matches!(seed % 28, 6 | 18) {
+            tuning.max_unvalidated_count = Some(generator.draw_item(&[0, 0, 1]));
+        }
+        if matches!(seed % 37, 20 | 23 | 33) {
+            tuning.has_closed_windows = true;
+            tuning.tcp_buffer_bytes = Some(2000);
+            let class = &mut self.scenario.flows[0];
+            class.request_bytes = generator.draw_number(2000..=8000);
+            class.response_bytes = generator.draw_number(2000..=8000);
+        }
     }
 
     /// The load is open-loop, so it must fit what a tiny TCP window carries in a round trip.
@@ -292,5 +317,8 @@ fn draw_tuning(generator: &mut Generator, has_silence: bool) -> Tuning {
         tcp_buffer_bytes: generator
             .draw_option(0.2, |generator| generator.draw_item(&[2000, 8000])),
         keepalive_interval: Duration::from_secs(keepalive_seconds),
+        max_unvalidated_count: None,
+        has_closed_windows: false,
+        has_superseded_processes: false,
     }
 }

@@ -1,9 +1,6 @@
 //! The healed phase that ends a run, and the verdict on it.
 
-use pumice_check::{
-    Action, DropRecord, Micros, NEVER, Operation, Outcome, Record, Role, SECOND, Steering,
-    check_history, to_micros,
-};
+use pumice_check::{Micros, NEVER, Outcome, Record, Role, SECOND, check_history, to_micros};
 use pumice_gateway::EndpointState;
 use pumice_wire::GatewayState;
 use pumice_workload::StrayDetector;
@@ -24,8 +21,13 @@ impl Run<'_> {
         for (id, _) in self.list_hosts() {
             self.finish_host(id, Outcome::Open);
         }
+        let superseded_hosts = Vec::from_iter(self.iter_superseded_hosts());
+        for &(_, id) in &superseded_hosts {
+            self.finish_host(id, Outcome::Died);
+        }
         let mut result = self.judge_history();
         self.cluster.network.disturbances.clear();
+        self.wait_until_fenced();
 
         // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts, and
         // a last gateway that has lost most of its endpoints is not ready for ten leases.
@@ -48,17 +50,20 @@ impl Run<'_> {
             .iter()
             .map(|(family, label, count)| ((family, label), count));
         result.marks.extend(marks);
-        result
-            .marks
-            .insert(("run", "retired_keys"), self.retired_key_count);
-        result
-            .marks
-            .insert(("run", "datagrams"), self.cluster.network.datagram_count);
+        let network = &self.cluster.network;
+        let closed_window_counts = (self.list_hosts().into_iter())
+            .filter_map(|(id, _)| self.cluster.get_endpoint(id)?.closed_window_count);
+        result.marks.extend([
+            (("run", "retired_keys"), self.retired_key_count),
+            (("run", "fenced_processes"), superseded_hosts.len() as u64),
+            (("run", "closed_windows"), closed_window_counts.sum()),
+            (("run", "datagrams"), network.datagram_count),
+        ]);
         result.digest = self.cluster.network.digest.finalize();
         result
     }
 
-    fn poll_until(&mut self, limit: Micros, mut condition: impl FnMut(&mut Self) -> bool) {
+    pub fn poll_until(&mut self, limit: Micros, mut condition: impl FnMut(&mut Self) -> bool) {
         while self.cluster.now() < limit && !condition(self) {
             self.run_to(limit.min(self.cluster.now() + POLL_INTERVAL));
         }
@@ -122,7 +127,7 @@ impl Run<'_> {
                 format!("divergence: gateway:{index} is {state:?} and serves {actual:?}, not {expected:?}")
             })
         });
-        divergences.collect()
+        divergences.chain(self.list_unfenced_hosts()).collect()
     }
 
     /// A `connect` may be delayed or refused, but only an acceptor that is gone leaves it unanswered.
@@ -175,45 +180,20 @@ impl Run<'_> {
         }
     }
 
-    /// Routers blackhole a failed gateway's share for `detection_delay`, and endpoints cannot avoid
-    /// it. P4 must hold through one such failure, but several in a row leave it no time.
-    fn record_router_outages(&mut self) {
-        let cluster = &self.script.scenario.cluster;
-        let failure_times: Vec<_> = (self.faults.values())
-            .filter_map(|fault| match fault.operation {
-                Operation::Process {
-                    action: Action::Kill | Action::Restart | Action::Pause | Action::Isolate,
-                    target,
-                } => (target.role == Role::Gateway && cluster.steering != Steering::Endpoint)
-                    .then_some(fault.started_at),
-                _ => None,
-            })
-            .collect();
-        for (index, &at) in failure_times.iter().enumerate() {
-            let count = failure_times[..=index]
-                .iter()
-                .filter(|&&time| at - time < 2 * SECOND)
-                .count() as u64;
-            if count > 1 && count * to_micros(cluster.detection_delay) > SECOND {
-                self.loss_times.push(at);
-            }
-        }
-    }
-
     fn judge_history(&mut self) -> SeedResult {
         self.record_strays();
-        self.record_router_outages();
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
             self.record_overflows(id);
         }
-        for &at in &self.loss_times {
-            let drops = self.history.ends.iter().map(|end| DropRecord {
-                session: end.session,
-                at,
-            });
-            self.history.drops.extend(drops);
-        }
-        self.history.drops.append(&mut self.cluster.network.drops);
+        let (network, history) = (&mut self.cluster.network, &mut self.history);
+        let loss_log = std::mem::take(&mut network.loss_log);
+        let drops = loss_log.list_drops(
+            self.plan,
+            &history.ends,
+            &network.unbound,
+            history.log.lease,
+        );
+        history.drops.extend(drops);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
         log.faults = self.faults.values().cloned().collect();
         // A goodbye and then a packet may each be delayed.

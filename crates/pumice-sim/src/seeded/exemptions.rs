@@ -1,0 +1,162 @@
+//! The injected losses that exempt a flow from the 2 s bounds of P4 and P5, and from nothing else.
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+
+use hashbrown::HashMap;
+use pumice_check::{DropRecord, EndRecord, Micros, Role, Target};
+use pumice_wire::{Frame, SessionId};
+use pumice_workload::Plan;
+
+use super::addresses::{get_host_address, is_control_datagram};
+use crate::Datagram;
+
+/// How long a lost probe can keep an endpoint on a dead gateway: the time until its next one.
+const PROBE_MEMORY: Micros = 500_000;
+
+/// A datagram that the network lost or much delayed.
+struct Loss {
+    /// From its departure to its late arrival, if any.
+    span: Range<Micros>,
+    source: SocketAddr,
+    destination: SocketAddr,
+    sessions: Vec<SessionId>,
+    is_control: bool,
+    is_probe: bool,
+}
+
+impl Loss {
+    fn has_host(&self, host: IpAddr) -> bool {
+        self.source.ip() == host || self.destination.ip() == host
+    }
+
+    fn is_recent(&self, now: Micros, memory: Micros) -> bool {
+        (self.span.start..self.span.end + memory).contains(&now)
+    }
+}
+
+/// What a run has seen that may exempt a flow.
+#[derive(Default)]
+pub struct LossLog {
+    losses: Vec<Loss>,
+    /// Each time that a gateway said `Unreachable` about a session, or relayed it.
+    redirections: Vec<(Micros, IpAddr, SessionId)>,
+    /// Packets that arrived while a recovery table that the seed has shrunk was overflowing.
+    pub overflows: Vec<(Micros, SessionId)>,
+}
+
+impl LossLog {
+    pub fn record_loss(&mut self, span: Range<Micros>, datagram: &Datagram) {
+        let is_probe = |frame| {
+            matches!(
+                frame,
+                Frame::Probe { .. }
+                    | Frame::ProbeReply { .. }
+                    | Frame::ListRequest { .. }
+                    | Frame::List { .. }
+            )
+        };
+        self.losses.push(Loss {
+            span,
+            source: datagram.source,
+            destination: datagram.destination,
+            sessions: datagram.list_sessions(),
+            is_control: is_control_datagram(datagram),
+            is_probe: datagram.iter_frames().any(is_probe),
+        });
+    }
+
+    pub fn record_redirections(&mut self, now: Micros, datagram: &Datagram) {
+        for frame in datagram.iter_frames() {
+            let sessions = match frame {
+                Frame::Unreachable { session_id } => vec![session_id],
+                Frame::Relay { .. } => datagram.list_sessions(),
+                _ => continue,
+            };
+            let gateway = datagram.source.ip();
+            (self.redirections).extend(sessions.into_iter().map(|id| (now, gateway, id)));
+        }
+    }
+
+    /// Returns the checker's evidence. `unbound` has the flow traffic that arrived where no process
+    /// ran, and `lease` is how long a lost heartbeat can keep a gateway from serving its sender.
+    pub fn list_drops(
+        mut self,
+        plan: &Plan,
+        ends: &[EndRecord],
+        unbound: &[(Micros, Datagram)],
+        lease: Micros,
+    ) -> Vec<DropRecord> {
+        // What a failed gateway would have lost anyway exempts nothing.
+        self.losses.retain(|loss| {
+            (plan.find_gateway(loss.destination)).is_none_or(|gateway| {
+                [loss.span.start, loss.span.end]
+                    .iter()
+                    .any(|&at| plan.routes.is_live(gateway, at))
+            })
+        });
+        let mut drops = std::mem::take(&mut self.overflows);
+        for Loss { span, sessions, .. } in &self.losses {
+            drops.extend(
+                sessions
+                    .iter()
+                    .flat_map(|&id| [(span.start, id), (span.end, id)]),
+            );
+        }
+        drops.extend(self.iter_unreachable_holders(plan, ends, lease));
+        drops.extend(self.iter_failed_searches(unbound));
+        (drops.into_iter())
+            .map(|(at, session_id)| DropRecord {
+                session: session_id.0,
+                at,
+            })
+            .collect()
+    }
+
+    /// Yields the redirections by a gateway whose heartbeats or probes with an inside end of that
+    /// flow were lost.
+    fn iter_unreachable_holders(
+        &self,
+        plan: &Plan,
+        ends: &[EndRecord],
+        lease: Micros,
+    ) -> impl Iterator<Item = (Micros, SessionId)> {
+        let mut holders = HashMap::<_, Vec<Target>>::new();
+        for end in ends {
+            let targets = holders.entry(SessionId(end.session)).or_default();
+            targets.push(end.endpoint.target);
+            targets.extend(end.peer.map(|peer| peer.target));
+            targets.retain(|target| matches!(target.role, Role::Backend | Role::Client));
+        }
+        let is_ipv6 = plan.options.anycast.is_ipv6();
+        let redirections = self.redirections.iter();
+        redirections.filter_map(move |&(at, gateway, session_id)| {
+            let targets = holders.get(&session_id)?;
+            let is_cut_off = self.losses.iter().any(|loss| {
+                (loss.is_control || loss.is_probe)
+                    && loss.is_recent(at, lease)
+                    && loss.has_host(gateway)
+                    && (targets.iter())
+                        .any(|&target| loss.has_host(get_host_address(target, is_ipv6)))
+            });
+            is_cut_off.then_some((at, session_id))
+        })
+    }
+
+    /// Yields the packets sent to a dead gateway just after the loss of their sender's probe of a
+    /// live one.
+    fn iter_failed_searches(
+        &self,
+        unbound: &[(Micros, Datagram)],
+    ) -> impl Iterator<Item = (Micros, SessionId)> {
+        let failed_searches = unbound.iter().filter(|(at, datagram)| {
+            self.losses.iter().any(|loss| {
+                loss.is_probe
+                    && loss.is_recent(*at, PROBE_MEMORY)
+                    && loss.has_host(datagram.source.ip())
+            })
+        });
+        failed_searches
+            .flat_map(|(at, datagram)| datagram.list_sessions().into_iter().map(|id| (*at, id)))
+    }
+}

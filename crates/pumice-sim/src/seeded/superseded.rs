@@ -1,0 +1,135 @@
+//! Two processes with one identity: the old process of a `move` keeps running until it is fenced.
+
+use std::net::{IpAddr, SocketAddr};
+
+use hashbrown::{HashMap, HashSet};
+use pumice_agent::AgentState;
+use pumice_check::{Micros, Outcome, Role, SECOND, Target};
+
+use super::addresses::is_control_address;
+use super::run::{Run, Task};
+use super::script::{MILLISECOND, Step};
+use crate::{Datagram, ProcessId};
+
+const MAX_PAUSE: Micros = 8 * SECOND;
+
+/// Enforces the assumption that a gateway hears a superseded process only while it serves the
+/// successor. A gateway that hears the old one alone must take it for the holder.
+pub struct HeartbeatFilter {
+    heartbeat_period: Micros,
+    superseded_addresses: HashSet<SocketAddr>,
+    /// When each gateway host last accepted the newest process of each endpoint host.
+    accepted_at: HashMap<(IpAddr, IpAddr), Micros>,
+}
+
+impl HeartbeatFilter {
+    pub fn new(heartbeat_period: Micros) -> Self {
+        Self {
+            heartbeat_period,
+            superseded_addresses: HashSet::new(),
+            accepted_at: HashMap::new(),
+        }
+    }
+
+    pub fn record_acceptance(&mut self, now: Micros, gateway: IpAddr, endpoint: SocketAddr) {
+        if !self.superseded_addresses.contains(&endpoint) {
+            self.accepted_at.insert((gateway, endpoint.ip()), now);
+        }
+    }
+
+    /// Forgets the acceptances by or of `host`, which has a new process.
+    pub fn clear_host(&mut self, host: IpAddr) {
+        (self.accepted_at).retain(|&(gateway, endpoint), _| gateway != host && endpoint != host);
+    }
+
+    /// Whether `datagram` comes from a superseded process, for the control address of a gateway
+    /// that has not accepted the successor within a heartbeat period.
+    pub fn is_blocked(&self, now: Micros, datagram: &Datagram) -> bool {
+        let link = (datagram.destination.ip(), datagram.source.ip());
+        is_control_address(datagram.destination)
+            && self.superseded_addresses.contains(&datagram.source)
+            && (self.accepted_at.get(&link)).is_none_or(|&at| now - at > self.heartbeat_period)
+    }
+}
+
+impl Run<'_> {
+    /// Whether the process of `target` outlives the `move` that happens now. It does not if gateways
+    /// could rightly take it for the younger one: they know a start time only to within a lease, and
+    /// then compare wall clocks.
+    pub fn can_supersede(&self, target: Target) -> bool {
+        let now = self.cluster.now();
+        let mut lives = self.plan.timeline.get_lives(target).iter();
+        let has_clock_step = (self.script.steps.iter())
+            .any(|step| matches!(step.1, Step::ShiftWallClock(shifted, _) if shifted == target));
+        let min_age = match has_clock_step {
+            true => self.history.log.lease,
+            false => MILLISECOND,
+        };
+        self.script.tuning.has_superseded_processes
+            && matches!(target.role, Role::Backend | Role::Client)
+            && lives.any(|life| life.end == now && now - life.start > min_age)
+    }
+
+    /// Ends the load of `target`, whose agent keeps its flows, heartbeats and listener. Half of the
+    /// processes are first paused, as when an operator replaces one that hangs.
+    pub fn supersede_hosts(&mut self, target: Target) {
+        for id in self.iter_processes(target) {
+            self.finish_host(id, Outcome::Died);
+            let Some(address) = self
+                .cluster
+                .get_endpoint(id)
+                .map(|endpoint| endpoint.address)
+            else {
+                continue;
+            };
+            let filter = &mut self.cluster.network.heartbeat_filter;
+            filter.superseded_addresses.insert(address);
+            filter.clear_host(address.ip());
+            let instance = self.instances.entry(target).or_default();
+            instance.superseded_processes.push(id);
+            if self.generator.draw_flag(0.5) {
+                let pause = self.generator.draw_scale(16 * MILLISECOND..=MAX_PAUSE);
+                self.cluster.set_paused(id, true);
+                self.schedule_task(self.cluster.now() + pause, Task::Resume(id));
+            }
+        }
+    }
+
+    /// They stop with their successor. Otherwise one would rightly hold the identity again.
+    pub fn stop_superseded_hosts(&mut self, target: Target) {
+        let instance = self.instances.entry(target).or_default();
+        for id in std::mem::take(&mut instance.superseded_processes) {
+            self.finish_host(id, Outcome::Died);
+            self.cluster.kill(id);
+        }
+    }
+
+    pub fn iter_superseded_hosts(&self) -> impl Iterator<Item = (Target, ProcessId)> {
+        self.instances.iter().flat_map(|(&target, instance)| {
+            (instance.superseded_processes.iter()).map(move |&id| (target, id))
+        })
+    }
+
+    /// Until it is fenced, a superseded process may complete handshakes that nothing would close.
+    pub fn wait_until_fenced(&mut self) {
+        if self.iter_superseded_hosts().next().is_some() {
+            let limit = self.cluster.now() + MAX_PAUSE + 4 * self.history.log.lease;
+            self.poll_until(limit, |run| run.list_unfenced_hosts().is_empty());
+            for (id, _) in self.list_hosts() {
+                self.finish_host(id, Outcome::Open);
+            }
+        }
+    }
+
+    /// Every superseded process must learn that it is fenced.
+    pub fn list_unfenced_hosts(&self) -> Vec<String> {
+        let states = self.iter_superseded_hosts().filter_map(|(target, id)| {
+            let stack = self.cluster.get_endpoint(id)?.host.get_stack();
+            Some((target, stack.get_status().state))
+        });
+        states
+            .filter(|&(_, state)| !matches!(state, AgentState::Fenced | AgentState::Revoked))
+            .map(|(target, state)| format!("divergence: a superseded {target} is {state:?}"))
+            .collect()
+    }
+}
