@@ -1,6 +1,7 @@
 //! The agent's fields, and the calls of the transport above it.
 
 mod acceptor;
+mod backoff;
 mod backups;
 mod cluster;
 mod input;
@@ -16,8 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    DEFAULT_PATH_MTU, DatagramHeader, EndpointId, Incarnation, Instant, Origin, SegmentHeader,
-    SessionId, Signer, Tuple,
+    DEFAULT_PATH_MTU, DatagramFlags, DatagramHeader, EndpointId, Incarnation, Instant, Origin,
+    SegmentHeader, SessionId, Signer, Tuple,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -131,12 +132,21 @@ pub struct Agent {
     discovery: cluster::Discovery,
 }
 
+impl Arrival {
+    #[inline]
+    fn is_congested(&self) -> bool {
+        self.header.flags.contains(DatagramFlags::CONGESTED)
+    }
+}
+
 /// The part of the agent that sends, apart so that it can be borrowed beside a flow and a view.
 #[derive(Debug)]
 struct Io {
     link: Link,
     seeds: Arc<GatewayList>,
     codec: TokenCodec,
+    /// Set while gateways report a large cluster.
+    probe_limit: Option<usize>,
     handshake_packet: Vec<u8>,
 }
 
@@ -147,6 +157,7 @@ impl Io {
             link: &mut self.link,
             seeds: &self.seeds,
             codec: &self.codec,
+            probe_limit: self.probe_limit.unwrap_or(usize::MAX),
             device,
         }
     }
@@ -223,6 +234,7 @@ impl Agent {
                 link: Link::new(&config, signer),
                 seeds,
                 codec: TokenCodec(rng.random()),
+                probe_limit: None,
                 handshake_packet: Vec::new(),
             },
             anycast_lane_count: 0,

@@ -15,24 +15,31 @@ const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(450);
 /// The longest wait for an answer on a slow path, and the interval while the window is closed.
 const SLOW_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// After this silence the interval is a quarter of the silence. Without that backoff, the waiting flows
-/// keep a saturated network saturated: see `journal/bugs/congestion-collapse.md`.
-const BACKOFF_START: Duration = Duration::from_secs(3);
-const BACKOFF_DIVISOR: u32 = 4;
-/// The backoff ends this long before `user_timeout`, so a path that returns by then is found.
-const FINAL_SEARCH_TIME: Duration = Duration::from_secs(3);
 /// The count of resends wraps to this, which is past every special case of the first ones.
 const WRAPPED_RESEND_COUNT: u8 = 100;
 
 bitflags::bitflags! {
-    /// How far the close of a flow has come.
-    #[derive(Debug)]
-    struct Closing: u8 {
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    struct Flags: u8 {
         const FIN_SENT = 1;
         const FIN_RECEIVED = 2;
         /// The application has closed the flow, and so can no longer give up on it.
         const ORPHAN = 4;
+        /// Until the peer is heard, the transport's own retransmissions are dropped.
+        const WITHHOLDING = 8;
+        const RESEND_REQUESTED = 16;
+        /// A congested gateway has answered since the last resend.
+        const DEFERRED = 32;
     }
+}
+
+/// What the load on the cluster demands of the next resend.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Backoff {
+    /// The least time until it.
+    pub interval: Duration,
+    /// Whether it replaces TCP's retransmissions, which have no jitter and would double the load.
+    pub is_exclusive: bool,
 }
 
 /// What a received segment says about the path.
@@ -88,7 +95,7 @@ pub(crate) struct Liveness {
     is_round_trip_measured: bool,
     /// The `resend_count` of the last resend that `Unreachable` brought forward.
     follow_up_count: u8,
-    closing: Closing,
+    flags: Flags,
     knowledge: SequenceKnowledge,
 }
 
@@ -110,7 +117,7 @@ impl Liveness {
             is_sample_valid: false,
             is_round_trip_measured: false,
             follow_up_count: 0,
-            closing: Closing::empty(),
+            flags: Flags::empty(),
             knowledge: SequenceKnowledge::Exact,
         }
     }
@@ -155,14 +162,13 @@ impl Liveness {
     }
 
     pub fn mark_orphan(&mut self) {
-        self.closing.insert(Closing::ORPHAN);
+        self.flags.insert(Flags::ORPHAN);
     }
 
     /// When an orphan whose FIN is acknowledged will have heard nothing for `duration`.
     pub fn get_orphan_deadline(&self, duration: Duration) -> Option<Instant> {
-        (self.closing.contains(Closing::ORPHAN | Closing::FIN_SENT)
-            && !self.has_unacknowledged_content())
-        .then(|| self.last_receive_time + duration)
+        (self.flags.contains(Flags::ORPHAN | Flags::FIN_SENT) && !self.has_unacknowledged_content())
+            .then(|| self.last_receive_time + duration)
     }
 
     /// Whether `header` acknowledges everything sent.
@@ -227,10 +233,13 @@ impl Liveness {
         self.last_acknowledgment = header.acknowledgment;
         self.last_window = header.window;
         if header.flags.contains(TcpFlags::FIN) {
-            self.closing.insert(Closing::FIN_SENT);
+            self.flags.insert(Flags::FIN_SENT);
         }
         let was_waiting = self.is_waiting();
         let end = header.get_end_sequence(length);
+        if end != header.sequence {
+            self.flags.remove(Flags::RESEND_REQUESTED);
+        }
         if end.is_after(self.send_next) {
             self.send_next = end;
         } else if !end.is_after(self.send_unacknowledged)
@@ -298,8 +307,9 @@ impl Liveness {
         };
 
         self.last_receive_time = now;
+        self.flags.remove(Flags::WITHHOLDING);
         if header.flags.contains(TcpFlags::FIN) {
-            self.closing.insert(Closing::FIN_RECEIVED);
+            self.flags.insert(Flags::FIN_RECEIVED);
         }
         self.duplicate_count = if is_duplicate {
             self.duplicate_count.wrapping_add(u8::from(
@@ -364,30 +374,52 @@ impl Liveness {
         self.resend_offset_millis = u32::try_from(offset.as_millis()).unwrap_or(u32::MAX);
     }
 
-    /// Counts a resend and schedules the next one. `overload_backoff` is a minimum for that interval.
-    pub fn handle_resend(
-        &mut self,
-        now: Instant,
-        user_timeout: Duration,
-        overload_backoff: Option<Duration>,
-    ) {
+    /// Counts a resend and schedules the next one.
+    pub fn handle_resend(&mut self, now: Instant, backoff: Backoff) {
+        self.flags.remove(Flags::DEFERRED);
+        self.set_exclusive(backoff.is_exclusive);
         self.is_sample_valid = false;
         let silence_timeout = self.get_silence_timeout();
         let factor = 1 << self.resend_count.min(4);
-        let mut interval =
-            (silence_timeout.max(MIN_REPEAT_INTERVAL) * factor).min(MAX_REPEAT_INTERVAL);
-        let waited = now - self.waiting_since;
-        let silence = waited.min(self.get_idle_time(now));
-        let silence_backoff = (silence >= BACKOFF_START).then(|| silence / BACKOFF_DIVISOR);
-        if let Some(backoff) = silence_backoff.max(overload_backoff) {
-            let until_final_search = user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME);
-            interval = interval.max(backoff.min(until_final_search));
-        }
+        let interval = (silence_timeout.max(MIN_REPEAT_INTERVAL) * factor)
+            .min(MAX_REPEAT_INTERVAL)
+            .max(backoff.interval);
         self.resend_count = self
             .resend_count
             .checked_add(1)
             .unwrap_or(WRAPPED_RESEND_COUNT);
         self.postpone_resend(now, interval.max(silence_timeout.min(SLOW_REPEAT_INTERVAL)));
+    }
+
+    /// Delays the next resend at the request of a congested gateway, unless it is distant already.
+    pub fn defer_resend(&mut self, now: Instant, backoff: Backoff) {
+        self.flags.insert(Flags::DEFERRED);
+        self.set_exclusive(backoff.is_exclusive);
+        if self.get_resend_deadline() < now + backoff.interval / 2 {
+            self.postpone_resend(now, backoff.interval);
+        }
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        self.flags.contains(Flags::DEFERRED)
+    }
+
+    fn set_exclusive(&mut self, is_exclusive: bool) {
+        self.flags.set(Flags::WITHHOLDING, is_exclusive);
+    }
+
+    /// Lets the transport's next segment pass [`Self::is_withheld`].
+    pub fn permit_retransmission(&mut self) {
+        self.flags.insert(Flags::RESEND_REQUESTED);
+    }
+
+    /// Whether a segment only repeats content, although the agent alone times the resends.
+    #[inline]
+    pub fn is_withheld(&self, header: &SegmentHeader, length: usize) -> bool {
+        let end = header.get_end_sequence(length);
+        self.flags & (Flags::WITHHOLDING | Flags::RESEND_REQUESTED) == Flags::WITHHOLDING
+            && end != header.sequence
+            && !end.is_after(self.send_next)
     }
 
     /// Suspends the backoff for one resend, since a gateway that has answered `Unreachable` may be
@@ -421,8 +453,8 @@ impl Liveness {
 
     /// The ACK with which the peer would complete the close, if only that is missing.
     pub fn build_last_ack_of_peer(&self) -> Option<SegmentHeader> {
-        self.closing
-            .contains(Closing::FIN_SENT | Closing::FIN_RECEIVED)
+        self.flags
+            .contains(Flags::FIN_SENT | Flags::FIN_RECEIVED)
             .then(|| SegmentHeader {
                 sequence: self.last_acknowledgment,
                 acknowledgment: self.send_next,

@@ -45,6 +45,7 @@ struct Lease {
     /// Of the last heartbeat that was answered.
     round_trip: Duration,
     unanswered_count: u8,
+    sequence: u8,
     accepted_until: Option<Instant>,
     fenced_since: Option<Instant>,
 }
@@ -62,6 +63,7 @@ impl Lease {
             last_echoed_uptime_millis: 0,
             round_trip: Duration::ZERO,
             unanswered_count: 0,
+            sequence: 0,
             accepted_until: None,
             fenced_since: None,
         }
@@ -283,12 +285,13 @@ impl Registration {
         None
     }
 
-    /// A heartbeat without a nonce, flows, offers and key usages.
+    /// A heartbeat without a sequence number, a nonce, flows, offers and key usages.
     pub fn build_heartbeat(&self, now: Instant) -> Heartbeat {
         Heartbeat {
             claims: self.claims.clone(),
             counter: self.counter,
             uptime_millis: self.get_uptime_millis(now),
+            sequence: 0,
             nonce: LeaseNonce::default(),
             is_goodbye: self.is_leaving,
             flow_count: 0,
@@ -322,7 +325,8 @@ impl Registration {
                 if is_gone {
                     return false;
                 }
-                heartbeat.nonce = lease.nonce;
+                lease.sequence = lease.sequence.wrapping_add(1);
+                (heartbeat.sequence, heartbeat.nonce) = (lease.sequence, lease.nonce);
                 let target = Target {
                     address: lease.info.control_address,
                     lane: 0,

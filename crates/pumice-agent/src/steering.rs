@@ -16,6 +16,7 @@ pub(crate) use list_fetch::ListPage;
 pub(crate) use probing::Prober;
 use pumice_wire::{DatagramFlags, DatagramHeader, Instant};
 use search::Search;
+pub(crate) use search::SearchScope;
 use token::is_sent_since;
 pub(crate) use token::{RequestKind, SHARED_VIEW, TokenCodec};
 
@@ -256,6 +257,9 @@ impl View {
         evidence: Evidence,
     ) {
         let is_ready = !header.flags.contains(DatagramFlags::NOT_READY);
+        if header.flags.contains(DatagramFlags::CONGESTED) && self.list.find(key).is_some() {
+            self.handle_congestion(now, key);
+        }
         if self.first_suspect == Some(key.get_tag()) {
             if evidence == Evidence::Repeatable {
                 return;

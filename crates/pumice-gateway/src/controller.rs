@@ -2,6 +2,7 @@
 
 mod backend_pools;
 mod catch_up;
+mod congestion;
 mod heartbeat;
 mod key_reports;
 mod leases;
@@ -21,6 +22,7 @@ use pumice_wire::{
 };
 
 use self::catch_up::CatchUp;
+use self::congestion::CongestionDetector;
 use self::key_reports::KeyReports;
 pub use self::leases::compute_min_lease;
 use self::peers::Peers;
@@ -55,12 +57,15 @@ pub struct Controller {
     gateway_list: Arc<GatewayList>,
     publisher: Arc<Publisher>,
     is_snapshot_stale: bool,
+    published_flags: DatagramFlags,
     state: GatewayState,
     is_isolated: bool,
     first_lease_end: Instant,
     heartbeat_period: Duration,
     /// As of the latest pass over the directory.
     leased_count: u32,
+    is_cluster_large: bool,
+    congestion: CongestionDetector,
     next_lease_check_at: Instant,
     next_status_at: Instant,
     next_catch_up_at: Instant,
@@ -95,6 +100,8 @@ impl Controller {
                 balancers: Arc::default(),
                 policy: Arc::clone(&policy),
                 gateway_list: Arc::default(),
+                datagram_flags: DatagramFlags::empty(),
+                deferral_end: now,
                 state,
                 first_lease_end,
             })),
@@ -105,11 +112,14 @@ impl Controller {
             key_reports: KeyReports::new(now),
             gateway_list: Arc::default(),
             is_snapshot_stale: false,
+            published_flags: DatagramFlags::empty(),
             state,
             is_isolated: false,
             first_lease_end,
             heartbeat_period: config.heartbeat_period,
             leased_count: 0,
+            is_cluster_large: false,
+            congestion: CongestionDetector::default(),
             next_lease_check_at: now,
             next_status_at: now,
             next_catch_up_at: now,
@@ -232,7 +242,9 @@ impl Controller {
     /// Publishes this turn's changes, so that workers know an endpoint before it learns that it
     /// is accepted. The caller finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
+        let flags = self.get_datagram_flags();
         if self.registry.apply_changes(now, &self.policy.settings)
+            | (std::mem::replace(&mut self.published_flags, flags) != flags)
             | std::mem::take(&mut self.is_snapshot_stale)
         {
             self.publisher.publish(Snapshot {
@@ -240,6 +252,8 @@ impl Controller {
                 balancers: Arc::clone(&self.registry.pools.balancers),
                 policy: Arc::clone(&self.policy),
                 gateway_list: Arc::clone(&self.gateway_list),
+                datagram_flags: flags,
+                deferral_end: self.congestion.deferral_end,
                 state: self.state,
                 first_lease_end: self.first_lease_end,
             });
@@ -263,7 +277,18 @@ impl Controller {
 
     /// The flags of the datagrams that workers send after the next [`Self::flush`].
     pub fn get_datagram_flags(&self) -> DatagramFlags {
-        self.config.get_datagram_flags(self.state)
+        let mut flags = DatagramFlags::empty();
+        flags.set(DatagramFlags::NOT_READY, self.state != GatewayState::Ready);
+        flags.set(DatagramFlags::UNBUNDLED, self.config.requests_unbundled);
+        flags.set(DatagramFlags::LARGE_CLUSTER, self.is_cluster_large);
+        flags.set(DatagramFlags::CONGESTED, self.is_congested());
+        flags
+    }
+
+    /// Whether heartbeats show a saturated network. In a small cluster the cause is a few bulk flows
+    /// or a bad path, and deferring connections would cure neither.
+    pub fn is_congested(&self) -> bool {
+        self.is_cluster_large && self.congestion.is_congested
     }
 
     /// Takes an authenticated membership message, with the control address that sent it.

@@ -6,9 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_wire::{
-    DEFAULT_PATH_MTU, DatagramFlags, EndpointId, GatewayState, InnerAddress, KeyId, ServiceId,
-};
+use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, InnerAddress, KeyId, ServiceId};
 
 use crate::ClusterKeys;
 
@@ -172,6 +170,9 @@ pub struct GatewayConfig {
     /// The most directory entries. At it, departed and lapsed entries make room, and if there are
     /// none, heartbeats of new identifiers are dropped.
     pub max_endpoint_count: usize,
+    /// From this many flows at all inside endpoints, the gateway limits its endpoints' probes, and
+    /// reports congestion. If every flow probes every gateway, each gets this many datagrams.
+    pub large_cluster_flow_count: u64,
     /// The longest that a starting gateway waits for its peers' directory and those endpoints.
     pub catch_up_timeout: Duration,
     /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
@@ -194,19 +195,11 @@ impl GatewayConfig {
             max_recovery_count: 1 << 20,
             max_held_bytes: 256 << 20,
             max_endpoint_count: 100_000,
+            large_cluster_flow_count: 20_000,
             catch_up_timeout: Duration::from_secs(2),
             expects_peers: false,
             requests_unbundled: false,
         }
-    }
-
-    /// The flags of the datagrams that workers send in `state`.
-    #[inline]
-    pub(crate) fn get_datagram_flags(&self, state: GatewayState) -> DatagramFlags {
-        let mut flags = DatagramFlags::empty();
-        flags.set(DatagramFlags::NOT_READY, state != GatewayState::Ready);
-        flags.set(DatagramFlags::UNBUNDLED, self.requests_unbundled);
-        flags
     }
 
     /// One worker's part of `limit`, at least 1.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
-use pumice_wire::{GatewayState, Instant, ServiceId};
+use pumice_wire::{DatagramFlags, GatewayState, Instant, ServiceId};
 
 use crate::balancer::Balancer;
 use crate::directory::Directory;
@@ -26,6 +26,10 @@ pub(crate) struct Snapshot {
     pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
     pub policy: Arc<Policy>,
     pub gateway_list: Arc<GatewayList>,
+    /// The flags of every datagram that a worker sends.
+    pub datagram_flags: DatagramFlags,
+    /// Under congestion, new connections are deferred until then, and afterwards refused.
+    pub deferral_end: Instant,
     pub state: GatewayState,
     /// Until then, a missing backend may only be missing from this gateway's directory.
     pub first_lease_end: Instant,

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 
 use hdrhistogram::Histogram;
 use pumice_wire::prefetch::visit_sessions;
-use pumice_wire::{EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
+use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;
 use crate::flow_events::FlowEvents;
@@ -220,6 +220,10 @@ impl Worker {
 }
 
 impl Turn<'_> {
+    fn is_congested(&self) -> bool {
+        (self.snapshot.datagram_flags).contains(DatagramFlags::CONGESTED)
+    }
+
     fn count_event(&mut self, event: Event) {
         self.state.counters.count_event(event);
     }

@@ -144,6 +144,7 @@ impl ScriptedBackend {
             claims: claims.clone(),
             counter: self.signer.incarnation.0.into(),
             uptime_millis: self.start.elapsed().as_millis() as u64,
+            sequence: 0,
             nonce,
             is_goodbye,
             flow_count: 0,

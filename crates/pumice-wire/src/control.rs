@@ -84,6 +84,8 @@ wire_struct! {
         pub counter: u64,
         /// The time since the process started.
         pub uptime_millis: u64,
+        /// Counts the heartbeats to this gateway, modulo 256, so that it can detect a loss.
+        pub sequence: u8,
         /// The newest nonce from this gateway, or zeros.
         pub nonce: LeaseNonce,
         /// Whether this incarnation has ended for good.

@@ -139,6 +139,7 @@ impl Agent {
         let was_suspected = view.is_suspected(arrival.key);
         let has_new_list = handle(view, &mut prober, age);
         view.handle_heard(now, arrival.key, arrival.header, Evidence::Answer(age));
+        self.note_cluster_size(arrival);
         if owner != SHARED_VIEW {
             self.fail_over_flow(now, owner);
         } else if has_new_list || was_suspected || self.view.has_search_just_ended(now) {
@@ -161,11 +162,13 @@ impl Agent {
             token,
             |view, prober, round_trip| {
                 if is_ready {
-                    view.handle_search_answer(prober.now, round_trip);
+                    view.handle_search_answer(prober.now, round_trip, arrival.is_congested());
                 }
                 view.add_round_trip_sample(round_trip);
                 // A list request is a full datagram, and can wait until the congestion has passed.
-                if view.is_congested(prober.now) && view.get_list().find(arrival.key).is_some() {
+                if (arrival.is_congested() || view.is_congested(prober.now))
+                    && view.get_list().find(arrival.key).is_some()
+                {
                     return false;
                 }
                 // A starting gateway's list is incomplete, so it is worth a fetch only for news.

@@ -6,7 +6,7 @@ use pumice_wire::{Backup, InnerAddress, Instant, Nonce, SessionId, Tuple};
 use rand::Rng;
 
 use super::input::{Deliver, DropReason, Segment};
-use super::{Agent, Arrival, NoticeKind};
+use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase};
 use crate::steering::Evidence;
@@ -82,7 +82,7 @@ impl Agent {
             _ => return Err(DropReason::Unexpected),
         }
         self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
-        self.notify(index, NoticeKind::Resend);
+        self.request_resend(index);
         Ok(())
     }
 
@@ -119,7 +119,7 @@ impl Agent {
             // Queries name only the session id. Another nonce gives another id.
             self.flows
                 .set_session_id(index, SessionId(self.rng.random()));
-            self.notify(index, NoticeKind::Resend);
+            self.request_resend(index);
             return Ok(());
         }
         self.flows.set_session_id(index, session_id);

@@ -18,7 +18,8 @@ const ATTACHMENT_IDLE_TIME: Duration = Duration::from_secs(1);
 
 impl Agent {
     /// Sends a segment of the flow `id`. The payload is the two slices in order, and fits the MSS.
-    /// A segment that does not fit the flow's phase is dropped.
+    /// A segment that does not fit the flow's phase is dropped, and so is a retransmission that the
+    /// agent did not request while the flow backs off.
     #[inline]
     pub fn send_segment(
         &mut self,
@@ -31,6 +32,12 @@ impl Agent {
             return;
         };
         let is_syn = header.flags.contains(TcpFlags::SYN);
+        if flow
+            .liveness
+            .is_withheld(header, payload[0].len() + payload[1].len())
+        {
+            return;
+        }
         match flow.phase {
             Phase::Opening { .. } | Phase::Accepting { .. } if is_syn => {
                 self.send_syn(now, id.index, header)

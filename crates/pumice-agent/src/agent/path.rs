@@ -13,14 +13,15 @@ use crate::steering::{Candidates, Evidence, get_lane};
 
 /// From this resend on, every second one may try a suspected or draining gateway.
 const UNRESTRICTED_RESEND_COUNT: u8 = 5;
+/// In a large cluster a SYN, which any gateway answers, takes the place of probes until this resend.
+const OPENING_SEARCH_RESEND_COUNT: u8 = 4;
+/// Under congestion, a gateway is silent if nothing has come from it for this long.
+const CONGESTED_SILENCE_TIME: Duration = Duration::from_millis(500);
 /// Under overload a move costs a cache miss, so a flow leaves a responsive gateway only at every
 /// resend of this period. That still gets it around a partition.
 const OVERLOAD_MOVE_PERIOD: u8 = 7;
-/// Under overload, resends are as far apart as the overload and the wait are old, so their interval
-/// doubles. It starts at this, which keeps a false alarm within 2 s, and stops at a fraction
-/// of `user_timeout`.
-const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(1500);
-const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
+/// The same in a large cluster, whose flows have fewer resends.
+const CONGESTED_MOVE_PERIOD: u8 = 5;
 /// After this many resends, `Unreachable` no longer expedites the next one.
 const MAX_EXPEDITED_RESEND_COUNT: u8 = 8;
 /// The flows of a dead gateway move in batches of this size, one a millisecond.
@@ -92,10 +93,13 @@ impl Agent {
         self.anycast_lane_count = arrival.header.lane_count;
         self.io.link.is_unbundled_requested =
             arrival.header.flags.contains(DatagramFlags::UNBUNDLED);
+        self.note_cluster_size(arrival);
+        let own_view = index.and_then(|index| self.flows[index].view.as_mut());
+        let view = own_view.unwrap_or(&mut self.view);
         if self.config.anycast.is_none() {
-            let own_view = index.and_then(|index| self.flows[index].view.as_mut());
-            let view = own_view.unwrap_or(&mut self.view);
             view.handle_heard(arrival.now, arrival.key, arrival.header, evidence);
+        } else if arrival.is_congested() {
+            view.handle_congestion(arrival.now, arrival.key);
         }
     }
 
@@ -115,7 +119,7 @@ impl Agent {
             };
         self.note_gateway_heard(arrival, Some(index), evidence);
         let flow = &mut self.flows[index];
-        if observation.is_timely {
+        if observation.is_timely && !arrival.is_congested() {
             flow.view
                 .as_mut()
                 .unwrap_or(&mut self.view)
@@ -200,49 +204,66 @@ impl Agent {
         if self.config.anycast.is_some() {
             return self.resend_segment(now, index);
         }
-        let backoff = self.get_backoff(now, index);
+        let waited = self.flows[index].liveness.get_waiting_time(now);
+        let (scope, is_final) = (self.get_search_scope(waited), self.is_final_search(waited));
+        let is_large = scope.is_some();
         let flow = &mut self.flows[index];
         let (key, has_moved, flow_key) = (flow.gateway, flow.has_moved, flow.flow_key);
         let resend_count = flow.liveness.resend_count;
         let round_trip = flow.liveness.get_round_trip_time();
         let recent = flow.liveness.get_silence_timeout() / 2;
+        let (is_opening, is_deferred) = (flow.is_opening(), flow.liveness.is_deferred());
         let is_sole_flow = flow.view.is_some() || self.flows.active_count == 1;
         let (view, mut prober) =
             self.io
                 .get_view(now, &mut self.view, &mut self.flows[index], index);
 
         let is_gateway_silent = !view.was_heard_within(now, key, recent);
+        let is_overloaded = view.is_overloaded(now);
         match resend_count {
-            _ if backoff.is_some() => {}
+            _ if is_overloaded => {}
             0 if is_gateway_silent && is_sole_flow => view.suspect_gateway(now, key),
             0 | 1 if is_gateway_silent && !is_sole_flow => view.start_probing(now, key),
             _ => {}
         }
-        let has_search_begun = resend_count > u8::from(!is_gateway_silent)
-            && view.start_search(&mut prober, key, flow_key, round_trip);
+        let first_search_count = match is_large && is_opening {
+            true => OPENING_SEARCH_RESEND_COUNT,
+            false => 1 + u8::from(!is_gateway_silent),
+        };
+        let has_search_begun = resend_count >= first_search_count
+            && (!is_large || !is_overloaded || is_final)
+            && view.start_search(&mut prober, key, flow_key, round_trip, scope);
         // A gateway that answers probes but cannot serve the flow must not hide the seeds.
         if has_search_begun && resend_count >= UNRESTRICTED_RESEND_COUNT {
             view.probe_seeds(&mut prober);
         }
         let should_move = match resend_count {
-            _ if backoff.is_some() => {
+            _ if is_overloaded && is_large => {
+                let is_heard =
+                    is_deferred || view.was_heard_within(now, key, CONGESTED_SILENCE_TIME);
+                resend_count > 0 && !is_heard
+                    || resend_count % CONGESTED_MOVE_PERIOD == CONGESTED_MOVE_PERIOD - 1
+            }
+            _ if is_overloaded => {
                 !view.is_usable(key) && view.has_usable_gateway()
                     || resend_count % OVERLOAD_MOVE_PERIOD == OVERLOAD_MOVE_PERIOD - 1
             }
             0 => is_gateway_silent,
-            1 => is_gateway_silent && !has_moved,
+            1 => is_gateway_silent && (!has_moved || is_large && is_opening),
             _ => true,
         };
-        let is_opening = matches!(self.flows[index].phase, Phase::Opening { .. });
-        let liveness = &mut self.flows[index].liveness;
-        let may_skip_resend = resend_count < 2 && !liveness.is_path_slow();
+        let liveness = &self.flows[index].liveness;
+        // A backed-off flow of a large cluster has no retransmissions of TCP to rely on.
+        let skipped_count = 2 - u8::from(is_large && is_overloaded);
+        let may_skip_resend = resend_count < skipped_count && !liveness.is_path_slow();
         if should_move {
             self.move_flow(now, index);
         } else if liveness.has_unacknowledged_content() && !is_opening && may_skip_resend {
             // On an unchanged path TCP's own retransmission is enough. The likely cause of the
             // silence is a queue, which further copies would lengthen. On a slow path both timers
             // are so long that a skipped resend would use up the 2 s of a recovery.
-            liveness.handle_resend(now, self.config.user_timeout, backoff);
+            let backoff = self.draw_backoff(now, index);
+            self.flows[index].liveness.handle_resend(now, backoff);
             return self.schedule_flow(index);
         }
         self.resend_segment(now, index);
@@ -264,6 +285,10 @@ impl Agent {
         // be cut off from the peer.
         flow.gateway = (view.select_responder(now, flow.flow_key, flow.gateway))
             .filter(|_| resend_count < 2)
+            .or_else(|| {
+                view.find_congested_gateway(now)
+                    .filter(|key| *key != flow.gateway)
+            })
             .unwrap_or_else(|| {
                 view.select_other(flow.flow_key, flow.gateway, rank.into(), candidates)
             });
@@ -272,25 +297,14 @@ impl Agent {
         self.counters.move_count += 1;
     }
 
-    /// The interval between the resends of the flow at `index`, if its gateways are overloaded.
-    fn get_backoff(&self, now: Instant, index: u32) -> Option<Duration> {
-        let view = self.flows[index].view.as_ref().unwrap_or(&self.view);
-        let limit = self.config.user_timeout / MIN_RESENDS_PER_USER_TIMEOUT;
-        let age = view
-            .get_overload_age(now)?
-            .min(self.flows[index].liveness.get_waiting_time(now));
-        Some(age.max(MIN_OVERLOAD_BACKOFF).min(limit))
-    }
-
     /// Makes the peer of the flow at `index` answer.
     fn resend_segment(&mut self, now: Instant, index: u32) {
         self.counters.resend_count += 1;
-        let backoff = self.get_backoff(now, index);
+        let backoff = self.draw_backoff(now, index);
         let flow = &mut self.flows[index];
-        flow.liveness
-            .handle_resend(now, self.config.user_timeout, backoff);
+        flow.liveness.handle_resend(now, backoff);
         if flow.liveness.has_unacknowledged_content() {
-            self.notify(index, NoticeKind::Resend);
+            self.request_resend(index);
         } else {
             let (ack, probe) = (flow.liveness.build_ack(), flow.liveness.build_probe());
             // Linux completes a handshake only on the exact ACK, and answers only the probe.
@@ -300,6 +314,12 @@ impl Agent {
             self.send_packet(now, index, &probe, [&[], &[]]);
         }
         self.schedule_flow(index);
+    }
+
+    /// Asks the transport to repeat one segment of the flow at `index`.
+    pub(super) fn request_resend(&mut self, index: u32) {
+        self.flows[index].liveness.permit_retransmission();
+        self.notify(index, NoticeKind::Resend);
     }
 
     pub(super) fn handle_unreachable(
@@ -315,6 +335,13 @@ impl Agent {
         if let Some(registration) = &mut self.registration {
             // The gateway may have restarted, and not know this endpoint.
             registration.expedite_heartbeat(arrival.now, arrival.key);
+        }
+        if arrival.is_congested() {
+            // Another gateway is no better, and a move would cost a cache miss.
+            let backoff = self.draw_backoff(arrival.now, index);
+            (self.flows[index].liveness).defer_resend(arrival.now, backoff);
+            self.schedule_flow(index);
+            return Ok(());
         }
         let flow = &self.flows[index];
         if flow.gateway != arrival.key || self.config.anycast.is_some() {

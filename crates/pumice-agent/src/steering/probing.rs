@@ -34,6 +34,8 @@ pub(crate) struct Prober<'a> {
     pub link: &'a mut Link,
     pub seeds: &'a GatewayList,
     pub codec: &'a TokenCodec,
+    /// The most gateways to probe at one time, unless the silence is long.
+    pub probe_limit: usize,
     /// The index and the application's token of the device that owns the view.
     pub device: Option<(u32, u64)>,
 }
@@ -169,7 +171,7 @@ impl View {
             .list
             .iter()
             .filter(|gateway| is_due(gateway.key))
-            .take(MAX_SWEEP_LENGTH)
+            .take(MAX_SWEEP_LENGTH.min(prober.probe_limit))
         {
             prober.send_probe(gateway.address);
         }
@@ -219,7 +221,7 @@ impl View {
             return;
         }
         observations.next_sweep = prober.now + SWEEP_INTERVAL;
-        let length = self.list.len().min(MAX_SWEEP_LENGTH);
+        let length = (self.list.len().min(MAX_SWEEP_LENGTH)).min(prober.probe_limit);
         for gateway in self
             .list
             .iter()

@@ -27,6 +27,21 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(60);
 /// How long the gateways that answered a search are preferred to those that it did not reach.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
 
+/// The limits of a search in a large cluster, where the probes of all flows would fill the links.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SearchScope {
+    /// The fraction of the gateways that it may probe, if that is more than the prober's limit.
+    pub fraction: f32,
+    /// The least time until the next search, if this one has no answer.
+    pub interval: Duration,
+}
+
+impl SearchScope {
+    fn get_width(self, prober: &Prober<'_>, gateway_count: usize) -> usize {
+        (prober.probe_limit).max((gateway_count as f32 * self.fraction) as usize)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Search {
     start_time: Instant,
@@ -37,6 +52,8 @@ pub(super) struct Search {
     unanswered_since: Instant,
     /// From the first late answer until the last one expires.
     overload: Option<Range<Instant>>,
+    /// The gateway that last reported congestion, and so is the likeliest to be alive.
+    congested_key: Option<GatewayKey>,
     round_trip: Duration,
     cursor: usize,
     round_width: usize,
@@ -49,6 +66,11 @@ pub(super) struct Search {
 }
 
 impl Search {
+    fn extend_overload(&mut self, now: Instant) {
+        let overload = self.overload.take().filter(|span| span.contains(&now));
+        self.overload = Some(overload.map_or(now, |span| span.start)..now + OVERLOAD_DURATION);
+    }
+
     fn is_unanswered(&self) -> bool {
         self.first_key.is_some() && self.answer_time.is_none()
     }
@@ -63,6 +85,7 @@ impl View {
         current: GatewayKey,
         flow_key: u32,
         round_trip: Duration,
+        scope: Option<SearchScope>,
     ) -> bool {
         let now = prober.now;
         let other_count = self
@@ -70,28 +93,33 @@ impl View {
             .iter()
             .filter(|gateway| gateway.key != current)
             .count();
-        // Under overload no answer would come in time to stop the search, so it has one round.
-        let (interval, remaining_count) = if self.is_overloaded(now) {
-            (OVERLOADED_SEARCH_INTERVAL, other_count.min(1))
-        } else {
-            (UNANSWERED_SEARCH_INTERVAL, other_count)
-        };
+        let is_overloaded = self.is_overloaded(now);
         let observations = self.observations.get_or_insert_default();
         let search = &mut observations.search;
         if now < search.next_start {
             return false;
         }
+        let unanswered_since = if search.is_unanswered() {
+            search.unanswered_since
+        } else {
+            now
+        };
+        let (interval, remaining_count) = match scope {
+            Some(scope) if scope.get_width(prober, other_count) < other_count => {
+                (scope.interval, scope.get_width(prober, other_count))
+            }
+            // No answer would come in time to stop the search, so it has one round.
+            None if is_overloaded => (OVERLOADED_SEARCH_INTERVAL, other_count.min(1)),
+            _ => (UNANSWERED_SEARCH_INTERVAL, other_count),
+        };
         *search = Search {
             start_time: now,
             last_round: now,
             next_round: None,
             next_start: now + interval,
-            unanswered_since: if search.is_unanswered() {
-                search.unanswered_since
-            } else {
-                now
-            },
+            unanswered_since,
             overload: search.overload.take(),
+            congested_key: search.congested_key,
             round_trip,
             // Hosts start at different gateways, so that their probes spread.
             cursor: search
@@ -142,10 +170,10 @@ impl View {
     }
 
     /// Records a ready gateway's answer to a probe that was sent `age` ago.
-    pub fn handle_search_answer(&mut self, now: Instant, age: Duration) {
+    pub fn handle_search_answer(&mut self, now: Instant, age: Duration, is_congested: bool) {
         let search = &mut self.observations.get_or_insert_default().search;
         let is_slow = age > get_verdict_timeout(search.round_trip) && !search.round_trip.is_zero();
-        if age <= MIN_LATE_AGE || !is_slow {
+        if !is_congested && (age <= MIN_LATE_AGE || !is_slow) {
             search.overload = None;
         }
         // Only the first answer counts, so a delayed duplicate is no evidence of overload.
@@ -158,11 +186,24 @@ impl View {
         if !is_slow {
             search.next_start = search.start_time + ANSWERED_SEARCH_INTERVAL;
         } else if age > MIN_LATE_AGE {
-            let overload = search.overload.take().filter(|span| span.contains(&now));
-            search.overload =
-                Some(overload.map_or(now, |span| span.start)..now + OVERLOAD_DURATION);
             search.next_start = search.start_time + OVERLOADED_SEARCH_INTERVAL;
+            search.extend_overload(now);
         }
+    }
+
+    /// Records that the gateway `key` has reported congestion, which ends the rounds of a search.
+    #[cold]
+    pub fn handle_congestion(&mut self, now: Instant, key: GatewayKey) {
+        let search = &mut self.observations.get_or_insert_default().search;
+        search.extend_overload(now);
+        search.next_round = None;
+        search.congested_key = Some(key);
+    }
+
+    /// The listed gateway that last reported congestion, while that counts as overload.
+    pub fn find_congested_gateway(&self, now: Instant) -> Option<GatewayKey> {
+        let key = self.observations.as_ref()?.search.congested_key?;
+        (self.is_overloaded(now) && self.list.find(key).is_some()).then_some(key)
     }
 
     /// Whether the last search has had no answer, and the next is not due yet.

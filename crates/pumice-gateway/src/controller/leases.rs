@@ -31,15 +31,15 @@ impl Controller {
     pub(super) fn check_leases(&mut self, now: Instant) {
         let (mut leased_count, mut lapsed_count, mut recently_lapsed_count) = (0, 0, 0);
         let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
+        let mut flow_count = 0;
         for (&endpoint_id, entry) in &mut self.registry.entries {
             let (period, lease_end) = (entry.report.period, entry.endpoint.lease_end.load());
+            let is_recent = now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
             match entry.get_state(now) {
                 EndpointState::Departed => continue,
                 EndpointState::Leased => leased_count += 1,
                 EndpointState::Lapsed => {
                     lapsed_count += 1;
-                    let is_recent =
-                        now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
                     recently_lapsed_count += u32::from(is_recent);
                     // The count, unlike the time, does not run out while this gateway is paused.
                     if entry.challenge_count == MAX_CHALLENGE_COUNT && entry.has_offers() {
@@ -47,6 +47,7 @@ impl Controller {
                     }
                 }
             }
+            flow_count += u64::from(entry.report.flow_count) * u64::from(is_recent);
             // A heartbeat that is on time arrives with one period of the lease left.
             let is_late = lease_end - now < period * 3 / 4;
             let must_raise = must_raise_counter(&entry.endpoint);
@@ -73,6 +74,9 @@ impl Controller {
         }
         self.heartbeat_period = compute_period(leased_count).max(self.config.heartbeat_period);
         self.leased_count = leased_count;
+        // A queue that outlasts the leases says nothing about the size of the cluster.
+        self.is_cluster_large = flow_count >= self.config.large_cluster_flow_count
+            || self.is_congested() && lapsed_count > leased_count;
         let has_lost_most = |lost_count| lost_count >= MIN_LOST_COUNT && lost_count > leased_count;
         self.is_isolated = match self.peers.get_highest_leased_count() {
             Some(peer_count) => has_lost_most(lapsed_count) && peer_count / 2 > leased_count,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pumice_wire::{EndpointId, Instant, KeyUsage, ServiceOffer};
 
 use super::backend_pools::BackendPools;
+use super::congestion::HeartbeatPath;
 use super::reports::DirectoryEvents;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::Settings;
@@ -49,6 +50,7 @@ pub(super) struct Entry {
     pub report: Report,
     /// The unsolicited challenges since the latest heartbeat.
     pub challenge_count: u8,
+    pub heartbeat_path: HeartbeatPath,
     /// What the balancers have of this endpoint.
     offers: Vec<ServiceOffer>,
     /// Whether the gateway saw what came before the next offers, and so knows when they began.
@@ -121,6 +123,7 @@ impl Registry {
             endpoint,
             report,
             challenge_count: 0,
+            heartbeat_path: HeartbeatPath::UNMEASURED,
             offers: Vec::new(),
             has_offer_history: false,
         };

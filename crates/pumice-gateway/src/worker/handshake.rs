@@ -62,6 +62,10 @@ impl<'a> Turn<'a> {
             return Err(DropReason::InsufficientPadding);
         }
         let nonce = Nonce(option.session_id.0);
+        if self.is_congested() {
+            self.shed_open(&opener_route, nonce);
+            return Ok(());
+        }
         let salt = match retransmission_count {
             0..REPICK_RETRANSMISSION_COUNT => 0,
             count => count.into(),
@@ -112,6 +116,17 @@ impl<'a> Turn<'a> {
             self.report_failure(input, &opener_route, nonce, failure);
         }
         Ok(())
+    }
+
+    /// Answers a SYN while the network is congested. An opener that got no answer would take the
+    /// gateway for dead, and send more datagrams than its connection has.
+    fn shed_open(&mut self, route: &Route<'_>, nonce: Nonce) {
+        if self.now >= self.snapshot.deferral_end {
+            return self.send_refusal(route, nonce, RefuseReason::Overloaded);
+        }
+        self.state.counters.count_drop(DropReason::OpenDeferred);
+        let session_id = SessionId(nonce.0);
+        self.send_frame(route, &Frame::Unreachable { session_id });
     }
 
     /// The locator of the sender of a SYN, if it may open a flow with `tuple` now.

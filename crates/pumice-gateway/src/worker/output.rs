@@ -14,11 +14,10 @@ impl<'a> Turn<'a> {
     /// A route without a signer.
     #[inline]
     pub(super) fn get_outside_route(&self, address: SocketAddr, is_unbundled: bool) -> Route<'a> {
-        let flags = self.state.config.get_datagram_flags(self.snapshot.state);
         Route {
             address,
             header: DatagramHeader {
-                flags,
+                flags: self.snapshot.datagram_flags,
                 lane: self.state.lane,
                 lane_count: self.state.config.worker_count,
             },

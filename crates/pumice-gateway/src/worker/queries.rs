@@ -1,8 +1,11 @@
 //! Starts recoveries, sends and repeats their queries, and decides when to stop waiting.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Packet, Route, TcpFlags};
+use pumice_wire::{
+    DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Packet, Route, TcpFlags,
+};
 
 use super::Turn;
 use crate::directory::Endpoint;
@@ -17,6 +20,10 @@ const MAX_WAIT: Duration = Duration::from_millis(1500);
 /// A silent holder gets at least this many queries, since the worker itself may have been paused.
 const MIN_QUERY_COUNT: u8 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(160);
+/// A storm in a large cluster builds a queue faster than the round trip is measured, and each repeated
+/// query adds an answer to that queue. Under congestion the interval is the longest.
+const LARGE_CLUSTER_RETRY_INTERVALS: Range<Duration> =
+    Duration::from_millis(100)..Duration::from_millis(500);
 /// The first retry interval toward a sender, whose round trip is not measured.
 const SENDER_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a recovery waits for the directory, and how often it looks.
@@ -168,7 +175,15 @@ impl<'a> Turn<'a> {
         };
         let (session_id, retry_count) = (recovery.purpose.get_session_id(), recovery.query_count);
         recovery.query_count = retry_count.saturating_add(1);
-        let interval = (first_interval * (1 << retry_count.min(4))).min(MAX_RETRY_INTERVAL);
+        let flags = self.snapshot.datagram_flags;
+        let limits = match flags.contains(DatagramFlags::LARGE_CLUSTER) {
+            true => LARGE_CLUSTER_RETRY_INTERVALS,
+            false => Duration::ZERO..MAX_RETRY_INTERVAL,
+        };
+        let interval = match self.is_congested() {
+            true => limits.end,
+            false => (first_interval.max(limits.start) * (1 << retry_count.min(4))).min(limits.end),
+        };
         self.state.recoveries.set_timer(id, self.now + interval);
         if let Some(route) = route {
             self.send_frame(route, &Frame::Query { session_id });

@@ -73,7 +73,8 @@ impl<'a> Turn<'a> {
     /// The route to a ready peer, if `source` cannot choose another gateway itself. The choice
     /// changes with time, so that a retransmission may avoid a peer that cannot help either.
     pub(super) fn find_relay(&self, source: &Source) -> Option<Route<'a>> {
-        if !source.is_relayable {
+        // Under congestion the holder's lease has lapsed at the peers too.
+        if !source.is_relayable || self.is_congested() {
             return None;
         }
         let (snapshot, own_address) = (self.snapshot, self.state.config.data_address);

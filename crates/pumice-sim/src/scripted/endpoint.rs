@@ -29,6 +29,8 @@ pub struct FlowLog {
     pub error: Option<FlowError>,
     /// While false, the application does not read, so the receive window closes.
     pub is_reading: bool,
+    /// When a byte was last read, on the endpoint's clock.
+    pub last_read_time: Instant,
     pub(super) unwritten: VecDeque<u8>,
     pub(super) is_shutdown_pending: bool,
 }
@@ -43,6 +45,8 @@ pub struct ScriptedEndpoint {
     pub claims: Claims,
     /// The connections, in the order of `connect` and `accept`. The index is the flow's token.
     pub flows: Vec<FlowLog>,
+    /// Whether the application writes back what it reads, and shuts down after its peer.
+    pub is_echoing: bool,
     /// The flows that the test has changed since the last turn.
     pub(super) changed_flows: Vec<usize>,
 }
@@ -61,13 +65,14 @@ impl ScriptedEndpoint {
             is_closed: false,
             error: None,
             is_reading: true,
+            last_read_time: Instant::ZERO,
             unwritten: VecDeque::new(),
             is_shutdown_pending: false,
         });
         index
     }
 
-    fn transfer_bytes(&mut self, index: usize) {
+    fn transfer_bytes(&mut self, now: Instant, index: usize) {
         let (stack, log) = (&mut self.stack, &mut self.flows[index]);
         let mut buffer = [0; 4096];
         while log.is_reading && !log.has_reached_end {
@@ -76,6 +81,13 @@ impl ScriptedEndpoint {
             };
             log.received.extend(&buffer[..length]);
             log.has_reached_end = length == 0;
+            if length > 0 {
+                log.last_read_time = now;
+            }
+            if self.is_echoing {
+                log.unwritten.extend(&buffer[..length]);
+                log.is_shutdown_pending |= log.has_reached_end;
+            }
         }
         while !log.unwritten.is_empty() {
             match stack.write(log.flow, log.unwritten.as_slices().0) {
@@ -97,7 +109,7 @@ impl Process for ScriptedEndpoint {
         }
         self.stack.handle_timeout(now);
         for index in std::mem::take(&mut self.changed_flows) {
-            self.transfer_bytes(index);
+            self.transfer_bytes(now, index);
         }
         while let Some(event) = self.stack.poll_event() {
             let index = match event.kind {
@@ -114,7 +126,7 @@ impl Process for ScriptedEndpoint {
                 _ => {}
             }
             let is_over = log.is_closed || log.error.is_some();
-            self.transfer_bytes(index);
+            self.transfer_bytes(now, index);
             if is_over {
                 self.stack.close(now, event.flow);
             }

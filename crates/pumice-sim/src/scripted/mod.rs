@@ -275,6 +275,7 @@ impl TestCluster {
             address,
             claims,
             flows: Vec::new(),
+            is_echoing: false,
             changed_flows: Vec::new(),
         };
         let id = self.spawn(Program::Endpoint(endpoint.into()), &[address], clock);

@@ -1,7 +1,8 @@
 //! A network that does exactly what a test tells it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
+use hashbrown::HashMap;
 use pumice_check::Micros;
 use pumice_wire::DatagramFlags;
 
@@ -28,27 +29,31 @@ pub enum FilterAction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuleId(usize);
 
-/// The finite capacity of the process at `address`, with a bounded queue before it. As at a gateway,
-/// a PRIORITY datagram passes the queue, but uses capacity.
+/// A resource of finite capacity, with a bounded queue before it.
 #[derive(Clone, Copy, Debug)]
 struct Bottleneck {
-    address: SocketAddr,
     service_time: Micros,
     max_queue_delay: Micros,
     busy_until: Micros,
 }
 
 impl Bottleneck {
-    /// Returns the time that `datagram` waits, or `None` if the queue is full.
-    fn enqueue_datagram(&mut self, now: Micros, datagram: &Datagram) -> Option<Micros> {
-        let is_priority = pumice_wire::Datagram::parse(&datagram.bytes)
-            .is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::PRIORITY));
+    fn new(service_time: Micros, max_queue_delay: Micros) -> Self {
+        Self {
+            service_time,
+            max_queue_delay,
+            busy_until: 0,
+        }
+    }
+
+    /// Returns the time that `item_count` items wait, or `None` if the queue is full. Priority items
+    /// pass the queue, but use capacity.
+    fn enqueue_items(&mut self, now: Micros, item_count: u64, is_priority: bool) -> Option<Micros> {
         let backlog = self.busy_until.saturating_sub(now);
         if !is_priority && backlog > self.max_queue_delay {
             return None;
         }
-        let frame_count = datagram.iter_frames().count() as u64;
-        self.busy_until = now + backlog + frame_count * self.service_time;
+        self.busy_until = now + backlog + item_count * self.service_time;
         Some(if is_priority { 0 } else { backlog })
     }
 }
@@ -66,7 +71,9 @@ pub struct ScriptedNetwork {
     /// The datagrams that rules have held.
     pub held: Vec<Datagram>,
     rules: Vec<Option<Rule>>,
-    bottlenecks: Vec<Bottleneck>,
+    processors: HashMap<SocketAddr, Bottleneck>,
+    /// For each limited host, its outgoing and its incoming link.
+    links: HashMap<IpAddr, [Bottleneck; 2]>,
 }
 
 impl Default for ScriptedNetwork {
@@ -77,7 +84,8 @@ impl Default for ScriptedNetwork {
             sent: Vec::new(),
             held: Vec::new(),
             rules: Vec::new(),
-            bottlenecks: Vec::new(),
+            processors: HashMap::new(),
+            links: HashMap::new(),
         }
     }
 }
@@ -112,12 +120,32 @@ impl ScriptedNetwork {
         service_time: Micros,
         max_queue_delay: Micros,
     ) {
-        self.bottlenecks.push(Bottleneck {
-            address,
-            service_time,
-            max_queue_delay,
-            busy_until: 0,
-        });
+        let processor = Bottleneck::new(service_time, max_queue_delay);
+        self.processors.insert(address, processor);
+    }
+
+    /// Makes each datagram from or to `host` take `service_time` on a link for that direction. Control
+    /// traffic shares the queue, which drops what would wait longer than `max_queue_delay`.
+    pub fn limit_links(&mut self, host: IpAddr, service_time: Micros, max_queue_delay: Micros) {
+        let link = Bottleneck::new(service_time, max_queue_delay);
+        self.links.insert(host, [link; 2]);
+    }
+
+    /// The time that `datagram` waits in all its queues, or `None` if one of them drops it.
+    fn enqueue_datagram(&mut self, now: Micros, datagram: &Datagram) -> Option<Micros> {
+        let mut delay = 0;
+        for (direction, address) in [datagram.source, datagram.destination].iter().enumerate() {
+            if let Some(links) = self.links.get_mut(&address.ip()) {
+                delay += links[direction].enqueue_items(now, 1, false)?;
+            }
+        }
+        if let Some(processor) = self.processors.get_mut(&datagram.destination) {
+            let is_priority = pumice_wire::Datagram::parse(&datagram.bytes)
+                .is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::PRIORITY));
+            let frame_count = datagram.iter_frames().count() as u64;
+            delay += processor.enqueue_items(now, frame_count, is_priority)?;
+        }
+        Some(delay)
     }
 
     /// Removes a rule. The datagrams that it held stay held.
@@ -149,13 +177,7 @@ impl Network for ScriptedNetwork {
                 }
             }
         }
-        let mut bottlenecks = self.bottlenecks.iter_mut();
-        let queue_delay = bottlenecks
-            .find(|bottleneck| bottleneck.address == datagram.destination)
-            .map_or(Some(0), |bottleneck| {
-                bottleneck.enqueue_datagram(now, &datagram)
-            });
-        if let Some(queue_delay) = queue_delay {
+        if let Some(queue_delay) = self.enqueue_datagram(now, &datagram) {
             deliver(self.latency + queue_delay, datagram);
         }
     }

@@ -2,6 +2,7 @@
 
 mod attached_backup;
 mod bundling;
+mod congestion;
 mod failure_cases;
 mod fixtures;
 mod harness;

@@ -1,0 +1,82 @@
+//! How far apart the resends of an unanswered flow are. Without a backoff, the waiting flows keep a
+//! saturated network saturated: see `journal/congestion-control.md`.
+
+use std::time::Duration;
+
+use pumice_wire::{DatagramFlags, Instant};
+use rand::Rng;
+
+use super::{Agent, Arrival};
+use crate::liveness::Backoff;
+use crate::steering::SearchScope;
+
+/// In a large cluster a host probes this many gateways at a time for each of its flows. With the flow's
+/// first two gateways, that misses every survivor of 14 losses in 40 about once in a hundred times.
+const PROBES_PER_FLOW: usize = 3;
+/// After this silence, the interval is at least a quarter of the silence.
+const OUTAGE_TIME: Duration = Duration::from_secs(3);
+const OUTAGE_DIVISOR: u32 = 4;
+/// With its jitter, this keeps a false alarm of overload within the 2 s of a recovery.
+const MIN_OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
+/// The backoff ends this long before `user_timeout`, so a path that returns by then is found.
+const FINAL_SEARCH_TIME: Duration = Duration::from_secs(3);
+
+impl Agent {
+    /// Takes the size of the cluster from a valid datagram.
+    #[inline]
+    pub(super) fn note_cluster_size(&mut self, arrival: &Arrival) {
+        let is_large = arrival.header.flags.contains(DatagramFlags::LARGE_CLUSTER);
+        self.io.probe_limit = is_large.then(|| match self.config.is_device_per_flow {
+            true => PROBES_PER_FLOW,
+            false => PROBES_PER_FLOW * self.flows.active_count.max(1),
+        });
+    }
+
+    pub(super) fn is_cluster_large(&self) -> bool {
+        self.io.probe_limit.is_some()
+    }
+
+    /// The limits on a search by a flow that has `waited`, or `None` in a small cluster. Its resends
+    /// try one gateway after another, so probes are rare until half of `user_timeout` has passed.
+    pub(super) fn get_search_scope(&self, waited: Duration) -> Option<SearchScope> {
+        let full_search_time = self.config.user_timeout / 2;
+        self.is_cluster_large().then(|| SearchScope {
+            fraction: waited.div_duration_f32(full_search_time).powi(2),
+            interval: (waited.max(full_search_time / 4))
+                .min(full_search_time.saturating_sub(waited)),
+        })
+    }
+
+    /// Whether a flow that has `waited` is about to fail, and so no longer backs off.
+    pub(super) fn is_final_search(&self, waited: Duration) -> bool {
+        waited + FINAL_SEARCH_TIME >= self.config.user_timeout
+    }
+
+    /// Chooses the least wait before the next resend of the flow at `index`. It grows with the time
+    /// waited, and is random so that flows which sent together do not resend together.
+    pub(super) fn draw_backoff(&mut self, now: Instant, index: u32) -> Backoff {
+        let (flow, user_timeout) = (&self.flows[index], self.config.user_timeout);
+        let view = flow.view.as_ref().unwrap_or(&self.view);
+        let waited = flow.liveness.get_waiting_time(now);
+        let growth = match view.get_overload_age(now) {
+            Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
+            None if !self.is_cluster_large() => None,
+            None if flow.is_opening() => Some((waited, 1.0..2.0)),
+            None => Some((waited, 0.5..1.0)),
+        };
+        let mut interval = growth.map_or(Duration::ZERO, |(base, factors)| {
+            let base = base.min(user_timeout / MIN_RESENDS_PER_USER_TIMEOUT);
+            base.mul_f32(self.rng.random_range(factors))
+        });
+        let silence = waited.min(flow.liveness.get_idle_time(now));
+        if silence >= OUTAGE_TIME {
+            interval = interval.max(silence / OUTAGE_DIVISOR);
+        }
+        let is_backing_off = flow.liveness.resend_count >= 2 || view.is_overloaded(now);
+        Backoff {
+            interval: interval.min(user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME)),
+            is_exclusive: self.is_cluster_large() && (is_backing_off || flow.is_opening()),
+        }
+    }
+}

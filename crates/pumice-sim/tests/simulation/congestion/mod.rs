@@ -1,0 +1,91 @@
+//! Storms that exceed the capacity of the gateways' links. Times are virtual, so they are exact.
+
+mod large_cluster;
+mod model;
+
+use pumice_sim::{Micros, SECOND};
+use rayon::prelude::*;
+
+use model::Storm;
+
+/// One gateway dies at 40% of the links' capacity, behind queues as deep as a tunnel's.
+const SINGLE_LOSS: Storm = Storm {
+    victim_count: 1,
+    burst_time: SECOND / 5,
+    connection_rate: 2000,
+    max_queue_delay: 10 * SECOND,
+    duration: 20 * SECOND,
+    is_routed: false,
+};
+/// 14 gateways die. The exchanges alone need several times `burst_time` on the remaining links.
+const ZONE_LOSS: Storm = Storm {
+    victim_count: 14,
+    burst_time: 2 * SECOND,
+    connection_rate: 200,
+    duration: 60 * SECOND,
+    ..SINGLE_LOSS
+};
+
+/// The queue of a switch or a network card.
+const SHALLOW_QUEUE_DELAY: Micros = SECOND / 20;
+
+#[test]
+fn storm_on_busy_links_keeps_p4_and_refuses_no_connection() {
+    let outcome = SINGLE_LOSS.run_to_end();
+    assert_eq!((outcome.broken_count, outcome.refused_count), (0, 0));
+    assert!(
+        outcome.max_stall < 2 * SECOND && outcome.disturbed_time < 5 * SECOND,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn storm_on_nearly_full_links_that_drop_datagrams_ends_under_the_same_load() {
+    let storm = Storm {
+        connection_rate: 3500,
+        max_queue_delay: SHALLOW_QUEUE_DELAY,
+        ..SINGLE_LOSS
+    };
+    let outcome = storm.run_to_end();
+    assert!(
+        outcome.broken_count == 0 && outcome.disturbed_time < 10 * SECOND,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn storm_whose_queue_outlasts_every_lease_breaks_no_flow() {
+    let outcome = ZONE_LOSS.run_to_end();
+    assert!(
+        outcome.broken_count == 0 && outcome.max_stall < 90 * SECOND,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+#[ignore = "prints the table of journal/congestion-control.md, in a few minutes"]
+fn print_outcomes() {
+    let loads = [
+        (SINGLE_LOSS, 200),
+        (SINGLE_LOSS, 2000),
+        (SINGLE_LOSS, 3500),
+        (SINGLE_LOSS, 6000),
+        (ZONE_LOSS, 200),
+        (ZONE_LOSS, 1500),
+    ];
+    let mut storms = Vec::new();
+    for is_routed in [false, true] {
+        for max_queue_delay in [SHALLOW_QUEUE_DELAY, SINGLE_LOSS.max_queue_delay] {
+            storms.extend(loads.map(|(base, connection_rate)| Storm {
+                is_routed,
+                max_queue_delay,
+                connection_rate,
+                ..base
+            }));
+        }
+    }
+    let outcomes: Vec<_> = storms.par_iter().map(|storm| storm.run_to_end()).collect();
+    for (storm, outcome) in storms.iter().zip(outcomes) {
+        println!("{storm:?} {outcome:?}");
+    }
+}

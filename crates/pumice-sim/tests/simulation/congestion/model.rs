@@ -1,0 +1,233 @@
+//! The full-size cluster at a hundredth of its flows, backends and link capacity, with all 40 gateways.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use pumice_agent::FlowError;
+use pumice_sim::{Connection, End, FilterAction, Micros, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::Frame;
+
+use crate::fixtures::Router;
+
+const GATEWAY_COUNT: usize = 40;
+const BACKEND_COUNT: u32 = 30;
+const FLOW_COUNT: usize = 120_000;
+/// A gateway's link passes 750 datagrams a second in each direction.
+const DATAGRAM_TIME: Micros = SECOND / 750;
+const TICK: Micros = 1000;
+const WARM_UP_TIME: Micros = 3 * SECOND;
+
+/// Gateways die, and each of their flows does one exchange, half of them started by each end.
+#[derive(Clone, Copy, Debug)]
+pub struct Storm {
+    pub victim_count: usize,
+    pub burst_time: Micros,
+    /// Short connections a second, before, during and after the storm. About 5,000 fill the links.
+    pub connection_rate: u64,
+    pub max_queue_delay: Micros,
+    /// From the kill until the last short connection starts.
+    pub duration: Micros,
+    /// Whether routers choose the gateways. They drop the victims at the kill.
+    pub is_routed: bool,
+}
+
+/// What the applications saw.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// The established flows that failed, and the storm's flows that did not finish their exchange.
+    pub broken_count: usize,
+    pub median_stall: Micros,
+    pub max_stall: Micros,
+    pub refused_count: usize,
+    /// From the kill to the start of the last short connection that failed or took over a second.
+    pub disturbed_time: Micros,
+    /// The probes sent from the kill until the last short connection starts.
+    pub probe_count: usize,
+}
+
+struct Model {
+    cluster: TestCluster,
+    gateways: [ProcessId; GATEWAY_COUNT],
+    backends: Vec<ProcessId>,
+    devices: [ProcessId; 4],
+    router: Option<Router>,
+}
+
+impl Model {
+    fn new(is_routed: bool) -> Self {
+        let mut cluster = TestCluster::new();
+        cluster.network.latency = 5000;
+        cluster.network.is_recording = false;
+        cluster.agent_config.is_device_per_flow = true;
+        cluster.gateway_config.large_cluster_flow_count /= 100;
+        let gateways = cluster.add_gateways();
+        let router = is_routed.then(|| Router::install(&mut cluster, gateways[0]));
+        let backends: Vec<_> = (1..=BACKEND_COUNT)
+            .map(|endpoint_id| cluster.add_backend(endpoint_id))
+            .collect();
+        for &backend in &backends {
+            cluster.update_endpoint(backend, |endpoint, _| endpoint.is_echoing = true);
+        }
+        let devices = std::array::from_fn(|_| cluster.add_device());
+        let model = Self {
+            cluster,
+            gateways,
+            backends,
+            devices,
+            router,
+        };
+        model.route_around(0);
+        model
+    }
+
+    /// Hashes each direction's inner source port over the gateways from `victim_count` on.
+    fn route_around(&self, victim_count: usize) {
+        let Some(router) = &self.router else { return };
+        let addresses = self.gateways.map(|id| self.cluster.get_address(id));
+        router.set_routing(move |datagram| {
+            let hash = datagram.iter_packets().next().map_or(0, |packet| {
+                usize::from(packet.tuple.source.port ^ packet.tuple.destination.port)
+            });
+            let survivor = victim_count + hash / GATEWAY_COUNT % (GATEWAY_COUNT - victim_count);
+            let index = hash % GATEWAY_COUNT;
+            addresses[if index < victim_count {
+                survivor
+            } else {
+                index
+            }]
+        });
+    }
+
+    fn start_connect(&mut self, index: usize) -> End {
+        let device = self.devices[index % self.devices.len()];
+        self.cluster.start_connect(device, 0, SERVICE)
+    }
+
+    /// Opens the long flows, and returns those of the first `victim_count` gateways.
+    fn open_long_flows(&mut self, victim_count: usize) -> Vec<Connection> {
+        self.cluster.wait_until_ready();
+        let mut openers = Vec::new();
+        for index in 0..FLOW_COUNT {
+            openers.push(self.start_connect(index));
+            self.cluster.run_for(20);
+        }
+        self.cluster.run_for(2 * SECOND);
+        let cluster = &self.cluster;
+        let mut acceptors = HashMap::new();
+        for &process in &self.backends {
+            let flows = cluster.get_endpoint(process).unwrap().flows.iter();
+            acceptors.extend(
+                (flows.enumerate()).map(|(index, log)| (log.session_id, End { process, index })),
+            );
+        }
+        openers.retain(|&opener| match self.router {
+            Some(_) => {
+                let tuple = cluster.get_flow(opener).tuple.unwrap();
+                usize::from(tuple.source.port ^ SERVICE.port) % GATEWAY_COUNT < victim_count
+            }
+            None => self.gateways[..victim_count].contains(&cluster.find_gateway(opener).unwrap()),
+        });
+        (openers.into_iter())
+            .map(|opener| Connection {
+                opener,
+                acceptor: acceptors[&cluster.get_flow(opener).session_id],
+            })
+            .collect()
+    }
+
+    /// From `start` until `opener` read its byte.
+    fn get_stall(&self, opener: End, start: Micros) -> Option<Micros> {
+        let (cluster, log) = (&self.cluster, self.cluster.get_flow(opener));
+        let age = cluster.read_clock(opener.process) - log.last_read_time;
+        (log.received == b"x").then(|| cluster.now() - age.as_micros() as u64 - start)
+    }
+
+    fn is_finished(&self, exchanges: &[(End, Micros)], short_flows: &[(End, Micros)]) -> bool {
+        let get_log = |&(opener, _): &(End, Micros)| self.cluster.get_flow(opener);
+        (exchanges.iter().map(get_log)).all(|log| log.error.is_some() || !log.received.is_empty())
+            && (short_flows.iter().map(get_log)).all(|log| log.error.is_some() || log.is_closed)
+    }
+
+    /// Returns a counter of the probes that are sent from now on.
+    fn count_probes(&mut self) -> Rc<Cell<usize>> {
+        let probe_count = Rc::new(Cell::new(0));
+        let counter = Rc::clone(&probe_count);
+        self.cluster.network.add_rule(move |datagram| {
+            let is_probe = |frame: &Frame<'_>| matches!(frame, Frame::Probe { .. });
+            counter.update(|count| count + datagram.iter_frames().filter(is_probe).count());
+            FilterAction::Pass
+        });
+        probe_count
+    }
+}
+
+impl Storm {
+    /// Runs until every flow has its result.
+    pub fn run_to_end(self) -> Outcome {
+        let mut model = Model::new(self.is_routed);
+        let connections = model.open_long_flows(self.victim_count);
+        for gateway in model.gateways {
+            let host = model.cluster.get_address(gateway).ip();
+            (model.cluster.network).limit_links(host, DATAGRAM_TIME, self.max_queue_delay);
+        }
+        let (mut short_flows, mut exchanges) = (Vec::new(), Vec::new());
+        let kill_time = model.cluster.now() + WARM_UP_TIME;
+        let mut probe_count = Rc::default();
+        for time in (0..WARM_UP_TIME + self.duration).step_by(TICK as usize) {
+            let now = model.cluster.now();
+            if now == kill_time {
+                for &victim in &model.gateways[..self.victim_count] {
+                    model.cluster.kill(victim);
+                }
+                model.route_around(self.victim_count);
+                probe_count = model.count_probes();
+            } else if now == kill_time + 2 * SECOND {
+                model.cluster.update_membership();
+            }
+            while (short_flows.len() as u64) < time * self.connection_rate / SECOND {
+                let opener = model.start_connect(short_flows.len());
+                model.cluster.send(opener, b"x");
+                model.cluster.shutdown(opener);
+                short_flows.push((opener, now));
+            }
+            let elapsed = now.saturating_sub(kill_time).min(self.burst_time);
+            let due_count = connections.len() * elapsed as usize / self.burst_time as usize;
+            for connection in &connections[exchanges.len()..due_count] {
+                let initiator = [connection.opener, connection.acceptor][exchanges.len() % 2];
+                model.cluster.send(initiator, b"x");
+                exchanges.push((connection.opener, now));
+            }
+            model.cluster.run_for(TICK);
+        }
+        let mut outcome = Outcome {
+            probe_count: probe_count.get(),
+            ..Outcome::default()
+        };
+        let end = model.cluster.now() + 250 * SECOND;
+        while model.cluster.now() < end && !model.is_finished(&exchanges, &short_flows) {
+            model.cluster.run_for(SECOND);
+        }
+
+        let mut stalls: Vec<_> = (exchanges.iter())
+            .filter(|(opener, _)| model.cluster.get_flow(*opener).error.is_none())
+            .filter_map(|&(opener, start)| model.get_stall(opener, start))
+            .collect();
+        stalls.sort_unstable();
+        outcome.broken_count = connections.len() - stalls.len();
+        outcome.median_stall = stalls.get(stalls.len() / 2).map_or(0, |&stall| stall);
+        outcome.max_stall = stalls.last().map_or(0, |&stall| stall);
+        for (opener, start) in short_flows {
+            let log = model.cluster.get_flow(opener);
+            match log.error {
+                Some(FlowError::Refused(_)) => outcome.refused_count += 1,
+                Some(_) if log.session_id.is_none() => outcome.refused_count += 1,
+                _ => outcome.broken_count += usize::from(!log.is_closed),
+            }
+            if (model.get_stall(opener, start)).is_none_or(|stall| stall > SECOND) {
+                outcome.disturbed_time = start.saturating_sub(kill_time);
+            }
+        }
+        outcome
+    }
+}
