@@ -37,6 +37,8 @@ fn storm_on_busy_links_keeps_p4_and_refuses_no_connection() {
         outcome.max_stall < 2 * SECOND && outcome.disturbed_time < 5 * SECOND,
         "{outcome:?}"
     );
+    // The storm has about 3,000 flows.
+    assert!(outcome.probe_count < 15_000, "{outcome:?}");
 }
 
 #[test]
