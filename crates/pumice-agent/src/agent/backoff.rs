@@ -53,6 +53,11 @@ impl Agent {
         waited + FINAL_SEARCH_TIME >= self.config.user_timeout
     }
 
+    /// Every waiting flow has a timer within this time.
+    pub(super) fn get_max_backoff(&self) -> Duration {
+        (self.config.user_timeout / OUTAGE_DIVISOR).max(2 * MIN_OVERLOAD_INTERVAL)
+    }
+
     /// Chooses the least wait before the next resend of the flow at `index`. It grows with the time
     /// waited, and is random so that flows which sent together do not resend together.
     pub(super) fn draw_backoff(&mut self, now: Instant, index: u32) -> Backoff {

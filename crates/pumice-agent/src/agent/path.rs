@@ -27,8 +27,6 @@ const MAX_EXPEDITED_RESEND_COUNT: u8 = 8;
 /// The flows of a dead gateway move in batches of this size, one a millisecond.
 const MOVE_BATCH_LENGTH: usize = 256;
 const MOVE_INTERVAL: Duration = Duration::from_millis(1);
-/// Every flow that has waited less than 8 s for an answer has a timer within this time.
-const MAX_RESEND_DELAY: Duration = Duration::from_millis(2100);
 
 impl Agent {
     /// Chooses the worker for the next segment of the flow at `index`, and starts its timers.
@@ -364,7 +362,7 @@ impl Agent {
     /// Queues the waiting flows of the shared view whose gateway is suspected or unlisted.
     pub(super) fn queue_stranded_flows(&mut self, now: Instant) {
         self.move_queue.clear();
-        for (entry, index) in self.timers.iter_until(now + MAX_RESEND_DELAY) {
+        for (entry, index) in self.timers.iter_until(now + self.get_max_backoff()) {
             let is_live =
                 |flow: &&mut crate::flow::Flow| flow.timer == entry && flow.view.is_none();
             if let Some(id) = self
