@@ -400,6 +400,10 @@ impl Liveness {
         }
     }
 
+    pub fn is_backed_off(&self, now: Instant) -> bool {
+        self.get_resend_deadline() > now + SLOW_REPEAT_INTERVAL
+    }
+
     pub fn is_deferred(&self) -> bool {
         self.flags.contains(Flags::DEFERRED)
     }
@@ -425,8 +429,7 @@ impl Liveness {
     /// Suspends the backoff for one resend, since a gateway that has answered `Unreachable` may be
     /// able to recover the flow a moment later. That resend's own answer earns no further one.
     pub fn schedule_follow_up(&mut self, now: Instant) {
-        let is_backing_off = self.get_resend_deadline() > now + SLOW_REPEAT_INTERVAL;
-        if is_backing_off && self.follow_up_count != self.resend_count {
+        if self.is_backed_off(now) && self.follow_up_count != self.resend_count {
             self.follow_up_count = self.resend_count.wrapping_add(1);
             self.postpone_resend(now, MAX_REPEAT_INTERVAL);
         }

@@ -15,8 +15,8 @@ use crate::steering::{Candidates, Evidence, get_lane};
 const UNRESTRICTED_RESEND_COUNT: u8 = 5;
 /// In a large cluster a SYN, which any gateway answers, takes the place of probes until this resend.
 const OPENING_SEARCH_RESEND_COUNT: u8 = 4;
-/// Under congestion, a gateway is silent if nothing has come from it for this long.
-const CONGESTED_SILENCE_TIME: Duration = Duration::from_millis(500);
+/// For a flow that has backed off, a gateway is silent if nothing has come from it for this long.
+const BACKOFF_SILENCE_TIME: Duration = Duration::from_millis(500);
 /// Under overload a move costs a cache miss, so a flow leaves a responsive gateway only at every
 /// resend of this period. That still gets it around a partition.
 const OVERLOAD_MOVE_PERIOD: u8 = 7;
@@ -237,8 +237,7 @@ impl Agent {
         }
         let should_move = match resend_count {
             _ if is_overloaded && is_large => {
-                let is_heard =
-                    is_deferred || view.was_heard_within(now, key, CONGESTED_SILENCE_TIME);
+                let is_heard = is_deferred || view.was_heard_within(now, key, BACKOFF_SILENCE_TIME);
                 resend_count > 0 && !is_heard
                     || resend_count % CONGESTED_MOVE_PERIOD == CONGESTED_MOVE_PERIOD - 1
             }
@@ -383,11 +382,17 @@ impl Agent {
         let flow = &self.flows[index];
         let view = flow.view.as_ref().unwrap_or(&self.view);
         let is_lost = |key| view.is_suspected(key) || view.get_list().find(key).is_none();
+        // The search may have ended before it reached the gateway of a flow that has backed off.
+        let has_better_gateway = || {
+            flow.liveness.is_backed_off(now)
+                && !view.was_heard_within(now, flow.gateway, BACKOFF_SILENCE_TIME)
+                && (view.select_responder(now, flow.flow_key, flow.gateway)).is_some()
+        };
         flow.can_resend()
             && self.config.anycast.is_none()
             && !view.is_congested(now)
             && !view.is_search_pending(now)
-            && is_lost(flow.gateway)
+            && (is_lost(flow.gateway) || has_better_gateway())
             && !is_lost(view.select_best(flow.flow_key))
     }
 
