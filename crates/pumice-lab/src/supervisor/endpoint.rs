@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::Context as _;
-use pumice_check::{Action, Micros, NEVER, SECOND, StreamEntry};
+use pumice_check::{Action, Micros, NEVER, SECOND, Scenario, StreamEntry};
 use pumice_io::{ReceiveBatch, Signal, SocketOptions, UdpSocket, Waker, read_clock, wait_readable};
 use pumice_workload::{Life, SocketId, StrayDetector};
 
@@ -146,12 +146,8 @@ impl EndpointSlot {
             .stdin(Stdio::piped())
             .stdout(context.update_pipe.try_clone()?);
         if life.is_none() {
-            // Large flow tables get transparent huge pages, which shortens every lookup, and a
-            // burst's buffers are reused from the thread's own cache.
-            command.env(
-                "GLIBC_TUNABLES",
-                "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=65535",
-            );
+            let scenario = context.placement.plan.schedule.scenario();
+            command.env("GLIBC_TUNABLES", get_malloc_tunables(scenario));
         }
         let name = get_process_name(&context.placement.groups[self.group].get_name(), generation);
         let file_name = get_stream_file_name(&name);
@@ -222,5 +218,15 @@ impl Drop for Sink {
         self.waker.wake();
         // A panic has been printed, and a destructor must not raise another.
         let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Large flow tables get transparent huge pages, which shortens every lookup. A burst's buffers are
+/// reused from a large cache in each thread. Other runs do without that cache: `realloc` adds to it
+/// and never takes from it, so it fills for hours and would hide a leak.
+fn get_malloc_tunables(scenario: &Scenario) -> &'static str {
+    match (scenario.events.iter()).any(|event| event.action == Action::Burst) {
+        true => "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=65535",
+        false => "glibc.malloc.hugetlb=1",
     }
 }
