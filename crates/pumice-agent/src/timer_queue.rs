@@ -1,16 +1,20 @@
-//! Flow timers in one-millisecond buckets, cancelled lazily.
+//! Flow timers with a resolution of one millisecond, cancelled lazily.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
 use pumice_wire::Instant;
 
 const TICK_MICROS: u64 = 1000;
+/// Distant entries stay unsorted in blocks of this many ticks. Most are stale before their block
+/// begins, and are then discarded together.
+const BLOCK_TICKS: u64 = 16;
 /// The most entries of one `handle_timeout`. The deadline stays due while more remain, so a late
 /// host reads the answers that would cancel them instead of resending for all of its flows.
 const TURN_BUDGET: usize = 512;
 
-/// The bucket in which a flow has its live entry. Its entries in other buckets are stale.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The tick at which a flow has its live entry. Its other entries are stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Timer(u64);
 
 impl Timer {
@@ -26,15 +30,30 @@ impl Timer {
     }
 }
 
+/// A timer's tick, and the index of its flow.
+pub(crate) type Entry = (Timer, u32);
+
+/// Two bits for each of 64 flow indexes.
+#[derive(Clone, Copy, Debug, Default)]
+struct FlowBits {
+    /// The flow's latest deadline was finite.
+    armed: u64,
+    /// An entry was discarded without a visit, so the flow's [`Timer`] may name none.
+    discarded: u64,
+}
+
 /// A deadline that moves later costs nothing: the flow is visited early and schedules itself again.
 /// A flow that has no deadline left is not visited, which saves its cache misses.
 #[derive(Debug, Default)]
 pub(crate) struct TimerQueue {
-    buckets: BTreeMap<u64, Vec<u32>>,
-    /// One bit for each flow index: whether its latest deadline was finite.
-    armed_words: Vec<u64>,
-    /// Entries up to this tick may have been discarded while their [`Timer`] still names them.
-    expired_tick: u64,
+    /// The earliest tick of an entry or the start of a block.
+    next_tick: Option<u64>,
+    /// The entries before `near_limit`.
+    near_entries: BinaryHeap<Reverse<Entry>>,
+    near_limit: u64,
+    /// The other entries, by the first tick of their block, in order.
+    blocks: VecDeque<(u64, Vec<Entry>)>,
+    bits: Vec<FlowBits>,
 }
 
 impl TimerQueue {
@@ -42,87 +61,123 @@ impl TimerQueue {
     /// `deadline` replaces the flow's previous one, and [`Instant::MAX`] stops its timer.
     #[inline]
     pub fn schedule(&mut self, timer: &mut Timer, index: u32, deadline: Instant) {
-        let (word_index, mask) = locate_bit(index);
-        if self.armed_words.len() <= word_index {
-            self.armed_words.resize(word_index + 1, 0);
-        }
+        let (bits, mask) = locate_bits(&mut self.bits, index);
         if deadline == Instant::MAX {
-            self.armed_words[word_index] &= !mask;
+            bits.armed &= !mask;
             return;
         }
-        self.armed_words[word_index] |= mask;
+        bits.armed |= mask;
         let tick = deadline.as_micros().div_ceil(TICK_MICROS);
-        if tick < timer.0 || timer.0 <= self.expired_tick {
-            timer.0 = tick;
-            self.buckets.entry(tick).or_default().push(index);
+        if tick < timer.0 || bits.discarded & mask != 0 {
+            bits.discarded &= !mask;
+            *timer = Timer(tick);
+            self.insert_entry((*timer, index));
         }
     }
 
+    fn insert_entry(&mut self, entry @ (Timer(mut tick), _): Entry) {
+        if tick < self.near_limit {
+            self.near_entries.push(Reverse(entry));
+        } else {
+            tick -= tick % BLOCK_TICKS;
+            match self.blocks.binary_search_by_key(&tick, |block| block.0) {
+                Ok(position) => self.blocks[position].1.push(entry),
+                Err(position) => self.blocks.insert(position, (tick, vec![entry])),
+            }
+        }
+        self.next_tick = Some(self.next_tick.map_or(tick, |other| other.min(tick)));
+    }
+
+    #[inline]
     pub fn get_deadline(&self) -> Instant {
-        self.buckets
-            .first_key_value()
-            .map_or(Instant::MAX, |(tick, _)| {
-                Instant::from_micros(tick.saturating_mul(TICK_MICROS))
-            })
+        self.next_tick.map_or(Instant::MAX, |tick| {
+            Instant::from_micros(tick.saturating_mul(TICK_MICROS))
+        })
     }
 
-    /// Removes entries of the earliest bucket if it is due, and adds the number of armed ones to
-    /// `spent_count`, which starts at 0 in each turn.
-    /// Returns `None` once that reaches [`TURN_BUDGET`].
-    pub fn pop_due(&mut self, now: Instant, spent_count: &mut usize) -> Option<(Timer, Vec<u32>)> {
-        let mut bucket = self.buckets.first_entry()?;
-        let (tick, budget) = (*bucket.key(), TURN_BUDGET - *spent_count);
-        if tick > now.as_micros() / TICK_MICROS || budget == 0 {
-            return None;
+    /// Removes and returns the earliest entries that are due, at most [`TURN_BUDGET`] of them.
+    pub fn pop_due(&mut self, now: Instant) -> Vec<Entry> {
+        let (now_tick, mut entries) = (now.as_micros() / TICK_MICROS, Vec::new());
+        while let Some(tick) = self.next_tick.filter(|&tick| tick <= now_tick)
+            && entries.len() < TURN_BUDGET
+        {
+            let mut is_armed = |&(_, index): &Entry| {
+                let (bits, mask) = locate_bits(&mut self.bits, index);
+                bits.discarded |= !bits.armed & mask;
+                bits.armed & mask != 0
+            };
+            if let Some(Reverse(entry)) = self.near_entries.pop() {
+                entries.extend(Some(entry).filter(is_armed));
+            } else if let Some((_, block)) = self.blocks.pop_front() {
+                let armed_entries = block.into_iter().filter(&mut is_armed);
+                self.near_entries.extend(armed_entries.map(Reverse));
+                self.near_limit = tick + BLOCK_TICKS;
+            }
+            self.next_tick = (self.near_entries.peek().map(|Reverse((timer, _))| timer.0))
+                .or(self.blocks.front().map(|block| block.0));
         }
-        let mut indexes = match bucket.get().len().saturating_sub(budget) {
-            0 => bucket.remove(),
-            remaining_count => bucket.get_mut().split_off(remaining_count),
-        };
-        self.expired_tick = self.expired_tick.max(tick);
-        indexes.retain(|&index| {
-            let (word_index, mask) = locate_bit(index);
-            self.armed_words[word_index] & mask != 0
-        });
-        *spent_count += indexes.len();
-        Some((Timer(tick), indexes))
+        entries
     }
 
-    /// The entries due before `limit`, stale ones included.
-    pub fn iter_until(&self, limit: Instant) -> impl Iterator<Item = (Timer, u32)> {
-        self.buckets
-            .range(..=limit.as_micros() / TICK_MICROS)
-            .flat_map(|(tick, indexes)| indexes.iter().map(|index| (Timer(*tick), *index)))
+    /// The entries due by `limit`, stale ones included, ordered only by their block.
+    pub fn iter_until(&self, limit: Instant) -> impl Iterator<Item = Entry> {
+        let last_tick = limit.as_micros() / TICK_MICROS;
+        let blocks = (self.blocks.iter()).take_while(move |block| block.0 <= last_tick);
+        (self.near_entries.iter().map(|Reverse(entry)| entry))
+            .chain(blocks.flat_map(|block| &block.1))
+            .copied()
+            .filter(move |(timer, _)| timer.0 <= last_tick)
     }
 }
 
-/// The index of the word, and the mask within it, of the flow at `index`.
+/// The word and the mask of the flow at `index`.
 #[inline]
-fn locate_bit(index: u32) -> (usize, u64) {
-    ((index / u64::BITS) as usize, 1 << (index % u64::BITS))
+fn locate_bits(words: &mut Vec<FlowBits>, index: u32) -> (&mut FlowBits, u64) {
+    let word_index = (index / u64::BITS) as usize;
+    if words.len() <= word_index {
+        words.resize(word_index + 1, FlowBits::default());
+    }
+    (&mut words[word_index], 1 << (index % u64::BITS))
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
-    fn pop_indexes(queue: &mut TimerQueue, millis: u64) -> Vec<u32> {
-        let now = Instant::from_micros(millis * 1000);
-        let batches = std::iter::from_fn(|| queue.pop_due(now, &mut 0));
-        batches.flat_map(|(_, indexes)| indexes).collect()
-    }
-
     #[test]
-    fn a_stopped_timer_is_skipped_and_can_start_again() {
-        let (mut queue, mut timers) = (TimerQueue::default(), [Timer::STOPPED; 2]);
-        for (index, timer) in (0..).zip(&mut timers) {
-            queue.schedule(timer, index, Instant::from_micros(5000));
-            queue.schedule(timer, index, Instant::MAX);
+    fn every_deadline_is_visited_in_its_tick_and_no_stopped_timer_is() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut queue = TimerQueue::default();
+        let mut flows = [(Timer::STOPPED, Instant::MAX); 100];
+        let mut expired_count = 0;
+        for millis in 0..20_000 {
+            let index = random.random_range(0..100);
+            let (timer, deadline) = &mut flows[index as usize];
+            *deadline = match random.random_range(0..400) {
+                delay @ ..300 => Instant::from_micros((millis + delay) * 1000),
+                _ => Instant::MAX,
+            };
+            queue.schedule(timer, index, *deadline);
+            let now = Instant::from_micros(millis * 1000);
+            for (entry, index) in queue.pop_due(now) {
+                let (timer, deadline) = &mut flows[index as usize];
+                if timer.take_if_live(entry) {
+                    assert_ne!(*deadline, Instant::MAX, "at {millis} ms");
+                    if *deadline == now {
+                        *deadline = Instant::MAX;
+                        expired_count += 1;
+                    }
+                    queue.schedule(timer, index, *deadline);
+                }
+            }
+            let earliest = flows.iter().map(|flow| flow.1).min().unwrap();
+            assert!(
+                now < earliest && queue.get_deadline() <= earliest,
+                "at {millis} ms"
+            );
         }
-        queue.schedule(&mut timers[1], 1, Instant::from_micros(7000));
-        assert_eq!(pop_indexes(&mut queue, 5), [1]);
-        queue.schedule(&mut timers[0], 0, Instant::from_micros(9000));
-        assert_eq!(pop_indexes(&mut queue, 8), [0; 0]);
-        assert_eq!(pop_indexes(&mut queue, 9), [0]);
+        assert!(expired_count > 1000, "expired_count = {expired_count}");
     }
 }

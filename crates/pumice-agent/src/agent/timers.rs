@@ -56,17 +56,16 @@ impl Agent {
         if !self.is_silenced() {
             self.handle_cluster_timeouts(now);
         }
-        let mut spent_count = 0;
-        while let Some((entry, indexes)) = self.timers.pop_due(now, &mut spent_count) {
-            self.flows.prefetch_flows(indexes.iter().copied());
-            for index in indexes {
-                if self
-                    .flows
-                    .get_mut(index)
-                    .is_some_and(|flow| flow.timer.take_if_live(entry))
-                {
-                    self.handle_flow_timeout(now, index);
-                }
+        let entries = self.timers.pop_due(now);
+        self.flows
+            .prefetch_flows(entries.iter().map(|&(_, index)| index));
+        for (entry, index) in entries {
+            if self
+                .flows
+                .get_mut(index)
+                .is_some_and(|flow| flow.timer.take_if_live(entry))
+            {
+                self.handle_flow_timeout(now, index);
             }
         }
         if self.tombstones.deadline <= now {

@@ -307,28 +307,26 @@ impl Sockets {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        let mut spent_count = 0;
-        while let Some((entry, indexes)) = self.timers.pop_due(now, &mut spent_count) {
-            self.prefetch_sockets(indexes.iter().copied());
-            for index in indexes {
-                if let Some(socket) = &mut self.sockets[index as usize]
-                    && socket.timer.take_if_live(entry)
-                {
-                    // The deadline has moved or gone since this entry was made.
-                    match socket.connection.get_deadline() {
-                        Some(deadline) if deadline <= now => {}
-                        Some(deadline) => {
-                            self.timers.schedule(&mut socket.timer, index, deadline);
-                            continue;
-                        }
-                        None => continue,
+        let entries = self.timers.pop_due(now);
+        self.prefetch_sockets(entries.iter().map(|&(_, index)| index));
+        for (entry, index) in entries {
+            if let Some(socket) = &mut self.sockets[index as usize]
+                && socket.timer.take_if_live(entry)
+            {
+                // The deadline has moved or gone since this entry was made.
+                match socket.connection.get_deadline() {
+                    Some(deadline) if deadline <= now => {}
+                    Some(deadline) => {
+                        self.timers.schedule(&mut socket.timer, index, deadline);
+                        continue;
                     }
-                    socket
-                        .connection
-                        .handle_timeout(&self.configs[usize::from(socket.is_ipv6)], now);
-                    let serial = socket.serial;
-                    self.mark_dirty(FlowId { index, serial });
+                    None => continue,
                 }
+                socket
+                    .connection
+                    .handle_timeout(&self.configs[usize::from(socket.is_ipv6)], now);
+                let serial = socket.serial;
+                self.mark_dirty(FlowId { index, serial });
             }
         }
     }
