@@ -185,11 +185,11 @@ impl<'a> Host<'a> {
     pub fn flush(
         &mut self,
         now: Instant,
-        send: impl FnMut(&mut dyn Iterator<Item = Transmit<'_>>),
+        mut send: impl FnMut(&mut dyn Iterator<Item = Transmit<'_>>),
     ) {
         let time = self.application.get_time(now);
         self.stack.flush(now, |transmits| {
-            for transmit in transmits {
+            send(&mut transmits.filter_map(|transmit| {
                 let packet_count = self.traffic.count_datagram(transmit.bytes);
                 let token = transmit.traces.first().map_or(0, |trace| trace.token);
                 let datagram = Transmit {
@@ -198,13 +198,22 @@ impl<'a> Host<'a> {
                     is_bundled: transmit.is_bundled,
                 };
                 let records = &mut self.application.records;
-                let gateway = self
+                let departure = self
                     .link
-                    .send_datagram((now, time), datagram, token, records);
-                if let Some(gateway) = gateway.filter(|_| packet_count > 0) {
-                    (self.traces).extend(transmit.traces.iter().map(|&trace| (trace, gateway)));
+                    .send_datagram((now, time), datagram, token, records)?;
+                if packet_count > 0 {
+                    (self.traces).extend(
+                        transmit
+                            .traces
+                            .iter()
+                            .map(|&trace| (trace, departure.gateway)),
+                    );
                 }
-            }
+                departure.is_immediate.then_some(Transmit {
+                    destination: departure.destination,
+                    ..datagram
+                })
+            }));
         });
         let delay = self.link.get_delay();
         (self.traces.iter()).for_each(|(trace, _)| self.application.prefetch_flow(trace.token));

@@ -1,6 +1,6 @@
 //! A calendar queue of datagrams in flight.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use pumice_wire::Instant;
@@ -64,7 +64,8 @@ impl Bucket {
 /// Datagrams by the time at which they are due. It allocates nothing in the steady state.
 #[derive(Debug, Default)]
 pub(super) struct DelayQueue {
-    buckets: BTreeMap<Instant, Bucket>,
+    /// In the order of their due times.
+    buckets: VecDeque<(Instant, Bucket)>,
     spares: Vec<Bucket>,
     queued_bytes: usize,
     /// The datagrams dropped at [`MAX_QUEUED_BYTES`].
@@ -78,8 +79,13 @@ impl DelayQueue {
             return;
         }
         self.queued_bytes += bytes.len();
-        let bucket =
-            (self.buckets.entry(due)).or_insert_with(|| self.spares.pop().unwrap_or_default());
+        let position = self.buckets.binary_search_by_key(&due, |&(due, _)| due);
+        let position = position.unwrap_or_else(|position| {
+            self.buckets
+                .insert(position, (due, self.spares.pop().unwrap_or_default()));
+            position
+        });
+        let (_, bucket) = &mut self.buckets[position];
         bucket.entries.push(Entry {
             envelope,
             start: bucket.bytes.len() as u32,
@@ -89,13 +95,12 @@ impl DelayQueue {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.buckets.first_key_value().map(|(&due, _)| due)
+        self.buckets.front().map(|&(due, _)| due)
     }
 
     /// Removes the earliest bucket if it is due. Pass it to [`Self::recycle_bucket`] after use.
     pub fn pop_due_bucket(&mut self, now: Instant) -> Option<Bucket> {
-        let entry = self.buckets.first_entry();
-        let bucket = entry.filter(|entry| *entry.key() <= now)?.remove();
+        let (_, bucket) = self.buckets.pop_front_if(|(due, _)| *due <= now)?;
         self.queued_bytes -= bucket.bytes.len();
         Some(bucket)
     }

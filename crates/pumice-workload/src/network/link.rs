@@ -26,6 +26,17 @@ const DELIVERY_BUDGET: usize = 1024;
 /// A batch of [`Link::send_due`] takes no further tick once it has this many datagrams.
 const SEND_BATCH_LENGTH: usize = 2048;
 
+/// What became of a datagram that the host sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Departure {
+    /// The gateway that it is routed to.
+    pub gateway: u16,
+    /// The address on that gateway.
+    pub destination: SocketAddr,
+    /// Whether the caller must send it now. Otherwise it is dropped, or [`Link::send_due`] yields it.
+    pub is_immediate: bool,
+}
+
 /// The path between one host and the gateways.
 #[derive(Debug)]
 pub struct Link<'a> {
@@ -70,15 +81,15 @@ impl<'a> Link<'a> {
         self.delay
     }
 
-    /// Takes a datagram from the host at `now`, which is `time` in the run, and returns the gateway
-    /// that it is routed to, even if it is then dropped. `token` names the sending device, if any.
+    /// Takes a datagram from the host at `now`, which is `time` in the run, and returns where it
+    /// is routed to, even if it is then dropped. `token` names the sending device, if any.
     pub fn send_datagram(
         &mut self,
         (now, time): (Instant, Micros),
         transmit: Transmit<'_>,
         token: u64,
         records: &mut Vec<Record>,
-    ) -> Option<u16> {
+    ) -> Option<Departure> {
         let plan = self.plan;
         let token = if self.sorter.is_some() { token } else { 0 };
         let (gateway, destination) = if transmit.destination == plan.options.anycast {
@@ -93,8 +104,13 @@ impl<'a> Link<'a> {
             )
         };
         let arrival_time = time + self.delay;
+        let mut departure = Departure {
+            gateway,
+            destination,
+            is_immediate: false,
+        };
         if plan.routes.is_isolated(gateway, arrival_time) {
-            return Some(gateway);
+            return Some(departure);
         }
         let copy_count = self.draw_copy_count(time, destination, transmit.bytes);
         // A datagram that a failed gateway would have lost anyway exempts no flow.
@@ -108,10 +124,14 @@ impl<'a> Link<'a> {
             is_bundled: transmit.is_bundled,
         };
         for _ in 0..copy_count {
-            let due = self.draw_due_time(now);
-            self.outbound.push_datagram(due, envelope, transmit.bytes);
+            match self.draw_due_time(now) {
+                due if due == now && !departure.is_immediate && self.sorter.is_none() => {
+                    departure.is_immediate = true
+                }
+                due => self.outbound.push_datagram(due, envelope, transmit.bytes),
+            }
         }
-        Some(gateway)
+        Some(departure)
     }
 
     /// Takes a datagram from the socket. Returns whether the host gets it at once; otherwise it is

@@ -10,7 +10,7 @@ mod tests;
 
 use pumice_wire::{Datagram, Frame, Packet, SessionId};
 
-pub use link::Link;
+pub use link::{Departure, Link};
 pub use routes::Routes;
 pub use stray::StrayDetector;
 
