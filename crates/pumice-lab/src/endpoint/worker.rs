@@ -151,20 +151,12 @@ impl<'a> Worker<'a> {
                 self.report_status(now)?;
                 status_deadline = now + STATUS_INTERVAL;
             }
-            let mut timeout = deadline.min(status_deadline) - now;
-            // Work that became due during the turn would start a short turn, with small bundles.
-            let may_sleep =
-                !timeout.is_zero() || (wake_interval > MIN_WAKE_INTERVAL && deadline > turn_start);
-            if has_input {
-                timeout = Duration::ZERO;
-            } else if may_sleep && now < woke_at + wake_interval {
-                let rest = woke_at + wake_interval - now;
-                std::thread::sleep(rest);
-                timeout = timeout.saturating_sub(rest);
-                woke_at = now + rest;
-            }
-            self.wait_for_input(timeout)?;
-            if !timeout.is_zero() {
+            // Work that became due during the turn would start a short turn, with small batches.
+            if has_input || deadline <= turn_start {
+                self.wait_for_input(Duration::ZERO)?;
+            } else {
+                std::thread::sleep(woke_at + wake_interval - now);
+                self.wait_for_input(deadline.min(status_deadline) - read_clock())?;
                 woke_at = read_clock();
             }
         }
