@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::Command;
 
 /// Version 3 has 32-bit arithmetic. Without misaligned access, headers are read a byte at a time
-/// and the program's stack exceeds 512 bytes.
-const RUST_FLAGS: &str =
-    "-Ctarget-cpu=v3 -Clink-arg=--cpu-features=+alu32,+allows-misaligned-mem-access";
+/// and the program's stack exceeds 512 bytes. The loader needs type information for a map of maps.
+const RUST_FLAGS: &str = "-Ctarget-cpu=v3 -Cdebuginfo=2 -Clink-arg=--btf \
+    -Clink-arg=--cpu-features=+alu32,+allows-misaligned-mem-access";
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");

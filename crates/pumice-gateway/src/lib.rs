@@ -31,11 +31,11 @@ pub use controller::{
 pub use counters::{Counters, DropReason, Event};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{ClusterKeys, Secret, issue_credential};
-pub use offload::{Lease, SessionOffload};
+pub use offload::{FinSource, Lease};
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, RotationBlocker};
-pub use session_cache::{CachedFlow, ScanCursor};
+pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
     Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,
 };

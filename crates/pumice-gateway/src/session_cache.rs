@@ -1,7 +1,9 @@
 //! One worker's cache of verified sessions. Losing any entry is safe and costs one recovery.
 
 mod chunked_vec;
+mod heap_store;
 mod packing;
+mod store;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -10,14 +12,15 @@ use std::time::Duration;
 
 use pumice_wire::{Instant, SessionId};
 
+use self::heap_store::HeapStore;
 use self::packing::Ipv4Session;
+pub use self::store::{Position, Region, SessionStore};
 use self::table::Table;
-use crate::offload::NoOffload;
-use crate::{Session, SessionOffload};
+use crate::{FinSource, Session};
 
 /// A position in a table is 31 bits.
 const MAX_CAPACITY: usize = 1 << 30;
-/// The time between two readings of an offload's closing sessions, if the last one found any.
+/// The time between two readings of a [`FinSource`], if the last one found any.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The same, if it found none.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,7 +38,7 @@ pub(crate) enum Usage {
 pub struct CachedFlow {
     /// The session.
     pub session: Session,
-    /// The time since the worker last handled one of its packets.
+    /// The time since one of its packets was last forwarded.
     pub idle_time: Duration,
     /// Whether a FIN or a reset has passed.
     pub is_closing: bool,
@@ -44,7 +47,7 @@ pub struct CachedFlow {
 /// A position in a scan of the cache. Any value is safe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScanCursor {
-    /// Counts the regions of both tables.
+    /// Counts the regions of all tables.
     pub region: u8,
     /// The entries below this index remain.
     pub end_index: u32,
@@ -59,56 +62,58 @@ impl ScanCursor {
 }
 
 /// Sessions by id. Two may share an id, so each lookup has a `select` function that decides.
+///
+/// A session is in the first of these tables that accepts it.
 pub(crate) struct SessionCache {
-    ipv4_table: Table<Ipv4Session>,
-    ipv6_table: Table<Session>,
+    offload_tables: Vec<Box<AnyTable>>,
+    ipv4_table: Table<HeapStore<Ipv4Session>>,
+    ipv6_table: Table<HeapStore<Session>>,
     capacity: usize,
     idle_timeout: Duration,
-    seed: u64,
-    pub offload: Box<dyn SessionOffload>,
-    /// When to read the offload's closing sessions. Absent without an offload.
-    offload_poll_at: Option<Instant>,
+    /// The reports, and when to read them next.
+    fin_source: Option<(Box<dyn FinSource>, Instant)>,
 }
+
+type AnyTable = Table<dyn SessionStore>;
 
 impl SessionCache {
     pub fn new(capacity: usize, idle_timeout: Duration, seed: u64) -> Self {
         let capacity = capacity.min(MAX_CAPACITY);
         Self {
-            ipv4_table: Table::new(capacity, idle_timeout, seed),
-            ipv6_table: Table::new(capacity, idle_timeout, seed),
+            offload_tables: Vec::new(),
+            ipv4_table: Table::new(HeapStore::new(capacity, seed), idle_timeout),
+            ipv6_table: Table::new(HeapStore::new(capacity, seed), idle_timeout),
             capacity,
             idle_timeout,
-            seed,
-            offload: Box::new(NoOffload),
-            offload_poll_at: None,
+            fin_source: None,
         }
     }
 
-    pub fn set_offload(&mut self, offload: Box<dyn SessionOffload>) {
-        self.offload = offload;
-        self.offload_poll_at = Some(Instant::ZERO);
+    pub fn add_store(&mut self, store: impl SessionStore + 'static) {
+        (self.offload_tables).push(Box::new(Table::new(store, self.idle_timeout)));
+    }
+
+    pub fn set_fin_source(&mut self, source: Box<dyn FinSource>) {
+        self.fin_source = Some((source, Instant::ZERO));
     }
 
     pub fn clear(&mut self) {
-        let mut offload = std::mem::replace(&mut self.offload, Box::new(NoOffload));
-        self.iter().for_each(|session| offload.remove(&session));
-        *self = Self {
-            offload,
-            offload_poll_at: self.offload_poll_at,
-            ..Self::new(self.capacity, self.idle_timeout, self.seed)
-        };
+        self.iter_tables_mut().for_each(Table::clear);
     }
 
     pub fn len(&self) -> usize {
-        self.ipv4_table.len() + self.ipv6_table.len()
+        self.iter_tables().map(Table::len).sum()
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.ipv4_table.get_allocated_bytes() + self.ipv6_table.get_allocated_bytes()
+        (self
+            .iter_tables()
+            .map(|table| table.store.get_allocated_bytes()))
+        .sum()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Session> {
-        self.ipv4_table.iter().chain(self.ipv6_table.iter())
+        self.iter_tables().flat_map(Table::iter)
     }
 
     /// Scans downward and open before closing, which are the only directions in which entries move.
@@ -118,16 +123,12 @@ impl SessionCache {
         cursor: ScanCursor,
         max_count: usize,
     ) -> (Vec<CachedFlow>, Option<ScanCursor>) {
-        let (region, end_index) = (usize::from(cursor.region), cursor.end_index as usize);
-        let (flows, start_index) = match region {
-            0..2 => self
-                .ipv4_table
-                .scan(now, region, end_index, max_count, &*self.offload),
-            2..4 => self
-                .ipv6_table
-                .scan(now, region - 2, end_index, max_count, &*self.offload),
-            _ => return (Vec::new(), None),
+        let mut regions =
+            (self.iter_tables()).flat_map(|table| Region::ALL.map(|region| (table, region)));
+        let Some((table, region)) = regions.nth(cursor.region.into()) else {
+            return (Vec::new(), None);
         };
+        let (flows, start_index) = table.scan(now, region, cursor.end_index as usize, max_count);
         let next_cursor = match start_index {
             0 => ScanCursor {
                 region: cursor.region + 1,
@@ -142,8 +143,7 @@ impl SessionCache {
     }
 
     pub fn prefetch_entries(&self, session_ids: &[SessionId]) {
-        self.ipv4_table.prefetch_entries(session_ids);
-        self.ipv6_table.prefetch_entries(session_ids);
+        (self.iter_tables()).for_each(|table| table.store.prefetch_entries(session_ids));
     }
 
     /// The first result of `select` among the sessions with `session_id`.
@@ -152,8 +152,7 @@ impl SessionCache {
         session_id: SessionId,
         select: impl Fn(Session) -> Option<T>,
     ) -> Option<T> {
-        (self.ipv4_table.find(session_id, &select))
-            .or_else(|| self.ipv6_table.find(session_id, &select))
+        (self.iter_tables()).find_map(|table| Some(table.find(session_id, &select)?.1))
     }
 
     /// Like [`Self::find`], and restarts that session's timeout.
@@ -165,66 +164,68 @@ impl SessionCache {
         usage: Usage,
         select: impl Fn(Session) -> Option<T>,
     ) -> Option<T> {
-        (self.ipv4_table.touch(now, session_id, usage, &select))
-            .or_else(|| self.ipv6_table.touch(now, session_id, usage, &select))
+        // The first table is named, so that the lookup for each packet has no indirect call.
+        (self.ipv4_table.touch(now, session_id, usage, &select)).or_else(|| {
+            let mut offload_tables = self.offload_tables.iter_mut();
+            (offload_tables.find_map(|table| table.touch(now, session_id, usage, &select)))
+                .or_else(|| self.ipv6_table.touch(now, session_id, usage, &select))
+        })
     }
 
     /// Adds `session` unless it is cached. Returns whether another one was evicted for it.
     pub fn insert(&mut self, now: Instant, session: &Session) -> bool {
-        self.offload.insert(now, session);
         let select_equal = |cached| (cached == *session).then_some(());
-        if self
-            .touch(now, session.session_id, Usage::Open, select_equal)
-            .is_some()
-        {
+        if (self.touch(now, session.session_id, Usage::Open, select_equal)).is_some() {
             return false;
         }
         let is_full = self.len() >= self.capacity;
-        if is_full && self.ipv4_table.len() >= self.ipv6_table.len() {
-            self.ipv4_table.evict(now, &mut *self.offload);
-        } else if is_full {
-            self.ipv6_table.evict(now, &mut *self.offload);
+        if is_full && let Some(table) = self.iter_tables_mut().max_by_key(|table| table.len()) {
+            table.evict(now);
         }
-        match Ipv4Session::pack(session) {
-            Some(packed) => self.ipv4_table.insert(now, session.session_id, packed),
-            None => self.ipv6_table.insert(now, session.session_id, *session),
-        }
+        // The last table accepts every session.
+        (self.iter_tables_mut()).any(|table| table.store.insert(session, now.as_millis() as u32));
         is_full
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        let deadlines = [
-            self.ipv4_table.get_deadline(),
-            self.ipv6_table.get_deadline(),
-            self.offload_poll_at.filter(|_| self.len() > 0),
-        ];
-        deadlines.into_iter().flatten().min()
+        let poll_at = (self.fin_source.as_ref())
+            .filter(|_| self.len() > 0)
+            .map(|&(_, poll_at)| poll_at);
+        (self
+            .iter_tables()
+            .filter_map(Table::get_deadline)
+            .chain(poll_at))
+        .min()
     }
 
     /// Removes a bounded number of expired entries, and returns that number.
     pub fn sweep(&mut self, now: Instant) -> usize {
-        if self.offload_poll_at.is_some_and(|poll_at| poll_at <= now) {
-            self.poll_offload(now);
-        }
+        self.poll_fin_source(now);
         let old_length = self.len();
-        self.ipv4_table.sweep(now, &mut *self.offload);
-        self.ipv6_table.sweep(now, &mut *self.offload);
+        self.iter_tables_mut().for_each(|table| table.sweep(now));
         old_length - self.len()
     }
 
     /// A report has no tuple. If it hits another session with that id, it costs that one a recovery at most.
-    fn poll_offload(&mut self, now: Instant) {
+    fn poll_fin_source(&mut self, now: Instant) {
+        let Some((mut source, _)) = self.fin_source.take_if(|(_, poll_at)| *poll_at <= now) else {
+            return;
+        };
         let mut interval = IDLE_POLL_INTERVAL;
-        self.offload.drain_closing_sessions(&mut |session_id| {
+        source.drain_sessions(&mut |session_id| {
             interval = BUSY_POLL_INTERVAL;
-            (self
-                .ipv4_table
-                .touch(now, session_id, Usage::Closing, &Some))
-            .or_else(|| {
-                self.ipv6_table
-                    .touch(now, session_id, Usage::Closing, &Some)
-            });
+            self.touch(now, session_id, Usage::Closing, |_| Some(()));
         });
-        self.offload_poll_at = Some(now + interval);
+        self.fin_source = Some((source, now + interval));
+    }
+
+    fn iter_tables(&self) -> impl Iterator<Item = &AnyTable> {
+        let heap_tables: [&AnyTable; 2] = [&self.ipv4_table, &self.ipv6_table];
+        (self.offload_tables.iter().map(Box::as_ref)).chain(heap_tables)
+    }
+
+    fn iter_tables_mut(&mut self) -> impl Iterator<Item = &mut AnyTable> {
+        let heap_tables: [&mut AnyTable; 2] = [&mut self.ipv4_table, &mut self.ipv6_table];
+        (self.offload_tables.iter_mut().map(Box::as_mut)).chain(heap_tables)
     }
 }

@@ -24,7 +24,7 @@ use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
 use crate::session_cache::SessionCache;
 use crate::snapshot::{Snapshot, Subscriber};
-use crate::{Counters, Event, FlowEventKind, GatewayConfig, Session, SessionOffload};
+use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, SessionStore};
 
 /// The most recovery timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
 const MAX_TIMERS_PER_TURN: usize = 1024;
@@ -45,7 +45,7 @@ pub struct Worker {
 pub struct WorkerGauges {
     /// The cached sessions.
     pub cached_flow_count: usize,
-    /// The heap memory of the cache.
+    /// The memory of the cache.
     pub cache_bytes: usize,
     /// The recoveries in progress.
     pub recovery_count: usize,
@@ -160,9 +160,14 @@ impl Worker {
         &mut self.state.outbox
     }
 
-    /// Shares the sessions cached from now on with `offload`, whose uses count as this worker's.
-    pub fn set_offload(&mut self, offload: Box<dyn SessionOffload>) {
-        self.state.cache.set_offload(offload);
+    /// From now on, caches each session that `store` accepts there instead of on the heap.
+    pub fn add_store(&mut self, store: impl SessionStore + 'static) {
+        self.state.cache.add_store(store);
+    }
+
+    /// Treats the sessions that `source` reports as closing.
+    pub fn set_fin_source(&mut self, source: Box<dyn FinSource>) {
+        self.state.cache.set_fin_source(source);
     }
 
     /// While `is_deferring_opens`, SYNs are dropped, so that their openers try again later.

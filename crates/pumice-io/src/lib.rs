@@ -22,6 +22,7 @@
 //! ```
 #![allow(unsafe_code)]
 
+mod bpf;
 mod clock;
 mod message;
 mod packet_socket;

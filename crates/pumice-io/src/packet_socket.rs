@@ -6,6 +6,7 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
 use socket2::{Domain, Socket, Type};
 
+use crate::bpf::{call_bpf, split_pointer};
 use crate::message::{EMPTY_HEADER, Scratch};
 use crate::socket::{check_result, set_option};
 
@@ -109,29 +110,20 @@ pub fn attach_redirect(input: &str, output: &str) -> io::Result<OwnedFd> {
     let (input, output) = (find_interface_index(input)?, find_interface_index(output)?);
     // r1 = output; r2 = 0; call bpf_redirect; exit. The encoding is little-endian.
     let instructions: [[u32; 2]; 4] = [[0x01b7, output], [0x02b7, 0], [0x85, 23], [0x95, 0]];
-    let split_pointer = |pointer: *const u8| [pointer as u32, (pointer as u64 >> 32) as u32];
-    let attributes = [
+    let mut attributes = [
         [PROGRAM_TYPE_XDP, instructions.len() as u32],
-        split_pointer(instructions.as_ptr().cast()),
-        split_pointer(c"Apache-2.0".as_ptr().cast()),
+        split_pointer(instructions.as_ptr()),
+        split_pointer(c"Apache-2.0".as_ptr()),
     ];
-    let call_bpf = |command: libc::c_int, attributes: &[u32]| {
-        // SAFETY: both commands only read `attributes` and the two live buffers that it points to,
-        // and return a new descriptor.
-        unsafe {
-            let result = libc::syscall(
-                libc::SYS_bpf,
-                command,
-                attributes.as_ptr(),
-                size_of_val(attributes),
-            );
-            check_result(result as _).map(|descriptor| OwnedFd::from_raw_fd(descriptor as _))
-        }
+    // SAFETY: both commands only read `attributes` and the two live buffers that it points to,
+    // and return a new descriptor.
+    let create_object = |command, attributes: &mut [u32]| unsafe {
+        call_bpf(command, attributes).map(|descriptor| OwnedFd::from_raw_fd(descriptor as _))
     };
-    let program = call_bpf(PROGRAM_LOAD, attributes.as_flattened())?;
-    call_bpf(
+    let program = create_object(PROGRAM_LOAD, attributes.as_flattened_mut())?;
+    create_object(
         LINK_CREATE,
-        &[program.as_raw_fd().cast_unsigned(), input, ATTACH_TYPE_XDP],
+        &mut [program.as_raw_fd().cast_unsigned(), input, ATTACH_TYPE_XDP],
     )
 }
 

@@ -1,12 +1,16 @@
 //! Loads and attaches the program of `pumice-xdp`, and gives access to its maps.
 
+mod chunks;
+mod endpoint_table;
 mod fin_reports;
+mod flow_table;
+mod mapped_array;
 mod next_hops;
 mod routing_table;
-mod shared_table;
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use aya::maps::{Array, Map, MapData, PerCpuArray};
 use aya::programs::links::FdLink;
@@ -14,13 +18,16 @@ use aya::programs::{Xdp, XdpMode};
 use aya::{Ebpf, EbpfLoader};
 use pumice_wire::DatagramFlags;
 use pumice_xdp::{
-    EndpointEntry, FIN_REPORT_SLOT_COUNT, Ipv4FlowEntry, Outcome, PROBE_COUNT, PackedIp,
+    FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome, PROBE_COUNT, PackedIp,
     Parameters, WideFlowEntry,
 };
 
+pub use self::chunks::ChunkDirectory;
+pub use self::endpoint_table::EndpointTable;
 pub use self::fin_reports::FinReports;
+pub use self::flow_table::{FlowTable, FlowTableRoot};
+use self::mapped_array::MappedArray;
 pub use self::next_hops::NextHopTable;
-pub use self::shared_table::SharedTable;
 
 /// The verifier's log has a line for each instruction, and the cause is at its end.
 const VERIFIER_LINE_COUNT: usize = 10;
@@ -44,9 +51,9 @@ pub struct XdpOptions<'a> {
     pub reports_fins: bool,
     /// Longer IP packets are left to the kernel's stack.
     pub path_mtu: u16,
-    /// The capacity of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 2^30.
+    /// The buckets of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 2^28.
     pub ipv4_flow_capacity: u32,
-    /// The capacity of [`XdpMaps::wide_flows`].
+    /// The buckets of [`XdpMaps::wide_flows`].
     pub wide_flow_capacity: u32,
     /// The capacity of [`XdpMaps::endpoints`].
     pub endpoint_capacity: u32,
@@ -61,12 +68,14 @@ pub struct XdpProgram {
 
 /// The tables that the program reads. All are empty at first, so that it passes everything.
 pub struct XdpMaps {
-    /// The flows whose inner and underlay addresses are all IPv4.
-    pub ipv4_flows: SharedTable<Ipv4FlowEntry>,
-    /// The other flows.
-    pub wide_flows: SharedTable<WideFlowEntry>,
+    /// The flows whose inner and underlay addresses are all IPv4, by lane.
+    pub ipv4_flows: Vec<FlowTable<Ipv4FlowEntry>>,
+    /// The other flows, by lane.
+    pub wide_flows: Vec<FlowTable<WideFlowEntry>>,
+    /// The shared state of those two tables.
+    pub flow_roots: [Arc<FlowTableRoot>; 2],
     /// The directory.
-    pub endpoints: SharedTable<EndpointEntry>,
+    pub endpoints: EndpointTable,
     /// The sessions whose FIN the program has forwarded.
     pub fin_reports: FinReports,
     /// The copy of the kernel's routes and neighbours.
@@ -86,23 +95,31 @@ unsafe impl aya::Pod for Plain<Parameters> {}
 pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMaps)> {
     let addresses = [Some(options.data_address), options.anycast_address]
         .map(|address| address.unwrap_or(options.data_address));
+    let worker_count = u32::from(options.worker_count);
+    let ipv4_layout =
+        FlowTableLayout::new::<Ipv4FlowEntry>(options.ipv4_flow_capacity, worker_count);
+    let wide_layout =
+        FlowTableLayout::new::<WideFlowEntry>(options.wide_flow_capacity, worker_count);
     let parameters = Plain(Parameters {
         ips: addresses.map(|address| PackedIp::pack(address.ip())),
         ports: addresses.map(|address| address.port()),
         path_mtu: options.path_mtu.into(),
-        ipv4_flow_capacity: options.ipv4_flow_capacity,
-        wide_flow_capacity: options.wide_flow_capacity,
+        ipv4_layout,
+        wide_layout,
         endpoint_capacity: options.endpoint_capacity,
-        worker_count: options.worker_count.into(),
+        worker_count,
         reports_fins: options.reports_fins.into(),
     });
-    let report_slot_count = u32::from(options.worker_count) * FIN_REPORT_SLOT_COUNT;
+    let report_slot_count = worker_count * FIN_REPORT_SLOT_COUNT;
+    let endpoint_slot_count = options.endpoint_capacity + PROBE_COUNT;
     let mut object = EbpfLoader::new()
         .btf(None)
         .override_global("PARAMETERS", &parameters, true)
-        .map_max_entries("IPV4_FLOWS", options.ipv4_flow_capacity + PROBE_COUNT)
-        .map_max_entries("WIDE_FLOWS", options.wide_flow_capacity + PROBE_COUNT)
-        .map_max_entries("ENDPOINTS", options.endpoint_capacity + PROBE_COUNT)
+        .map_max_entries("IPV4_HEADS", worker_count * ipv4_layout.bucket_count)
+        .map_max_entries("IPV4_CHUNKS", worker_count * ipv4_layout.chunk_count)
+        .map_max_entries("WIDE_HEADS", worker_count * wide_layout.bucket_count)
+        .map_max_entries("WIDE_CHUNKS", worker_count * wide_layout.chunk_count)
+        .map_max_entries("ENDPOINTS", endpoint_slot_count)
         .map_max_entries("FIN_REPORTS", report_slot_count)
         .map_max_entries("NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
         .load(OBJECT)
@@ -110,11 +127,20 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
     let links = attach_to_interfaces(&mut object, options)?;
     let mut take_map = |name| object.take_map(name).expect("pumice-xdp defines the map");
     let is_ipv4 = options.data_address.is_ipv4();
+    let ipv4_maps = ["IPV4_HEADS", "IPV4_CHUNKS"].map(&mut take_map);
+    let wide_maps = ["WIDE_HEADS", "WIDE_CHUNKS"].map(&mut take_map);
+    let (ipv4_root, ipv4_flows) =
+        FlowTable::create_parts(ipv4_maps, ipv4_layout, options.worker_count)?;
+    let (wide_root, wide_flows) =
+        FlowTable::create_parts(wide_maps, wide_layout, options.worker_count)?;
+    let endpoint_slots = MappedArray::from_map(&take_map("ENDPOINTS"), endpoint_slot_count)?;
+    let report_slots = MappedArray::from_map(&take_map("FIN_REPORTS"), report_slot_count)?;
     let maps = XdpMaps {
-        ipv4_flows: SharedTable::map(&take_map("IPV4_FLOWS"), options.ipv4_flow_capacity)?,
-        wide_flows: SharedTable::map(&take_map("WIDE_FLOWS"), options.wide_flow_capacity)?,
-        endpoints: SharedTable::map(&take_map("ENDPOINTS"), options.endpoint_capacity)?,
-        fin_reports: FinReports::map(&take_map("FIN_REPORTS"), report_slot_count)?,
+        ipv4_flows,
+        wide_flows,
+        flow_roots: [ipv4_root, wide_root],
+        endpoints: EndpointTable::new(endpoint_slots),
+        fin_reports: FinReports(report_slots),
         next_hops: NextHopTable::new(take_map("NEXT_HOPS"), options.interfaces, is_ipv4)?,
     };
     let program = XdpProgram {

@@ -8,12 +8,17 @@
 #![allow(unsafe_code)]
 
 mod entries;
+mod flows;
 #[cfg(target_arch = "bpf")]
 mod program;
 mod slot;
 
 pub use entries::{
-    EndpointEntry, FIN_REPORT_SLOT_COUNT, FlowEnd, FlowEntry, FlowValue, IPV4_WORD_COUNT,
-    IPV6_WORD_COUNT, Ipv4FlowEntry, NextHop, Outcome, PackedIp, Parameters, WideFlowEntry,
+    EndpointEntry, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT, IPV6_WORD_COUNT, NextHop, Outcome,
+    PackedIp, Parameters,
 };
-pub use slot::{PROBE_COUNT, Slot, SlotValue, Tick, get_first_index};
+pub use flows::{
+    CHUNK_BYTES, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout, FlowValue,
+    Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, MAX_LOAD_FACTOR, WideFlowEntry,
+};
+pub use slot::{PROBE_COUNT, Slot, SlotValue, get_first_index};

@@ -9,7 +9,6 @@ mod underlay;
 use aya_ebpf::bindings::xdp_action;
 use aya_ebpf::helpers::{bpf_ktime_get_ns, bpf_redirect};
 use aya_ebpf::macros::xdp;
-use aya_ebpf::maps::Array;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
@@ -18,12 +17,14 @@ use pumice_wire::{
 };
 
 pub(crate) use self::maps::{AtomicU32, AtomicU64};
-use self::maps::{ENDPOINTS, IPV4_FLOWS, WIDE_FLOWS, find_slot, get_parameters};
+use self::maps::{FlowTable, get_parameters};
 use self::underlay::{Underlay, UnderlayAddress};
-use crate::{FlowEnd, FlowEntry, FlowValue, Outcome, PackedIp, Slot, Tick};
+use crate::{FlowContainer, FlowEnd, Outcome};
 
 /// The offset of the inner packet in a datagram of one frame.
 const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;
+/// A flow's time of use may be this old, so that a busy flow's cache line is rarely written.
+const USE_INTERVAL_MILLIS: i32 = 64;
 
 /// The entry point of a gateway with an IPv4 data address.
 #[xdp]
@@ -54,34 +55,33 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
 #[inline(always)]
 fn forward_datagram<const IS_IPV4: bool>(mut underlay: Underlay<IS_IPV4>) -> Result<u32, Outcome> {
     let datagram = (underlay.get_payload(PACKET_OFFSET + 1)).ok_or(Outcome::NotOnePacket)?;
-    let parameters = get_parameters();
-    let wide_table = (&WIDE_FLOWS, parameters.wide_flow_capacity);
     match datagram[PACKET_OFFSET] >> 4 {
-        4 if IS_IPV4 => {
-            let table = (&IPV4_FLOWS, parameters.ipv4_flow_capacity);
-            forward_packet(underlay, true, table)
-        }
-        4 => forward_packet(underlay, true, wide_table),
-        6 => forward_packet(underlay, false, wide_table),
+        4 if IS_IPV4 => forward_packet(underlay, true, maps::get_ipv4_table()),
+        4 => forward_packet(underlay, true, maps::get_wide_table()),
+        6 => forward_packet(underlay, false, maps::get_wide_table()),
         _ => Err(Outcome::NotOnePacket),
     }
 }
 
 #[inline(always)]
-fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowValue<N>>(
+fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, const LENGTH: usize>(
     mut underlay: Underlay<IS_IPV4>,
     is_inner_ipv4: bool,
-    (table, capacity): (&'static Array<Slot<V>>, u32),
+    table: FlowTable<V, LENGTH>,
 ) -> Result<u32, Outcome> {
     let header_length = PACKET_OFFSET + get_base_header_length(is_inner_ipv4);
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
-    let (packet, option) = parse_datagram(datagram, is_inner_ipv4).ok_or(Outcome::NotOnePacket)?;
+    let (lane, packet, option) =
+        parse_datagram(datagram, is_inner_ipv4).ok_or(Outcome::NotOnePacket)?;
     let tcp_flags = packet.get_flags();
     if tcp_flags.intersects(TcpFlags::SYN | TcpFlags::RST) {
         return Err(Outcome::ControlFlag);
     }
     let session_id = option.session_id;
-    let (slot, value) = find_slot(table, capacity, session_id.0).ok_or(Outcome::FlowMiss)?;
+    let worker_count = get_parameters().worker_count as u8;
+    let lane = lane.checked_rem(worker_count).unwrap_or(0);
+    let slot = (table.find_slot(lane, session_id.0)).ok_or(Outcome::FlowMiss)?;
+    let value = slot.read(session_id.0).ok_or(Outcome::FlowMiss)?;
     let flow = value.get_flow();
     let sender_index = if flow.is_sender(0, &packet.tuple, option.endpoint_id) {
         0
@@ -94,19 +94,16 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowValue<N>>(
 
     // SAFETY: the helper has no precondition.
     let now_nanos = unsafe { bpf_ktime_get_ns() };
-    if !underlay.has_source(&find_address(flow, sender, now_nanos)?) {
+    if !underlay.has_source(&find_address(&value, sender, now_nanos)?) {
         return Err(Outcome::FlowMiss);
     }
-    let destination = find_address(flow, receiver, now_nanos)?;
+    let destination = find_address(&value, receiver, now_nanos)?;
     let next_hop = maps::find_next_hop(&destination.ip)
         .filter(|_| u32::from(underlay.get_ip_length()) <= get_parameters().path_mtu)
         .ok_or(Outcome::NoNextHop)?;
     let flags = maps::get_datagram_flags().ok_or(Outcome::NoLease)?;
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
     let (header, frame) = (datagram.split_first_chunk_mut()).ok_or(Outcome::NotOnePacket)?;
-    let lane = DatagramHeader::from_bytes(*header).map_or(0, |header| header.lane);
-    let worker_count = get_parameters().worker_count as u8;
-    let lane = lane.checked_rem(worker_count).unwrap_or(0);
     // The worker must learn of the end of a flow, to shorten its timeout.
     if tcp_flags.contains(TcpFlags::FIN) && !maps::report_fin(lane, session_id.0) {
         return Err(Outcome::ControlFlag);
@@ -127,7 +124,10 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowValue<N>>(
     translate_packet(&mut frame[FRAME_HEADER_LENGTH..], &tuple, option);
     let payload_sum = underlay::sum_datagram(datagram, is_inner_ipv4);
     underlay.write_headers(next_hop, &destination, payload_sum);
-    slot.record_use(Tick::from_nanos(now_nanos));
+    let now_millis = (now_nanos / 1_000_000) as u32;
+    if now_millis.wrapping_sub(slot.get_last_use()).cast_signed() >= USE_INTERVAL_MILLIS {
+        slot.record_use(now_millis);
+    }
     if next_hop.interface_index as usize == underlay.get_context().ingress_ifindex() {
         return Ok(xdp_action::XDP_TX);
     }
@@ -135,9 +135,9 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowValue<N>>(
     Ok(unsafe { bpf_redirect(next_hop.interface_index, 0) } as u32)
 }
 
-/// The packet of a datagram that has no other frame and no trailer.
+/// The lane and the packet of a datagram that has no other frame and no trailer.
 #[inline(always)]
-fn parse_datagram(mut datagram: &[u8], is_ipv4: bool) -> Option<(Packet<'_>, SessionOption)> {
+fn parse_datagram(mut datagram: &[u8], is_ipv4: bool) -> Option<(u8, Packet<'_>, SessionOption)> {
     let header = DatagramHeader::from_bytes(Field::read(&mut datagram).ok()?).ok()?;
     let (frame_type, body_length) = <(u8, u16)>::read(&mut datagram).ok()?;
     if header.flags.contains(DatagramFlags::AUTHENTICATED)
@@ -147,26 +147,24 @@ fn parse_datagram(mut datagram: &[u8], is_ipv4: bool) -> Option<(Packet<'_>, Ses
         return None;
     }
     let packet = Packet::parse_version(datagram, is_ipv4).ok()?;
-    Some((packet, packet.get_session_option().ok()?))
+    Some((header.lane, packet, packet.get_session_option().ok()?))
 }
 
 /// The underlay address of `end`. An inside end needs the flow's incarnation and a lease.
 #[inline(always)]
 fn find_address<const N: usize>(
-    flow: &FlowEntry<N>,
+    value: &impl FlowContainer<N>,
     end: &FlowEnd,
     now_nanos: u64,
 ) -> Result<UnderlayAddress, Outcome> {
     if !EndpointId(end.endpoint_id).is_inside() {
-        let get_word = |index| flow.outside_ip.0.get(index).copied().unwrap_or(0);
         return Ok(UnderlayAddress {
-            ip: PackedIp(core::array::from_fn(get_word)),
-            port: flow.outside_port,
+            ip: value.get_outside_ip(end),
+            port: value.get_flow().header.outside_port,
         });
     }
-    let capacity = get_parameters().endpoint_capacity;
-    match find_slot(&ENDPOINTS, capacity, end.endpoint_id.into()) {
-        Some((_, entry))
+    match maps::find_endpoint(end.endpoint_id) {
+        Some(entry)
             if entry.incarnation == end.incarnation && now_nanos < entry.lease_end_nanos =>
         {
             Ok(UnderlayAddress {

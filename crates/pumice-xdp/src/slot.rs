@@ -1,8 +1,8 @@
-//! The slots of an open-addressing table in memory that the gateway and the program share.
+//! The slots of the tables in memory that the gateway and the program share.
 //!
 //! Neither side locks. A slot carries a hash of its key and value, and a reader that copies it
 //! during a write sees a mismatch and treats the slot as vacant. Unlike a sequence lock, this needs
-//! no memory barrier in the program and tolerates two writers.
+//! no memory barrier in the program.
 
 use core::mem::MaybeUninit;
 use core::sync::atomic::Ordering::Relaxed;
@@ -12,7 +12,7 @@ use core::sync::atomic::{AtomicU32, AtomicU64};
 #[cfg(target_arch = "bpf")]
 use crate::program::{AtomicU32, AtomicU64};
 
-/// A key is in one of this many consecutive slots, so a table has that many beyond its capacity.
+/// An endpoint is in one of this many consecutive slots, so the directory has that many beyond its capacity.
 pub const PROBE_COUNT: u32 = 8;
 /// 2^64 divided by the golden ratio.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -21,28 +21,6 @@ const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 #[inline(always)]
 pub const fn get_first_index(key: u64, capacity: u32) -> u32 {
     (((key.wrapping_mul(MULTIPLIER) >> 32) * capacity as u64) >> 32) as u32
-}
-
-/// `CLOCK_MONOTONIC` in units of 2^26 ns (67 ms), so that a busy slot is rarely written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Tick(u32);
-
-impl Tick {
-    const SHIFT: u32 = 26;
-
-    /// The tick that contains `nanos`.
-    #[inline(always)]
-    pub const fn from_nanos(nanos: u64) -> Self {
-        Self((nanos >> Self::SHIFT) as u32)
-    }
-
-    /// A lower bound of the nanoseconds from any instant of this tick to any instant of `now`.
-    pub const fn get_age_nanos(self, now: Self) -> u64 {
-        match now.0.wrapping_sub(self.0).cast_signed() {
-            ..=0 => 0,
-            tick_count => (tick_count as u64 - 1) << Self::SHIFT,
-        }
-    }
 }
 
 /// A value that a [`Slot`] copies in 64-bit words.
@@ -58,7 +36,7 @@ pub struct Slot<V> {
     key: AtomicU64,
     value: core::cell::UnsafeCell<V>,
     hash: AtomicU32,
-    last_use: AtomicU32,
+    last_use_millis: AtomicU32,
 }
 
 // SAFETY: `value` is accessed only through `get_words`, which is atomic.
@@ -74,6 +52,19 @@ impl<V: SlotValue> Slot<V> {
     /// The value, if it was written whole, and for `key`.
     #[inline(always)]
     pub fn read(&self, key: u64) -> Option<V> {
+        let (value, hash) = self.copy_value(key);
+        (hash == self.hash.load(Relaxed)).then_some(value)
+    }
+
+    /// The value, for the only thread that writes the slot.
+    #[inline(always)]
+    pub fn read_unverified(&self) -> V {
+        self.copy_value(0).0
+    }
+
+    /// The value, and its hash with `key`.
+    #[inline(always)]
+    fn copy_value(&self, key: u64) -> (V, u32) {
         let mut value = MaybeUninit::<V>::uninit();
         let mut hash = mix_word(MULTIPLIER, key);
         for (index, word) in self.get_words().iter().enumerate() {
@@ -83,12 +74,12 @@ impl<V: SlotValue> Slot<V> {
             unsafe { value.as_mut_ptr().cast::<u64>().add(index).write(word) };
         }
         // SAFETY: every word was written, and any bits are a valid `V`.
-        (hash as u32 == self.hash.load(Relaxed)).then(|| unsafe { value.assume_init() })
+        (unsafe { value.assume_init() }, hash as u32)
     }
 
-    /// Replaces the contents, and returns whether the slot was vacant.
+    /// Replaces the key and the value.
     #[cfg(not(target_arch = "bpf"))]
-    pub fn write(&self, key: u64, value: &V) -> bool {
+    pub fn write(&self, key: u64, value: &V) {
         let mut hash = mix_word(MULTIPLIER, key);
         for (index, target) in self.get_words().iter().enumerate() {
             // SAFETY: `V` consists of exactly these words, has no padding and is aligned for them.
@@ -97,26 +88,29 @@ impl<V: SlotValue> Slot<V> {
             target.store(word, Relaxed);
         }
         self.hash.store(hash as u32, Relaxed);
-        self.key.swap(key, Relaxed) == 0
+        self.key.store(key, Relaxed);
     }
 
-    /// Vacates the slot if it has `key`, and returns whether it had.
-    #[cfg(not(target_arch = "bpf"))]
-    pub fn remove(&self, key: u64) -> bool {
-        self.key.compare_exchange(key, 0, Relaxed, Relaxed).is_ok()
+    /// Vacates the slot.
+    pub fn clear(&self) {
+        self.key.store(0, Relaxed);
     }
 
-    /// The latest [`Self::record_use`].
-    pub fn get_last_use(&self) -> Tick {
-        Tick(self.last_use.load(Relaxed))
-    }
-
-    /// Marks the slot as used at `now`.
+    /// The low 32 bits of `CLOCK_MONOTONIC` in milliseconds at the latest [`Self::record_use`].
     #[inline(always)]
-    pub fn record_use(&self, now: Tick) {
-        if self.get_last_use() != now {
-            self.last_use.store(now.0, Relaxed);
-        }
+    pub fn get_last_use(&self) -> u32 {
+        self.last_use_millis.load(Relaxed)
+    }
+
+    /// Marks the slot as used at `now_millis`.
+    #[inline(always)]
+    pub fn record_use(&self, now_millis: u32) {
+        self.last_use_millis.store(now_millis, Relaxed);
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_first_word(&self) -> u64 {
+        self.get_words()[0].load(Relaxed)
     }
 
     #[inline(always)]
@@ -154,9 +148,9 @@ mod tests {
     fn value_is_read_only_for_its_key() {
         let slot = create_slot();
         assert_eq!(slot.read(0), None);
-        assert!(slot.write(7, &Words([1; 6])));
+        slot.write(7, &Words([1; 6]));
         assert_eq!((slot.read(7), slot.read(8)), (Some(Words([1; 6])), None));
-        assert!(!slot.remove(8) && slot.remove(7));
+        slot.clear();
         assert_eq!(slot.get_key(), 0);
     }
 
@@ -176,13 +170,5 @@ mod tests {
                 }
             }
         });
-    }
-
-    #[test]
-    fn age_is_a_lower_bound_and_never_negative() {
-        let tick = Tick::from_nanos(1_000_000_000);
-        assert_eq!(tick.get_age_nanos(Tick::from_nanos(900_000_000)), 0);
-        let age_nanos = tick.get_age_nanos(Tick::from_nanos(3_000_000_000));
-        assert!((1_850_000_000..=2_000_000_000).contains(&age_nanos));
     }
 }

@@ -27,10 +27,6 @@ impl<T> ChunkedVec<T> {
             + self.chunks.capacity() * size_of::<Vec<T>>()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.chunks.iter().flatten()
-    }
-
     pub fn push(&mut self, item: T) {
         let chunk_index = self.length / CHUNK_LENGTH;
         if chunk_index == self.chunks.len() {

@@ -7,12 +7,19 @@ use pumice_wire::{EndpointId, Incarnation, InnerAddress, SessionId, Tuple};
 use crate::{Locator, Session};
 
 /// A session without its id, as a table stores it.
-pub(super) trait Layout: Copy {
+pub(super) trait Layout: Copy + Send {
+    /// `None` if `session` does not fit the layout.
+    fn pack(session: &Session) -> Option<Self>;
+
     fn unpack(&self, session_id: SessionId) -> Session;
 }
 
 /// The layout of any session.
 impl Layout for Session {
+    fn pack(session: &Session) -> Option<Self> {
+        Some(*session)
+    }
+
     fn unpack(&self, _: SessionId) -> Session {
         *self
     }
@@ -30,8 +37,8 @@ pub(super) struct Ipv4Session {
     is_unbundled: bool,
 }
 
-impl Ipv4Session {
-    pub fn pack(session: &Session) -> Option<Self> {
+impl Layout for Ipv4Session {
+    fn pack(session: &Session) -> Option<Self> {
         let (opener, public) = (session.opener_tuple, session.public_tuple);
         let addresses = [
             opener.source,
@@ -63,9 +70,7 @@ impl Ipv4Session {
             is_unbundled: session.is_unbundled,
         })
     }
-}
 
-impl Layout for Ipv4Session {
     #[inline]
     fn unpack(&self, session_id: SessionId) -> Session {
         let unpack_address = |index: usize| InnerAddress {

@@ -54,7 +54,6 @@ impl<'a> Turn<'a> {
                         if let Some(kind) = FlowEventKind::from_flags(flags, sender) {
                             self.state.flow_events.push(kind, &session);
                         }
-                        self.state.cache.offload.insert(self.now, &session);
                         return Ok(());
                     }
                     Err(TranslationError::WrongSource) => return Err(DropReason::RecordMismatch),

@@ -11,9 +11,10 @@ pub struct XdpConfig {
     /// Whether the program runs in the kernel's stack instead of the driver. That works on every
     /// interface but saves less (`journal/xdp.md`), so turn it on only if the driver lacks XDP.
     pub generic: bool,
-    /// Slots of 64 bytes, for flows whose inner and underlay addresses are all IPv4.
+    /// Hash buckets of 4 bytes, for flows whose inner and underlay addresses are all IPv4.
+    /// Lookups slow down with more flows than this, and the program takes at most four times as many.
     pub ipv4_capacity: u32,
-    /// Slots of 128 bytes, for all other flows.
+    /// The same, for all other flows.
     pub ipv6_capacity: u32,
     /// Whether endpoints are asked not to bundle packets, since a bundle goes to a worker.
     pub request_unbundled: bool,

@@ -86,16 +86,16 @@ impl Node {
             .map_err(|error| ConfigError::for_file(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
 
+        let mut worker_states: Vec<_> = (0..config.workers as u8)
+            .map(|lane| controller.create_worker(lane, now))
+            .collect();
         let xdp = (config.xdp.is_enabled())
-            .then(|| xdp::XdpPath::start(config, data_address, exit_sender))
+            .then(|| xdp::XdpPath::start(config, data_address, &mut worker_states, exit_sender))
             .transpose()?;
         let mut anycast_sockets = anycast_group.into_iter().flatten();
         let mut workers = Vec::new();
-        for (data_sockets, index) in data_group.into_iter().zip(0..=u8::MAX) {
-            let mut worker = controller.create_worker(index, now);
-            if let Some(xdp) = &xdp {
-                worker.set_offload(xdp.create_offload(index));
-            }
+        for (index, (worker, data_sockets)) in worker_states.into_iter().zip(data_group).enumerate()
+        {
             let mut worker_loop =
                 WorkerLoop::new(worker, data_sockets, anycast_sockets.next(), config);
             worker_loop.flow_log = (config.flow_log.as_ref())

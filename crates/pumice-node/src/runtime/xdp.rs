@@ -1,22 +1,23 @@
 //! Connects the controller and the workers to the XDP program's maps.
 
+mod flow_store;
+
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use pumice_gateway::{Controller, Locator, Session, SessionOffload};
+use pumice_gateway::{Controller, Worker};
 use pumice_io::xdp::{
-    FinReports, NextHopTable, SharedTable, XdpOptions, XdpProgram, attach_program,
+    EndpointTable, FlowTableRoot, NextHopTable, XdpOptions, XdpProgram, attach_program,
 };
 use pumice_io::{Waker, read_clock, wait_readable};
-use pumice_wire::{DatagramFlags, Instant, SessionId};
-use pumice_xdp::{
-    EndpointEntry, FlowEnd, FlowEntry, FlowValue, Ipv4FlowEntry, Outcome, PackedIp, WideFlowEntry,
-};
+use pumice_wire::{DatagramFlags, Instant};
+use pumice_xdp::{EndpointEntry, Outcome, PackedIp};
 
+use self::flow_store::{FlowStore, LaneFinReports};
 use super::event_loop::{EventLoop, LoopHandle};
 use super::{ExitSender, XdpSamples};
 use crate::NodeError;
@@ -33,18 +34,21 @@ const REFRESH_TIME_DIVISOR: u32 = 200;
 /// The attached program, which the control thread owns.
 pub(crate) struct XdpPath {
     program: XdpProgram,
-    flows: Arc<FlowTables>,
-    endpoints: SharedTable<EndpointEntry>,
+    flow_roots: [Arc<FlowTableRoot>; 2],
+    endpoints: EndpointTable,
+    is_underlay_ipv4: bool,
     flags: Option<DatagramFlags>,
     next_hop_count: Arc<AtomicUsize>,
     _next_hop_thread: LoopHandle<NextHopLoop>,
+    _chunk_thread: LoopHandle<ChunkLoop>,
 }
 
 impl XdpPath {
-    /// Attaches the program, which passes everything until workers and controller fill its maps.
+    /// Attaches the program, which passes everything until `workers` and the controller fill its maps.
     pub(super) fn start(
         config: &NodeConfig,
         data_address: SocketAddr,
+        workers: &mut [Worker],
         exit_sender: &ExitSender,
     ) -> Result<Self, NodeError> {
         let options = XdpOptions {
@@ -71,26 +75,32 @@ impl XdpPath {
             entry_count: next_hop_count.clone(),
             has_failed: false,
         };
+        let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
+        let tables = maps.ipv4_flows.into_iter().zip(maps.wide_flows);
+        for ((worker, (ipv4_table, wide_table)), lane) in
+            workers.iter_mut().zip(tables).zip(0..=u8::MAX)
+        {
+            worker.add_store(FlowStore {
+                table: ipv4_table,
+                is_underlay_ipv4,
+            });
+            worker.add_store(FlowStore {
+                table: wide_table,
+                is_underlay_ipv4,
+            });
+            let reports = reports.clone();
+            worker.set_fin_source(Box::new(LaneFinReports { reports, lane }));
+        }
+        let chunk_loop = ChunkLoop(maps.flow_roots.clone());
         Ok(Self {
             program,
-            flows: Arc::new(FlowTables {
-                ipv4: maps.ipv4_flows,
-                wide: maps.wide_flows,
-                fin_reports: maps.fin_reports,
-                is_underlay_ipv4: data_address.is_ipv4(),
-            }),
+            flow_roots: maps.flow_roots,
             endpoints: maps.endpoints,
+            is_underlay_ipv4,
             flags: None,
             next_hop_count,
             _next_hop_thread: LoopHandle::spawn("next-hops".into(), next_hop_loop, exit_sender)?,
-        })
-    }
-
-    /// Worker `lane`'s access to the flow tables.
-    pub(super) fn create_offload(&self, lane: u8) -> Box<dyn SessionOffload> {
-        Box::new(FlowOffload {
-            tables: self.flows.clone(),
-            lane,
+            _chunk_thread: LoopHandle::spawn("flow-chunks".into(), chunk_loop, exit_sender)?,
         })
     }
 
@@ -106,7 +116,7 @@ impl XdpPath {
             self.program.set_flags(flags)?;
         }
         for (endpoint_id, lease) in controller.iter_lease_changes() {
-            match lease.filter(|lease| self.flows.is_supported(lease.address)) {
+            match lease.filter(|lease| self.is_supported(lease.address)) {
                 Some(lease) => {
                     let entry = EndpointEntry {
                         lease_end_nanos: lease.end.as_micros().saturating_mul(1000),
@@ -114,9 +124,9 @@ impl XdpPath {
                         port: lease.address.port().into(),
                         incarnation: lease.incarnation.0,
                     };
-                    self.endpoints.insert(now, endpoint_id.0.into(), &entry);
+                    self.endpoints.insert(now, endpoint_id, &entry);
                 }
-                None => self.endpoints.remove(endpoint_id.0.into()),
+                None => self.endpoints.remove(endpoint_id),
             }
         }
         Ok(())
@@ -125,16 +135,15 @@ impl XdpPath {
     pub(super) fn read_samples(&self) -> XdpSamples {
         // Reading an array at a valid index does not fail.
         let read_counter = |outcome| self.program.read_counter(outcome).unwrap_or(0);
-        let FlowTables { ipv4, wide, .. } = &*self.flows;
-        let allocated_bytes = ipv4.get_allocated_bytes()
-            + wide.get_allocated_bytes()
-            + self.endpoints.get_allocated_bytes();
+        let [ipv4, wide] = &self.flow_roots;
+        let fixed_bytes =
+            ipv4.get_fixed_bytes() + wide.get_fixed_bytes() + self.endpoints.get_allocated_bytes();
         let gauges = [
             ("ipv4_flows", ipv4.get_entry_count()),
             ("ipv6_flows", wide.get_entry_count()),
             ("endpoints", self.endpoints.get_entry_count()),
             ("next_hops", self.next_hop_count.load(Relaxed)),
-            ("bytes", allocated_bytes),
+            ("bytes", fixed_bytes),
         ];
         XdpSamples {
             forwarded_count: read_counter(Outcome::Forwarded),
@@ -143,16 +152,7 @@ impl XdpPath {
             gauges: (gauges.map(|(label, value)| ("xdp", label, value as u64))).into(),
         }
     }
-}
 
-struct FlowTables {
-    ipv4: SharedTable<Ipv4FlowEntry>,
-    wide: SharedTable<WideFlowEntry>,
-    fin_reports: FinReports,
-    is_underlay_ipv4: bool,
-}
-
-impl FlowTables {
     /// Whether the program can send to `address`. It knows nothing of IPv6 scopes.
     fn is_supported(&self, address: SocketAddr) -> bool {
         match address {
@@ -160,78 +160,17 @@ impl FlowTables {
             SocketAddr::V6(address) => !self.is_underlay_ipv4 && address.scope_id() == 0,
         }
     }
-
-    fn is_ipv4_only(&self, session: &Session) -> bool {
-        self.is_underlay_ipv4 && session.opener_tuple.source.ip.is_ipv4()
-    }
-
-    #[inline]
-    fn insert<const N: usize, V: FlowValue<N>>(
-        &self,
-        table: &SharedTable<V>,
-        now: Instant,
-        session: &Session,
-    ) {
-        let outside_address = match (session.opener, session.acceptor) {
-            (Locator::Inside { .. }, Locator::Inside { .. }) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-            (Locator::Outside(address), Locator::Inside { .. })
-            | (Locator::Inside { .. }, Locator::Outside(address))
-                if self.is_supported(address) =>
-            {
-                address
-            }
-            _ => return,
-        };
-        let ends = [session.opener, session.acceptor].map(pack_end);
-        let tuples = [session.opener_tuple, session.public_tuple.reverse()];
-        let flow = FlowEntry::new(ends, tuples, outside_address);
-        table.insert(now, session.session_id.0, &V::new(flow));
-    }
 }
 
-fn pack_end(locator: Locator) -> FlowEnd {
-    FlowEnd {
-        endpoint_id: locator.get_endpoint_id().0,
-        incarnation: match locator {
-            Locator::Inside { incarnation, .. } => incarnation.0,
-            Locator::Outside(_) => 0,
-        },
-    }
-}
+/// Publishes the chunks that workers allocate and free, which blocks for some milliseconds.
+struct ChunkLoop([Arc<FlowTableRoot>; 2]);
 
-/// Two sessions with one id share a slot. The program then matches only the later, by its tuple.
-struct FlowOffload {
-    tables: Arc<FlowTables>,
-    lane: u8,
-}
-
-impl SessionOffload for FlowOffload {
-    fn drain_closing_sessions(&mut self, handle_session: &mut dyn FnMut(SessionId)) {
-        self.tables
-            .fin_reports
-            .drain(self.lane)
-            .for_each(handle_session);
-    }
-
-    fn insert(&mut self, now: Instant, session: &Session) {
-        match self.tables.is_ipv4_only(session) {
-            true => self.tables.insert(&self.tables.ipv4, now, session),
-            false => self.tables.insert(&self.tables.wide, now, session),
-        }
-    }
-
-    fn remove(&mut self, session: &Session) {
-        match self.tables.is_ipv4_only(session) {
-            true => self.tables.ipv4.remove(session.session_id.0),
-            false => self.tables.wide.remove(session.session_id.0),
-        }
-    }
-
-    fn get_idle_time(&self, now: Instant, session: &Session) -> Option<Duration> {
-        match self.tables.is_ipv4_only(session) {
-            true => self.tables.ipv4.get_idle_time(now, session.session_id.0),
-            false => self.tables.wide.get_idle_time(now, session.session_id.0),
-        }
+impl EventLoop for ChunkLoop {
+    fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
+        let [ipv4, wide] = self.0.each_ref().map(|root| root.chunks.waker.as_fd());
+        wait_readable([waker.as_fd(), ipv4, wide], None)?;
+        waker.reset();
+        (self.0.iter()).try_for_each(|root| root.chunks.publish_updates())
     }
 }
 

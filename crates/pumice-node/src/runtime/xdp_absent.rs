@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use pumice_gateway::{Controller, SessionOffload};
+use pumice_gateway::{Controller, Worker};
 use pumice_wire::Instant;
 
 use super::{ExitSender, XdpSamples};
@@ -14,12 +14,13 @@ use crate::config::NodeConfig;
 pub(crate) enum XdpPath {}
 
 impl XdpPath {
-    pub(super) fn start(_: &NodeConfig, _: SocketAddr, _: &ExitSender) -> Result<Self, NodeError> {
+    pub(super) fn start(
+        _: &NodeConfig,
+        _: SocketAddr,
+        _: &mut [Worker],
+        _: &ExitSender,
+    ) -> Result<Self, NodeError> {
         Err(NodeError::Xdp(io::ErrorKind::Unsupported.into()))
-    }
-
-    pub(super) fn create_offload(&self, _: u8) -> Box<dyn SessionOffload> {
-        match *self {}
     }
 
     pub(super) fn publish_changes(&mut self, _: Instant, _: &Controller) -> io::Result<()> {

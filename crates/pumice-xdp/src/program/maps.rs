@@ -1,27 +1,36 @@
-//! The maps. The loader finds them by name, and sets the lengths of the five tables.
+//! The maps. The loader finds them by name, and sets the lengths of the tables.
 
 use core::cell::UnsafeCell;
 use core::sync::atomic::Ordering;
 
 use aya_ebpf::bindings::{BPF_F_MMAPABLE, BPF_F_NO_PREALLOC};
-use aya_ebpf::macros::map;
+use aya_ebpf::btf_maps::{self, ArrayOfMaps};
+use aya_ebpf::macros::{btf_map, map};
 use aya_ebpf::maps::{Array, LpmTrie, PerCpuArray, lpm_trie::Key};
 use pumice_wire::DatagramFlags;
 
 use crate::{
-    EndpointEntry, FIN_REPORT_SLOT_COUNT, IPV6_WORD_COUNT, Ipv4FlowEntry, NextHop, Outcome,
-    PROBE_COUNT, PackedIp, Parameters, Slot, SlotValue, WideFlowEntry, get_first_index,
+    EndpointEntry, FIN_REPORT_SLOT_COUNT, FlowTableLayout, FlowValue, IPV6_WORD_COUNT,
+    Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, NextHop, Outcome, PROBE_COUNT, PackedIp, Parameters,
+    Slot, WideFlowEntry, get_first_index,
 };
 
+const IPV4_CHUNK_LENGTH: usize = Ipv4FlowEntry::CHUNK_LENGTH as usize;
+const WIDE_CHUNK_LENGTH: usize = WideFlowEntry::CHUNK_LENGTH as usize;
+
+type Chunks<V, const LENGTH: usize> =
+    ArrayOfMaps<btf_maps::Array<Slot<V>, LENGTH, { BPF_F_MMAPABLE as usize }>, 1>;
+
 #[map]
-pub(super) static IPV4_FLOWS: Array<Slot<Ipv4FlowEntry>> =
-    Array::with_max_entries(1, BPF_F_MMAPABLE);
+static IPV4_HEADS: Array<AtomicU32> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[btf_map]
+static IPV4_CHUNKS: Chunks<Ipv4FlowEntry, IPV4_CHUNK_LENGTH> = ArrayOfMaps::new();
 #[map]
-pub(super) static WIDE_FLOWS: Array<Slot<WideFlowEntry>> =
-    Array::with_max_entries(1, BPF_F_MMAPABLE);
+static WIDE_HEADS: Array<AtomicU32> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[btf_map]
+static WIDE_CHUNKS: Chunks<WideFlowEntry, WIDE_CHUNK_LENGTH> = ArrayOfMaps::new();
 #[map]
-pub(super) static ENDPOINTS: Array<Slot<EndpointEntry>> =
-    Array::with_max_entries(1, BPF_F_MMAPABLE);
+static ENDPOINTS: Array<Slot<EndpointEntry>> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[map]
 static NEXT_HOPS: LpmTrie<[u32; IPV6_WORD_COUNT], NextHop> =
     LpmTrie::with_max_entries(1, BPF_F_NO_PREALLOC);
@@ -48,18 +57,62 @@ pub(super) fn get_parameters() -> &'static Parameters {
     }
 }
 
-/// The slot of `key` and a consistent copy of its value.
+/// The maps of one flow table.
+pub(super) struct FlowTable<V: 'static, const LENGTH: usize> {
+    heads: &'static Array<AtomicU32>,
+    chunks: &'static Chunks<V, LENGTH>,
+    layout: &'static FlowTableLayout,
+}
+
 #[inline(always)]
-pub(super) fn find_slot<V: SlotValue>(
-    table: &'static Array<Slot<V>>,
-    capacity: u32,
-    key: u64,
-) -> Option<(&'static Slot<V>, V)> {
-    let first_index = get_first_index(key, capacity);
+pub(super) fn get_ipv4_table() -> FlowTable<Ipv4FlowEntry, IPV4_CHUNK_LENGTH> {
+    FlowTable {
+        heads: &IPV4_HEADS,
+        chunks: &IPV4_CHUNKS,
+        layout: &get_parameters().ipv4_layout,
+    }
+}
+
+#[inline(always)]
+pub(super) fn get_wide_table() -> FlowTable<WideFlowEntry, WIDE_CHUNK_LENGTH> {
+    FlowTable {
+        heads: &WIDE_HEADS,
+        chunks: &WIDE_CHUNKS,
+        layout: &get_parameters().wide_layout,
+    }
+}
+
+impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
+    /// Worker `lane`'s first slot with `session_id`.
+    #[inline(always)]
+    pub fn find_slot(&self, lane: u8, session_id: u64) -> Option<&'static Slot<V>> {
+        let head = (self.heads).get(self.layout.get_bucket_index(lane, session_id))?;
+        let mut link = Link(head.load(Ordering::Relaxed));
+        for _ in 0..MAX_CHAIN_LENGTH {
+            if link == Link::END {
+                break;
+            }
+            let (region, index) = link.split();
+            let chunk_index = (self.layout).get_chunk_index(lane, region, index / V::CHUNK_LENGTH);
+            let slot = (self.chunks).get_value(chunk_index, &(index % V::CHUNK_LENGTH))?;
+            if slot.get_key() == session_id {
+                return Some(slot);
+            }
+            link = slot.get_next();
+        }
+        None
+    }
+}
+
+/// A consistent copy of the directory's entry for `endpoint_id`.
+#[inline(always)]
+pub(super) fn find_endpoint(endpoint_id: u32) -> Option<EndpointEntry> {
+    let key = endpoint_id.into();
+    let first_index = get_first_index(key, get_parameters().endpoint_capacity);
     for offset in 0..PROBE_COUNT {
-        let slot = table.get(first_index + offset)?;
+        let slot = ENDPOINTS.get(first_index + offset)?;
         if slot.get_key() == key {
-            return Some((slot, slot.read(key)?));
+            return slot.read(key);
         }
     }
     None

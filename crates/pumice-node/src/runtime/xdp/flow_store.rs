@@ -1,0 +1,144 @@
+//! A worker's sessions in the program's flow tables, which hold the only copy.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use pumice_gateway::{FinSource, Locator, Position, Region, Session, SessionStore};
+use pumice_io::xdp::{FinReports, FlowTable};
+use pumice_wire::{EndpointId, Incarnation, SessionId};
+use pumice_xdp::{FlowContainer, FlowEnd, FlowEntry, FlowHeader, Link, PackedIp};
+
+/// Of two sessions with one id, the program matches only the later.
+pub(super) struct FlowStore<const N: usize, V> {
+    pub table: FlowTable<V>,
+    pub is_underlay_ipv4: bool,
+}
+
+impl<const N: usize, V: FlowContainer<N>> FlowStore<N, V> {
+    /// `None` if the value would lose anything, such as an IPv6 scope or a second outside end.
+    fn pack_session(&self, session: &Session) -> Option<V> {
+        let locators = [session.opener, session.acceptor];
+        let mut outside_address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
+        let ends = locators.map(|locator| FlowEnd {
+            endpoint_id: locator.get_endpoint_id().0,
+            incarnation: match locator {
+                Locator::Inside { incarnation, .. } => incarnation.0,
+                Locator::Outside(address) => {
+                    outside_address = address;
+                    0
+                }
+            },
+        });
+        let header = FlowHeader {
+            next: Link::END,
+            outside_port: outside_address.port(),
+            is_ipv4: session.opener_tuple.source.ip.is_ipv4().into(),
+            is_unbundled: session.is_unbundled.into(),
+        };
+        let tuples = [session.opener_tuple, session.public_tuple.reverse()];
+        let flow = FlowEntry::new(header, ends, tuples);
+        let value = V::new(flow, PackedIp::pack(outside_address.ip()));
+        let has_width = N > 1 || header.is_ipv4 != 0 && self.is_underlay_ipv4;
+        (has_width && self.unpack_session(session.session_id, &value) == *session).then_some(value)
+    }
+
+    #[inline]
+    fn unpack_session(&self, session_id: SessionId, value: &V) -> Session {
+        let flow = value.get_flow();
+        let [opener, acceptor] = flow.ends.map(|end| match EndpointId(end.endpoint_id) {
+            EndpointId::OUTSIDE => {
+                let ip = value.get_outside_ip(&end).unpack(self.is_underlay_ipv4);
+                Locator::Outside(SocketAddr::new(ip, flow.header.outside_port))
+            }
+            endpoint_id => Locator::Inside {
+                endpoint_id,
+                incarnation: Incarnation(end.incarnation),
+            },
+        });
+        let is_ipv4 = flow.header.is_ipv4 != 0;
+        Session {
+            session_id,
+            opener_tuple: flow.get_sent_tuple(0, is_ipv4),
+            public_tuple: flow.get_sent_tuple(1, is_ipv4).reverse(),
+            opener,
+            acceptor,
+            is_unbundled: flow.header.is_unbundled != 0,
+        }
+    }
+}
+
+fn convert_position(position: Position) -> Link {
+    let (region, index) = position.split();
+    Link::new(region as u32, index as u32)
+}
+
+impl<const N: usize, V: FlowContainer<N>> SessionStore for FlowStore<N, V> {
+    fn get_length(&self, region: Region) -> usize {
+        self.table.get_length(region as u32) as usize
+    }
+
+    fn get_allocated_bytes(&self) -> usize {
+        self.table.get_allocated_bytes()
+    }
+
+    fn get_session(&self, position: Position) -> Session {
+        let slot = self.table.get_slot(convert_position(position));
+        self.unpack_session(SessionId(slot.get_key()), &slot.read_unverified())
+    }
+
+    fn get_last_use(&self, position: Position) -> u32 {
+        (self.table.get_slot(convert_position(position))).get_last_use()
+    }
+
+    fn record_use(&mut self, position: Position, now_millis: u32) {
+        (self.table.get_slot(convert_position(position))).record_use(now_millis);
+    }
+
+    fn find_position(
+        &self,
+        session_id: SessionId,
+        is_match: &mut dyn FnMut(Session) -> bool,
+    ) -> Option<Position> {
+        let link = self.table.iter_chain(session_id.0).find(|&link| {
+            let slot = self.table.get_slot(link);
+            slot.get_key() == session_id.0
+                && is_match(self.unpack_session(session_id, &slot.read_unverified()))
+        })?;
+        let (region, index) = link.split();
+        Some(Position::new(Region::ALL[region as usize], index as usize))
+    }
+
+    fn prefetch_entries(&self, session_ids: &[SessionId]) {
+        (self.table).prefetch_chains(session_ids.iter().map(|session_id| session_id.0));
+    }
+
+    fn insert(&mut self, session: &Session, now_millis: u32) -> bool {
+        self.pack_session(session).is_some_and(|value| {
+            (self.table).insert(Region::Open as u32, session.session_id.0, value, now_millis)
+        })
+    }
+
+    fn mark_closing(&mut self, position: Position) {
+        (self.table).move_entry(convert_position(position), Region::Closing as u32);
+    }
+
+    fn remove(&mut self, position: Position) {
+        self.table.remove(convert_position(position));
+    }
+
+    fn release_memory(&mut self) {
+        self.table.release_chunks();
+    }
+}
+
+/// One worker's FIN reports.
+pub(super) struct LaneFinReports {
+    pub reports: Arc<FinReports>,
+    pub lane: u8,
+}
+
+impl FinSource for LaneFinReports {
+    fn drain_sessions(&mut self, handle_session: &mut dyn FnMut(SessionId)) {
+        self.reports.drain(self.lane).for_each(handle_session);
+    }
+}
