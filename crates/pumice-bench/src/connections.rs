@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 
-use crate::comparison::{CommonArguments, name_cases};
+use crate::comparison::{CommonArguments, DurationArgument, name_cases};
 use crate::{Bundling, Contender, ContenderKind, CpuMeter, Load, Topology, Workload, pin_thread};
 
 /// The devices that open connections.
@@ -24,9 +24,8 @@ struct Arguments {
     /// The connections offered each second. A contender that is too slow gets fewer
     #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     rate: u32,
-    /// The measured time of one run, at that rate
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=600))]
-    seconds: u64,
+    #[command(flatten)]
+    duration: DurationArgument,
     /// Set Pumice's `max_batch_delay` to 0
     #[arg(long)]
     no_batch_delay: bool,
@@ -41,13 +40,14 @@ enum Case {
     Haproxy,
     Sockets,
     Nftables,
+    XdpUdpSend,
     SocketsAllBundled,
 }
 
 /// Runs the comparison that the command line describes. `program` is the `pumice` binary.
 pub fn run(program: &Path) {
     let arguments = Arguments::parse();
-    let program = arguments.common.program.as_deref().unwrap_or(program);
+    let program = arguments.common.select_program(program);
     if !pumice_testbed::check_requirements(&["conntrackd", "ethtool", "haproxy", "nft", "ss"]) {
         return;
     }
@@ -76,7 +76,7 @@ pub fn run(program: &Path) {
 fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     let kind = match case {
         Case::Conntrackd => ContenderKind::Conntrackd,
-        Case::Xdp => ContenderKind::Xdp,
+        Case::Xdp | Case::XdpUdpSend => ContenderKind::Xdp,
         Case::Haproxy => ContenderKind::Haproxy,
         Case::Nftables => ContenderKind::Nftables,
         Case::Sockets | Case::SocketsAllBundled => ContenderKind::Sockets,
@@ -90,6 +90,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
         DEVICE_COUNT,
         common.backends,
         |config| {
+            config.xdp.raw_send = case != Case::XdpUdpSend;
             if arguments.no_batch_delay {
                 config.max_batch_delay = Duration::ZERO.into();
             }
@@ -102,8 +103,8 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
         options.bundling = Bundling::All;
     }
     Load::run(&topology, &contender, options, |load| {
-        let [warm_up_count, count] =
-            [WARM_UP_SECONDS, arguments.seconds].map(|seconds| seconds * u64::from(arguments.rate));
+        let [warm_up_count, count] = [WARM_UP_SECONDS, arguments.duration.seconds]
+            .map(|seconds| seconds * u64::from(arguments.rate));
         load.send_paced_requests(warm_up_count, arguments.rate);
         let meters =
             [topology.list_gateway_threads(), contender.list_threads()].map(CpuMeter::start);

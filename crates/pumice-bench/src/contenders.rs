@@ -105,6 +105,12 @@ impl Contender {
         contender
     }
 
+    /// The counter or gauge `name`, if it is Pumice and has one.
+    pub fn fetch_metric(&self, name: &str) -> Option<u64> {
+        let status = self.cluster.as_ref()?.gateways()[0].fetch_status().unwrap();
+        (status.counters.get(name).or(status.gauges.get(name))).copied()
+    }
+
     /// Its threads in user space.
     pub fn list_threads(&self) -> Vec<u32> {
         self.list_processes()

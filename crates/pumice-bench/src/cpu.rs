@@ -7,19 +7,18 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 
 /// The threads of process `process_id` and of its descendants.
 pub fn list_threads(process_id: u32) -> Vec<u32> {
-    let mut thread_ids = Vec::new();
-    for task in fs::read_dir(format!("/proc/{process_id}/task"))
-        .unwrap()
-        .flatten()
-    {
-        thread_ids.push(task.file_name().to_str().unwrap().parse().unwrap());
-    }
+    let mut thread_ids: Vec<_> = iter_own_threads(process_id).collect();
     for (child_id, status) in iter_process_files("status") {
         if status.contains(&format!("\nPPid:\t{process_id}\n")) {
             thread_ids.extend(list_threads(child_id));
         }
     }
     thread_ids
+}
+
+fn iter_own_threads(process_id: u32) -> impl Iterator<Item = u32> {
+    let tasks = fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+    (tasks.flatten()).map(|task| task.file_name().to_str().unwrap().parse().unwrap())
 }
 
 /// The id of each process, and the contents of its file `name` in `/proc`.
@@ -52,29 +51,34 @@ pub fn pin_thread(thread_id: u32, cores: &[usize]) {
 /// The scheduler's run time of a set of threads. Unless the kernel has `IRQ_TIME_ACCOUNTING`, that
 /// includes the interrupts and softirqs that ran on top of them.
 pub struct CpuMeter {
-    thread_ids: Vec<u32>,
-    start_nanos: u64,
+    /// The id of each thread, and its run time in nanoseconds at the start.
+    threads: Vec<(u32, u64)>,
 }
 
 impl CpuMeter {
     /// Starts at zero.
     pub fn start(thread_ids: Vec<u32>) -> Self {
+        let read_thread = |thread_id| Some((thread_id, read_run_nanos(thread_id)?));
         Self {
-            start_nanos: read_run_nanos(&thread_ids),
-            thread_ids,
+            threads: thread_ids.into_iter().filter_map(read_thread).collect(),
         }
     }
 
-    /// The CPU seconds since the start.
+    /// Like [`Self::start`], for the present threads of `process_ids`, without their descendants.
+    pub fn start_for_processes(process_ids: impl IntoIterator<Item = u32>) -> Self {
+        Self::start(process_ids.into_iter().flat_map(iter_own_threads).collect())
+    }
+
+    /// The CPU seconds since the start. A thread that has ended is not counted.
     pub fn read_seconds(&self) -> f64 {
-        (read_run_nanos(&self.thread_ids) - self.start_nanos) as f64 / 1e9
+        let read_thread =
+            |&(thread_id, start_nanos)| Some(read_run_nanos(thread_id)? - start_nanos);
+        self.threads.iter().filter_map(read_thread).sum::<u64>() as f64 / 1e9
     }
 }
 
-fn read_run_nanos(thread_ids: &[u32]) -> u64 {
-    let read_thread = |thread_id| {
-        let text = fs::read_to_string(format!("/proc/{thread_id}/schedstat")).unwrap();
-        text.split(' ').next().unwrap().parse::<u64>().unwrap()
-    };
-    thread_ids.iter().map(read_thread).sum()
+/// `None` if the thread has ended.
+fn read_run_nanos(thread_id: u32) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{thread_id}/schedstat")).ok()?;
+    Some(text.split(' ').next()?.parse().unwrap())
 }

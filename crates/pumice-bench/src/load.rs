@@ -153,6 +153,7 @@ impl Load {
         let sockets: Vec<_> = topology
             .load
             .call(|| load.options.cores.iter().map(bind_sockets).collect());
+        let _drop_report = DropReport(topology);
         thread::scope(|scope| {
             let _stop_guard = StopOnDrop(load);
             for (index, sockets) in sockets.into_iter().enumerate() {
@@ -315,5 +316,16 @@ struct StopOnDrop<'a>(&'a Load);
 impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {
         self.0.is_stopped.store(true, Relaxed);
+    }
+}
+
+/// Prints the devices' counters after a panic, since a full ring loses frames without an error.
+struct DropReport<'a>(&'a Topology);
+
+impl Drop for DropReport<'_> {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("{}", self.0.gateway.run("ip -statistics link"));
+        }
     }
 }

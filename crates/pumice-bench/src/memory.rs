@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::{Parser, ValueEnum};
 use pumice_testbed::wait_until;
 
-use crate::comparison::{CommonArguments, name_cases};
+use crate::comparison::{CommonArguments, FlowCountArgument, name_cases};
 use crate::connections::{WINDOW, pin_contender};
 use crate::{Contender, ContenderKind, Load, Topology, Workload};
 
@@ -24,9 +24,8 @@ struct Arguments {
     /// The cases to measure [default: all]
     #[arg(value_enum)]
     cases: Vec<Case>,
-    /// The open flows
-    #[arg(long, default_value_t = 300_000, value_parser = clap::value_parser!(u32).range(1..=4_000_000))]
-    flows: u32,
+    #[command(flatten)]
+    size: FlowCountArgument,
     /// The flows opened each second. The run fails if a contender is much slower
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -44,7 +43,7 @@ enum Case {
 /// Runs the comparison that the command line describes. `program` is the `pumice` binary.
 pub fn run(program: &Path) {
     let arguments = Arguments::parse();
-    let program = arguments.common.program.as_deref().unwrap_or(program);
+    let program = arguments.common.select_program(program);
     if !pumice_testbed::check_requirements(&["conntrackd", "ethtool", "nft"]) {
         return;
     }
@@ -53,13 +52,14 @@ pub fn run(program: &Path) {
         "bytes a flow",
         "of that, in the kernel",
         "bytes an idle flow",
+        "MB of fixed XDP tables",
     ];
     (arguments.common).compare_cases(&name_cases(&arguments.cases), columns, |&case| {
         measure_case(program, &arguments, case)
     });
 }
 
-fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
+fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 5] {
     let kind = match case {
         Case::Conntrackd => ContenderKind::Conntrackd,
         Case::Sockets => ContenderKind::Sockets,
@@ -67,7 +67,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
     };
     let common = &arguments.common;
     let idle_timeout = Duration::from_secs(2)
-        + Duration::from_secs(arguments.flows.into()) * 5 / 4 / arguments.rate;
+        + Duration::from_secs(arguments.size.flows.into()) * 5 / 4 / arguments.rate;
     if case == Case::Conntrackd {
         // A deleted namespace frees its entries later.
         wait_until("conntrack has few entries on this machine", || {
@@ -79,7 +79,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
         kind,
         &topology,
         program,
-        arguments.flows,
+        arguments.size.flows,
         common.backends,
         |config| {
             config.cache.idle_timeout = idle_timeout.into();
@@ -99,12 +99,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
         Case::Conntrackd => CONNTRACK_SLABS.map(read_slab_bytes).iter().sum(),
         _ => 0.0,
     };
-    let read_cached_count = || {
-        let status = contender.cluster.as_ref()?.gateways()[0]
-            .fetch_status()
-            .unwrap();
-        Some(status.gauges["cache.flows"])
-    };
+    let read_cached_count = || contender.fetch_metric("cache.flows");
     Load::run(&topology, &contender, options, |load| {
         let flow_count = u64::from(contender.flow_count);
         let (base_bytes, base_kernel_bytes) = (read_resident_bytes(), read_kernel_bytes());
@@ -129,7 +124,14 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 4] {
         });
         let [open_bytes, kernel_bytes, idle_bytes] =
             [open_bytes, kernel_bytes, idle_bytes].map(|bytes| bytes / flow_count as f64);
-        [base_bytes / 1e6, open_bytes, kernel_bytes, idle_bytes]
+        let table_bytes = contender.fetch_metric("xdp.bytes").unwrap_or(0) as f64;
+        [
+            base_bytes / 1e6,
+            open_bytes,
+            kernel_bytes,
+            idle_bytes,
+            table_bytes / 1e6,
+        ]
     })
 }
 

@@ -5,19 +5,16 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clap::Parser;
 
-use crate::comparison::CommonArguments;
-use crate::{Contender, ContenderKind, CpuMeter, Load, Topology, Workload, pin_thread};
+use crate::comparison::ExchangeArguments;
+use crate::{Contender, ContenderKind, Load, Topology, pin_thread};
 
 const MAX_WORKER_COUNT: usize = 8;
-/// A veth's ring holds 256 frames, of which heartbeats take some.
-const WINDOW: u64 = 224;
 /// Two of the load's queues share a core, which their timers must not fill.
 const LOAD_POLL_INTERVAL_NANOS: u32 = 100_000;
-const WARM_UP_DURATION: Duration = Duration::from_millis(500);
 
 /// Compares gateways with different numbers of workers and flows. Each worker takes three cores.
 #[derive(Parser)]
@@ -31,14 +28,8 @@ struct Arguments {
     /// Receive each worker's datagrams on the next worker's core, as a card's hash mostly does
     #[arg(long, conflicts_with = "xdp")]
     cross_core: bool,
-    /// Make all flows equally busy
-    #[arg(long)]
-    uniform: bool,
-    /// The measured time of one run
-    #[arg(long, default_value_t = 3)]
-    seconds: u64,
     #[command(flatten)]
-    common: CommonArguments,
+    exchanges: ExchangeArguments,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +55,7 @@ fn parse_case(text: &str) -> Result<Case, String> {
 /// Runs the comparison that the command line describes. `program` is the `pumice` binary.
 pub fn run(program: &Path) {
     let arguments = Arguments::parse();
-    let program = arguments.common.program.as_deref().unwrap_or(program);
+    let program = arguments.exchanges.common.select_program(program);
     if !pumice_testbed::check_requirements(&["ethtool"]) {
         return;
     }
@@ -72,7 +63,7 @@ pub fn run(program: &Path) {
         .map(|&case| (format!("{}:{}", case.worker_count, case.flow_count), case))
         .collect();
     let columns = ["packets a second", "packets a CPU-second", "% busy"];
-    let medians = (arguments.common).compare_cases(&cases, columns, |&case| {
+    let medians = (arguments.exchanges.common).compare_cases(&cases, columns, |&case| {
         measure_case(program, &arguments, case)
     });
     for ((name, _), median) in cases.iter().zip(&medians).skip(1) {
@@ -85,7 +76,7 @@ pub fn run(program: &Path) {
 }
 
 fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
-    let (common, worker_count) = (&arguments.common, case.worker_count);
+    let (common, worker_count) = (&arguments.exchanges.common, case.worker_count);
     let kind = if arguments.xdp {
         ContenderKind::Xdp
     } else {
@@ -102,7 +93,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
             config.workers = worker_count as _;
             // A turn of 3 ms would hold the whole window, and so limit the rate to what the window allows.
             config.max_batch_delay = Duration::ZERO.into();
-            config.xdp.ipv4_capacity = config.xdp.ipv4_capacity.max(case.flow_count / 3 * 10);
+            config.xdp.ipv4_capacity = config.xdp.ipv4_capacity.max(case.flow_count);
         },
     );
     let first_core = common.first_core.next_multiple_of(worker_count);
@@ -128,22 +119,16 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
         let index = read_worker_index(thread_id).unwrap_or(0);
         pin_thread(thread_id, &gateway_cores[index..=index]);
     }
-    let mut options = common.create_load_options(Workload::Exchanges, WINDOW, generator_cores);
-    (options.lane_count, options.is_uniform) = (worker_count, arguments.uniform);
-    Load::run(&topology, &contender, options, |load| {
-        load.send_requests(WARM_UP_DURATION);
-        let meter =
-            CpuMeter::start([topology.list_gateway_threads(), contender.list_threads()].concat());
-        let start = Instant::now();
-        let totals = load.send_requests(Duration::from_secs(arguments.seconds));
-        let (cpu_seconds, wall_seconds) = (meter.read_seconds(), start.elapsed().as_secs_f64());
-        let packet_count = 2.0 * totals.reply_count as f64;
-        [
-            packet_count / wall_seconds,
-            packet_count / cpu_seconds,
-            100.0 * cpu_seconds / wall_seconds / worker_count as f64,
-        ]
-    })
+    let mut options = arguments.exchanges.create_load_options(generator_cores);
+    options.lane_count = worker_count;
+    let cost = Load::run(&topology, &contender, options, |load| {
+        (arguments.exchanges).measure_exchanges(&topology, &contender, load)
+    });
+    [
+        cost.packet_count / cost.wall_seconds,
+        cost.packet_count / cost.cpu_seconds,
+        100.0 * cost.cpu_seconds / cost.wall_seconds / worker_count as f64,
+    ]
 }
 
 fn read_worker_index(thread_id: u32) -> Option<usize> {

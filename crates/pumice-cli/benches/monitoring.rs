@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use pumice::{Endpoint, Stream};
+use pumice_bench::CpuMeter;
 use pumice_node::admin::FlowQuery;
 use pumice_node::config::FlowLogConfig;
 use tokio::runtime::Runtime;
@@ -124,16 +125,11 @@ fn measure_flow_log() {
             directory: "flow-log".into(),
             sync,
         }));
-        let read_cpu_s = || {
-            setup.fixture.cluster.gateways()[0]
-                .fetch_status()
-                .unwrap()
-                .cpu_s
-        };
-        let (start, start_cpu_s) = (Instant::now(), read_cpu_s());
+        let process_id = setup.fixture.cluster.gateways()[0].get_process_id();
+        let (start, meter) = (Instant::now(), CpuMeter::start_for_processes(process_id));
         let _streams = setup.open_flows(FLOW_COUNT);
         let rate = FLOW_COUNT as f64 / start.elapsed().as_secs_f64();
-        let cpu_micros = (read_cpu_s() - start_cpu_s) * 1e6 / FLOW_COUNT as f64;
+        let cpu_micros = meter.read_seconds() * 1e6 / FLOW_COUNT as f64;
         println!("sync {sync:?}: {rate:.0} flows/s, {cpu_micros:.1} us of gateway CPU a flow");
     }
 }

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, ValueEnum};
 use fixture::{Fixture, SERVICE_ADDRESS, SERVICE_NAME, Server, generate_bytes};
 use pumice::{Endpoint, EndpointConfig};
+use pumice_bench::CpuMeter;
 use pumice_testbed::{Process, wait_for_value};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -260,10 +261,10 @@ fn measure_path(
 ) -> anyhow::Result<[f64; 4]> {
     runtime.block_on(async {
         let connection = open_connection(deployment, DOWNLOAD_REQUEST).await?;
-        let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time(deployment)?);
+        let (start_time, meter) = (Instant::now(), start_cpu_meter(deployment));
         let length = tokio::spawn(measure_download(connection, duration)).await?? as f64;
         let gigabits_per_second = length * 8e-9 / start_time.elapsed().as_secs_f64();
-        let cpu_seconds = (read_cpu_time(deployment)? - start_cpu_time).as_secs_f64();
+        let cpu_seconds = meter.read_seconds();
         let connection = open_connection(deployment, ECHO_REQUEST).await?;
         let [median, p99] = tokio::spawn(measure_round_trips(connection, duration)).await??;
         Ok([
@@ -313,8 +314,8 @@ async fn measure_round_trips(
     )
 }
 
-/// The time that the threads of this process and of the path's processes have run.
-fn read_cpu_time(deployment: &Deployment) -> anyhow::Result<Duration> {
+/// Counts this process and the path's processes.
+fn start_cpu_meter(deployment: &Deployment) -> CpuMeter {
     let gateways = deployment
         .fixture
         .iter()
@@ -322,16 +323,5 @@ fn read_cpu_time(deployment: &Deployment) -> anyhow::Result<Duration> {
     let process_ids = (gateways.flat_map(|gateway| gateway.get_process_id()))
         .chain(deployment.processes.iter().map(|process| process.get_id()))
         .chain([std::process::id()]);
-    let mut nanoseconds = 0;
-    for process_id in process_ids {
-        for thread in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
-            let fields = std::fs::read_to_string(thread?.path().join("schedstat"))?;
-            nanoseconds += fields
-                .split(' ')
-                .next()
-                .unwrap_or_default()
-                .parse::<u64>()?;
-        }
-    }
-    Ok(Duration::from_nanos(nanoseconds))
+    CpuMeter::start_for_processes(process_ids)
 }

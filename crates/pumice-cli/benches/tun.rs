@@ -15,12 +15,12 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use fixture::{Network, SERVER_PORT, SERVICE_IPV4, accept_stream};
+use pumice_bench::CpuMeter;
 use pumice_config::ConfigDuration;
 use pumice_testbed::{Namespace, Process, wait_until};
 
 const MESSAGE_BYTES: usize = 64;
 const ROUND_TRIP_COUNT: usize = 3000;
-const TICKS_PER_SECOND: f64 = 100.0;
 /// WireGuard's overhead over IPv6, which is also what Pumice allows for.
 const WIREGUARD_OVERHEAD: u16 = 80;
 
@@ -71,12 +71,11 @@ fn main() {
     let report = |name: &str, address: &str, process_ids: &[u32]| {
         let (median, tail) = measure_tcp_round_trips(&network, address);
         let [single, parallel] = [1, 4].map(|stream_count| {
-            let start_ticks = read_cpu_ticks(process_ids);
+            let meter = CpuMeter::start_for_processes(process_ids.iter().copied());
             let rate = measure_throughput(&network, address, stream_count, arguments.seconds);
-            let ticks = read_cpu_ticks(process_ids) - start_ticks;
             format!(
                 "{rate:.2} ({:.1})",
-                ticks as f64 / TICKS_PER_SECOND / f64::from(arguments.seconds)
+                meter.read_seconds() / f64::from(arguments.seconds)
             )
         });
         println!("{name:<36}{single:>14}{parallel:>15}{median:>12.0}{tail:>7.0}");
@@ -112,20 +111,6 @@ fn main() {
             report(name, &format!("10.8.0.2:{SERVER_PORT}"), &process_ids);
         }
     }
-}
-
-/// The sum of `utime` and `stime` (`proc_pid_stat(5)`).
-fn read_cpu_ticks(process_ids: &[u32]) -> u64 {
-    let read_ticks = |id: &u32| {
-        let text = std::fs::read_to_string(format!("/proc/{id}/stat")).unwrap();
-        let fields = text.rsplit_once(')').unwrap().1.split_whitespace();
-        fields
-            .skip(11)
-            .take(2)
-            .map(|field| field.parse::<u64>().unwrap())
-            .sum::<u64>()
-    };
-    process_ids.iter().map(read_ticks).sum()
 }
 
 /// A tunnel from the client straight to the backend, with no process in the gateway's place.

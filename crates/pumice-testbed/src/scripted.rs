@@ -143,7 +143,8 @@ impl ScriptedBackend {
         let mut body = encode(&Heartbeat {
             claims: claims.clone(),
             counter: self.signer.incarnation.0.into(),
-            uptime_millis: self.start.elapsed().as_millis() as u64,
+            // A gateway echoes 0 only in a challenge that no heartbeat asked for.
+            uptime_millis: self.start.elapsed().as_millis().max(1) as u64,
             sequence: 0,
             nonce,
             is_goodbye,

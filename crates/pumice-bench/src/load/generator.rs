@@ -299,11 +299,13 @@ impl Endpoints<'_> {
             Frame::HeartbeatAck { mut body } => {
                 let ack = HeartbeatAck::read(&mut body).unwrap();
                 *nonce.lock().unwrap() = ack.nonce;
+                // A gateway may challenge all backends at once, and so many answers would overflow
+                // its ring. The backend's next heartbeat answers instead, within the window.
+                if ack.echoed_uptime_millis == 0 {
+                    return;
+                }
                 if ack.verdict == Verdict::Accepted {
-                    // An unsolicited challenge leads to an answer that was not counted.
-                    let _ =
-                        (self.load.open_heartbeat_count)
-                            .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+                    self.load.open_heartbeat_count.fetch_sub(1, Relaxed);
                 }
             }
             Frame::Syn { packet, .. } => {
