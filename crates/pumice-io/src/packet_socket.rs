@@ -38,14 +38,7 @@ impl PacketSocket {
     pub fn bind(input: &str, output: &str, fanout: Fanout) -> io::Result<Self> {
         let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
         let index = find_interface_index(input)?;
-        // SAFETY: `sockaddr_ll` holds only integers.
-        let zero = unsafe { std::mem::zeroed() };
-        let address = libc::sockaddr_ll {
-            sll_family: libc::AF_PACKET as _,
-            sll_protocol: (libc::ETH_P_IP as u16).to_be(),
-            sll_ifindex: index.cast_signed(),
-            ..zero
-        };
+        let address = create_link_address(index, libc::ETH_P_IP as u16);
         let (pointer, length) = ((&raw const address).cast(), size_of_val(&address) as _);
         // SAFETY: the kernel reads `length` bytes at `pointer`.
         check_result(unsafe { libc::bind(socket.as_raw_fd(), pointer, length) })?;
@@ -61,10 +54,10 @@ impl PacketSocket {
         set_option(&socket, libc::SOL_PACKET, libc::PACKET_FANOUT, &fanout)?;
         Ok(Self {
             socket,
-            output_address: libc::sockaddr_ll {
-                sll_ifindex: find_interface_index(output)?.cast_signed(),
-                ..address
-            },
+            output_address: create_link_address(
+                find_interface_index(output)?,
+                libc::ETH_P_IP as u16,
+            ),
             buffer: vec![0; BATCH_LENGTH * MAX_FRAME_BYTES],
         })
     }
@@ -127,7 +120,17 @@ pub fn attach_redirect(input: &str, output: &str) -> io::Result<OwnedFd> {
     )
 }
 
-fn find_interface_index(name: &str) -> io::Result<u32> {
+pub(crate) fn create_link_address(interface_index: u32, ether_type: u16) -> libc::sockaddr_ll {
+    libc::sockaddr_ll {
+        sll_family: libc::AF_PACKET as _,
+        sll_protocol: ether_type.to_be(),
+        sll_ifindex: interface_index.cast_signed(),
+        // SAFETY: `sockaddr_ll` holds only integers.
+        ..unsafe { std::mem::zeroed() }
+    }
+}
+
+pub(crate) fn find_interface_index(name: &str) -> io::Result<u32> {
     let name = CString::new(name)?;
     // SAFETY: `name` is a C string.
     match unsafe { libc::if_nametoindex(name.as_ptr()) } {

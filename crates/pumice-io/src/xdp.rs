@@ -6,7 +6,9 @@ mod fin_reports;
 mod flow_table;
 mod mapped_array;
 mod next_hops;
+mod raw_sender;
 mod routing_table;
+mod transmit_ring;
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,7 +29,8 @@ pub use self::endpoint_table::EndpointTable;
 pub use self::fin_reports::FinReports;
 pub use self::flow_table::{FlowTable, FlowTableRoot};
 use self::mapped_array::MappedArray;
-pub use self::next_hops::NextHopTable;
+pub use self::next_hops::{NextHopReader, NextHopTable, NextHops};
+pub use self::raw_sender::RawSender;
 
 /// The verifier's log has a line for each instruction, and the cause is at its end.
 const VERIFIER_LINE_COUNT: usize = 10;
@@ -115,9 +118,15 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
     let mut object = EbpfLoader::new()
         .btf(None)
         .override_global("PARAMETERS", &parameters, true)
-        .map_max_entries("IPV4_HEADS", worker_count * ipv4_layout.bucket_count)
+        .map_max_entries(
+            "IPV4_HEADS",
+            (worker_count * ipv4_layout.bucket_count).div_ceil(2),
+        )
         .map_max_entries("IPV4_CHUNKS", worker_count * ipv4_layout.chunk_count)
-        .map_max_entries("WIDE_HEADS", worker_count * wide_layout.bucket_count)
+        .map_max_entries(
+            "WIDE_HEADS",
+            (worker_count * wide_layout.bucket_count).div_ceil(2),
+        )
         .map_max_entries("WIDE_CHUNKS", worker_count * wide_layout.chunk_count)
         .map_max_entries("ENDPOINTS", endpoint_slot_count)
         .map_max_entries("FIN_REPORTS", report_slot_count)

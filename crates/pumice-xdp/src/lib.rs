@@ -9,6 +9,7 @@
 
 mod entries;
 mod flows;
+mod headers;
 #[cfg(target_arch = "bpf")]
 mod program;
 mod slot;
@@ -21,4 +22,5 @@ pub use flows::{
     CHUNK_BYTES, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout, FlowValue,
     Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, MAX_LOAD_FACTOR, WideFlowEntry,
 };
+pub use headers::{Headers, UnderlayAddress};
 pub use slot::{PROBE_COUNT, Slot, SlotValue, get_first_index};

@@ -18,8 +18,8 @@ use pumice_wire::{
 
 pub(crate) use self::maps::{AtomicU32, AtomicU64};
 use self::maps::{FlowTable, get_parameters};
-use self::underlay::{Underlay, UnderlayAddress};
-use crate::{FlowContainer, FlowEnd, Outcome};
+use self::underlay::Underlay;
+use crate::{FlowContainer, FlowEnd, Outcome, UnderlayAddress};
 
 /// The offset of the inner packet in a datagram of one frame.
 const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;

@@ -38,16 +38,22 @@ pub enum End {
     Backend,
 }
 
-pub struct Fixture {
-    pub cluster: LocalCluster,
-    pub backend: ScriptedBackend,
+#[derive(Clone)]
+pub struct Flow {
     pub session_id: SessionId,
     /// The `Accept` of the flow, which makes any gateway cache it.
     pub accept: Vec<u8>,
+    /// The tuple that each [`End`] sends.
+    pub tuples: [Tuple; 2],
+}
+
+pub struct Fixture {
+    pub cluster: LocalCluster,
+    pub backend: ScriptedBackend,
+    /// The flow of [`Self::encode`].
+    pub flow: Flow,
     /// By [`End`].
     pub sockets: [UdpSocket; 2],
-    /// The tuple that each [`End`] sends.
-    tuples: [Tuple; 2],
     pub gateway_namespace: Namespace,
     pub endpoint_namespace: Namespace,
     _directory: TempDir,
@@ -103,25 +109,30 @@ impl Fixture {
         let mut fixture = Self {
             backend: ScriptedBackend::new(cluster.get_keys(), LocalCluster::SERVICE_NAME, 1, 1),
             cluster,
-            session_id: SessionId(0),
-            accept: Vec::new(),
+            flow: Flow {
+                session_id: SessionId(0),
+                accept: Vec::new(),
+                tuples: [tuple; 2],
+            },
             sockets,
-            tuples: [tuple; 2],
             gateway_namespace: gateway,
             endpoint_namespace: endpoints,
             _directory: directory,
         };
-        fixture.open_flow();
+        fixture.renew_lease(0);
+        fixture.flow = fixture.open_flow(tuple.source.port);
         fixture.wait_for_offload();
         Some(fixture)
     }
 
-    fn open_flow(&mut self) {
-        self.renew_lease(0);
+    /// Opens a flow that differs from [`Self::flow`] in the device's inner `port`.
+    pub fn open_flow(&self, port: u16) -> Flow {
+        let mut opener_tuple = self.flow.tuples[0];
+        opener_tuple.source.port = port;
         self.send(
             End::Device,
             0,
-            &encode_open(create_device_header(LANE), self.tuples[0], 1),
+            &encode_open(create_device_header(LANE), opener_tuple, 1),
         );
         let (accept, tuple, option) = self.receive(End::Backend, |header, frame| match frame {
             Frame::Syn { packet, .. } => {
@@ -133,11 +144,15 @@ impl Fixture {
             }
             _ => None,
         });
-        (self.accept, self.tuples[1], self.session_id) = (accept, tuple, option.session_id);
-        self.send(End::Backend, 0, &self.accept);
+        self.send(End::Backend, 0, &accept);
         self.receive(End::Device, |_, frame| {
             matches!(frame, Frame::Accept { .. }).then_some(())
         });
+        Flow {
+            session_id: option.session_id,
+            accept,
+            tuples: [opener_tuple, tuple],
+        }
     }
 
     pub fn wait_for_offload(&self) {
@@ -187,10 +202,10 @@ impl Fixture {
         };
         let option = SessionOption {
             endpoint_id,
-            session_id: self.session_id,
+            session_id: self.flow.session_id,
         };
         let (tuple, segment) = (
-            self.tuples[sender as usize],
+            self.flow.tuples[sender as usize],
             create_segment_header(flags, 1),
         );
         let packet = &encode_packet(tuple, option, &segment, payload);

@@ -121,7 +121,7 @@ fn killed_gateway_leaves_no_program_and_a_restart_attaches_a_new_one() {
     .unwrap();
     assert_eq!(fixture.get_metric("xdp.ipv4_flows"), 0);
     fixture.renew_lease(0);
-    fixture.send(End::Backend, 0, &fixture.accept);
+    fixture.send(End::Backend, 0, &fixture.flow.accept);
     fixture.wait_for_offload();
 }
 
@@ -197,7 +197,7 @@ fn denied_flow_leaves_both_caches() {
         return;
     };
     let deny = Frame::Deny {
-        session_id: fixture.session_id,
+        session_id: fixture.flow.session_id,
         peer_id: EndpointId::OUTSIDE,
         reason: DenyReason::Unknown,
     };

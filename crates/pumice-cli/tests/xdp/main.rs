@@ -3,4 +3,6 @@
 mod faults;
 mod fixture;
 mod lifetime;
+mod raw_send;
+mod table;
 mod translation;

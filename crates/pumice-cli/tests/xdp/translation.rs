@@ -112,7 +112,7 @@ fn damaged_datagrams_have_the_same_result_as_without_the_program() {
             .call(|| fixture.cluster.add_gateway()))
         .unwrap();
         fixture.renew_lease(1);
-        fixture.send(End::Backend, 1, &fixture.accept);
+        fixture.send(End::Backend, 1, &fixture.flow.accept);
         for sender in End::ALL {
             let datagram = fixture.encode(sender, TcpFlags::ACK, b"data");
             for offset in 0..datagram.len() {

@@ -1,12 +1,14 @@
 //! Keeps the program's longest-prefix-match map equal to the kernel's routes and neighbours.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use aya::maps::lpm_trie::Key;
 use aya::maps::{LpmTrie, Map, MapData};
+use foldhash::{HashMap, HashMapExt};
 use ipnet::IpNet;
 use pumice_xdp::{IPV6_WORD_COUNT, NextHop, PackedIp};
 
@@ -21,11 +23,54 @@ pub(super) const MAX_PREFIX_COUNT: usize = 4 * MAX_TABLE_LENGTH;
 // SAFETY: the fields are integers without padding.
 unsafe impl aya::Pod for Plain<NextHop> {}
 
+/// What the program's map has, for lookups in user space.
+#[derive(Default)]
+pub struct NextHops {
+    entries: HashMap<IpNet, NextHop>,
+    /// The distinct prefix lengths of `entries`, longest first.
+    prefix_lengths: Vec<u8>,
+}
+
+/// The latest [`NextHops`], for any thread.
+pub type NextHopReader = Arc<ArcSwap<NextHops>>;
+
+impl NextHops {
+    fn new(entries: HashMap<IpNet, NextHop>) -> Self {
+        let mut prefix_lengths: Vec<_> = entries.keys().map(IpNet::prefix_len).collect();
+        prefix_lengths.sort_unstable_by_key(|&length| Reverse(length));
+        prefix_lengths.dedup();
+        Self {
+            entries,
+            prefix_lengths,
+        }
+    }
+
+    /// The prefixes.
+    pub fn get_entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The entry of the longest prefix of `address`. It is `None` for an address that a socket
+    /// treats specially: one with an IPv6 scope or an IPv4 mapping, a multicast one, or port 0.
+    #[inline]
+    pub(super) fn find(&self, address: SocketAddr) -> Option<NextHop> {
+        let ip = address.ip();
+        let has_scope = matches!(address, SocketAddr::V6(address) if address.scope_id() != 0);
+        if has_scope || ip.to_canonical() != ip || ip.is_multicast() || address.port() == 0 {
+            return None;
+        }
+        (self.prefix_lengths.iter())
+            .find_map(|&length| self.entries.get(&IpNet::new(ip, length).ok()?.trunc()))
+            .copied()
+    }
+}
+
 /// The link-layer headers of the program's frames, by destination prefix.
 pub struct NextHopTable {
     map: LpmTrie<MapData, [u32; IPV6_WORD_COUNT], Plain<NextHop>>,
     /// What `map` has.
     entries: HashMap<IpNet, NextHop>,
+    reader: NextHopReader,
     interface_names: Vec<String>,
     is_ipv4: bool,
 }
@@ -35,14 +80,15 @@ impl NextHopTable {
         Ok(Self {
             map: convert_map(map)?,
             entries: HashMap::new(),
+            reader: NextHopReader::default(),
             interface_names: interface_names.to_vec(),
             is_ipv4,
         })
     }
 
-    /// The prefixes in the map.
-    pub fn get_entry_count(&self) -> usize {
-        self.entries.len()
+    /// A copy of the map, which follows [`Self::refresh`].
+    pub fn get_reader(&self) -> NextHopReader {
+        self.reader.clone()
     }
 
     /// Applies the kernel's changes since the last call. If its tables cannot be read, the map
@@ -50,6 +96,7 @@ impl NextHopTable {
     pub fn refresh(&mut self) -> io::Result<()> {
         let table = RoutingTable::read(&self.interface_names, self.is_ipv4, MAX_TABLE_LENGTH);
         let entries = table.as_ref().map(resolve_next_hops).unwrap_or_default();
+        self.reader.store(Arc::new(NextHops::new(entries.clone())));
         let create_key =
             |prefix: &IpNet| Key::new(prefix.prefix_len().into(), PackedIp::pack(prefix.addr()).0);
         let mut changes: Vec<_> = (entries.iter())
@@ -158,5 +205,20 @@ mod tests {
             "10.3.0.0/16 0",
         ];
         assert_eq!(actual, expected);
+
+        let next_hops = NextHops::new(resolve_next_hops(&table));
+        for (address, expected_mac_byte) in [
+            ("10.0.0.1:7", Some(1)),
+            ("10.0.0.3:7", Some(0)),
+            ("10.0.0.200:7", Some(2)),
+            ("192.0.2.1:7", Some(1)),
+            ("192.0.2.1:0", None),
+            ("224.0.0.1:7", None),
+            ("[2001:db8::1]:7", None),
+        ] {
+            let next_hop = next_hops.find(address.parse().unwrap());
+            let mac_byte = next_hop.map(|next_hop| next_hop.mac_addresses[0] as u8);
+            assert_eq!(mac_byte, expected_mac_byte, "{address}");
+        }
     }
 }

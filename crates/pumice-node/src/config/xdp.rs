@@ -18,6 +18,8 @@ pub struct XdpConfig {
     pub ipv6_capacity: u32,
     /// Whether endpoints are asked not to bundle packets, since a bundle goes to a worker.
     pub request_unbundled: bool,
+    /// Whether workers send whole frames, as the program does, instead of using their UDP sockets.
+    pub raw_send: bool,
 }
 
 impl Default for XdpConfig {
@@ -28,6 +30,7 @@ impl Default for XdpConfig {
             ipv4_capacity: 1_000_000,
             ipv6_capacity: 250_000,
             request_unbundled: true,
+            raw_send: true,
         }
     }
 }

@@ -56,7 +56,7 @@ impl ControlLoop {
             refused_gossip_count: 0,
             reload_counts: ReloadCounts::default(),
             socket,
-            io: SocketIo::new(),
+            io: SocketIo::new(None),
             event_logger: EventLogger::default(),
             xdp,
         }

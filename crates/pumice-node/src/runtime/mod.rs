@@ -89,15 +89,21 @@ impl Node {
         let mut worker_states: Vec<_> = (0..config.workers as u8)
             .map(|lane| controller.create_worker(lane, now))
             .collect();
-        let xdp = (config.xdp.is_enabled())
+        let mut xdp = (config.xdp.is_enabled())
             .then(|| xdp::XdpPath::start(config, data_address, &mut worker_states, exit_sender))
             .transpose()?;
         let mut anycast_sockets = anycast_group.into_iter().flatten();
         let mut workers = Vec::new();
         for (index, (worker, data_sockets)) in worker_states.into_iter().zip(data_group).enumerate()
         {
-            let mut worker_loop =
-                WorkerLoop::new(worker, data_sockets, anycast_sockets.next(), config);
+            let raw_sender = xdp.as_mut().and_then(xdp::XdpPath::take_raw_sender);
+            let mut worker_loop = WorkerLoop::new(
+                worker,
+                data_sockets,
+                anycast_sockets.next(),
+                raw_sender,
+                config,
+            );
             worker_loop.flow_log = (config.flow_log.as_ref())
                 .map(|flow_log| FlowLogWriter::new(flow_log, &mut worker_loop.worker))
                 .transpose()

@@ -6,6 +6,8 @@ use std::time::Duration;
 use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
 use pumice_wire::{Instant, Outbox};
 
+use super::xdp::RawSender;
+
 /// Messages in one `recvmmsg`. The call's fixed cost is then under 2% of the datagrams' own.
 const RECEIVE_BATCH_SIZE: usize = 32;
 /// A datagram takes one unit of a work budget, and one more for each this many bytes, which is
@@ -29,15 +31,17 @@ pub(crate) struct SocketCounters {
 pub(super) struct SocketIo {
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
+    raw_sender: Option<RawSender>,
     counters: SocketCounters,
     next_warning_time: Instant,
 }
 
 impl SocketIo {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(raw_sender: Option<RawSender>) -> Self {
         Self {
             receive_batch: ReceiveBatch::for_gro(RECEIVE_BATCH_SIZE),
             send_batch: SendBatch::new(),
+            raw_sender,
             counters: SocketCounters::default(),
             next_warning_time: Instant::ZERO,
         }
@@ -81,7 +85,10 @@ impl SocketIo {
             payload: transmit.bytes,
             is_coalescible: transmit.is_bundled,
         });
-        let report = self.send_batch.send(socket, transmits);
+        let report = match &mut self.raw_sender {
+            Some(sender) => sender.send(now, (&mut self.send_batch, socket), transmits),
+            None => self.send_batch.send(socket, transmits),
+        };
         outbox.clear();
         self.counters.sent_count += report.sent_count as u64;
         self.counters.send_failure_count += report.dropped_count as u64;

@@ -12,6 +12,7 @@ use super::event_loop::EventLoop;
 use super::moderation::Moderator;
 use super::overload::{Admission, OverloadDetector};
 use super::socket_io::{SocketCounters, SocketIo};
+use super::xdp::RawSender;
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
@@ -72,13 +73,14 @@ impl WorkerLoop {
         worker: Worker,
         data: WorkerSockets,
         anycast: Option<WorkerSockets>,
+        raw_sender: Option<RawSender>,
         config: &NodeConfig,
     ) -> Self {
         Self {
             worker,
             flow_log: None,
             sockets: Sockets { data, anycast },
-            io: SocketIo::new(),
+            io: SocketIo::new(raw_sender),
             overload: OverloadDetector::default(),
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: config.busy_poll.0,

@@ -6,12 +6,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_gateway::{Controller, Worker};
+pub(super) use pumice_io::xdp::RawSender;
 use pumice_io::xdp::{
-    EndpointTable, FlowTableRoot, NextHopTable, XdpOptions, XdpProgram, attach_program,
+    EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, XdpOptions, XdpProgram,
+    attach_program,
 };
 use pumice_io::{Waker, read_clock, wait_readable};
 use pumice_wire::{DatagramFlags, Instant};
@@ -38,7 +40,10 @@ pub(crate) struct XdpPath {
     endpoints: EndpointTable,
     is_underlay_ipv4: bool,
     flags: Option<DatagramFlags>,
-    next_hop_count: Arc<AtomicUsize>,
+    next_hops: NextHopReader,
+    /// Those that no worker has taken yet.
+    raw_senders: Vec<RawSender>,
+    raw_sent_count: Arc<AtomicU64>,
     _next_hop_thread: LoopHandle<NextHopLoop>,
     _chunk_thread: LoopHandle<ChunkLoop>,
 }
@@ -69,10 +74,15 @@ impl XdpPath {
         };
         let (program, maps) = attach_program(&options).map_err(NodeError::Xdp)?;
         tracing::info!(interfaces = ?options.interfaces, "XDP program attached");
-        let next_hop_count = Arc::new(AtomicUsize::new(0));
+        let (next_hops, raw_sent_count) =
+            (maps.next_hops.get_reader(), Arc::<AtomicU64>::default());
+        let raw_senders = (0..config.workers)
+            .filter(|_| config.xdp.raw_send)
+            .map(|_| RawSender::create(&options, next_hops.clone(), raw_sent_count.clone()))
+            .collect::<io::Result<_>>()
+            .map_err(NodeError::Xdp)?;
         let next_hop_loop = NextHopLoop {
             table: maps.next_hops,
-            entry_count: next_hop_count.clone(),
             has_failed: false,
         };
         let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
@@ -98,10 +108,17 @@ impl XdpPath {
             endpoints: maps.endpoints,
             is_underlay_ipv4,
             flags: None,
-            next_hop_count,
+            next_hops,
+            raw_senders,
+            raw_sent_count,
             _next_hop_thread: LoopHandle::spawn("next-hops".into(), next_hop_loop, exit_sender)?,
             _chunk_thread: LoopHandle::spawn("flow-chunks".into(), chunk_loop, exit_sender)?,
         })
+    }
+
+    /// The sender of one more worker, if `xdp.raw_send` is set.
+    pub(super) fn take_raw_sender(&mut self) -> Option<RawSender> {
+        self.raw_senders.pop()
     }
 
     /// Call it before each [`Controller::flush`], so that a departed endpoint gets nothing from
@@ -142,13 +159,15 @@ impl XdpPath {
             ("ipv4_flows", ipv4.get_entry_count()),
             ("ipv6_flows", wide.get_entry_count()),
             ("endpoints", self.endpoints.get_entry_count()),
-            ("next_hops", self.next_hop_count.load(Relaxed)),
+            ("next_hops", self.next_hops.load().get_entry_count()),
             ("bytes", fixed_bytes),
         ];
         XdpSamples {
             forwarded_count: read_counter(Outcome::Forwarded),
             counters: (Outcome::ALL.map(|(outcome, label)| ("xdp", label, read_counter(outcome))))
-                .into(),
+                .into_iter()
+                .chain([("xdp", "raw_sent", self.raw_sent_count.load(Relaxed))])
+                .collect(),
             gauges: (gauges.map(|(label, value)| ("xdp", label, value as u64))).into(),
         }
     }
@@ -177,7 +196,6 @@ impl EventLoop for ChunkLoop {
 /// A thread of its own, since a large routing table would delay heartbeats.
 struct NextHopLoop {
     table: NextHopTable,
-    entry_count: Arc<AtomicUsize>,
     has_failed: bool,
 }
 
@@ -189,7 +207,6 @@ impl EventLoop for NextHopLoop {
             tracing::warn!(%error, "cannot copy the routes to the XDP program; workers forward instead");
         }
         self.has_failed = result.is_err();
-        (self.entry_count).store(self.table.get_entry_count(), Relaxed);
         let interval = ((read_clock() - start) * REFRESH_TIME_DIVISOR)
             .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL);
         wait_readable([waker.as_fd()], Some(interval))?;

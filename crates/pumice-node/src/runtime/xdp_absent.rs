@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use pumice_gateway::{Controller, Worker};
+use pumice_io::{SendBatch, SendReport, Transmit, UdpSocket};
 use pumice_wire::Instant;
 
 use super::{ExitSender, XdpSamples};
@@ -23,11 +24,28 @@ impl XdpPath {
         Err(NodeError::Xdp(io::ErrorKind::Unsupported.into()))
     }
 
+    pub(super) fn take_raw_sender(&mut self) -> Option<RawSender> {
+        match *self {}
+    }
+
     pub(super) fn publish_changes(&mut self, _: Instant, _: &Controller) -> io::Result<()> {
         match *self {}
     }
 
     pub(super) fn read_samples(&self) -> XdpSamples {
+        match *self {}
+    }
+}
+
+pub(super) enum RawSender {}
+
+impl RawSender {
+    pub(super) fn send<'a>(
+        &mut self,
+        _: Instant,
+        _: (&mut SendBatch, &UdpSocket),
+        _: impl Iterator<Item = Transmit<'a>>,
+    ) -> SendReport {
         match *self {}
     }
 }

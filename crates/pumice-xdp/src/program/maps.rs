@@ -18,15 +18,17 @@ use crate::{
 const IPV4_CHUNK_LENGTH: usize = Ipv4FlowEntry::CHUNK_LENGTH as usize;
 const WIDE_CHUNK_LENGTH: usize = WideFlowEntry::CHUNK_LENGTH as usize;
 
+/// The kernel pads an array's values to 8 bytes, so each has two heads.
+type Heads = Array<[AtomicU32; 2]>;
 type Chunks<V, const LENGTH: usize> =
     ArrayOfMaps<btf_maps::Array<Slot<V>, LENGTH, { BPF_F_MMAPABLE as usize }>, 1>;
 
 #[map]
-static IPV4_HEADS: Array<AtomicU32> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+static IPV4_HEADS: Heads = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[btf_map]
 static IPV4_CHUNKS: Chunks<Ipv4FlowEntry, IPV4_CHUNK_LENGTH> = ArrayOfMaps::new();
 #[map]
-static WIDE_HEADS: Array<AtomicU32> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+static WIDE_HEADS: Heads = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[btf_map]
 static WIDE_CHUNKS: Chunks<WideFlowEntry, WIDE_CHUNK_LENGTH> = ArrayOfMaps::new();
 #[map]
@@ -59,7 +61,7 @@ pub(super) fn get_parameters() -> &'static Parameters {
 
 /// The maps of one flow table.
 pub(super) struct FlowTable<V: 'static, const LENGTH: usize> {
-    heads: &'static Array<AtomicU32>,
+    heads: &'static Heads,
     chunks: &'static Chunks<V, LENGTH>,
     layout: &'static FlowTableLayout,
 }
@@ -86,7 +88,8 @@ impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
     /// Worker `lane`'s first slot with `session_id`.
     #[inline(always)]
     pub fn find_slot(&self, lane: u8, session_id: u64) -> Option<&'static Slot<V>> {
-        let head = (self.heads).get(self.layout.get_bucket_index(lane, session_id))?;
+        let bucket_index = self.layout.get_bucket_index(lane, session_id);
+        let head = &self.heads.get(bucket_index / 2)?[bucket_index as usize % 2];
         let mut link = Link(head.load(Ordering::Relaxed));
         for _ in 0..MAX_CHAIN_LENGTH {
             if link == Link::END {

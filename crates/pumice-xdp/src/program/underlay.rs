@@ -2,24 +2,12 @@
 
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::{finish_checksum, sum_bytes};
-use pumice_wire::codec::Field;
 use pumice_wire::sum_valid_packet;
 
 use super::PACKET_OFFSET;
 use super::maps::get_parameters;
-use crate::{IPV6_WORD_COUNT, NextHop, PackedIp};
-
-const PROTOCOL_UDP: u8 = 17;
-const ETHERNET_HEADER_LENGTH: usize = 14;
-const UDP_HEADER_LENGTH: usize = 8;
-const HOP_LIMIT: u8 = 64;
-const DONT_FRAGMENT: u16 = 0x4000;
-
-/// An address of the gateway's underlay IP version.
-pub(super) struct UnderlayAddress {
-    pub ip: PackedIp<IPV6_WORD_COUNT>,
-    pub port: u16,
-}
+use crate::headers::{DONT_FRAGMENT, ETHERNET_HEADER_LENGTH, PROTOCOL_UDP};
+use crate::{Headers, IPV6_WORD_COUNT, NextHop, PackedIp, UnderlayAddress};
 
 /// An unfragmented UDP datagram, without IP options, for the data or the anycast address.
 pub(super) struct Underlay<'a, const IS_IPV4: bool> {
@@ -29,12 +17,8 @@ pub(super) struct Underlay<'a, const IS_IPV4: bool> {
 }
 
 impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
-    const ETHER_TYPE: u16 = if IS_IPV4 { 0x0800 } else { 0x86dd };
-    const IP_WORD_COUNT: usize = if IS_IPV4 { 1 } else { IPV6_WORD_COUNT };
-    const SOURCE_OFFSET: usize = ETHERNET_HEADER_LENGTH + if IS_IPV4 { 12 } else { 8 };
-    const DESTINATION_OFFSET: usize = Self::SOURCE_OFFSET + 4 * Self::IP_WORD_COUNT;
-    const UDP_OFFSET: usize = Self::DESTINATION_OFFSET + 4 * Self::IP_WORD_COUNT;
-    const PAYLOAD_OFFSET: usize = Self::UDP_OFFSET + UDP_HEADER_LENGTH;
+    const UDP_OFFSET: usize = Headers::<IS_IPV4>::UDP_OFFSET;
+    const PAYLOAD_OFFSET: usize = Headers::<IS_IPV4>::LENGTH;
 
     #[inline(always)]
     pub fn parse(context: &'a XdpContext) -> Option<Self> {
@@ -49,7 +33,7 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         };
         let ip_header = &underlay.get_headers()[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
         let read_ip_field = |offset| underlay.read_u16(ETHERNET_HEADER_LENGTH + offset);
-        let is_udp = underlay.read_u16(12) == Self::ETHER_TYPE
+        let is_udp = underlay.read_u16(12) == Headers::<IS_IPV4>::ETHER_TYPE
             && if IS_IPV4 {
                 (ip_header[0], ip_header[9]) == (0x45, PROTOCOL_UDP)
                     && read_ip_field(2) == underlay.get_ip_length()
@@ -63,7 +47,10 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         let parameters = get_parameters();
         let is_destination = |index: usize| {
             underlay.read_u16(Self::UDP_OFFSET + 2) == parameters.ports[index]
-                && underlay.has_ip(Self::DESTINATION_OFFSET, &parameters.ips[index])
+                && underlay.has_ip(
+                    Headers::<IS_IPV4>::DESTINATION_OFFSET,
+                    &parameters.ips[index],
+                )
         };
         (is_udp && (is_destination(0) || is_destination(1))).then_some(underlay)
     }
@@ -81,7 +68,7 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
     #[inline(always)]
     pub fn has_source(&self, address: &UnderlayAddress) -> bool {
         self.read_u16(Self::UDP_OFFSET) == address.port
-            && self.has_ip(Self::SOURCE_OFFSET, &address.ip)
+            && self.has_ip(Headers::<IS_IPV4>::SOURCE_OFFSET, &address.ip)
     }
 
     /// The whole UDP payload, if it has `min_length` bytes. The verifier refuses a program that
@@ -106,43 +93,15 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         destination: &UnderlayAddress,
         payload_sum: u64,
     ) {
-        let (parameters, ip_length) = (get_parameters(), self.get_ip_length());
-        let udp_length = self.get_udp_length();
+        let source = UnderlayAddress {
+            ip: get_parameters().ips[0],
+            port: get_parameters().ports[0],
+        };
+        let length = (self.get_frame_length() - Self::PAYLOAD_OFFSET) as u16;
         // SAFETY: `parse` checked the length, and `self` is borrowed exclusively.
         let headers =
             unsafe { core::slice::from_raw_parts_mut(self.start as *mut u8, Self::PAYLOAD_OFFSET) };
-        let output = &mut &mut *headers;
-        for word in hop.mac_addresses {
-            word.to_ne_bytes().write(output);
-        }
-        Self::ETHER_TYPE.write(output);
-        if IS_IPV4 {
-            (([0x45, 0], ip_length), (0u16, DONT_FRAGMENT)).write(output);
-            [HOP_LIMIT, PROTOCOL_UDP, 0, 0].write(output);
-        } else {
-            (([0x60, 0, 0, 0], udp_length), [PROTOCOL_UDP, HOP_LIMIT]).write(output);
-        }
-        for index in 0..Self::IP_WORD_COUNT {
-            parameters.ips[0].0[index].to_ne_bytes().write(output);
-        }
-        for index in 0..Self::IP_WORD_COUNT {
-            destination.ip.0[index].to_ne_bytes().write(output);
-        }
-        ((parameters.ports[0], destination.port), (udp_length, 0u16)).write(output);
-
-        if IS_IPV4 {
-            let ip_header = &mut headers[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
-            finish_checksum(sum_bytes(ip_header)).write(&mut &mut ip_header[10..]);
-        }
-        let [high, low] = udp_length.to_be_bytes();
-        let header_sum =
-            sum_bytes(&headers[Self::SOURCE_OFFSET..]) + sum_bytes(&[0, PROTOCOL_UDP, high, low]);
-        // A zero field means that there is no checksum (RFC 768).
-        let checksum = match u16::from_ne_bytes(finish_checksum(header_sum + payload_sum)) {
-            0 => u16::MAX,
-            checksum => checksum,
-        };
-        (checksum.to_ne_bytes()).write(&mut &mut headers[Self::UDP_OFFSET + 6..]);
+        Headers::<IS_IPV4>::write(headers, hop, [&source, destination], length, payload_sum);
     }
 
     #[inline(always)]
@@ -170,7 +129,8 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
     #[inline(always)]
     fn has_ip(&self, offset: usize, ip: &PackedIp<IPV6_WORD_COUNT>) -> bool {
         let (words, _) = self.get_headers()[offset..].as_chunks();
-        (0..Self::IP_WORD_COUNT).all(|index| u32::from_ne_bytes(words[index]) == ip.0[index])
+        (0..Headers::<IS_IPV4>::IP_WORD_COUNT)
+            .all(|index| u32::from_ne_bytes(words[index]) == ip.0[index])
     }
 }
 

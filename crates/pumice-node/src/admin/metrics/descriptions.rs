@@ -75,11 +75,12 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "workers_overloaded" => {
             "Workers that delay or refuse new connections because of a backlog."
         }
-        "xdp_bytes" => "Kernel memory of the XDP program's flow and endpoint tables.",
+        "xdp_bytes" => "Kernel memory of the XDP program's directory and hash buckets.",
         "xdp_endpoints" => "Directory entries that the XDP program has.",
         "xdp_forwarded" => "Packets that the XDP program forwarded.",
-        "xdp_ipv4_flows" | "xdp_ipv6_flows" => "Occupied slots of a flow table of the XDP program.",
+        "xdp_ipv4_flows" | "xdp_ipv6_flows" => "Entries of a flow table of the XDP program.",
         "xdp_next_hops" => "Routes and neighbours that the XDP program has.",
+        "xdp_raw_sent" => "Datagrams that workers sent as whole frames.",
         _ if name.starts_with("xdp_passed_") => "Datagrams that the XDP program left to a worker.",
         _ => "A value of the gateway's /status.",
     }

@@ -1,0 +1,65 @@
+//! The datagrams that workers send as whole frames.
+
+use pumice_testbed::wait_until;
+use pumice_wire::TcpFlags;
+
+use crate::fixture::{End, Fixture, Options, select_packet};
+
+/// Sends a packet with `payload` through a worker, and asserts that it arrives next.
+fn forward_packet(fixture: &Fixture, sender: End, payload: &[u8]) {
+    fixture.send_to_worker(sender, 0, &fixture.encode(sender, TcpFlags::ACK, payload));
+    let (_, packet) = fixture.receive(sender.get_opposite(), select_packet);
+    assert!(packet.ends_with(payload));
+}
+
+/// The receiving kernel verifies both checksums, since such a frame has no offload state.
+#[test]
+fn frames_of_any_length_arrive_while_the_ring_wraps() {
+    for (is_underlay_ipv6, raw_send) in [(false, true), (true, true), (false, false)] {
+        let options = Options {
+            is_underlay_ipv6,
+            ..Options::default()
+        };
+        let Some(fixture) = Fixture::start(options, |config| config.xdp.raw_send = raw_send) else {
+            return;
+        };
+        for length in 0..600 {
+            fixture.renew_lease(0);
+            let payload: Vec<_> = (0..length)
+                .map(|index| (index * 37 + length) as u8)
+                .collect();
+            for sender in End::ALL {
+                forward_packet(&fixture, sender, &payload);
+            }
+        }
+        let raw_count = fixture.get_metric("xdp.raw_sent");
+        assert!(
+            if raw_send {
+                raw_count > 512
+            } else {
+                raw_count == 0
+            },
+            "{raw_count}"
+        );
+    }
+}
+
+#[test]
+fn frame_that_the_device_refuses_is_never_sent_later() {
+    let Some(fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    let gateway = &fixture.gateway_namespace;
+    gateway.run("tc qdisc add dev outside root pfifo limit 0");
+    let datagram = fixture.encode(End::Backend, TcpFlags::ACK, b"refused");
+    let old_count = fixture.get_metric("event.packet_forwarded");
+    (0..20).for_each(|_| fixture.send_to_worker(End::Backend, 0, &datagram));
+    wait_until("the worker has handled the packets", || {
+        fixture.get_metric("event.packet_forwarded") == old_count + 20
+    });
+    gateway.run("tc qdisc delete dev outside root");
+    for index in 0..300 {
+        fixture.renew_lease(0);
+        forward_packet(&fixture, End::Backend, format!("packet {index}").as_bytes());
+    }
+}

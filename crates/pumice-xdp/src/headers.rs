@@ -1,0 +1,92 @@
+//! Writes the Ethernet, IP and UDP headers of a datagram, for the program and for workers.
+
+use pumice_wire::checksum::{finish_checksum, sum_bytes};
+use pumice_wire::codec::Field;
+
+use crate::{IPV6_WORD_COUNT, NextHop, PackedIp};
+
+pub(crate) const PROTOCOL_UDP: u8 = 17;
+pub(crate) const ETHERNET_HEADER_LENGTH: usize = 14;
+pub(crate) const DONT_FRAGMENT: u16 = 0x4000;
+const UDP_HEADER_LENGTH: usize = 8;
+const HOP_LIMIT: u8 = 64;
+
+/// An address of the gateway's underlay IP version.
+#[derive(Clone, Copy, Debug)]
+pub struct UnderlayAddress {
+    /// The IP address.
+    pub ip: PackedIp<IPV6_WORD_COUNT>,
+    /// The UDP port.
+    pub port: u16,
+}
+
+impl From<core::net::SocketAddr> for UnderlayAddress {
+    #[inline]
+    fn from(address: core::net::SocketAddr) -> Self {
+        Self {
+            ip: PackedIp::pack(address.ip()),
+            port: address.port(),
+        }
+    }
+}
+
+/// The headers of an unfragmented UDP datagram without IP options.
+pub struct Headers<const IS_IPV4: bool>;
+
+impl<const IS_IPV4: bool> Headers<IS_IPV4> {
+    /// Their length, which is the offset of the payload.
+    pub const LENGTH: usize = Self::UDP_OFFSET + UDP_HEADER_LENGTH;
+    /// The length of the IP and UDP headers.
+    pub const IP_OVERHEAD: usize = Self::LENGTH - ETHERNET_HEADER_LENGTH;
+    pub(crate) const ETHER_TYPE: u16 = if IS_IPV4 { 0x0800 } else { 0x86dd };
+    pub(crate) const IP_WORD_COUNT: usize = if IS_IPV4 { 1 } else { IPV6_WORD_COUNT };
+    pub(crate) const SOURCE_OFFSET: usize = ETHERNET_HEADER_LENGTH + if IS_IPV4 { 12 } else { 8 };
+    pub(crate) const DESTINATION_OFFSET: usize = Self::SOURCE_OFFSET + 4 * Self::IP_WORD_COUNT;
+    pub(crate) const UDP_OFFSET: usize = Self::DESTINATION_OFFSET + 4 * Self::IP_WORD_COUNT;
+
+    /// Fills `headers`, which has [`Self::LENGTH`] bytes, as a socket would for a payload with
+    /// `payload_length` and the checksum sum `payload_sum`.
+    #[inline(always)]
+    pub fn write(
+        headers: &mut [u8],
+        hop: &NextHop,
+        [source, destination]: [&UnderlayAddress; 2],
+        payload_length: u16,
+        payload_sum: u64,
+    ) {
+        let udp_length = payload_length + UDP_HEADER_LENGTH as u16;
+        let output = &mut &mut *headers;
+        for word in hop.mac_addresses {
+            word.to_ne_bytes().write(output);
+        }
+        Self::ETHER_TYPE.write(output);
+        if IS_IPV4 {
+            let ip_length = payload_length + Self::IP_OVERHEAD as u16;
+            (([0x45, 0], ip_length), (0u16, DONT_FRAGMENT)).write(output);
+            [HOP_LIMIT, PROTOCOL_UDP, 0, 0].write(output);
+        } else {
+            (([0x60, 0, 0, 0], udp_length), [PROTOCOL_UDP, HOP_LIMIT]).write(output);
+        }
+        for index in 0..Self::IP_WORD_COUNT {
+            source.ip.0[index].to_ne_bytes().write(output);
+        }
+        for index in 0..Self::IP_WORD_COUNT {
+            destination.ip.0[index].to_ne_bytes().write(output);
+        }
+        ((source.port, destination.port), (udp_length, 0u16)).write(output);
+
+        if IS_IPV4 {
+            let ip_header = &mut headers[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
+            finish_checksum(sum_bytes(ip_header)).write(&mut &mut ip_header[10..]);
+        }
+        let [high, low] = udp_length.to_be_bytes();
+        let header_sum =
+            sum_bytes(&headers[Self::SOURCE_OFFSET..]) + sum_bytes(&[0, PROTOCOL_UDP, high, low]);
+        // A zero field means that there is no checksum (RFC 768).
+        let checksum = match u16::from_ne_bytes(finish_checksum(header_sum + payload_sum)) {
+            0 => u16::MAX,
+            checksum => checksum,
+        };
+        (checksum.to_ne_bytes()).write(&mut &mut headers[Self::UDP_OFFSET + 6..]);
+    }
+}
