@@ -237,7 +237,8 @@ local frames = {
         read_token, read_list_version, define_integer("total_count", 2), read_offset, define_repetition(read_gateway),
     } },
     [19] = { "Heartbeat", {
-        read_claims, define_integer("counter", 8), define_integer("uptime_millis", 8), read_lease_nonce,
+        read_claims, define_integer("counter", 8), define_integer("uptime_millis", 8),
+        define_integer("sequence", 1), read_lease_nonce,
         define_integer("is_goodbye", 1), define_integer("flow_count", 4),
         define_list(define_group("offer", { read_service_id, read_port, define_integer("weight", 2) })),
         define_list(read_key_usage), define_rest("padding", "bytes"),
@@ -277,7 +278,9 @@ local read_frame_length = define_integer("frame.length", 2)
 local read_extension = define_rest("frame.extension", "bytes")
 local read_trailer = define_group("trailer", { read_endpoint_id, read_incarnation, define_fixed("tag", 16, "bytes") })
 local flag_fields = {}
-for index, name in ipairs({ "authenticated", "priority", "unbundled", "anycast", "not_ready" }) do
+for index, name in ipairs({
+    "authenticated", "priority", "unbundled", "anycast", "not_ready", "large_cluster", "congested",
+}) do
     flag_fields[index] = define_field("flags." .. name, "bool", 8, nil, bit.lshift(1, index - 1))
 end
 

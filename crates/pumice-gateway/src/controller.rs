@@ -212,6 +212,7 @@ impl Controller {
             return;
         }
         if self.next_lease_check_at <= now {
+            self.congestion.detect_pause(now, self.next_lease_check_at);
             self.next_lease_check_at = now + self.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
             if self.peers.expire_reports(now) {
                 self.rebuild_gateway_list();

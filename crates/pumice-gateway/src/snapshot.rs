@@ -35,6 +35,12 @@ pub(crate) struct Snapshot {
     pub first_lease_end: Instant,
 }
 
+impl Snapshot {
+    pub fn is_congested(&self) -> bool {
+        self.datagram_flags.contains(DatagramFlags::CONGESTED)
+    }
+}
+
 /// The latest snapshot.
 pub(crate) struct Publisher {
     snapshot: ArcSwap<Snapshot>,

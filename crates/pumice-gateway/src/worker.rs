@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 
 use hdrhistogram::Histogram;
 use pumice_wire::prefetch::visit_sessions;
-use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
+use pumice_wire::{EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;
 use crate::flow_events::FlowEvents;
@@ -180,6 +180,11 @@ impl Worker {
         self.state.is_overloaded = is_overloaded;
     }
 
+    /// Whether the controller reports a saturated network, so that new connections are shed.
+    pub fn is_congested(&self) -> bool {
+        self.subscriber.load_shared().is_congested()
+    }
+
     /// The totals since the worker was created.
     pub fn get_counters(&self) -> &Counters {
         &self.state.counters
@@ -226,7 +231,7 @@ impl Worker {
 
 impl Turn<'_> {
     fn is_congested(&self) -> bool {
-        (self.snapshot.datagram_flags).contains(DatagramFlags::CONGESTED)
+        self.snapshot.is_congested()
     }
 
     fn count_event(&mut self, event: Event) {

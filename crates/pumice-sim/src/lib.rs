@@ -13,5 +13,7 @@ mod trace;
 pub use cluster::{Cluster, Datagram, Gateway, Network, Process, ProcessId, Program};
 pub use pumice_check::{Micros, SECOND};
 pub use scripted::*;
-pub use seeded::{Marks, SeedResult, SweepResult, run_seed, run_seeds, trace_seed};
+pub use seeded::{
+    Marks, OTHER_SIZE_OFFSET, SeedResult, SweepResult, run_seed, run_seeds, trace_seed,
+};
 pub use trace::describe_datagram;

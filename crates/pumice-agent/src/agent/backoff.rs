@@ -16,6 +16,8 @@ const PROBES_PER_FLOW: usize = 3;
 /// After this silence, the interval is at least a quarter of the silence.
 const OUTAGE_TIME: Duration = Duration::from_secs(3);
 const OUTAGE_DIVISOR: u32 = 4;
+/// Routers take about this long to drop a dead gateway. That much silence is no sign of congestion.
+const ROUTER_DETECTION_TIME: Duration = Duration::from_secs(1);
 /// With its jitter, this keeps a false alarm of overload within the 2 s of a recovery.
 const MIN_OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
@@ -53,6 +55,17 @@ impl Agent {
         waited + FINAL_SEARCH_TIME >= self.config.user_timeout
     }
 
+    /// Handles a gateway's `Query` or `Unreachable` for the flow at `index`. Without congestion, it shows a
+    /// path that may work in a moment, so the backoff is suspended.
+    pub(super) fn note_flow_reached_gateway(&mut self, arrival: &Arrival, index: u32) {
+        let flow = &mut self.flows[index];
+        if flow.can_resend() && flow.liveness.resend_count > 0 && !arrival.is_congested() {
+            (flow.view.as_mut().unwrap_or(&mut self.view)).reset_unheard_time(arrival.now);
+            flow.liveness.schedule_follow_up(arrival.now);
+            self.schedule_flow(index);
+        }
+    }
+
     /// Every waiting flow has a timer within this time.
     pub(super) fn get_max_backoff(&self) -> Duration {
         (self.config.user_timeout / OUTAGE_DIVISOR).max(2 * MIN_OVERLOAD_INTERVAL)
@@ -64,11 +77,18 @@ impl Agent {
         let (flow, user_timeout) = (&self.flows[index], self.config.user_timeout);
         let view = flow.view.as_ref().unwrap_or(&self.view);
         let waited = flow.liveness.get_waiting_time(now);
+        // An inside endpoint has enough traffic to hear of congestion at once. A device must assume it
+        // for as long as it hears nothing.
+        let is_cautious = self.is_cluster_large() && !self.endpoint_id.is_inside();
+        let unheard_time = waited.min(view.get_unheard_time(now));
         let growth = match view.get_overload_age(now) {
             Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
-            None if !self.is_cluster_large() => None,
-            None if flow.is_opening() => Some((waited, 1.0..2.0)),
-            None => Some((waited, 0.5..1.0)),
+            None if !is_cautious => None,
+            None if self.config.anycast.is_some() => {
+                Some((unheard_time.saturating_sub(ROUTER_DETECTION_TIME), 0.5..1.0))
+            }
+            None if flow.is_opening() => Some((unheard_time, 1.0..2.0)),
+            None => Some((unheard_time, 0.5..1.0)),
         };
         let mut interval = growth.map_or(Duration::ZERO, |(base, factors)| {
             let base = base.min(user_timeout / MIN_RESENDS_PER_USER_TIMEOUT);
@@ -78,10 +98,10 @@ impl Agent {
         if silence >= OUTAGE_TIME {
             interval = interval.max(silence / OUTAGE_DIVISOR);
         }
-        let is_backing_off = flow.liveness.resend_count >= 2 || view.is_overloaded(now);
         Backoff {
             interval: interval.min(user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME)),
-            is_exclusive: self.is_cluster_large() && (is_backing_off || flow.is_opening()),
+            is_exclusive: is_cautious && (flow.liveness.resend_count >= 2 || flow.is_opening())
+                || self.is_cluster_large() && view.is_overloaded(now),
         }
     }
 }

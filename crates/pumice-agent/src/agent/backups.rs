@@ -57,6 +57,7 @@ impl Agent {
         let reason = match index {
             Some(index) => {
                 self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
+                self.note_flow_reached_gateway(arrival, index);
                 let flow = &self.flows[index];
                 if let Some(backup) = flow.backup.get_intact(session_id) {
                     self.counters.answer_count += 1;

@@ -152,7 +152,8 @@ impl Agent {
             *reply_target = is_replied_to.then(|| Box::new(arrival.sender));
         }
         // After a silence, a gateway that is not ready is still the only one known to work.
-        let is_eligible = is_ready || (!flow.is_opener && observation.follows_silence);
+        let is_eligible = is_ready
+            || observation.follows_silence && (!flow.is_opener || !view.is_usable(flow.gateway));
         let is_followed = is_listed && (observation.is_duplicate || (is_eligible && is_invited));
         if !is_searching && (is_alternating || is_followed) {
             flow.view_epoch = view.epoch;
@@ -340,6 +341,7 @@ impl Agent {
             self.schedule_flow(index);
             return Ok(());
         }
+        self.note_flow_reached_gateway(arrival, index);
         let flow = &self.flows[index];
         if flow.gateway != arrival.key || self.config.anycast.is_some() {
             return Ok(());
@@ -351,9 +353,6 @@ impl Agent {
             if self.flows[index].gateway != arrival.key {
                 self.resend_segment(arrival.now, index);
             }
-        } else {
-            self.flows[index].liveness.schedule_follow_up(arrival.now);
-            self.schedule_flow(index);
         }
         Ok(())
     }

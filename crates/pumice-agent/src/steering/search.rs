@@ -54,6 +54,8 @@ pub(super) struct Search {
     overload: Option<Range<Instant>>,
     /// The gateway that last reported congestion, and so is the likeliest to be alive.
     congested_key: Option<GatewayKey>,
+    /// When a gateway last answered a waiting flow or a search, in time and without congestion.
+    last_heard: Instant,
     round_trip: Duration,
     cursor: usize,
     round_width: usize,
@@ -120,6 +122,7 @@ impl View {
             unanswered_since,
             overload: search.overload.take(),
             congested_key: search.congested_key,
+            last_heard: search.last_heard,
             round_trip,
             // Hosts start at different gateways, so that their probes spread.
             cursor: search
@@ -175,6 +178,7 @@ impl View {
         let is_slow = age > get_verdict_timeout(search.round_trip) && !search.round_trip.is_zero();
         if !is_congested && (age <= MIN_LATE_AGE || !is_slow) {
             search.overload = None;
+            search.last_heard = now;
         }
         // Only the first answer counts, so a delayed duplicate is no evidence of overload.
         if !search.is_unanswered() || !is_sent_since(now, age, search.unanswered_since) {
@@ -204,6 +208,17 @@ impl View {
     pub fn find_congested_gateway(&self, now: Instant) -> Option<GatewayKey> {
         let key = self.observations.as_ref()?.search.congested_key?;
         (self.is_overloaded(now) && self.list.find(key).is_some()).then_some(key)
+    }
+
+    pub fn get_unheard_time(&self, now: Instant) -> Duration {
+        (self.observations.as_ref()).map_or(Duration::MAX, |state| now - state.search.last_heard)
+    }
+
+    /// Does nothing for a device that has not searched, since its wait is still short.
+    pub fn reset_unheard_time(&mut self, now: Instant) {
+        if let Some(observations) = &mut self.observations {
+            observations.search.last_heard = now;
+        }
     }
 
     /// Whether the last search has had no answer, and the next is not due yet.

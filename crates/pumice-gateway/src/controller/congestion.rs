@@ -15,6 +15,12 @@ const BASELINE_WINDOW: Duration = Duration::from_secs(30);
 /// late, or more than a quarter follow a loss.
 const LATE_WEIGHT: i32 = 1;
 const LOSS_WEIGHT: i32 = 3;
+/// A longer run of losses is no sample, or every endpoint would report congestion after a partition.
+const MAX_LOST_COUNT: u8 = 2;
+/// Fewer endpoints send too few heartbeats to notice a queue, or its end, within a second.
+const MIN_ENDPOINT_COUNT: u32 = 16;
+/// After a pause of this process, the heartbeats in its socket are late. It reads them within this time.
+const PAUSE_RECOVERY_TIME: Duration = Duration::from_millis(100);
 /// The score that means congestion is the heartbeats of a tenth of a period, and at least this.
 const MIN_THRESHOLD: i32 = 8;
 const THRESHOLD_DIVISOR: u32 = 10;
@@ -48,7 +54,7 @@ impl HeartbeatPath {
         window_end: Instant::ZERO,
     };
 
-    /// Returns `None` for the first heartbeat, and for a replayed or reordered one.
+    /// Returns `None` for the first heartbeat, for one after an outage, and for a replayed or reordered one.
     pub fn take_sample(
         &mut self,
         now: Instant,
@@ -59,7 +65,7 @@ impl HeartbeatPath {
             return None;
         }
         let is_first = std::mem::replace(&mut self.uptime_millis, uptime_millis) == 0;
-        let expected_sequence = self.sequence.wrapping_add(1);
+        let lost_count = sequence.wrapping_sub(self.sequence).wrapping_sub(1);
         self.sequence = sequence;
         if now >= self.window_end {
             self.window_end = now + BASELINE_WINDOW;
@@ -68,14 +74,14 @@ impl HeartbeatPath {
         let offset = (now.as_micros()).wrapping_sub(uptime_millis.wrapping_mul(1000)) as i64;
         let [previous, current] = &mut self.min_offsets_micros;
         *current = offset.min(*current);
-        let sample = if sequence != expected_sequence {
+        let sample = if lost_count > 0 {
             Sample::AfterLoss
         } else if offset.saturating_sub(*previous.min(current)) > MAX_QUEUE_DELAY_MICROS {
             Sample::Late
         } else {
             Sample::Timely
         };
-        (!is_first).then_some(sample)
+        (!is_first && lost_count <= MAX_LOST_COUNT).then_some(sample)
     }
 }
 
@@ -85,15 +91,27 @@ pub(super) struct CongestionDetector {
     score: i32,
     /// From the time that the score reaches the threshold until it is 0 again.
     pub is_congested: bool,
+    ignored_until: Instant,
     last_congested_at: Option<Instant>,
     /// [`DEFERRAL_TIME`] after the start of the congestion, whose shorter pauses do not count.
     pub deferral_end: Instant,
 }
 
 impl CongestionDetector {
+    /// Ignores the next samples if the controller's `deadline` passed long ago.
+    pub fn detect_pause(&mut self, now: Instant, deadline: Instant) {
+        if (now - deadline).as_micros() > MAX_QUEUE_DELAY_MICROS as u128 {
+            self.ignored_until = now + PAUSE_RECOVERY_TIME;
+        }
+    }
+
     pub fn add_sample(&mut self, now: Instant, sample: Sample, endpoint_count: u32) {
+        if now < self.ignored_until {
+            return;
+        }
         let threshold = MIN_THRESHOLD.max((endpoint_count / THRESHOLD_DIVISOR) as i32);
         let weight = match sample {
+            _ if endpoint_count < MIN_ENDPOINT_COUNT => -threshold,
             Sample::Timely => -1,
             Sample::Late => LATE_WEIGHT,
             Sample::AfterLoss => LOSS_WEIGHT,
@@ -127,9 +145,10 @@ mod tests {
             (7_161, 3_000, 1, Some(Late)),
             (7_500, 3_000, 1, None),
             (9_010, 5_000, 3, Some(AfterLoss)),
+            (12_010, 8_000, 7, None),
             // The route is now 300 ms longer.
-            (40_310, 36_000, 4, Some(Late)),
-            (70_310, 66_000, 5, Some(Timely)),
+            (40_310, 36_000, 8, Some(Late)),
+            (70_310, 66_000, 9, Some(Timely)),
         ] {
             let sample = path.take_sample(get_instant(arrival_millis), uptime_millis, sequence);
             assert_eq!(sample, expected, "at {arrival_millis} ms");
@@ -157,7 +176,7 @@ mod tests {
         let mut detector = CongestionDetector::default();
         for (millis, expected_end_millis) in [(1000, 4000), (3900, 4000), (6900, 9900)] {
             for sample in [[Late; 8], [Timely; 8]].into_iter().flatten() {
-                detector.add_sample(get_instant(millis), sample, 1);
+                detector.add_sample(get_instant(millis), sample, MIN_ENDPOINT_COUNT);
             }
             assert!(!detector.is_congested);
             assert_eq!(detector.deferral_end, get_instant(expected_end_millis));

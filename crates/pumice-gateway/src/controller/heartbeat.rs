@@ -63,6 +63,7 @@ impl Controller {
                     .heartbeat_path
                     .take_sample(now, heartbeat.uptime_millis, heartbeat.sequence)
         {
+            self.congestion.detect_pause(now, self.next_lease_check_at);
             self.congestion.add_sample(now, sample, endpoint_count);
         }
         // The heartbeat was sent between the nonce's issue and now, and its uptime is rounded down.

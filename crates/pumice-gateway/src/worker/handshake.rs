@@ -62,10 +62,6 @@ impl<'a> Turn<'a> {
             return Err(DropReason::InsufficientPadding);
         }
         let nonce = Nonce(option.session_id.0);
-        if self.is_congested() {
-            self.shed_open(&opener_route, nonce);
-            return Ok(());
-        }
         let salt = match retransmission_count {
             0..REPICK_RETRANSMISSION_COUNT => 0,
             count => count.into(),
@@ -118,17 +114,6 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    /// Answers a SYN while the network is congested. An opener that got no answer would take the
-    /// gateway for dead, and send more datagrams than its connection has.
-    fn shed_open(&mut self, route: &Route<'_>, nonce: Nonce) {
-        if self.now >= self.snapshot.deferral_end {
-            return self.send_refusal(route, nonce, RefuseReason::Overloaded);
-        }
-        self.state.counters.count_drop(DropReason::OpenDeferred);
-        let session_id = SessionId(nonce.0);
-        self.send_frame(route, &Frame::Unreachable { session_id });
-    }
-
     /// The locator of the sender of a SYN, if it may open a flow with `tuple` now.
     fn admit_opener(
         &self,
@@ -166,7 +151,13 @@ impl<'a> Turn<'a> {
         if !is_permitted {
             return Err(Failure::Refused(RefuseReason::Forbidden));
         }
-        if self.state.is_overloaded || self.state.recoveries.is_nearly_full() {
+        // An opener that got no answer would take the gateway for dead, and send more datagrams than its
+        // connection has. `Unreachable` with CONGESTED makes it wait instead.
+        if self.is_congested() && self.now < self.snapshot.deferral_end {
+            return Err(Failure::Unreachable);
+        }
+        if self.is_congested() || self.state.is_overloaded || self.state.recoveries.is_nearly_full()
+        {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         Ok(())
@@ -309,7 +300,10 @@ impl<'a> Turn<'a> {
                 input.needs_relay = true
             }
             Failure::Unreachable => {
-                self.count_event(Event::OpenRedirected);
+                match self.is_congested() {
+                    true => self.state.counters.count_drop(DropReason::OpenDeferred),
+                    false => self.count_event(Event::OpenRedirected),
+                }
                 self.send_frame(
                     route,
                     &Frame::Unreachable {

@@ -122,7 +122,7 @@ pub(super) async fn get_explanation(
         }
         Prediction::Refused(reason) => {
             if reason == RefuseReason::Overloaded {
-                reasons.push("The worker has a backlog or too many recoveries, and serves established flows first.".into());
+                reasons.push("The worker has a backlog, too many recoveries or a congested network, and serves established flows first.".into());
             }
             Outcome::Refuse {
                 cause: reason.to_string(),

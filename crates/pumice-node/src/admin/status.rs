@@ -201,6 +201,7 @@ fn sample_worker(state: &WorkerLoop) -> Samples {
                 state.is_flow_log_blocked().into(),
             ),
             ("workers", "overloaded", state.is_overloaded().into()),
+            ("workers", "congested", state.worker.is_congested().into()),
         ],
     }
 }

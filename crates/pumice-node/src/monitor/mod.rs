@@ -42,12 +42,17 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         if cache_size.record_size(status.get_gauge("cache.bytes")) {
             pumice_io::release_free_memory();
         }
-        match [&previous, &status].map(|status| status.get_gauge("workers.overloaded") > 0) {
-            [false, true] => {
-                tracing::warn!("overload began; new connections are refused")
+        for (gauge, cause) in [
+            ("workers.overloaded", "overload"),
+            ("workers.congested", "network congestion"),
+        ] {
+            match [&previous, &status].map(|status| status.get_gauge(gauge) > 0) {
+                [false, true] => {
+                    tracing::warn!("{cause} began; new connections are delayed or refused")
+                }
+                [true, false] => tracing::info!("{cause} ended"),
+                _ => {}
             }
-            [true, false] => tracing::info!("overload ended"),
-            _ => {}
         }
         let bytes = serde_json::to_vec(&summary).expect("a summary has only string keys");
         node.summary.send_replace(Some(summary));

@@ -28,6 +28,8 @@ impl Run<'_> {
                 .max_recovery_count
                 .unwrap_or(defaults.max_recovery_count),
             max_held_bytes: tuning.max_held_bytes.unwrap_or(defaults.max_held_bytes),
+            large_cluster_flow_count: defaults.large_cluster_flow_count
+                * u64::from(!tuning.is_cluster_large),
             expects_peers: self.plan.options.gateways.len() > 1,
             ..defaults
         };

@@ -18,6 +18,7 @@ use pumice_workload::MemoryTally;
 use rayon::prelude::*;
 
 use run::{Run, create_plan};
+pub use script::OTHER_SIZE_OFFSET;
 use script::Script;
 
 /// How often each branch ran, by family and label. These show coverage and are never evidence.

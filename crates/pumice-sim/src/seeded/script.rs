@@ -41,6 +41,9 @@ pub enum Step {
     SkipTo(Micros),
 }
 
+/// A quarter of the seeds run as a large cluster. Adding this to a seed repeats its script with the other size.
+pub const OTHER_SIZE_OFFSET: u64 = 1_000_000_000;
+
 /// Settings that scenario files cannot express.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tuning {
@@ -60,6 +63,8 @@ pub struct Tuning {
     pub has_closed_windows: bool,
     /// Whether an inside endpoint's old process keeps running after a `move`.
     pub has_superseded_processes: bool,
+    /// Whether gateways limit probes and report congestion, as they do with many flows.
+    pub is_cluster_large: bool,
 }
 
 /// The whole input of one run.
@@ -122,6 +127,8 @@ pub fn to_duration(micros: Micros) -> ConfigDuration {
 impl Script {
     /// Derives the script of `seed`.
     pub fn generate(seed: u64) -> Self {
+        let is_cluster_large = (seed % 4 == 3) != (seed >= OTHER_SIZE_OFFSET);
+        let seed = seed.checked_sub(OTHER_SIZE_OFFSET).unwrap_or(seed);
         let generator = &mut Generator::new(seed, 0);
         let fault_span = generator.draw_number(2 * SECOND..=8 * SECOND);
         let has_silence = generator.draw_flag(0.1);
@@ -145,6 +152,7 @@ impl Script {
             steps: Vec::new(),
         };
         script.select_variants(seed, generator);
+        script.tuning.is_cluster_large = is_cluster_large;
         script.limit_load_to_window();
         let mut windows = Vec::from_iter(Some(100 * MILLISECOND..fault_span));
         if has_silence {
@@ -320,5 +328,6 @@ fn draw_tuning(generator: &mut Generator, has_silence: bool) -> Tuning {
         max_unvalidated_count: None,
         has_closed_windows: false,
         has_superseded_processes: false,
+        is_cluster_large: false,
     }
 }

@@ -1,7 +1,7 @@
 //! The quick set of seeds, the seeds that have failed before, and determinism.
 
 use pumice_gateway::Event;
-use pumice_sim::{run_seed, run_seeds};
+use pumice_sim::{OTHER_SIZE_OFFSET, run_seed, run_seeds};
 
 const QUICK_SEED_COUNT: u64 = 2000;
 
@@ -28,7 +28,10 @@ fn regression_seeds_keep_every_promise() {
     let words = lines
         .filter(|line| !line.starts_with('#'))
         .flat_map(str::split_whitespace);
-    let seeds: Vec<u64> = words.map(|word| word.parse().unwrap()).collect();
+    let seeds: Vec<u64> = words
+        .map(|word| word.parse().unwrap())
+        .flat_map(|seed| [seed, seed + OTHER_SIZE_OFFSET])
+        .collect();
     let result = run_seeds(seeds, |_, _| {});
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
 }

@@ -72,6 +72,9 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "service_flows" => "Flows that the backends of a service report.",
         "uptime_seconds" => "Time since the start.",
         "workers" => "Forwarding threads.",
+        "workers_congested" => {
+            "Workers that delay or refuse new connections because the network is saturated."
+        }
         "workers_overloaded" => {
             "Workers that delay or refuse new connections because of a backlog."
         }

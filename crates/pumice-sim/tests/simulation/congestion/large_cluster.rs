@@ -76,13 +76,37 @@ fn wait_for_byte(cluster: &mut TestCluster, connection: Connection) -> Micros {
     })
 }
 
-#[test]
-fn late_heartbeats_defer_and_then_refuse_connections_while_established_flows_continue() {
+/// One gateway with enough backends to detect congestion.
+fn create_monitored_flow() -> (TestCluster, ProcessId, Connection) {
     let (mut cluster, [gateway], connection) = create_flow::<1>();
     for endpoint_id in 2..=30 {
         cluster.add_backend(endpoint_id);
     }
     cluster.run_for(3 * SECOND);
+    (cluster, gateway, connection)
+}
+
+#[test]
+fn gateway_does_not_take_its_own_pause_for_congestion() {
+    let (mut cluster, gateway, _) = create_monitored_flow();
+    cluster.set_paused(gateway, true);
+    cluster.run_for(2 * SECOND);
+    cluster.set_paused(gateway, false);
+    let end = cluster.now() + 3 * SECOND;
+    while cluster.run_step(end) {
+        assert!(
+            !cluster
+                .get_gateway(gateway)
+                .unwrap()
+                .controller
+                .is_congested()
+        );
+    }
+}
+
+#[test]
+fn late_heartbeats_defer_and_then_refuse_connections_while_established_flows_continue() {
+    let (mut cluster, gateway, connection) = create_monitored_flow();
     let rule = (cluster.network).add_filter(FilterAction::Delay(SECOND / 4), |datagram| {
         (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Heartbeat { .. }))
     });
