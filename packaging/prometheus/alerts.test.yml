@@ -257,6 +257,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'pumice_flow_log_evicted_files_total{job="pumice", instance="a"}'
+        values: '0x9 1x10'
+    alert_rule_test:
+      - {alertname: PumiceFlowLogEvicted, eval_time: 5m, exp_alerts: []}
+      - alertname: PumiceFlowLogEvicted
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: 'pumice', instance: 'a', severity: warning}
+            exp_annotations:
+              summary: "Gateway a deletes flow records before their max_age. Raise flow_log.max_size."
+
+  - interval: 1m
+    input_series:
       - series: 'pumice_config_reload_failed{job="pumice", instance="a"}'
         values: '1x9 0x10'
     alert_rule_test:

@@ -77,6 +77,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Gateway {{ $labels.instance }} cannot write its flow log, and opens no flows."
+      - alert: PumiceFlowLogEvicted
+        expr: increase(pumice_flow_log_evicted_files_total[2h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} deletes flow records before their max_age. Raise flow_log.max_size."
       - alert: PumiceReloadFailed
         expr: pumice_config_reload_failed == 1
         labels: {severity: warning}

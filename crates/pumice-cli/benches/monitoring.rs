@@ -122,8 +122,8 @@ fn measure_flow_log() {
     const FLOW_COUNT: usize = 100_000;
     for sync in [None, Some(false), Some(true)].repeat(3) {
         let setup = Setup::start(sync.map(|sync| FlowLogConfig {
-            directory: "flow-log".into(),
             sync,
+            ..FlowLogConfig::new("flow-log")
         }));
         let process_id = setup.fixture.cluster.gateways()[0].get_process_id();
         let (start, meter) = (Instant::now(), CpuMeter::start_for_processes(process_id));

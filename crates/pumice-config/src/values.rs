@@ -6,8 +6,27 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use serde::de::{self, DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The valid values of `path_mtu`: from the IPv6 minimum to a jumbo frame.
+pub const PATH_MTU_RANGE: RangeInclusive<u16> = 1280..=9000;
+
+/// Returns the cause of the error if `value` is outside `range`.
+pub fn check_range<T: PartialOrd + fmt::Display>(
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), String> {
+    match range.contains(&value) {
+        true => Ok(()),
+        false => Err(format!(
+            "expected {} to {}, found {value}",
+            range.start(),
+            range.end()
+        )),
+    }
+}
 
 /// A duration written with a unit, such as `"2s"`, `"2000ms"` or `"1h 30m"`, in any letter case.
 /// Zero needs no unit.
@@ -37,6 +56,29 @@ impl FromStr for ConfigDuration {
 impl fmt::Display for ConfigDuration {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         humantime::format_duration(self.0).fmt(formatter)
+    }
+}
+
+/// A number of bytes, written with a unit in any letter case, such as `"10GiB"` or `"500 MB"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConfigSize(pub u64);
+
+impl FromStr for ConfigSize {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.trim().parse().map(|ByteSize(bytes)| Self(bytes))
+    }
+}
+
+impl fmt::Display for ConfigSize {
+    /// Uses a unit only if that loses no byte.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rounded = ByteSize(self.0).to_string();
+        match rounded.parse() == Ok(*self) {
+            true => formatter.write_str(&rounded),
+            false => write!(formatter, "{} B", self.0),
+        }
     }
 }
 
@@ -147,6 +189,7 @@ macro_rules! implement_serde_as_text {
 }
 
 implement_serde_as_text!(ConfigDuration, "a duration with a unit, such as \"2s\"");
+implement_serde_as_text!(ConfigSize, "a size with a unit, such as \"10GiB\"");
 implement_serde_as_text!(PortRange, "a port range, such as \"1024-65535\"");
 
 /// For `#[serde(deserialize_with)]`: reads, in any letter case, an enum whose serialized variant
@@ -187,16 +230,19 @@ mod tests {
         start: ConfigDuration,
         stop: ConfigDuration,
         ports: PortRange,
+        sizes: [ConfigSize; 2],
     }
 
     #[test]
     fn values_parse_as_typed_and_round_trip() {
-        let text = "steering = 'ECMP-Modulo'\nstart = 0\nstop = '1.5 S'\nports = '10 - 20'";
+        let text = "steering = 'ECMP-Modulo'\nstart = 0\nstop = '1.5 S'\nports = '10 - 20'\n\
+                    sizes = ['2 gib', '1.5MB']";
         let expected = Document {
             steering: Steering::EcmpModulo,
             start: Duration::ZERO.into(),
             stop: Duration::from_millis(1500).into(),
             ports: PortRange(10..=20),
+            sizes: [2 << 30, 1_500_000].map(ConfigSize),
         };
         assert_eq!(toml::from_str(text).as_ref(), Ok(&expected));
         let serialized = toml::to_string(&expected).unwrap();

@@ -48,6 +48,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let time = arguments.at.unwrap_or_else(Timestamp::now);
     let holders = history.find_holders(time, arguments.destination, arguments.tolerance.0);
+    if let Some(deleted_until) = history.deleted_until {
+        eprintln!(
+            "warning: records up to {deleted_until} were deleted; a flow that opened before then may be missing"
+        );
+    }
     anyhow::ensure!(
         !holders.is_empty(),
         "no flow had {} at or before {time} in {} files",

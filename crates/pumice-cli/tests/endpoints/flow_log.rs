@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use pumice::{Endpoint, EndpointConfig, Listener};
-use pumice_config::PortRange;
+use pumice_config::{ConfigSize, PortRange};
 use pumice_io::PortReservation;
 use pumice_node::FlowEnd;
 use pumice_node::config::{FlowLogConfig, RouteConfig};
@@ -46,16 +46,17 @@ struct Setup {
 
 impl Setup {
     fn start(gateway_count: usize) -> Self {
+        Self::start_with(gateway_count, FlowLogConfig::new("flow-log"), PORTS)
+    }
+
+    fn start_with(gateway_count: usize, flow_log: FlowLogConfig, public_ports: PortRange) -> Self {
         let ports = PortReservation::acquire().unwrap();
         let via = ports.get_address([127, 0, 0, 1]);
         let mut fixture = Fixture::start_with(gateway_count, |config| {
-            config.public.ports = PORTS;
+            config.public.ports = public_ports;
             config.workers = 2;
             config.cache.idle_timeout = Duration::from_millis(300).into();
-            config.flow_log = Some(FlowLogConfig {
-                directory: "flow-log".into(),
-                sync: false,
-            });
+            config.flow_log = Some(flow_log);
             config.routes.push(RouteConfig {
                 prefix: "198.51.100.0/24".to_owned().try_into().unwrap(),
                 via,
@@ -242,6 +243,61 @@ fn every_flow_is_found_after_gateways_are_killed_under_load() {
             .status
             .code(),
         Some(1)
+    );
+}
+
+#[test]
+fn retention_bounds_the_directory_and_keeps_the_newest_flows() {
+    const MAX_BYTES: u64 = 1 << 20;
+    let flow_log = FlowLogConfig {
+        max_size: ConfigSize(MAX_BYTES),
+        ..FlowLogConfig::new("flow-log")
+    };
+    let setup = Setup::start_with(1, flow_log, PortRange(1024..=65535));
+    // About three times `MAX_BYTES` of records.
+    let tasks = [(); 8].map(|()| {
+        let client = setup.clients[0].clone();
+        setup.runtime.spawn(async move {
+            for _ in 0..450 {
+                open_flow(&client, 1).await.unwrap();
+            }
+        })
+    });
+    for task in tasks {
+        run(&setup.runtime, task).unwrap();
+    }
+    wait_for_value("a directory within max_size", || {
+        let entries = std::fs::read_dir(setup.get_directory()).unwrap();
+        let lengths = entries.map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
+        lengths
+            .sum::<Option<u64>>()
+            .filter(|length| (MAX_BYTES / 2..=MAX_BYTES).contains(length))
+    });
+    wait_for_log(&setup.fixture, 0, "flow log file deleted before max_age");
+    wait_for_value("the eviction counter", || {
+        let status = setup.fixture.cluster.gateways()[0].fetch_status().unwrap();
+        (status.counters["flow_log.evicted_files"] > 0).then_some(())
+    });
+
+    let observations = setup.observations.lock().unwrap().clone();
+    let [oldest, newest] = [0, observations.len() - 1].map(|index| {
+        let Observation {
+            public_source,
+            time,
+            ..
+        } = observations[index];
+        let arguments = format!("flow-log --public {public_source} --at {time} --tolerance 0");
+        let mut command = Command::new(PROGRAM);
+        command
+            .args(arguments.split(' '))
+            .arg(setup.get_directory());
+        command.output().unwrap()
+    });
+    assert_eq!(oldest.status.code(), Some(1), "{oldest:?}");
+    assert!(String::from_utf8_lossy(&oldest.stderr).contains("were deleted"));
+    assert!(
+        String::from_utf8_lossy(&newest.stdout).contains("endpoint 1"),
+        "{newest:?}"
     );
 }
 

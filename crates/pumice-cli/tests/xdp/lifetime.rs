@@ -177,10 +177,7 @@ fn half_closed_flow_stays_while_it_sends_and_then_leaves_both_caches() {
 fn fin_goes_to_a_worker_if_there_is_a_flow_log() {
     let directory = tempfile::tempdir().unwrap();
     let Some(fixture) = Fixture::start(Options::default(), |config| {
-        config.flow_log = Some(pumice_node::config::FlowLogConfig {
-            directory: directory.path().into(),
-            sync: false,
-        });
+        config.flow_log = Some(pumice_node::config::FlowLogConfig::new(directory.path()));
     }) else {
         return;
     };

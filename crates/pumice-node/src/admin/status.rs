@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use pumice_wire::{GatewayInfo, GatewayState};
 
 use super::routes::ApiError;
+use crate::flow_log::Retention;
 use crate::runtime::{ControlLoop, Node, RequestError, SocketCounters, WorkerLoop};
 
 /// The state of one gateway. Counters count from its start.
@@ -95,6 +96,7 @@ pub(crate) async fn collect_status(node: &Node) -> Result<Status, RequestError> 
     let (info, members, control_samples) = node.control.call(read_control).await?;
     let mut threads = node.call_workers(|state| sample_worker(state)).await?;
     threads.push(control_samples);
+    threads.extend(node.flow_log_retention.as_ref().map(sample_retention));
     let usage = get_resource_usage();
     Ok(Status {
         version: env!("CARGO_PKG_VERSION").into(),
@@ -203,6 +205,19 @@ fn sample_worker(state: &WorkerLoop) -> Samples {
             ("workers", "overloaded", state.is_overloaded().into()),
             ("workers", "congested", state.worker.is_congested().into()),
         ],
+    }
+}
+
+fn sample_retention(retention: &Retention) -> Samples {
+    let status = retention.get_status();
+    Samples {
+        counters: Counters::default(),
+        runtime_counters: vec![
+            ("flow_log", "expired_files", status.expired_file_count),
+            ("flow_log", "evicted_files", status.evicted_file_count),
+            ("flow_log", "deletion_failures", status.failure_count),
+        ],
+        gauges: vec![("flow_log", "bytes", status.stored_bytes)],
     }
 }
 

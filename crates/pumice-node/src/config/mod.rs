@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pumice_config::{
-    ConfigDuration, ConfigError, PortRange, deserialize_option_ignoring_case, load_toml,
-    resolve_path,
+    ConfigDuration, ConfigError, ConfigSize, PortRange, deserialize_option_ignoring_case,
+    load_toml, resolve_path,
 };
 use pumice_gateway::Algorithm;
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,33 @@ pub struct FlowLogConfig {
     /// disk too. Turn it on where the log is a legal duty; `journal/flow-log.md` has the cost.
     #[serde(default)]
     pub sync: bool,
+    /// A file is deleted this long after its last record.
+    #[serde(default = "FlowLogConfig::get_default_max_age")]
+    pub max_age: ConfigDuration,
+    /// The oldest files are deleted to keep the directory below this, whatever their age.
+    #[serde(default = "FlowLogConfig::get_default_max_size")]
+    pub max_size: ConfigSize,
+}
+
+impl FlowLogConfig {
+    /// A log in `directory` with the default settings.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self {
+            directory: directory.into(),
+            sync: false,
+            max_age: Self::get_default_max_age(),
+            max_size: Self::get_default_max_size(),
+        }
+    }
+
+    fn get_default_max_age() -> ConfigDuration {
+        Duration::from_hours(90 * 24).into()
+    }
+
+    /// About 10 million flows, and a small part of a server's disk.
+    fn get_default_max_size() -> ConfigSize {
+        ConfigSize(10 << 30)
+    }
 }
 
 /// The `[public]` table.

@@ -35,7 +35,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
         control: Some(template.get_control_address()),
         peers: uncommented.peers.clone(),
         admin_token_file: uncommented.admin_token_file.clone(),
-        flow_log: uncommented.flow_log.clone(),
+        flow_log: Some(FlowLogConfig::new("flow-log")),
         anycast: uncommented.anycast,
         routes: uncommented.routes.clone(),
         ..template
@@ -78,6 +78,21 @@ fn each_invalid_value_names_its_key_and_cause() {
             "revoked_endpoints = [1, 0]",
             "revoked_endpoints[1]",
             "identifier 0",
+        ),
+        (
+            "flow_log = {directory = 'a', max_age = '6M'}",
+            "flow_log.max_age",
+            "found 6m",
+        ),
+        (
+            "flow_log = {directory = 'a', max_size = 10}",
+            "flow_log.max_size",
+            "found 10 B",
+        ),
+        (
+            "flow_log = {directory = 'a', max_size = '1 GiG'}",
+            "flow_log.max_size",
+            "a size with a unit",
         ),
         ("cache.idle_timeout = 0", "cache.idle_timeout", "1ms to"),
         (

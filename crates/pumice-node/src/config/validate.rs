@@ -6,14 +6,12 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
-use pumice_config::{ConfigDuration, ConfigError};
+use pumice_config::{ConfigDuration, ConfigError, ConfigSize, PATH_MTU_RANGE};
 use pumice_io::MAX_WORKER_COUNT;
 
 use super::{AdminAddress, NodeConfig};
 use crate::membership::MAX_MEMBER_COUNT;
 
-/// From the IPv6 minimum to jumbo frames.
-const PATH_MTU_RANGE: RangeInclusive<u16> = 1280..=9000;
 /// Over 300 times the largest gateway that the design plans for.
 const MAX_CACHE_CAPACITY: usize = 1_000_000_000;
 /// With the default ports, 4 billion flows to each destination.
@@ -22,6 +20,10 @@ const MAX_PUBLIC_ADDRESS_COUNT: usize = 65_536;
 const MAX_XDP_CAPACITY: u32 = 32_000_000;
 const MAX_SERVICE_NAME_BYTES: usize = 63;
 const MAX_TIMEOUT: ConfigDuration = ConfigDuration(Duration::from_secs(24 * 3600));
+/// The lower bound also refuses `"6M"`, which is 6 minutes and not 6 months.
+const FLOW_LOG_AGE_RANGE: RangeInclusive<ConfigDuration> =
+    ConfigDuration(Duration::from_hours(24))..=ConfigDuration(Duration::from_hours(876_600));
+const FLOW_LOG_SIZE_RANGE: RangeInclusive<ConfigSize> = ConfigSize(1 << 20)..=ConfigSize(1 << 50);
 
 /// The key and the cause.
 type Check = Result<(), (String, String)>;
@@ -67,6 +69,10 @@ impl NodeConfig {
             self.drain_quiet_period,
             Duration::ZERO.into()..=MAX_TIMEOUT,
         )?;
+        if let Some(flow_log) = &self.flow_log {
+            check_range("flow_log.max_age", flow_log.max_age, FLOW_LOG_AGE_RANGE)?;
+            check_range("flow_log.max_size", flow_log.max_size, FLOW_LOG_SIZE_RANGE)?;
+        }
         if self.peers.len() > MAX_MEMBER_COUNT {
             return refuse(
                 "peers",
@@ -223,17 +229,7 @@ pub fn parse_service_name(name: &str) -> Result<String, String> {
 }
 
 fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Check {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    refuse(
-        key,
-        format!(
-            "expected {} to {}, found {value}",
-            range.start(),
-            range.end()
-        ),
-    )
+    pumice_config::check_range(value, range).or_else(|cause| refuse(key, cause))
 }
 
 fn check_unicast(key: &str, address: IpAddr) -> Check {

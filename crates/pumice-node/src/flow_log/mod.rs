@@ -1,9 +1,11 @@
 //! The flow log, which says who held a public tuple at a given time.
 //!
 //! A gateway writes a flow's record before it forwards the SYN-ACK, so the files of all gateways
-//! together have every flow that was ever established. `journal/flow-log.md` has the reasons.
+//! together have every flow that was established within their retention. `journal/flow-log.md` has the reasons.
 
+mod files;
 mod query;
+mod retention;
 mod writer;
 
 use jiff::Timestamp;
@@ -12,11 +14,10 @@ use pumice_gateway::FlowEventKind;
 use serde::{Deserialize, Serialize};
 
 pub use query::{Holder, Relation, TupleHistory};
+pub(crate) use retention::Retention;
 pub(crate) use writer::FlowLogWriter;
 
 use crate::flow_description::FlowDescription;
-
-const FILE_EXTENSION: &str = "jsonl";
 
 /// One line of a file.
 #[derive(Serialize, Deserialize)]

@@ -12,7 +12,8 @@ use pumice_config::ConfigError;
 use pumice_gateway::FlowEventKind;
 use serde::{Deserialize, Serialize};
 
-use super::{FILE_EXTENSION, Record};
+use super::Record;
+use super::files::{LOG_EXTENSION, parse_marker_name};
 use crate::flow_description::FlowDescription;
 
 /// Five times the longest record. A longer line is read in parts, which do not parse.
@@ -27,6 +28,8 @@ pub struct TupleHistory {
     pub file_count: usize,
     /// The lines that name the address and do not parse, such as one that a kill cut short.
     pub damaged_line_count: usize,
+    /// Retention has deleted records up to this time, in at least one of the directories.
+    pub deleted_until: Option<Timestamp>,
 }
 
 #[derive(Debug)]
@@ -56,7 +59,8 @@ pub struct Holder {
 pub enum Relation {
     /// It was the latest flow on its tuple, and had not been seen to close.
     Held,
-    /// It held the tuple within the tolerance, or its start is unknown.
+    /// It held the tuple within the tolerance, or its start is unknown, or the start of a
+    /// successor may have been deleted.
     PossiblyHeld,
     /// It was the latest flow on its tuple, and had closed.
     ClosedEarlier,
@@ -83,12 +87,37 @@ impl TupleHistory {
     pub fn load(paths: &[PathBuf], public_source: SocketAddr) -> Result<Self, ConfigError> {
         let mut history = Self::default();
         for path in paths {
-            for file_path in list_files(path).map_err(|error| ConfigError::for_file(path, error))? {
-                (history.read_file(&file_path, public_source))
-                    .map_err(|error| ConfigError::for_file(&file_path, error))?;
-            }
+            history.read_path(path, public_source)?;
         }
         Ok(history)
+    }
+
+    fn read_path(&mut self, path: &Path, public_source: SocketAddr) -> Result<(), ConfigError> {
+        let to_error = |error| ConfigError::for_file(path, error);
+        if let Some(time) = parse_marker_name(path) {
+            self.deleted_until = self.deleted_until.max(Some(time));
+            return Ok(());
+        }
+        if !path.is_dir() {
+            return self.read_file(path, public_source).map_err(to_error);
+        }
+        for file_path in list_directory(path).map_err(to_error)? {
+            if file_path.extension() == Some(LOG_EXTENSION.as_ref()) {
+                match self.read_file(&file_path, public_source) {
+                    // Retention has deleted it since the listing.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result.map_err(|error| ConfigError::for_file(&file_path, error))?,
+                }
+            }
+        }
+        // A second listing has the marker of every file that was deleted in the meantime.
+        let paths = list_directory(path).map_err(to_error)?;
+        let marker_time = paths
+            .iter()
+            .filter_map(|path| parse_marker_name(path))
+            .max();
+        self.deleted_until = self.deleted_until.max(marker_time);
+        Ok(())
     }
 
     fn read_file(&mut self, path: &Path, public_source: SocketAddr) -> io::Result<()> {
@@ -163,7 +192,12 @@ impl TupleHistory {
                     (flows.get(index + 1)).map_or(Timestamp::MAX, |next| next.first_seen_at);
                 let end = closed_at.unwrap_or(Timestamp::MAX).min(next_start);
                 let relation = if (history.first_seen_at..end).contains(&time) {
-                    Relation::Held
+                    let last_seen_at = history.event_times.into_iter().max().flatten();
+                    // A flow that opened between these two times may have no record left.
+                    match last_seen_at < self.deleted_until.min(Some(time)) {
+                        true => Relation::PossiblyHeld,
+                        false => Relation::Held,
+                    }
                 } else if opened_at.unwrap_or(previous_start) <= latest && earliest <= end {
                     Relation::PossiblyHeld
                 } else if (history.first_seen_at..next_start).contains(&time) {
@@ -190,17 +224,8 @@ impl TupleHistory {
     }
 }
 
-fn list_files(path: &Path) -> io::Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(vec![path.to_owned()]);
-    }
-    let mut paths =
-        (fs::read_dir(path)?.map(|entry| Ok(entry?.path()))).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| {
-        path.extension()
-            .is_some_and(|extension| extension == FILE_EXTENSION)
-    });
-    Ok(paths)
+fn list_directory(path: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect()
 }
 
 #[cfg(test)]
@@ -213,6 +238,24 @@ mod tests {
         format!(
             r#"{{"version":1,"time":"1970-01-01T00:00:{second:02}Z","event":"{event}","flow":{{"session":"{endpoint_id:08x}","source":"10.0.0.1:5","destination":"198.51.100.1:80","public_source":"203.0.113.1:1024","public_destination":"198.51.100.1:80","opener":{{"endpoint_id":{endpoint_id}}},"acceptor":{{"underlay":"10.2.0.9:7500"}}}}}}"#
         )
+    }
+
+    #[test]
+    fn flow_is_not_certain_if_its_successor_may_have_been_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let lines = [format_line(10, "opened", 1), format_line(40, "opened", 3)];
+        fs::write(directory.path().join("a.jsonl"), lines.join("\n")).unwrap();
+        let find_relations = || {
+            let address = "203.0.113.1:1024".parse().unwrap();
+            let history = TupleHistory::load(&[directory.path().into()], address).unwrap();
+            [30, 50].map(|second| {
+                let time = Timestamp::from_second(second).unwrap();
+                history.find_holders(time, None, Duration::ZERO)[0].relation
+            })
+        };
+        assert_eq!(find_relations(), [Relation::Held; 2]);
+        fs::write(directory.path().join("deleted-until-19700101T000020Z"), "").unwrap();
+        assert_eq!(find_relations(), [Relation::PossiblyHeld, Relation::Held]);
     }
 
     #[test]

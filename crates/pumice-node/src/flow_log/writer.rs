@@ -1,8 +1,8 @@
 //! Appends one worker's flow events to files of its own.
 
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -10,7 +10,8 @@ use pumice_config::FormatVersion;
 use pumice_gateway::{FlowEventKind, FlowLogMode, Worker};
 use pumice_wire::Instant;
 
-use super::{FILE_EXTENSION, Record};
+use super::files::build_log_name;
+use super::{Record, Retention};
 use crate::config::FlowLogConfig;
 
 /// A file is not written to after this time, so that it can be moved or deleted.
@@ -19,8 +20,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct FlowLogWriter {
     config: FlowLogConfig,
-    /// With the time of its creation. No file is reopened, so only a last line can be incomplete.
-    file: Option<(File, Instant)>,
+    retention: Retention,
+    /// No file is reopened, so only a last line can be incomplete.
+    file: Option<OpenFile>,
     /// The lines of one turn. They are kept until a write succeeds.
     buffer: Vec<u8>,
     /// Present while the log is blocked.
@@ -29,23 +31,26 @@ pub(crate) struct FlowLogWriter {
     pub(crate) failure_count: u64,
 }
 
+/// It is locked, so that retention does not delete it.
+struct OpenFile {
+    file: File,
+    creation_time: Instant,
+    length: u64,
+}
+
 impl FlowLogWriter {
-    /// Creates the directory, checks that it is writable, and makes `worker` report its events.
-    pub(crate) fn new(config: &FlowLogConfig, worker: &mut Worker) -> io::Result<Self> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o750)
-            .create(&config.directory)?;
-        tempfile::tempfile_in(&config.directory)?;
+    /// Makes `worker` report its events.
+    pub(crate) fn new(config: &FlowLogConfig, retention: Retention, worker: &mut Worker) -> Self {
         worker.set_flow_log_mode(FlowLogMode::Enabled);
-        Ok(Self {
+        Self {
             config: config.clone(),
+            retention,
             file: None,
             buffer: Vec::new(),
             retry_time: None,
             record_count: 0,
             failure_count: 0,
-        })
+        }
     }
 
     /// When [`Self::write_events`] next tries to unblock the log.
@@ -70,6 +75,10 @@ impl FlowLogWriter {
             self.record_count += 1;
             has_new_flow |= event.kind == FlowEventKind::Opened;
         }
+        self.file.take_if(|open| {
+            now - open.creation_time >= FILE_DURATION
+                || open.length >= self.retention.max_file_bytes
+        });
         if self.buffer.is_empty() || self.retry_time.is_some_and(|time| now < time) {
             return true;
         }
@@ -96,29 +105,33 @@ impl FlowLogWriter {
 
     /// After an error the file is closed, since its last line may be incomplete.
     fn write_buffer(&mut self, now: Instant, must_sync: bool) -> io::Result<()> {
-        let (mut file, creation_time) = match self.file.take() {
-            Some((file, creation_time)) if now - creation_time < FILE_DURATION => {
-                (file, creation_time)
-            }
-            _ => (self.create_file()?, now),
+        let mut open = match self.file.take() {
+            Some(open) => open,
+            None => self.create_file(now)?,
         };
-        file.write_all(&self.buffer)?;
+        open.file.write_all(&self.buffer)?;
         if must_sync {
-            file.sync_data()?;
+            open.file.sync_data()?;
         }
-        self.file = Some((file, creation_time));
+        open.length += self.buffer.len() as u64;
+        self.file = Some(open);
         self.buffer.clear();
         Ok(())
     }
 
-    fn create_file(&self) -> io::Result<File> {
-        let time = Timestamp::now().strftime("%Y%m%dT%H%M%SZ");
-        let name = format!("{time}-{:016x}.{FILE_EXTENSION}", rand::random::<u64>());
+    fn create_file(&self, now: Instant) -> io::Result<OpenFile> {
+        self.retention.request_pass();
+        let name = build_log_name(Timestamp::now());
         let file = (File::options().append(true).create_new(true).mode(0o640))
             .open(self.config.directory.join(name))?;
+        file.try_lock()?;
         if self.config.sync {
             File::open(&self.config.directory)?.sync_all()?;
         }
-        Ok(file)
+        Ok(OpenFile {
+            file,
+            creation_time: now,
+            length: 0,
+        })
     }
 }

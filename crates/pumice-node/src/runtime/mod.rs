@@ -26,7 +26,7 @@ pub(crate) use worker_loop::WorkerLoop;
 
 use crate::NodeError;
 use crate::config::NodeConfig;
-use crate::flow_log::FlowLogWriter;
+use crate::flow_log::{FlowLogWriter, Retention};
 use crate::monitor::GatewaySummary;
 
 /// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
@@ -46,6 +46,7 @@ pub(crate) struct XdpSamples {
 pub(crate) struct Node {
     pub(crate) control: LoopHandle<ControlLoop>,
     pub(crate) workers: Vec<LoopHandle<WorkerLoop>>,
+    pub(crate) flow_log_retention: Option<Retention>,
     pub(crate) config_path: PathBuf,
     pub(crate) start_time: Instant,
     /// The configuration in force.
@@ -92,6 +93,10 @@ impl Node {
         let mut xdp = (config.xdp.is_enabled())
             .then(|| xdp::XdpPath::start(config, data_address, &mut worker_states, exit_sender))
             .transpose()?;
+        let flow_log_retention = (config.flow_log.as_ref())
+            .map(|flow_log| Retention::start(flow_log, config.workers))
+            .transpose()
+            .map_err(|error| ConfigError::for_key(config_path, "flow_log.directory", error))?;
         let mut anycast_sockets = anycast_group.into_iter().flatten();
         let mut workers = Vec::new();
         for (index, (worker, data_sockets)) in worker_states.into_iter().zip(data_group).enumerate()
@@ -104,10 +109,11 @@ impl Node {
                 raw_sender,
                 config,
             );
-            worker_loop.flow_log = (config.flow_log.as_ref())
-                .map(|flow_log| FlowLogWriter::new(flow_log, &mut worker_loop.worker))
-                .transpose()
-                .map_err(|error| ConfigError::for_key(config_path, "flow_log.directory", error))?;
+            worker_loop.flow_log = (config.flow_log.as_ref().zip(flow_log_retention.clone())).map(
+                |(flow_log, retention)| {
+                    FlowLogWriter::new(flow_log, retention, &mut worker_loop.worker)
+                },
+            );
             workers.push(LoopHandle::spawn(
                 format!("worker-{index}"),
                 worker_loop,
@@ -118,6 +124,7 @@ impl Node {
         Ok(Self {
             control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
             workers,
+            flow_log_retention,
             config_path: config_path.to_owned(),
             start_time: now,
             summary: watch::Sender::new(None),

@@ -47,6 +47,10 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "flow_log_blocked_workers" => {
             "Workers that cannot write the flow log, and so open no flow."
         }
+        "flow_log_bytes" => "The size of the flow log's files, at most a minute old.",
+        "flow_log_deletion_failures" => "Failed passes of the flow log's retention.",
+        "flow_log_evicted_files" => "Flow log files deleted before max_age, because of max_size.",
+        "flow_log_expired_files" => "Flow log files deleted because of max_age.",
         "flow_log_records" => "Records for the flow log.",
         "flow_log_write_failures" => "Failed writes to the flow log.",
         "gateway_info" => "The version and the data address.",

@@ -1,0 +1,46 @@
+//! The names in a flow log's directory.
+//!
+//! `TIME-RANDOM.jsonl` holds records. The empty marker `deleted-until-TIME` says that files with
+//! records up to that time were deleted.
+
+use std::fs::DirBuilder;
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use jiff::Timestamp;
+
+pub(super) const LOG_EXTENSION: &str = "jsonl";
+const MARKER_PREFIX: &str = "deleted-until-";
+const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
+
+/// Creates `directory` if it is missing, and checks that it is writable.
+pub(super) fn create_directory(directory: &Path) -> io::Result<()> {
+    (DirBuilder::new().recursive(true).mode(0o750)).create(directory)?;
+    tempfile::tempfile_in(directory).map(drop)
+}
+
+pub(super) fn build_log_name(time: Timestamp) -> String {
+    let (time, random) = (time.strftime(TIME_FORMAT), rand::random::<u64>());
+    format!("{time}-{random:016x}.{LOG_EXTENSION}")
+}
+
+/// Whether [`build_log_name`] could have named the file.
+pub(super) fn is_log_name(path: &Path) -> bool {
+    let parts = (path
+        .file_stem()
+        .and_then(|stem| stem.to_str()?.split_once('-')))
+    .filter(|_| path.extension() == Some(LOG_EXTENSION.as_ref()));
+    parts.is_some_and(|(time, random)| {
+        time.parse::<Timestamp>().is_ok() && u64::from_str_radix(random, 16).is_ok()
+    })
+}
+
+pub(super) fn build_marker_name(time: Timestamp) -> String {
+    format!("{MARKER_PREFIX}{}", time.strftime(TIME_FORMAT))
+}
+
+pub(super) fn parse_marker_name(path: &Path) -> Option<Timestamp> {
+    let name = path.file_name()?.to_str()?;
+    name.strip_prefix(MARKER_PREFIX)?.parse().ok()
+}
