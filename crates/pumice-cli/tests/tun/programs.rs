@@ -251,13 +251,17 @@ fn curl_completes_a_large_tls_download() {
 
 #[test]
 fn iperf3_runs_in_both_directions() {
-    // `--bidir` pairs its two data connections by the order in which the server accepts them, and
-    // deadlocks if they take different gateways and the second overtakes the first.
-    run_iperf3(false);
-    run_iperf3(true);
+    run_iperf3("");
+    run_iperf3("--reverse");
 }
 
-fn run_iperf3(is_reversed: bool) {
+#[test]
+fn iperf3_runs_in_both_directions_at_once() {
+    run_iperf3("--bidir");
+}
+
+fn run_iperf3(direction: &str) {
+    let is_bidirectional = direction == "--bidir";
     let Some(mut network) = Network::start(&["iperf3", "ss"]) else {
         return;
     };
@@ -265,9 +269,12 @@ fn run_iperf3(is_reversed: bool) {
         "iperf3 --server --one-off --port {SERVER_PORT} --forceflush"
     ));
     wait_for_listener(&network.backend);
+    // `--bidir` pairs its data connections by the order of `accept`, which only one path preserves.
+    if is_bidirectional {
+        network.cluster.kill_gateway(1).unwrap();
+    }
     let agents = network.start_agents();
     let options = "--port 80 --bitrate 100M --time 600 --interval 0.5 --forceflush";
-    let direction = if is_reversed { "--reverse" } else { "" };
     let mut client = network
         .client
         .start(&format!("iperf3 --client 192.0.2.1 {options} {direction}"));
@@ -275,25 +282,31 @@ fn run_iperf3(is_reversed: bool) {
         let start = receiver.read_output().len();
         wait_until("an interval has data", || {
             assert!(receiver.is_running());
-            receiver.read_output()[start..].contains("MBytes")
+            let output = receiver.read_output();
+            (output[start..].lines()).any(|line| line.contains("MBytes") && !line.contains("[TX-"))
         });
     };
     wait_for_packets(&network, 2000);
+    if is_bidirectional {
+        (network.gateways.call(|| network.cluster.restart_gateway(1))).unwrap();
+    }
     network.replace_gateways(&agents);
     for _ in 0..2 {
-        wait_for_data(if is_reversed {
-            &mut client
-        } else {
-            &mut server
-        });
+        if direction != "--reverse" {
+            wait_for_data(&mut server);
+        }
+        if !direction.is_empty() {
+            wait_for_data(&mut client);
+        }
     }
-    // The control connection and the data connection.
+    // The control connection and the data connections.
+    let expected_count = if is_bidirectional { 3 } else { 2 };
     let TunStatus {
         flows,
         active_flows,
         ..
     } = agents[1].get_status();
-    assert_eq!((flows, active_flows), (2, 2));
+    assert_eq!((flows, active_flows), (expected_count, expected_count));
     assert!(client.is_running() && server.is_running());
 }
 
