@@ -3,6 +3,8 @@
 //! `cargo bench -p pumice-cli --bench stream`. Everything runs on loopback, the paths take turns,
 //! and every byte is checked.
 
+#[path = "stream/bare_relays.rs"]
+mod bare_relays;
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/endpoints/fixture.rs"]
 mod fixture;
@@ -52,6 +54,12 @@ struct Arguments {
     /// The `busy_poll` of the gateway and the endpoints
     #[arg(long, default_value = "0s")]
     busy_poll: pumice_config::ConfigDuration,
+    /// Skip the download
+    #[arg(long)]
+    round_trips_only: bool,
+    /// The pause between a response and the next request
+    #[arg(long, default_value = "0s")]
+    think_time: pumice_config::ConfigDuration,
     /// Passed by cargo
     #[arg(long, hide = true)]
     bench: bool,
@@ -67,6 +75,9 @@ enum Path {
     Library,
     /// Linux TCP through three HAProxies: as many processes as the proxy pair and its gateway
     ThreeHaproxies,
+    /// The proxy pair's hops without its work: three threads that only poll, read and write. It has
+    /// no flow control, so only its round trip is measured
+    BareRelays,
     /// Linux TCP through `connect`, one gateway and `serve`
     ProxyPair,
 }
@@ -94,8 +105,14 @@ fn main() -> anyhow::Result<()> {
         rows.push((path, deploy_path(&runtime, path, &arguments)?, Vec::new()));
     }
     for _ in 0..arguments.rounds.get() {
-        for (_, deployment, samples) in &mut rows {
-            samples.push(measure_path(&runtime, deployment, arguments.duration.0)?);
+        for (path, deployment, samples) in &mut rows {
+            let duration = arguments.duration.0;
+            let download = match matches!(path, Path::BareRelays) || arguments.round_trips_only {
+                true => [f64::NAN; 2],
+                false => runtime.block_on(sample_download(deployment, duration))?,
+            };
+            let round_trips = runtime.block_on(sample_round_trips(deployment, &arguments))?;
+            samples.push([&download[..], &round_trips].concat());
         }
     }
     println!(
@@ -103,15 +120,20 @@ fn main() -> anyhow::Result<()> {
         arguments.rounds
     );
     println!(
-        "| path | Gbit/s | CPU s/GiB | round trip p50, µs | round trip p99, µs |\n|---|---|---|---|---|"
+        "| path | Gbit/s | CPU s/GiB | round trip p50, µs | round trip p99, µs | CPU µs a round trip |\n|---|---|---|---|---|---|"
     );
     for (path, _, samples) in &rows {
-        let cells = [(0, 1), (1, 2), (2, 0), (3, 0)].map(|(column, precision)| {
+        let cells = [(0, 1), (1, 2), (2, 0), (3, 0), (4, 0)].map(|(column, precision)| {
             let mut values: Vec<f64> = samples.iter().map(|sample| sample[column]).collect();
             values.sort_by(f64::total_cmp);
             let [median, lowest, highest] =
                 [values.len() / 2, 0, values.len() - 1].map(|index| values[index]);
-            format!("{median:.precision$} ({lowest:.precision$} to {highest:.precision$})")
+            match median.is_nan() {
+                true => String::new(),
+                false => {
+                    format!("{median:.precision$} ({lowest:.precision$} to {highest:.precision$})")
+                }
+            }
         });
         println!("| {path:?} | {} |", cells.join(" | "));
     }
@@ -131,6 +153,10 @@ fn deploy_path(runtime: &Runtime, path: Path, arguments: &Arguments) -> anyhow::
         Path::Direct => 0,
         Path::Haproxy => 1,
         Path::ThreeHaproxies => 3,
+        Path::BareRelays => {
+            deployment.address = Some(bare_relays::spawn_relays(spawn_tcp_server()?)?);
+            return Ok(deployment);
+        }
         Path::Library | Path::ProxyPair => return deploy_cluster(runtime, path, arguments),
     };
     let mut address = spawn_tcp_server()?;
@@ -200,7 +226,11 @@ fn deploy_cluster(
             .block_on(open_connection(&deployment, ECHO_REQUEST))
             .ok()?;
         runtime
-            .block_on(measure_round_trips(connection, Duration::ZERO))
+            .block_on(measure_round_trips(
+                connection,
+                Duration::ZERO,
+                Duration::ZERO,
+            ))
             .ok()
     });
     Ok(deployment)
@@ -253,27 +283,33 @@ async fn open_connection(deployment: &Deployment, request: u8) -> io::Result<Box
     Ok(connection)
 }
 
-/// Returns Gbit/s, CPU seconds for each GiB, and the median and p99 round trip in microseconds.
-fn measure_path(
-    runtime: &Runtime,
+/// Returns Gbit/s, and CPU seconds for each GiB.
+async fn sample_download(deployment: &Deployment, duration: Duration) -> anyhow::Result<[f64; 2]> {
+    let connection = open_connection(deployment, DOWNLOAD_REQUEST).await?;
+    let (start_time, meter) = (Instant::now(), start_cpu_meter(deployment));
+    let length = tokio::spawn(measure_download(connection, duration)).await?? as f64;
+    let gigabits_per_second = length * 8e-9 / start_time.elapsed().as_secs_f64();
+    let cpu_seconds = meter.read_seconds();
+    Ok([
+        gigabits_per_second,
+        cpu_seconds * f64::from(1 << 30) / length,
+    ])
+}
+
+/// Returns the median and p99 round trip, and the CPU time for each, in microseconds.
+async fn sample_round_trips(
     deployment: &Deployment,
-    duration: Duration,
-) -> anyhow::Result<[f64; 4]> {
-    runtime.block_on(async {
-        let connection = open_connection(deployment, DOWNLOAD_REQUEST).await?;
-        let (start_time, meter) = (Instant::now(), start_cpu_meter(deployment));
-        let length = tokio::spawn(measure_download(connection, duration)).await?? as f64;
-        let gigabits_per_second = length * 8e-9 / start_time.elapsed().as_secs_f64();
-        let cpu_seconds = meter.read_seconds();
-        let connection = open_connection(deployment, ECHO_REQUEST).await?;
-        let [median, p99] = tokio::spawn(measure_round_trips(connection, duration)).await??;
-        Ok([
-            gigabits_per_second,
-            cpu_seconds * f64::from(1 << 30) / length,
-            median,
-            p99,
-        ])
-    })
+    arguments: &Arguments,
+) -> anyhow::Result<[f64; 3]> {
+    let connection = open_connection(deployment, ECHO_REQUEST).await?;
+    let meter = start_cpu_meter(deployment);
+    let (duration, think_time) = (arguments.duration.0, arguments.think_time.0);
+    let mut latencies =
+        tokio::spawn(measure_round_trips(connection, duration, think_time)).await??;
+    let cpu_time = Duration::from_secs_f64(meter.read_seconds()) / latencies.len() as u32;
+    latencies.sort_unstable();
+    let [median, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100]);
+    Ok([median, p99, cpu_time].map(|time| time.as_secs_f64() * 1e6))
 }
 
 async fn measure_download(
@@ -296,7 +332,8 @@ async fn measure_download(
 async fn measure_round_trips(
     mut connection: impl Connection,
     duration: Duration,
-) -> io::Result<[f64; 2]> {
+    think_time: Duration,
+) -> io::Result<Vec<Duration>> {
     let (start_time, mut latencies, mut response) =
         (Instant::now(), Vec::new(), [0; MESSAGE_BYTES]);
     while latencies.is_empty() || start_time.elapsed() < duration {
@@ -306,12 +343,9 @@ async fn measure_round_trips(
         connection.read_exact(&mut response).await?;
         latencies.push(send_time.elapsed());
         assert_eq!(response, request);
+        std::thread::sleep(think_time);
     }
-    latencies.sort_unstable();
-    Ok(
-        [50, 99]
-            .map(|percentile| latencies[latencies.len() * percentile / 100].as_secs_f64() * 1e6),
-    )
+    Ok(latencies)
 }
 
 /// Counts this process and the path's processes.
