@@ -5,13 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pumice_agent::AgentConfig;
-use pumice_config::{ConfigDuration, ConfigError, load_toml, resolve_path};
+use pumice_config::{
+    ConfigDuration, ConfigError, PATH_MTU_RANGE, check_range, load_toml, resolve_path,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, HostAddress, StartError};
-
-/// The smallest MTU that IPv6 allows, up to a jumbo frame.
-const PATH_MTU_RANGE: std::ops::RangeInclusive<u16> = 1280..=9000;
 
 /// The configuration of an endpoint. `docs/endpoints.md` describes the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,9 +106,7 @@ impl EndpointConfig {
             let cause = "expected at most one IPv4 address and one IPv6 address";
             return Some(("inner_addresses", cause.into()));
         }
-        if !PATH_MTU_RANGE.contains(&self.path_mtu) {
-            let (lowest, highest) = PATH_MTU_RANGE.into_inner();
-            let cause = format!("expected {lowest} to {highest}, found {}", self.path_mtu);
+        if let Err(cause) = check_range(self.path_mtu, PATH_MTU_RANGE) {
             return Some(("path_mtu", cause));
         }
         [

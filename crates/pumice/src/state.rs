@@ -174,7 +174,7 @@ impl State {
         }
     }
 
-    /// Returns `None` if no listener has room for the flow.
+    /// Returns `None` if no listener matches the flow, or its backlog is full.
     fn enqueue_accepted(
         &mut self,
         id: FlowId,

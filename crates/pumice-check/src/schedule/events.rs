@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::get_end_time;
 use crate::random::{Purpose, draw_bits, scale_bits};
 use crate::scenario::Table;
 use crate::{
@@ -305,12 +306,7 @@ fn list_occurrences(scenario: &Scenario) -> Result<Vec<(Micros, usize)>, Scenari
     let mut expanded_count = 0_u64;
     for (index, event) in scenario.events.iter().enumerate() {
         let first = to_micros(event.at);
-        let last = to_micros(
-            event
-                .until
-                .unwrap_or(scenario.duration)
-                .min(scenario.duration),
-        );
+        let last = get_end_time(scenario, event.until);
         let period = event.every.map(to_micros);
         let count = period.map_or(1, |period| (last - first) / period + 1);
         let target_count = event.targets.len().max(1) as u64;

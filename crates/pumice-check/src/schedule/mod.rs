@@ -270,14 +270,14 @@ fn count_destinations(scenario: &Scenario, class: &FlowClass) -> u32 {
     }
 }
 
+/// `limit`, or the end of the scenario if that is earlier or there is no limit.
+fn get_end_time(scenario: &Scenario, limit: Option<pumice_config::ConfigDuration>) -> Micros {
+    to_micros(limit.unwrap_or(scenario.duration).min(scenario.duration))
+}
+
 fn schedule_class(scenario: &Scenario, class: &FlowClass) -> ClassSchedule {
     let start = to_micros(class.start);
-    let stop = to_micros(
-        class
-            .stop
-            .unwrap_or(scenario.duration)
-            .min(scenario.duration),
-    );
+    let stop = get_end_time(scenario, class.stop);
     let short_count = class.rate.unwrap_or(0.0) * (stop - start) as f64 / 1e6;
     let mut thresholds = Vec::new();
     if class.skew > 0.0 {

@@ -10,10 +10,10 @@ use pumice::DEFAULT_WEIGHT;
 use pumice::tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
 use pumice_config::ConfigDuration;
 use pumice_node::config::Prefix;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
 
-use super::endpoint_arguments::{EndpointArguments, HealthArguments};
+use super::endpoint_arguments::EndpointArguments;
+use super::endpoint_runtime::run_with_stop_count;
+use super::health_arguments::HealthArguments;
 
 #[derive(clap::Args)]
 #[command(
@@ -113,7 +113,12 @@ fn parse_service(text: &str) -> Result<(String, NonZeroU16), &'static str> {
 
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.query.take() {
-        None => run_agent(build_config(arguments)?)?,
+        None => {
+            let config = build_config(arguments)?;
+            return run_with_stop_count(async |stop_count| {
+                Ok(TunAgent::start(config).await?.run(stop_count).await?)
+            });
+        }
         Some(Query::Status(instance)) => {
             let status = TunInstance::from(instance).fetch_status()?;
             println!("{}", serde_json::to_string_pretty(&status)?);
@@ -160,20 +165,4 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         });
     }
     Ok(config)
-}
-
-fn run_agent(config: TunConfig) -> anyhow::Result<()> {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_all().build()?.block_on(async {
-        let (sender, stop_count) = watch::channel(0u8);
-        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-            let (mut signals, sender) = (signal(kind)?, sender.clone());
-            tokio::spawn(async move {
-                while signals.recv().await.is_some() {
-                    sender.send_modify(|count| *count = count.saturating_add(1));
-                }
-            });
-        }
-        Ok(TunAgent::start(config).await?.run(stop_count).await?)
-    })
 }

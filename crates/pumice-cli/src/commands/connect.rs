@@ -8,7 +8,8 @@ use pumice::proxy::ConnectProxy;
 use pumice_config::ConfigDuration;
 use tokio::net::{TcpListener, TcpSocket};
 
-use super::endpoint_arguments::{EndpointArguments, run_until_second_signal, start_endpoint};
+use super::endpoint_arguments::EndpointArguments;
+use super::endpoint_runtime::{run_proxy, start_endpoint, wait_for_signals};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 4096;
@@ -36,7 +37,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.endpoint.load_config()?;
-    run_until_second_signal(|shutdown| async move {
+    run_proxy(async |stop_count| {
         let listener = bind_listener(arguments.listen)
             .with_context(|| format!("--listen: cannot bind {}", arguments.listen))?;
         let proxy = ConnectProxy {
@@ -46,7 +47,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             drain_timeout: arguments.drain_timeout.0,
         };
         tracing::info!(address = %proxy.listener.local_addr()?, to = %arguments.to, "listening");
-        Ok(proxy.run(shutdown.wait()).await?)
+        Ok(proxy.run(wait_for_signals(stop_count, 1)).await?)
     })
 }
 

@@ -1,5 +1,7 @@
 //! `pumice lab` and `pumice demo`.
 
+mod progress;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -8,17 +10,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use anyhow::Context;
-use indicatif::{ProgressBar, ProgressStyle};
 use pumice_check::{
-    History, Operation, Report, Scenario, Schedule, Summary, check_history, merge_summaries,
-    render_html, summarize_history,
+    History, Report, Scenario, Schedule, Summary, check_history, merge_summaries, render_html,
+    summarize_history,
 };
 use pumice_config::ConfigError;
 use pumice_lab::{
-    HostList, HostShare, Phase, RunOptions, RunProgress, run_endpoint_process, run_scenario,
-    write_gateway_configs,
+    HostList, HostShare, RunOptions, run_endpoint_process, run_scenario, write_gateway_configs,
 };
 use signal_hook::consts::TERM_SIGNALS;
+
+use self::progress::ProgressDisplay;
 
 const DEMO_SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 
@@ -249,7 +251,7 @@ fn record_history(
     let result = run_scenario(&scenario, &options, |progress| {
         display.show_progress(progress)
     });
-    display.bar.finish_and_clear();
+    display.clear_bar();
     result?;
     is_interrupted.store(true, Ordering::Relaxed);
     eprintln!("checking the records\n");
@@ -274,71 +276,4 @@ fn write_report(report: &Report, outputs: &ReportOutputs) -> anyhow::Result<Exit
 
 fn write_file(path: &Path, text: String) -> anyhow::Result<()> {
     fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// A line on standard error for each event and phase, above a bar if that is a terminal.
-struct ProgressDisplay {
-    schedule: Schedule,
-    bar: ProgressBar,
-    shown_event_count: usize,
-    shown_phase: Option<Phase>,
-}
-
-impl ProgressDisplay {
-    fn new(schedule: Schedule) -> anyhow::Result<Self> {
-        let style = ProgressStyle::with_template("{prefix} {bar:24} {wide_msg}")?;
-        Ok(Self {
-            bar: ProgressBar::new(schedule.duration()).with_style(style),
-            schedule,
-            shown_event_count: 0,
-            shown_phase: None,
-        })
-    }
-
-    fn show_progress(&mut self, progress: &RunProgress) {
-        let totals = &progress.totals;
-        let live_count = totals.established_count - totals.ended_count;
-        let load = format!(
-            "{live_count} flows live, {} exchanges",
-            totals.exchange_count
-        );
-        if self.shown_phase.replace(progress.phase) != Some(progress.phase) {
-            let text = match progress.phase {
-                Phase::Starting => "starting the gateways and endpoints",
-                Phase::Load => "load starts",
-                Phase::Sweep => "load stops; sweeping every live flow",
-                Phase::Finishing => "collecting the records",
-            };
-            self.print_line(progress.time, text);
-        }
-        for event in &self.schedule.events()[self.shown_event_count..progress.applied_event_count] {
-            let source = &self.schedule.scenario().events[event.source_index];
-            let subject = match event.operation {
-                Operation::Process { target, .. } => target.to_string(),
-                _ => source
-                    .flows
-                    .clone()
-                    .unwrap_or_default()
-                    .escape_debug()
-                    .to_string(),
-            };
-            self.print_line(
-                event.at,
-                &format!("{:<26}{load}", format!("{} {subject}", source.action)),
-            );
-        }
-        self.shown_event_count = progress.applied_event_count;
-        self.bar.set_position(progress.time);
-        self.bar.set_prefix(format_time(progress.time));
-        self.bar.set_message(load);
-    }
-
-    fn print_line(&self, time: u64, text: &str) {
-        self.bar
-            .suspend(|| eprintln!("{}  {text}", format_time(time)));
-    }
-}
-
-fn format_time(micros: u64) -> String {
-    format!("{:6.1} s", micros as f64 / 1e6)
 }

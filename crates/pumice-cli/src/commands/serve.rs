@@ -8,9 +8,9 @@ use pumice::proxy::{ProxySource, ServeProxy, encode_local_header};
 use pumice::{DEFAULT_WEIGHT, HostAddress};
 use pumice_config::ConfigDuration;
 
-use super::endpoint_arguments::{
-    EndpointArguments, HealthArguments, run_until_second_signal, start_endpoint,
-};
+use super::endpoint_arguments::EndpointArguments;
+use super::endpoint_runtime::{run_proxy, start_endpoint, wait_for_signals};
+use super::health_arguments::HealthArguments;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -66,7 +66,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let message = "--address needs --bind: the UDP address that the gateways' route names\n";
         clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, message).exit();
     }
-    run_until_second_signal(|shutdown| async move {
+    run_proxy(async |stop_count| {
         let endpoint = start_endpoint(config).await?;
         let listener = match arguments.address {
             Some(address) => endpoint.listen(address)?,
@@ -81,6 +81,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             health: health_check.map(HealthCheck::spawn),
             drain_timeout: arguments.drain_timeout.0,
         };
-        Ok(proxy.run(shutdown.wait()).await?)
+        Ok(proxy.run(wait_for_signals(stop_count, 1)).await?)
     })
 }

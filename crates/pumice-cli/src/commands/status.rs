@@ -144,18 +144,12 @@ fn render_status(client: &AdminClient, arguments: &Arguments) -> anyhow::Result<
 }
 
 fn write_warnings(output: &mut impl Write, cluster: &ClusterStatus) -> io::Result<()> {
-    let get_hash = |entry: &GatewayEntry| Some(entry.summary.as_ref()?.settings_hash.clone());
-    let reporter =
-        (cluster.gateways.iter()).find(|entry| entry.info.data_address == cluster.reporter);
-    let own_hash = reporter.and_then(get_hash);
-    for entry in &cluster.gateways {
-        if own_hash.is_some() && get_hash(entry).is_some() && get_hash(entry) != own_hash {
-            writeln!(
-                output,
-                "warning: the shared settings of {} differ from those of {}",
-                entry.info.data_address, cluster.reporter
-            )?;
-        }
+    for entry in cluster.iter_differing_gateways() {
+        writeln!(
+            output,
+            "warning: the shared settings of {} differ from those of {}",
+            entry.info.data_address, cluster.reporter
+        )?;
     }
     for service in (cluster.services.iter()).filter(|service| service.active_backend_count == 0) {
         writeln!(

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use pumice_gateway::{EndpointState, EndpointStatus};
 use pumice_io::read_clock;
-use pumice_wire::{GatewayInfo, ServiceId};
+use pumice_wire::{EndpointId, GatewayInfo, ServiceId};
 use serde::{Deserialize, Serialize};
 
 use super::routes::ApiError;
@@ -76,6 +76,33 @@ pub struct EndpointEntry {
     pub flow_count: u32,
     /// The backups under each key in its latest heartbeat.
     pub backup_counts: BTreeMap<u16, u32>,
+}
+
+impl ClusterStatus {
+    /// The figures of the gateway that answered.
+    pub fn get_reporter_summary(&self) -> Option<&GatewaySummary> {
+        let is_reporter = |entry: &&GatewayEntry| entry.info.data_address == self.reporter;
+        self.gateways.iter().find(is_reporter)?.summary.as_ref()
+    }
+
+    /// The gateways whose shared settings differ from those of the one that answered.
+    pub fn iter_differing_gateways(&self) -> impl Iterator<Item = &GatewayEntry> {
+        let own_summary = self.get_reporter_summary();
+        self.gateways.iter().filter(move |entry| {
+            (own_summary.zip(entry.summary.as_ref()))
+                .is_some_and(|(own, other)| own.settings_hash != other.settings_hash)
+        })
+    }
+
+    pub(super) fn find_service(&self, address: SocketAddr) -> Option<&ServiceEntry> {
+        (self.services.iter()).find(|service| service.addresses.contains(&address))
+    }
+
+    pub(super) fn find_endpoint(&self, id: EndpointId) -> Option<&EndpointEntry> {
+        self.endpoints
+            .iter()
+            .find(|entry| entry.endpoint_id == id.0)
+    }
 }
 
 pub(super) async fn get_cluster(

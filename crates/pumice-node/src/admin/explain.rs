@@ -164,11 +164,7 @@ fn describe_algorithm(algorithm: Algorithm) -> String {
 }
 
 fn describe_opener(query: &ExplainQuery, id: EndpointId, cluster: &ClusterStatus) -> String {
-    match cluster
-        .endpoints
-        .iter()
-        .find(|entry| entry.endpoint_id == id.0)
-    {
+    match cluster.find_endpoint(id) {
         Some(entry) if entry.inner_addresses.contains(&query.source.ip()) => {
             format!(
                 "The opener is inside endpoint {id}, which is {} at {}.",
@@ -192,9 +188,7 @@ fn describe_destination(
     config: &NodeConfig,
 ) -> String {
     let destination = query.destination;
-    if let Some(service) =
-        (cluster.services.iter()).find(|service| service.addresses.contains(&destination))
-    {
+    if let Some(service) = cluster.find_service(destination) {
         return format!(
             "{destination} is the service `{}`, with {} active and {} inactive backends.",
             service.name, service.active_backend_count, service.inactive_backend_count
@@ -219,12 +213,8 @@ fn describe_backend(
     id: EndpointId,
     cluster: &ClusterStatus,
 ) -> Option<String> {
-    let service =
-        (cluster.services.iter()).find(|service| service.addresses.contains(&query.destination))?;
-    let backend = cluster
-        .endpoints
-        .iter()
-        .find(|entry| entry.endpoint_id == id.0)?;
+    let service = cluster.find_service(query.destination)?;
+    let backend = cluster.find_endpoint(id)?;
     let total_weight: u64 = (cluster.endpoints.iter())
         .filter(|entry| {
             (entry.inner_addresses.iter()).any(|ip| ip.is_ipv4() == query.destination.is_ipv4())

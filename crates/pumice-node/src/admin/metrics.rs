@@ -162,15 +162,10 @@ impl Scrape {
             .iter()
             .map(|entry| u64::from(entry.flow_count));
         self.add_gauge("endpoint_flows", [], flow_counts.sum::<u64>() as f64);
-        let reporter =
-            (cluster.gateways.iter()).find(|entry| entry.info.data_address == cluster.reporter);
-        let Some(own) = reporter.and_then(|entry| entry.summary.as_ref()) else {
+        let Some(own) = cluster.get_reporter_summary() else {
             return;
         };
-        let summaries = cluster.gateways.iter().flat_map(|entry| &entry.summary);
-        let differing_count = summaries
-            .filter(|summary| summary.settings_hash != own.settings_hash)
-            .count();
+        let differing_count = cluster.iter_differing_gateways().count();
         self.add_gauge("members_with_other_settings", [], differing_count as f64);
         self.add_gauge("sealing_key_id", [], own.sealing_key_id.into());
         // Endpoints choose the ids that they report, so only this gateway's keys get a series.

@@ -1,0 +1,75 @@
+//! The runtime and the stop signals of the endpoint commands.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use pumice::{Endpoint, EndpointConfig};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+/// How long an endpoint may go unanswered before a warning says so.
+const READY_WARNING_DELAY: Duration = Duration::from_secs(3);
+
+/// Runs `command`, which gets the number of SIGTERMs and SIGINTs so far.
+///
+/// One thread carries all connections: they share the endpoint's one socket and lock, so more
+/// threads would only add wake-ups.
+pub fn run_with_stop_count(
+    command: impl AsyncFnOnce(watch::Receiver<u8>) -> anyhow::Result<()>,
+) -> anyhow::Result<ExitCode> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().build()?.block_on(async {
+        let (sender, stop_count) = watch::channel(0u8);
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            let (mut signals, sender) = (signal(kind)?, sender.clone());
+            tokio::spawn(async move {
+                while signals.recv().await.is_some() {
+                    sender.send_modify(|count| *count = count.saturating_add(1));
+                }
+            });
+        }
+        command(stop_count).await.map(|()| ExitCode::SUCCESS)
+    })
+}
+
+/// Completes once `stop_count` has reached `expected_count`.
+pub async fn wait_for_signals(mut stop_count: watch::Receiver<u8>, expected_count: u8) {
+    // The senders are dropped only with the runtime.
+    let _ = stop_count.wait_for(|count| *count >= expected_count).await;
+}
+
+/// Like [`run_with_stop_count`], but a second signal cancels `proxy`.
+pub fn run_proxy(
+    proxy: impl AsyncFnOnce(watch::Receiver<u8>) -> anyhow::Result<()>,
+) -> anyhow::Result<ExitCode> {
+    pumice_io::raise_open_file_limit()?;
+    run_with_stop_count(async |stop_count| {
+        tokio::select! {
+            result = proxy(stop_count.clone()) => result,
+            () = wait_for_signals(stop_count, 2) => {
+                anyhow::bail!("a second signal interrupted the drain")
+            }
+        }
+    })
+}
+
+/// Starts an endpoint, and logs when the cluster has answered it or fails to.
+pub async fn start_endpoint(config: EndpointConfig) -> anyhow::Result<Endpoint> {
+    let endpoint = Endpoint::start(config).await?;
+    let observed = endpoint.clone();
+    tokio::spawn(async move {
+        if tokio::time::timeout(READY_WARNING_DELAY, observed.wait_ready())
+            .await
+            .is_err()
+        {
+            tracing::warn!(
+                "no gateway has answered yet; check the gateway addresses, and that the \
+                 credential is from this cluster"
+            );
+        }
+        if observed.wait_ready().await.is_ok() {
+            tracing::info!(underlay = %observed.underlay_address(), "the endpoint is ready");
+        }
+    });
+    Ok(endpoint)
+}

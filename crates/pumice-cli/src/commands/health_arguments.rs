@@ -1,0 +1,80 @@
+//! The health check options of `serve` and `agent`.
+
+use std::num::NonZeroU32;
+
+use pumice::HostAddress;
+use pumice::health::{HealthCheck, HttpPath};
+use pumice_config::ConfigDuration;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Health")]
+pub struct HealthArguments {
+    /// Take new connections only while the server passes a check: `tcp`, or an HTTP path such as /health
+    #[arg(long, value_name = "tcp|PATH", value_parser = parse_check_kind)]
+    health_check: Option<CheckKind>,
+    /// The TCP address to check [default: the server's]
+    #[arg(long, value_name = "HOST:PORT", requires = "health_check")]
+    health_address: Option<HostAddress>,
+    /// The time between checks
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value = "2s",
+        requires = "health_check"
+    )]
+    health_interval: ConfigDuration,
+    /// A check that takes longer has failed
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value = "2s",
+        requires = "health_check"
+    )]
+    health_timeout: ConfigDuration,
+    /// The consecutive passes that make the server healthy
+    #[arg(
+        long,
+        value_name = "COUNT",
+        default_value = "2",
+        requires = "health_check"
+    )]
+    health_rise: NonZeroU32,
+    /// The consecutive failures that make the server unhealthy
+    #[arg(
+        long,
+        value_name = "COUNT",
+        default_value = "3",
+        requires = "health_check"
+    )]
+    health_fall: NonZeroU32,
+}
+
+#[derive(Clone)]
+struct CheckKind(Option<HttpPath>);
+
+fn parse_check_kind(text: &str) -> Result<CheckKind, String> {
+    match text.eq_ignore_ascii_case("tcp") {
+        true => Ok(CheckKind(None)),
+        false => text.parse().map(|path| CheckKind(Some(path))),
+    }
+}
+
+impl HealthArguments {
+    /// The configured check. `preamble` is sent only if the check goes to `server`.
+    pub fn build_check(self, server: &HostAddress, preamble: Vec<u8>) -> Option<HealthCheck> {
+        let address = self.health_address.unwrap_or_else(|| server.clone());
+        Some(HealthCheck {
+            http_path: self.health_check?.0,
+            preamble: if address == *server {
+                preamble
+            } else {
+                Vec::new()
+            },
+            address,
+            interval: self.health_interval.0,
+            timeout: self.health_timeout.0,
+            rise_count: self.health_rise,
+            fall_count: self.health_fall,
+        })
+    }
+}
