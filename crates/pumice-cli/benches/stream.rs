@@ -57,7 +57,10 @@ struct Arguments {
     /// Skip the download
     #[arg(long)]
     round_trips_only: bool,
-    /// The pause between a response and the next request
+    /// The connections that make round trips at the same time
+    #[arg(long, default_value = "1")]
+    clients: std::num::NonZeroUsize,
+    /// The mean of the exponential pause between a response and the next request
     #[arg(long, default_value = "0s")]
     think_time: pumice_config::ConfigDuration,
     /// Passed by cargo
@@ -90,6 +93,12 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Connection for T {}
 struct Deployment {
     processes: Vec<Process>,
     fixture: Option<Fixture>,
+    ingress: Ingress,
+}
+
+/// A client connects through the endpoint if there is one, and otherwise to the address.
+#[derive(Clone, Default)]
+struct Ingress {
     endpoint: Option<Endpoint>,
     address: Option<SocketAddr>,
 }
@@ -154,7 +163,7 @@ fn deploy_path(runtime: &Runtime, path: Path, arguments: &Arguments) -> anyhow::
         Path::Haproxy => 1,
         Path::ThreeHaproxies => 3,
         Path::BareRelays => {
-            deployment.address = Some(bare_relays::spawn_relays(spawn_tcp_server()?)?);
+            deployment.ingress.address = Some(bare_relays::spawn_relays(spawn_tcp_server()?)?);
             return Ok(deployment);
         }
         Path::Library | Path::ProxyPair => return deploy_cluster(runtime, path, arguments),
@@ -172,7 +181,7 @@ fn deploy_path(runtime: &Runtime, path: Path, arguments: &Arguments) -> anyhow::
         wait_for_value("haproxy", || std::net::TcpStream::connect(address).ok());
         deployment.processes.push(haproxy);
     }
-    deployment.address = Some(address);
+    deployment.ingress.address = Some(address);
     Ok(deployment)
 }
 
@@ -205,7 +214,7 @@ fn deploy_cluster(
                     }
                 })
             })?;
-        deployment.endpoint = Some(runtime.block_on(Endpoint::start(client_config))?);
+        deployment.ingress.endpoint = Some(runtime.block_on(Endpoint::start(client_config))?);
     } else {
         let config_file = tempfile::NamedTempFile::new()?;
         std::fs::write(&config_file, toml::to_string(&client_config)?)?;
@@ -217,13 +226,13 @@ fn deploy_cluster(
             &format!("connect --listen 0 --to {SERVICE_ADDRESS} {option}"),
             None,
         );
-        deployment.address = Some(fixture::read_listen_address(&connect));
+        deployment.ingress.address = Some(fixture::read_listen_address(&connect));
         deployment.processes.push(connect);
     }
     deployment.fixture = Some(fixture);
     wait_for_value("the backend", || {
         let connection = runtime
-            .block_on(open_connection(&deployment, ECHO_REQUEST))
+            .block_on(open_connection(&deployment.ingress, ECHO_REQUEST))
             .ok()?;
         runtime
             .block_on(measure_round_trips(
@@ -269,8 +278,8 @@ async fn serve_connection(mut connection: impl Connection) -> io::Result<()> {
     }
 }
 
-async fn open_connection(deployment: &Deployment, request: u8) -> io::Result<Box<dyn Connection>> {
-    let mut connection: Box<dyn Connection> = match (&deployment.endpoint, deployment.address) {
+async fn open_connection(ingress: &Ingress, request: u8) -> io::Result<Box<dyn Connection>> {
+    let mut connection: Box<dyn Connection> = match (&ingress.endpoint, ingress.address) {
         (Some(endpoint), _) => Box::new(endpoint.connect(SERVICE_ADDRESS).await?),
         (None, address) => {
             let socket =
@@ -285,7 +294,7 @@ async fn open_connection(deployment: &Deployment, request: u8) -> io::Result<Box
 
 /// Returns Gbit/s, and CPU seconds for each GiB.
 async fn sample_download(deployment: &Deployment, duration: Duration) -> anyhow::Result<[f64; 2]> {
-    let connection = open_connection(deployment, DOWNLOAD_REQUEST).await?;
+    let connection = open_connection(&deployment.ingress, DOWNLOAD_REQUEST).await?;
     let (start_time, meter) = (Instant::now(), start_cpu_meter(deployment));
     let length = tokio::spawn(measure_download(connection, duration)).await?? as f64;
     let gigabits_per_second = length * 8e-9 / start_time.elapsed().as_secs_f64();
@@ -301,11 +310,25 @@ async fn sample_round_trips(
     deployment: &Deployment,
     arguments: &Arguments,
 ) -> anyhow::Result<[f64; 3]> {
-    let connection = open_connection(deployment, ECHO_REQUEST).await?;
     let meter = start_cpu_meter(deployment);
     let (duration, think_time) = (arguments.duration.0, arguments.think_time.0);
-    let mut latencies =
-        tokio::spawn(measure_round_trips(connection, duration, think_time)).await??;
+    let mut clients = tokio::task::JoinSet::new();
+    for _ in 0..arguments.clients.get() {
+        let ingress = deployment.ingress.clone();
+        let client = async move {
+            let connection = open_connection(&ingress, ECHO_REQUEST).await?;
+            measure_round_trips(connection, duration, think_time).await
+        };
+        // A runtime's timers are too coarse for the pauses, so each client sleeps on its own thread.
+        match think_time.is_zero() {
+            true => clients.spawn(client),
+            false => clients.spawn_blocking(|| create_runtime().block_on(client)),
+        };
+    }
+    let mut latencies = Vec::new();
+    for result in clients.join_all().await {
+        latencies.extend(result?);
+    }
     let cpu_time = Duration::from_secs_f64(meter.read_seconds()) / latencies.len() as u32;
     latencies.sort_unstable();
     let [median, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100]);
@@ -343,7 +366,9 @@ async fn measure_round_trips(
         connection.read_exact(&mut response).await?;
         latencies.push(send_time.elapsed());
         assert_eq!(response, request);
-        std::thread::sleep(think_time);
+        if !think_time.is_zero() {
+            std::thread::sleep(think_time.mul_f64(-(1.0 - rand::random::<f64>()).ln()));
+        }
     }
     Ok(latencies)
 }
