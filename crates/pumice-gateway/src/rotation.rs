@@ -136,11 +136,15 @@ impl ClusterKeyReports {
     fn check_coverage(&self, coverage: EndpointCoverage) -> Option<RotationBlocker> {
         let reported_count = self.find_maximum(|report| report.reported_count);
         let uptime = Duration::from_millis(self.find_maximum(|report| report.uptime_millis));
+        // A gateway whose report lacks an endpoint may since have counted that one's old backups,
+        // and would refuse the reload.
+        let reported_counts = self.reports.iter().map(|report| report.reported_count);
+        let found_count = reported_counts.min().unwrap_or(0);
         match coverage {
-            EndpointCoverage::Count(expected_count) if reported_count < expected_count => {
+            EndpointCoverage::Count(expected_count) if found_count < expected_count => {
                 Some(RotationBlocker::MissingEndpoints {
                     expected_count,
-                    found_count: reported_count,
+                    found_count,
                 })
             }
             EndpointCoverage::MaxSilence(max_silence) if uptime < max_silence => {

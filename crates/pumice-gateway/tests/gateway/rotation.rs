@@ -71,3 +71,21 @@ fn member_with_no_report_or_another_key_of_the_same_id_blocks() {
     let expected = RotationBlocker::DifferentKey(address, KeyId(2));
     assert_eq!(find_blockers(&gateway), [expected]);
 }
+
+#[test]
+fn every_gateway_must_have_the_reports_of_the_stated_endpoints() {
+    let mut gateway = Gateway::new(10, |_| {});
+    gateway.advance(SECOND * 10);
+    let mut cluster = gateway.controller.get_key_reports(gateway.now);
+    cluster.reports.push(cluster.reports[0].clone());
+    cluster.reports[0].reported_count = 1;
+    let missing = RotationBlocker::MissingEndpoints {
+        expected_count: 1,
+        found_count: 0,
+    };
+    for (peer_count, expected) in [(0, vec![missing]), (1, vec![])] {
+        cluster.reports[1].reported_count = peer_count;
+        let (key, coverage) = (get_newest_key(&gateway), EndpointCoverage::Count(1));
+        assert_eq!(cluster.find_retirement_blockers(key, 1, coverage), expected);
+    }
+}
