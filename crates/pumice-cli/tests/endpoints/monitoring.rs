@@ -142,7 +142,8 @@ fn survivor_shows_a_failover_in_its_metrics_and_logs() {
 
 #[test]
 fn alert_rules_name_only_metrics_that_exist() {
-    let fixture = Fixture::start(1);
+    let flow_log = pumice_node::config::FlowLogConfig::new("flow-log");
+    let fixture = Fixture::start_with(1, |config| config.flow_log = Some(flow_log));
     wait_for_metric(&fixture, 0, "pumice_sealing_key_id", 1.0);
     let text = fetch_metrics_text(&fixture, 0);
     assert!(text.ends_with("# EOF\n"));
