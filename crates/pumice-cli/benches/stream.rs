@@ -51,9 +51,12 @@ struct Arguments {
     /// The `path_mtu` of the gateway and the endpoints
     #[arg(long, default_value_t = 1280)]
     path_mtu: u16,
-    /// The `busy_poll` of the gateway and the endpoints
+    /// The `busy_poll` of the endpoints [default: theirs]
+    #[arg(long)]
+    busy_poll: Option<pumice_config::ConfigDuration>,
+    /// The `busy_poll` of the gateway
     #[arg(long, default_value = "0s")]
-    busy_poll: pumice_config::ConfigDuration,
+    gateway_busy_poll: pumice_config::ConfigDuration,
     /// Skip the download
     #[arg(long)]
     round_trips_only: bool,
@@ -193,7 +196,7 @@ fn deploy_cluster(
     let mut deployment = Deployment::default();
     let (path_mtu, busy_poll) = (arguments.path_mtu, arguments.busy_poll);
     let mut fixture = Fixture::start_with(1, |config| {
-        (config.path_mtu, config.busy_poll) = (path_mtu, busy_poll)
+        (config.path_mtu, config.busy_poll) = (path_mtu, arguments.gateway_busy_poll)
     });
     let credential = fixture.issue_credential();
     let [backend_config, client_config] =

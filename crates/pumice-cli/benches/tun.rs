@@ -41,9 +41,12 @@ struct Arguments {
     /// The gateways' forwarding threads
     #[arg(long, default_value_t = 2)]
     workers: usize,
-    /// How long the agents and the gateways poll without sleeping
+    /// The `busy_poll` of the agents [default: theirs]
+    #[arg(long)]
+    busy_poll: Option<ConfigDuration>,
+    /// The `busy_poll` of the gateways
     #[arg(long, default_value = "0s")]
-    busy_poll: ConfigDuration,
+    gateway_busy_poll: ConfigDuration,
     /// A program that runs `PROGRAM -f DEVICE`, such as wireguard-go. Repeatable
     #[arg(long)]
     wireguard: Vec<String>,
@@ -55,10 +58,16 @@ fn main() {
     let arguments = Arguments::parse();
     let Some(mut network) = Network::start_with(&["iperf3", "wg"], |config| {
         (config.path_mtu, config.workers) = (arguments.path_mtu, arguments.workers);
-        config.busy_poll = arguments.busy_poll;
+        config.busy_poll = arguments.gateway_busy_poll;
     }) else {
         return;
     };
+    if let Some(busy_poll) = arguments.busy_poll {
+        let file = std::fs::File::options()
+            .append(true)
+            .open(network.get_path("endpoint.toml"));
+        writeln!(file.unwrap(), "busy_poll = '{busy_poll}'").unwrap();
+    }
     network.cluster.issue_credential("client", &[]).unwrap();
     println!(
         "{:<36}  Gbit/s (cores of the tunnel)       round trip, µs",

@@ -23,6 +23,7 @@
 #![allow(unsafe_code)]
 
 mod bpf;
+mod busy_poll;
 mod clock;
 mod message;
 mod packet_socket;
@@ -39,6 +40,7 @@ pub mod tun;
 #[cfg(feature = "xdp")]
 pub mod xdp;
 
+pub use busy_poll::BusyPoll;
 pub use clock::read_clock;
 pub use packet_socket::{Fanout, PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};

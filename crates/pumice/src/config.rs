@@ -8,6 +8,7 @@ use pumice_agent::AgentConfig;
 use pumice_config::{
     ConfigDuration, ConfigError, PATH_MTU_RANGE, check_range, load_toml, resolve_path,
 };
+use pumice_io::BusyPoll;
 use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, HostAddress, StartError};
@@ -37,11 +38,12 @@ pub struct EndpointConfig {
     pub refresh_interval: ConfigDuration,
     /// The largest underlay IP packet that reaches every gateway unfragmented.
     pub path_mtu: u16,
-    /// How long to poll without sleeping after each datagram. It takes this process's wake-up out
-    /// of a round trip, and keeps a core busy under any traffic, so it is 0 by default. Set it
-    /// above the round-trip time where latency matters and cores are spare. See
-    /// `journal/library-runtime.md`.
-    pub busy_poll: ConfigDuration,
+    /// The longest time to poll for the next datagram instead of sleeping. The endpoint polls only
+    /// while nearly all gaps are shorter, which takes its wake-ups out of a round trip and keeps a
+    /// core busy. The `pumice` commands default to 500 µs. In the library it is off, since it would
+    /// spin the program's own runtime; set it where latency matters and a core is spare. See
+    /// `journal/adaptive-polling.md`.
+    pub busy_poll: Option<ConfigDuration>,
     /// Whether a flow's backup goes with its retransmissions and with its first segment after 1 s
     /// of silence. A gateway that lacks the flow then needs no query, which saves one round trip to
     /// the inside endpoint. It is off because that round trip is usually short, while each such
@@ -68,7 +70,7 @@ impl Default for EndpointConfig {
             resolve_interval: Duration::from_secs(30).into(),
             refresh_interval: Duration::from_secs(5).into(),
             path_mtu: agent.path_mtu,
-            busy_poll: ConfigDuration::default(),
+            busy_poll: None,
             attach_backup: agent.attach_backup,
             max_flows: agent.max_flow_count,
             max_buffer_bytes: agent.max_buffer_bytes,
@@ -85,6 +87,10 @@ impl EndpointConfig {
         }
         config.credential = config.credential.map(|file| resolve_path(path, &file));
         Ok(config)
+    }
+
+    pub(crate) fn create_busy_poll(&self) -> BusyPoll {
+        BusyPoll::new(self.busy_poll.unwrap_or_default().0)
     }
 
     /// Returns the first key whose value is invalid, and the cause.

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pumice_agent::{AgentState, FlowError, Stack};
-use pumice_io::{ReadReadiness, ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
+use pumice_io::{
+    BusyPoll, ReadReadiness, ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock,
+};
 use pumice_wire::Instant;
 use tokio::sync::watch;
 use tokio::time::Sleep;
@@ -43,9 +45,7 @@ pub(crate) struct Driver {
     timer: Pin<Box<Sleep>>,
     /// The value of `timer`, which is only moved earlier until it fires.
     timer_deadline: Instant,
-    busy_poll: Duration,
-    /// The driver does not sleep before this.
-    busy_poll_end: Instant,
+    busy_poll: BusyPoll,
     wakers: Vec<Waker>,
     close_phase: ClosePhase,
     /// Its receivers see the channel close when the driver has ended.
@@ -56,7 +56,7 @@ impl Driver {
     pub fn new(
         state: Arc<Mutex<State>>,
         socket: UdpSocket,
-        busy_poll: Duration,
+        busy_poll: BusyPoll,
         is_ready: watch::Sender<bool>,
     ) -> io::Result<Self> {
         Ok(Self {
@@ -68,7 +68,6 @@ impl Driver {
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             timer_deadline: Instant::ZERO,
             busy_poll,
-            busy_poll_end: Instant::ZERO,
             wakers: Vec::new(),
             close_phase: ClosePhase::Open,
             is_ready,
@@ -108,7 +107,6 @@ impl Driver {
         let now = read_clock();
         state.driver_waker = None;
         if has_datagrams {
-            self.busy_poll_end = now + self.busy_poll;
             for (source, datagram) in self.receive_batch.iter() {
                 state.stack.handle_datagram(now, source, datagram);
             }
@@ -124,7 +122,9 @@ impl Driver {
             true => self.advance_lifecycle(&mut state, now),
             false => Some(Instant::MAX),
         };
-        self.transmit(&mut state.stack, now);
+        if self.transmit(&mut state.stack, now) || has_datagrams {
+            self.busy_poll.record_activity(now);
+        }
         state.dispatch_events(now, &mut self.wakers);
         let stack_deadline = state.stack.get_deadline().unwrap_or(Instant::MAX);
         state.driver_waker = Some(context.waker().clone());
@@ -143,7 +143,7 @@ impl Driver {
             self.timer_deadline = Instant::ZERO;
             return Poll::Ready(true);
         }
-        if now < self.busy_poll_end {
+        if self.busy_poll.begin_poll(now) {
             return Poll::Ready(true);
         }
         self.readiness.poll_ready(context).map(|_| true)
@@ -163,9 +163,11 @@ impl Driver {
         Ok(true)
     }
 
-    fn transmit(&mut self, stack: &mut Stack, now: Instant) {
+    /// Returns whether the stack had anything to send.
+    fn transmit(&mut self, stack: &mut Stack, now: Instant) -> bool {
+        let mut has_sent = false;
         stack.flush(now, |transmits| {
-            self.busy_poll_end = now + self.busy_poll;
+            has_sent = true;
             let transmits = transmits.map(|transmit| Transmit {
                 destination: transmit.destination,
                 payload: transmit.bytes,
@@ -176,6 +178,7 @@ impl Driver {
                 tracing::debug!(report.dropped_count, %error, "cannot send to the UDP socket");
             }
         });
+        has_sent
     }
 
     /// Follows the agent's state and a requested close. Returns when the close needs the next

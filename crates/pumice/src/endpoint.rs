@@ -63,7 +63,7 @@ impl Endpoint {
         let driver = Driver::new(
             state.clone(),
             underlay.socket,
-            config.busy_poll.0,
+            config.create_busy_poll(),
             ready_sender,
         )
         .map_err(|source| StartError::Bind { address, source })?;

@@ -131,12 +131,12 @@ fn anycast_stream_survives_a_restart() {
 
 #[test]
 fn busy_polling_stream_leaves_a_draining_gateway() {
-    let busy_poll = Duration::from_micros(200).into();
+    let busy_poll = Duration::from_millis(20).into();
     let mut fixture = Fixture::start_with(2, |config| config.busy_poll = busy_poll);
     let runtime = create_runtime();
     let mut endpoints = run(
         &runtime,
-        Endpoints::start(&mut fixture, |config| config.busy_poll = busy_poll),
+        Endpoints::start(&mut fixture, |config| config.busy_poll = Some(busy_poll)),
     );
     let (mut stream, accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
     runtime.spawn(echo_stream(accepted));

@@ -85,8 +85,8 @@ impl Network {
         let directory = tempfile::tempdir().unwrap();
         // The placeholder is replaced by `--gateway`.
         let endpoint_config = format!(
-            "gateways = ['10.9.3.2:1']\nrefresh_interval = '500ms'\npath_mtu = {}\nbusy_poll = '{}'",
-            template.path_mtu, template.busy_poll
+            "gateways = ['10.9.3.2:1']\nrefresh_interval = '500ms'\npath_mtu = {}\n",
+            template.path_mtu
         );
         std::fs::write(directory.path().join("endpoint.toml"), endpoint_config).unwrap();
         let start = || LocalCluster::start(Path::new(PROGRAM), directory.path(), template, 2);

@@ -49,10 +49,10 @@ pub struct NodeConfig {
     pub key_file: PathBuf,
     /// The largest underlay IP packet that reaches every endpoint unfragmented.
     pub path_mtu: u16,
-    /// How long to poll without sleeping after each datagram. It takes this process's wake-up out
-    /// of a round trip, and keeps a core busy under any traffic, so it is 0 by default. Set it
-    /// above the round-trip time where latency matters and cores are spare. See
-    /// `journal/library-runtime.md`.
+    /// The longest time that a worker polls for the next datagram instead of sleeping, while nearly
+    /// all gaps are shorter. It takes two wake-ups out of a round trip. It is 0 because a loaded
+    /// worker then always uses a whole core, which hides its spare capacity. Set it to 500 µs where
+    /// latency matters and each worker has its own core. See `journal/adaptive-polling.md`.
     pub busy_poll: ConfigDuration,
     /// The longest that a worker with many active peers lets datagrams collect.
     pub max_batch_delay: ConfigDuration,

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use pumice_gateway::Worker;
-use pumice_io::{UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
+use pumice_io::{BusyPoll, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
 use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
@@ -30,9 +30,7 @@ pub(crate) struct WorkerLoop {
     io: SocketIo,
     overload: OverloadDetector,
     moderator: Moderator,
-    busy_poll: Duration,
-    /// The worker does not sleep before this.
-    busy_poll_end: Instant,
+    busy_poll: BusyPoll,
 }
 
 struct Sockets {
@@ -83,8 +81,7 @@ impl WorkerLoop {
             io: SocketIo::new(raw_sender),
             overload: OverloadDetector::default(),
             moderator: Moderator::new(config.max_batch_delay.0),
-            busy_poll: config.busy_poll.0,
-            busy_poll_end: Instant::ZERO,
+            busy_poll: BusyPoll::new(config.busy_poll.0),
         }
     }
 
@@ -108,7 +105,7 @@ impl WorkerLoop {
     fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; 4]> {
         let deadlines = [self.worker.get_deadline(), self.get_flow_log_retry_time()];
         let now = read_clock();
-        let timeout = match now < self.busy_poll_end {
+        let timeout = match self.busy_poll.begin_poll(now) {
             true => Some(Duration::ZERO),
             false => (deadlines.into_iter().flatten().min()).map(|deadline| deadline - now),
         };
@@ -158,7 +155,7 @@ impl EventLoop for WorkerLoop {
         }
         let now = read_clock();
         if readable.contains(&true) {
-            self.busy_poll_end = now + self.busy_poll;
+            self.busy_poll.record_activity(now);
         }
         if self
             .worker

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pumice_io::tun::{OFFLOAD_HEADER_LENGTH, TunQueue};
-use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, Waker, read_clock, wait_readable};
+use pumice_io::{
+    BusyPoll, ReceiveBatch, SendBatch, Transmit, UdpSocket, Waker, read_clock, wait_readable,
+};
 use pumice_wire::Instant;
 
 use super::bridge::Bridge;
@@ -33,8 +35,8 @@ pub(super) struct DataPath {
     timer_waker: Waker,
     stop_waker: Waker,
     is_stopping: AtomicBool,
-    /// How long a thread polls without sleeping after it has had input.
-    busy_poll: Duration,
+    /// Each thread starts with a copy.
+    busy_poll: BusyPoll,
 }
 
 /// One thread's pending output.
@@ -57,7 +59,7 @@ impl DataPath {
         bridge: Bridge,
         socket: UdpSocket,
         queues: Vec<TunQueue>,
-        busy_poll: Duration,
+        busy_poll: BusyPoll,
     ) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             bridge: Mutex::new(bridge),
@@ -152,13 +154,13 @@ impl DataPath {
             self.timer_waker.as_fd(),
             self.stop_waker.as_fd(),
         ];
-        let mut busy_poll_end = Instant::ZERO;
+        let mut busy_poll = self.busy_poll.clone();
         while !self.is_stopping.load(Ordering::Acquire) {
             let planned_timeout = self.planned_timeout.load(Ordering::Relaxed);
             let timeout =
                 Duration::from_micros(planned_timeout.saturating_sub(read_clock().as_micros()));
             let [has_datagrams, has_packets, is_woken, _] =
-                self.wait_for_input(sources, Some(timeout), &mut busy_poll_end)?;
+                wait_for_input(sources, Some(timeout), &mut busy_poll)?;
             if is_woken {
                 self.timer_waker.reset();
             }
@@ -186,35 +188,13 @@ impl DataPath {
     fn run_queue(&self, index: usize) -> io::Result<()> {
         let (mut output, mut reader) = (Output::default(), PacketReader::new());
         let sources = [self.queues[index].as_fd(), self.stop_waker.as_fd()];
-        let mut busy_poll_end = Instant::ZERO;
+        let mut busy_poll = self.busy_poll.clone();
         while !self.is_stopping.load(Ordering::Acquire) {
-            if self.wait_for_input(sources, None, &mut busy_poll_end)?[0] {
+            if wait_for_input(sources, None, &mut busy_poll)?[0] {
                 self.forward_packets(index, &mut reader, &mut output)?;
             }
         }
         Ok(())
-    }
-
-    /// Like [`wait_readable`], but it does not sleep before `busy_poll_end`, which input extends.
-    fn wait_for_input<const COUNT: usize>(
-        &self,
-        sources: [BorrowedFd<'_>; COUNT],
-        timeout: Option<Duration>,
-        busy_poll_end: &mut Instant,
-    ) -> io::Result<[bool; COUNT]> {
-        let is_polling = read_clock() < *busy_poll_end;
-        let readiness = wait_readable(
-            sources,
-            if is_polling {
-                Some(Duration::ZERO)
-            } else {
-                timeout
-            },
-        )?;
-        if readiness.contains(&true) {
-            *busy_poll_end = read_clock() + self.busy_poll;
-        }
-        Ok(readiness)
     }
 
     fn forward_packets(
@@ -231,6 +211,20 @@ impl DataPath {
         });
         Ok(())
     }
+}
+
+/// Like [`wait_readable`], but it does not sleep while `busy_poll` says to poll.
+fn wait_for_input<const COUNT: usize>(
+    sources: [BorrowedFd<'_>; COUNT],
+    timeout: Option<Duration>,
+    busy_poll: &mut BusyPoll,
+) -> io::Result<[bool; COUNT]> {
+    let is_polling = busy_poll.begin_poll(read_clock());
+    let readiness = wait_readable(sources, is_polling.then_some(Duration::ZERO).or(timeout))?;
+    if readiness.contains(&true) {
+        busy_poll.record_activity(read_clock());
+    }
+    Ok(readiness)
 }
 
 impl PacketReader {

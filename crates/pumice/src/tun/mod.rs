@@ -122,7 +122,7 @@ impl TunAgent {
             "the agent has started"
         );
 
-        let path = DataPath::new(bridge, socket, queues, endpoint.busy_poll.0)
+        let path = DataPath::new(bridge, socket, queues, endpoint.create_busy_poll())
             .map_err(TunError::describe("create an eventfd"))?;
         let local_addresses = (config.listeners.iter()).flat_map(|listener| {
             addresses
