@@ -33,6 +33,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [flow-log](flow-log.md) | How does the flow log stay complete when a gateway dies? |
 | [own-tcp](own-tcp.md) | Why a TCP of our own, and how does it hold a million connections? |
 | [library-runtime](library-runtime.md) | How does the library drive that TCP, and how fast is one stream? |
+| [adaptive-polling](adaptive-polling.md) | Why is the proxy pair's round trip slow, and when should a process poll? |
 | [tun-agent](tun-agent.md) | What changes when Linux's TCP runs above the agent? |
 | [agent-state-file](agent-state-file.md) | How does the TUN agent restart without ending a connection? |
 
@@ -50,6 +51,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [planted-faults](planted-faults.md) | Can the tests fail? |
 | [independent-check](independent-check.md) | Do the promises hold for a checker that shares no code? |
 | [operator-trial](operator-trial.md) | Does an operator's day work from the manual alone? |
+| [systemd-trial](systemd-trial.md) | Do the package and its units work under systemd? |
 | [flaky-tests](flaky-tests.md) | Why did the process tests fail on a busy machine? |
 
 ## Bugs
@@ -59,6 +61,7 @@ The [manual](../README.md#documentation) has the current ones.
 - [One observed probe gave away the gateway list](bugs/forged-gateway-list.md)
 - [A handshake with an outside acceptor outlived its key](bugs/handshake-outlives-its-key.md)
 - [An idle cache decayed instead of emptying](bugs/idle-sweep-decay.md)
+- [`iperf3 --bidir` moved no data](bugs/iperf3-bidir-stall.md)
 - [The last gateway withdrew its route](bugs/last-gateway-withdraws.md)
 - [A late duplicate made a dead gateway look alive](bugs/late-duplicate-revives-a-gateway.md)
 - [A closed flow kept its tuple until the keepalive](bugs/orphan-waits-for-ever.md)

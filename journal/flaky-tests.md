@@ -8,7 +8,8 @@ the `endpoints`, `tun` and `operator` binaries failed in about a third of their 
 | A restarted gateway failed with `Address already in use`. | Local gateways bound port 0, and another socket took the port while the gateway was down. `pumice up` had the same race. A loopback address for each test, the earlier defence, does not stop a socket that binds the wildcard address. | `PortReservation`: ports below the ephemeral range, locked by an abstract Unix socket. |
 | A burst of 101 flows through a dead gateway had 100 stalls. | From the code, not reproduced: a flow that moves to that gateway while idle and back during the exchange has the same path before and after. It counted as a bystander, and escaped the P4 check. | A transmission to a failed gateway marks the exchange as stalled. |
 | 64 simultaneous SYNs for 64 ports got a refusal. | From the code: a repeated SYN runs its own conflict retries and gets a second port, until the opener denies that session. | The protocol states it. The test requires a denied session for each refusal, and still fills the pool. |
-| `iperf3 --bidir` moved no data, before any fault. | Both senders had full windows and no retransmission. That fits `iperf3` pairing its connections by the order of `accept`, which two gateways can change. It was not confirmed by a capture. | One run for each direction. |
+| `iperf3 --bidir` moved no data, before any fault. | Both senders had full windows and no retransmission. That fits `iperf3` pairing its connections by the order of `accept`, which two gateways can change. [A capture](bugs/iperf3-bidir-stall.md) confirmed it later. | One run for each direction, and one of `--bidir` that opens through one gateway. |
+| A reload refused the key file that `pumice key retire` had just written. | A product bug, from the code: one restarted gateway had a resumed endpoint's newest heartbeat, while a peer had an older one and had not reported it yet. | `--endpoint-count` must be met at every gateway. |
 | A health log line was missing. | Another thread writes the log. | Wait for the line. |
 | A port was in use after its socket was dropped. | A child of a parallel test holds every descriptor between `fork` and `exec`. | Wait until `ss` shows no socket. |
 | An aborted stream reported a denial in place of an RST. | The denial of a repeated final ACK can arrive first. Both are explicit resets. | The test accepts either. |

@@ -46,6 +46,24 @@ The rates mostly show that load.
 JSON costs under 2 µs a record including the write, so a binary format was not tried; operators can use `grep` and `jq`. `sync` is off by default because established flows wait behind each
 `fdatasync`. Holding only the SYN-ACKs while another thread syncs would remove that, and is not built. Power loss itself was not tested.
 
+## Retention
+
+At first nothing deleted files, so every gateway would have filled its disk and stopped opening flows.
+
+| option | verdict |
+|---|---|
+| Leave it to `logrotate` or `tmpfiles.d` | Neither bounds a directory's size, and the query would not know what is gone. |
+| A limit of age only | A burst of connections still fills the disk. |
+| A limit of size that blocks new flows | It loses no record, but it is the same outage a little earlier. It remains available: set `max_size` above the disk. |
+| **Both limits, oldest file first** | Chosen. Early deletion is logged, counted and has an alert. |
+
+Plain deletion gives wrong answers. Gateways delete at different times, so a flow's opening record can be gone from one while its predecessor's remains on another. If the predecessor ended unseen,
+the query names it as the holder. So a marker with the time of the newest deleted record is created before each deletion, and a flow that was last seen before that time is only `possibly held`.
+The marker is an empty file with the time in its name, because it must be written when the disk is full.
+
+A thread deletes, so that no worker waits for it. A worker holds `flock` on its open file, which also protects it from a gateway that shares the directory. Files close at an eighth of `max_size` divided by the workers, and
+each new file starts a pass, so the limit holds without frequent scans. Durations ignore letter case, which makes `"6M"` six minutes; hence the minimum of one day.
+
 ## Testing the order
 
 A random SIGKILL rarely lands in the microseconds between two system calls. So the test also lowers a running gateway's `RLIMIT_FSIZE` to 0, and the kernel ends it with SIGXFSZ inside its next
