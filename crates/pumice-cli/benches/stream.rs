@@ -19,6 +19,7 @@ use clap::{Parser, ValueEnum};
 use fixture::{Fixture, SERVICE_ADDRESS, SERVICE_NAME, Server, generate_bytes};
 use pumice::{Endpoint, EndpointConfig};
 use pumice_bench::CpuMeter;
+use pumice_io::get_resource_usage;
 use pumice_testbed::{Process, wait_for_value};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -298,10 +299,10 @@ async fn open_connection(ingress: &Ingress, request: u8) -> io::Result<Box<dyn C
 /// Returns Gbit/s, and CPU seconds for each GiB.
 async fn sample_download(deployment: &Deployment, duration: Duration) -> anyhow::Result<[f64; 2]> {
     let connection = open_connection(&deployment.ingress, DOWNLOAD_REQUEST).await?;
-    let (start_time, meter) = (Instant::now(), start_cpu_meter(deployment));
+    let (start_time, read_cpu_seconds) = (Instant::now(), start_cpu_meter(deployment));
     let length = tokio::spawn(measure_download(connection, duration)).await?? as f64;
     let gigabits_per_second = length * 8e-9 / start_time.elapsed().as_secs_f64();
-    let cpu_seconds = meter.read_seconds();
+    let cpu_seconds = read_cpu_seconds();
     Ok([
         gigabits_per_second,
         cpu_seconds * f64::from(1 << 30) / length,
@@ -313,7 +314,7 @@ async fn sample_round_trips(
     deployment: &Deployment,
     arguments: &Arguments,
 ) -> anyhow::Result<[f64; 3]> {
-    let meter = start_cpu_meter(deployment);
+    let read_cpu_seconds = start_cpu_meter(deployment);
     let (duration, think_time) = (arguments.duration.0, arguments.think_time.0);
     let mut clients = tokio::task::JoinSet::new();
     for _ in 0..arguments.clients.get() {
@@ -332,7 +333,7 @@ async fn sample_round_trips(
     for result in clients.join_all().await {
         latencies.extend(result?);
     }
-    let cpu_time = Duration::from_secs_f64(meter.read_seconds()) / latencies.len() as u32;
+    let cpu_time = Duration::from_secs_f64(read_cpu_seconds()) / latencies.len() as u32;
     latencies.sort_unstable();
     let [median, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100]);
     Ok([median, p99, cpu_time].map(|time| time.as_secs_f64() * 1e6))
@@ -376,14 +377,15 @@ async fn measure_round_trips(
     Ok(latencies)
 }
 
-/// Counts this process and the path's processes.
-fn start_cpu_meter(deployment: &Deployment) -> CpuMeter {
+/// The result reads the CPU seconds of the path's processes, and of this one with its later threads.
+fn start_cpu_meter(deployment: &Deployment) -> impl Fn() -> f64 {
     let gateways = deployment
         .fixture
         .iter()
         .flat_map(|fixture| fixture.cluster.gateways());
     let process_ids = (gateways.flat_map(|gateway| gateway.get_process_id()))
-        .chain(deployment.processes.iter().map(|process| process.get_id()))
-        .chain([std::process::id()]);
-    CpuMeter::start_for_processes(process_ids)
+        .chain(deployment.processes.iter().map(|process| process.get_id()));
+    let meter = CpuMeter::start_for_processes(process_ids);
+    let start_time = get_resource_usage().cpu_time;
+    move || meter.read_seconds() + (get_resource_usage().cpu_time - start_time).as_secs_f64()
 }

@@ -21,7 +21,7 @@ pub fn spawn_relays(server: SocketAddr) -> io::Result<SocketAddr> {
     Ok(address)
 }
 
-/// The threads outlive the connection, so that their CPU time can still be read.
+/// Two of the threads stay blocked after the connection has ended.
 fn spawn_connection(client: TcpStream, server: SocketAddr) -> io::Result<()> {
     let bind_socket = || UdpSocket::bind("127.0.0.1:0");
     let (opener, middle, acceptor) = (bind_socket()?, bind_socket()?, bind_socket()?);
@@ -39,9 +39,7 @@ fn relay_stream(mut stream: TcpStream, socket: &UdpSocket, next_hop: SocketAddr)
     loop {
         if wait_readable([stream.as_fd(), socket.as_fd()], None)?[0] {
             match stream.read(&mut buffer)? {
-                0 => loop {
-                    std::thread::park();
-                },
+                0 => return Ok(()),
                 length => socket.send_to(&buffer[..length], next_hop)?,
             };
         } else {
