@@ -365,6 +365,7 @@ impl Liveness {
         self.waiting_since = now;
         self.resend_count = 0;
         self.follow_up_count = 0;
+        self.flags.remove(Flags::DEFERRED);
         self.is_sample_valid = false;
         self.postpone_resend(now, self.get_silence_timeout());
     }
@@ -391,8 +392,12 @@ impl Liveness {
         self.postpone_resend(now, interval.max(silence_timeout.min(SLOW_REPEAT_INTERVAL)));
     }
 
-    /// Delays the next resend at the request of a congested gateway, unless it is distant already.
+    /// Delays the next resend at the request of a congested gateway, unless it is distant already. Each
+    /// resend is delayed only once, or a flow that keeps sending would never move.
     pub fn defer_resend(&mut self, now: Instant, backoff: Backoff) {
+        if self.is_deferred() {
+            return;
+        }
         self.flags.insert(Flags::DEFERRED);
         self.set_exclusive(backoff.is_exclusive);
         if self.get_resend_deadline() < now + backoff.interval / 2 {

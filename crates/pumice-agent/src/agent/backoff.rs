@@ -84,10 +84,10 @@ impl Agent {
         let growth = match view.get_overload_age(now) {
             Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
             None if !is_cautious => None,
+            None if flow.is_opening() => Some((unheard_time, 1.0..2.0)),
             None if self.config.anycast.is_some() => {
                 Some((unheard_time.saturating_sub(ROUTER_DETECTION_TIME), 0.5..1.0))
             }
-            None if flow.is_opening() => Some((unheard_time, 1.0..2.0)),
             None => Some((unheard_time, 0.5..1.0)),
         };
         let mut interval = growth.map_or(Duration::ZERO, |(base, factors)| {

@@ -91,7 +91,15 @@ impl Agent {
         self.anycast_lane_count = arrival.header.lane_count;
         self.io.link.is_unbundled_requested =
             arrival.header.flags.contains(DatagramFlags::UNBUNDLED);
-        self.note_cluster_size(arrival);
+        // Anyone can send a SYN to an outside acceptor, so its flags must not slow the other flows.
+        let is_unproven =
+            |index| !self.endpoint_id.is_inside() && self.flows[index].may_be_forged();
+        let mut arrival = *arrival;
+        if index.is_some_and(is_unproven) {
+            arrival.header.flags.remove(DatagramFlags::CONGESTED);
+        } else {
+            self.note_cluster_size(&arrival);
+        }
         let own_view = index.and_then(|index| self.flows[index].view.as_mut());
         let view = own_view.unwrap_or(&mut self.view);
         if self.config.anycast.is_none() {
@@ -239,7 +247,8 @@ impl Agent {
         let should_move = match resend_count {
             _ if is_overloaded && is_large => {
                 let is_heard = is_deferred || view.was_heard_within(now, key, BACKOFF_SILENCE_TIME);
-                resend_count > 0 && !is_heard
+                is_opening
+                    || resend_count > 0 && !is_heard
                     || resend_count % CONGESTED_MOVE_PERIOD == CONGESTED_MOVE_PERIOD - 1
             }
             _ if is_overloaded => {

@@ -15,8 +15,12 @@ const BASELINE_WINDOW: Duration = Duration::from_secs(30);
 /// late, or more than a quarter follow a loss.
 const LATE_WEIGHT: i32 = 1;
 const LOSS_WEIGHT: i32 = 3;
-/// A longer run of losses is no sample, or every endpoint would report congestion after a partition.
+/// A longer run of losses is no sample unless it is late, or every endpoint would report congestion after a partition.
 const MAX_LOST_COUNT: u8 = 2;
+/// An endpoint gives at most one sample in this time, so that no single one can fake congestion.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
+/// A gateway without samples for this long is cut off, not congested.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
 /// Fewer endpoints send too few heartbeats to notice a queue, or its end, within a second.
 const MIN_ENDPOINT_COUNT: u32 = 16;
 /// After a pause of this process, the heartbeats in its socket are late. It reads them within this time.
@@ -36,6 +40,7 @@ pub(super) struct HeartbeatPath {
     /// The lowest difference of the two clocks, in the previous and in the current window.
     min_offsets_micros: [i64; 2],
     window_end: Instant,
+    next_sample_at: Instant,
 }
 
 /// What one heartbeat says about its path.
@@ -52,6 +57,7 @@ impl HeartbeatPath {
         sequence: 0,
         min_offsets_micros: [i64::MAX; 2],
         window_end: Instant::ZERO,
+        next_sample_at: Instant::ZERO,
     };
 
     /// Returns `None` for the first heartbeat, for one after an outage, and for a replayed or reordered one.
@@ -74,14 +80,16 @@ impl HeartbeatPath {
         let offset = (now.as_micros()).wrapping_sub(uptime_millis.wrapping_mul(1000)) as i64;
         let [previous, current] = &mut self.min_offsets_micros;
         *current = offset.min(*current);
-        let sample = if lost_count > 0 {
-            Sample::AfterLoss
-        } else if offset.saturating_sub(*previous.min(current)) > MAX_QUEUE_DELAY_MICROS {
-            Sample::Late
-        } else {
-            Sample::Timely
+        let is_late = offset.saturating_sub(*previous.min(current)) > MAX_QUEUE_DELAY_MICROS;
+        let sample = match lost_count {
+            _ if is_first || now < self.next_sample_at => return None,
+            1..=MAX_LOST_COUNT => Sample::AfterLoss,
+            _ if is_late => Sample::Late,
+            0 => Sample::Timely,
+            _ => return None,
         };
-        (!is_first && lost_count <= MAX_LOST_COUNT).then_some(sample)
+        self.next_sample_at = now + MIN_SAMPLE_INTERVAL;
+        Some(sample)
     }
 }
 
@@ -92,6 +100,9 @@ pub(super) struct CongestionDetector {
     /// From the time that the score reaches the threshold until it is 0 again.
     pub is_congested: bool,
     ignored_until: Instant,
+    last_sample_at: Instant,
+    /// Those in lease or recently lapsed. It does not fall under congestion.
+    endpoint_count: u32,
     last_congested_at: Option<Instant>,
     /// [`DEFERRAL_TIME`] after the start of the congestion, whose shorter pauses do not count.
     pub deferral_end: Instant,
@@ -105,13 +116,23 @@ impl CongestionDetector {
         }
     }
 
-    pub fn add_sample(&mut self, now: Instant, sample: Sample, endpoint_count: u32) {
-        if now < self.ignored_until {
+    /// Takes the result of a pass over the directory.
+    pub fn update_directory(&mut self, now: Instant, endpoint_count: u32) {
+        if !self.is_congested || endpoint_count > self.endpoint_count {
+            self.endpoint_count = endpoint_count;
+        }
+        if now - self.last_sample_at > SAMPLE_LIFETIME {
+            (self.score, self.is_congested) = (0, false);
+        }
+    }
+
+    pub fn add_sample(&mut self, now: Instant, sample: Sample) {
+        if self.endpoint_count < MIN_ENDPOINT_COUNT || now < self.ignored_until {
             return;
         }
-        let threshold = MIN_THRESHOLD.max((endpoint_count / THRESHOLD_DIVISOR) as i32);
+        self.last_sample_at = now;
+        let threshold = MIN_THRESHOLD.max((self.endpoint_count / THRESHOLD_DIVISOR) as i32);
         let weight = match sample {
-            _ if endpoint_count < MIN_ENDPOINT_COUNT => -threshold,
             Sample::Timely => -1,
             Sample::Late => LATE_WEIGHT,
             Sample::AfterLoss => LOSS_WEIGHT,
@@ -145,10 +166,11 @@ mod tests {
             (7_161, 3_000, 1, Some(Late)),
             (7_500, 3_000, 1, None),
             (9_010, 5_000, 3, Some(AfterLoss)),
-            (12_010, 8_000, 7, None),
+            (9_020, 5_010, 5, None),
+            (12_010, 8_000, 9, None),
             // The route is now 300 ms longer.
-            (40_310, 36_000, 8, Some(Late)),
-            (70_310, 66_000, 9, Some(Timely)),
+            (40_310, 36_000, 10, Some(Late)),
+            (70_310, 66_000, 11, Some(Timely)),
         ] {
             let sample = path.take_sample(get_instant(arrival_millis), uptime_millis, sequence);
             assert_eq!(sample, expected, "at {arrival_millis} ms");
@@ -164,19 +186,34 @@ mod tests {
             (&[AfterLoss, Timely, Timely], true),
         ] {
             let mut detector = CongestionDetector::default();
+            detector.update_directory(Instant::ZERO, 3000);
             for &sample in pattern.iter().cycle().take(3000) {
-                detector.add_sample(Instant::ZERO, sample, 3000);
+                detector.add_sample(Instant::ZERO, sample);
             }
             assert_eq!(detector.is_congested, expected, "{pattern:?}");
         }
     }
 
     #[test]
+    fn congestion_needs_recent_samples_and_enough_endpoints() {
+        for (millis, endpoint_count, expected) in
+            [(2000, 16, true), (2001, 16, false), (0, 15, false)]
+        {
+            let mut detector = CongestionDetector::default();
+            detector.update_directory(Instant::ZERO, endpoint_count);
+            (0..8).for_each(|_| detector.add_sample(Instant::ZERO, Late));
+            detector.update_directory(get_instant(millis), endpoint_count);
+            assert_eq!(detector.is_congested, expected, "at {millis} ms");
+        }
+    }
+
+    #[test]
     fn short_pause_of_the_congestion_earns_no_further_deferral() {
         let mut detector = CongestionDetector::default();
+        detector.update_directory(Instant::ZERO, MIN_ENDPOINT_COUNT);
         for (millis, expected_end_millis) in [(1000, 4000), (3900, 4000), (6900, 9900)] {
             for sample in [[Late; 8], [Timely; 8]].into_iter().flatten() {
-                detector.add_sample(get_instant(millis), sample, MIN_ENDPOINT_COUNT);
+                detector.add_sample(get_instant(millis), sample);
             }
             assert!(!detector.is_congested);
             assert_eq!(detector.deferral_end, get_instant(expected_end_millis));

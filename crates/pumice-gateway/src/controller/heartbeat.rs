@@ -55,7 +55,6 @@ impl Controller {
             .filter(|trailer| trailer.endpoint_id == endpoint_id && endpoint_id.is_inside())
             .filter(|_| credential.endpoint_key.verify(datagram))
             .ok_or(DropReason::Unauthenticated)?;
-        let endpoint_count = self.registry.entries.len() as u32;
         if let Some(entry) = self.registry.entries.get_mut(&endpoint_id)
             && entry.endpoint.get_incarnation() == trailer.incarnation
             && let Some(sample) =
@@ -64,7 +63,7 @@ impl Controller {
                     .take_sample(now, heartbeat.uptime_millis, heartbeat.sequence)
         {
             self.congestion.detect_pause(now, self.next_lease_check_at);
-            self.congestion.add_sample(now, sample, endpoint_count);
+            self.congestion.add_sample(now, sample);
         }
         // The heartbeat was sent between the nonce's issue and now, and its uptime is rounded down.
         let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);

@@ -87,5 +87,6 @@ impl Controller {
                     && self.peers.has_had_members()
             }
         };
+        (self.congestion).update_directory(now, leased_count + recently_lapsed_count);
     }
 }

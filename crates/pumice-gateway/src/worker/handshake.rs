@@ -67,7 +67,8 @@ impl<'a> Turn<'a> {
             count => count.into(),
         };
         let result = self
-            .admit_opener(input, packet.tuple, option)
+            .check_congestion(retransmission_count)
+            .and_then(|()| self.admit_opener(input, packet.tuple, option))
             .and_then(|opener| {
                 let placement = self.place_flow(packet.tuple, opener, salt, None)?;
                 let is_validated = is_inside
@@ -114,6 +115,19 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
+    /// Sheds a SYN under congestion. An opener that got no answer would take the gateway for dead, so it
+    /// gets `Unreachable`, waits and tries another gateway. Only then may it be refused, because the
+    /// congestion may be this gateway's alone.
+    pub(super) fn check_congestion(&self, retransmission_count: u8) -> Result<(), Failure> {
+        if !self.is_congested() {
+            Ok(())
+        } else if retransmission_count == 0 || self.now < self.snapshot.deferral_end {
+            Err(Failure::Unreachable)
+        } else {
+            Err(Failure::Refused(RefuseReason::Overloaded))
+        }
+    }
+
     /// The locator of the sender of a SYN, if it may open a flow with `tuple` now.
     fn admit_opener(
         &self,
@@ -151,13 +165,7 @@ impl<'a> Turn<'a> {
         if !is_permitted {
             return Err(Failure::Refused(RefuseReason::Forbidden));
         }
-        // An opener that got no answer would take the gateway for dead, and send more datagrams than its
-        // connection has. `Unreachable` with CONGESTED makes it wait instead.
-        if self.is_congested() && self.now < self.snapshot.deferral_end {
-            return Err(Failure::Unreachable);
-        }
-        if self.is_congested() || self.state.is_overloaded || self.state.recoveries.is_nearly_full()
-        {
+        if self.state.is_overloaded || self.state.recoveries.is_nearly_full() {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         Ok(())

@@ -36,7 +36,8 @@ impl Worker {
             None if opener_id.is_inside() => return Prediction::Redirected,
             None => Locator::Outside(SocketAddr::new(underlay_ip, 0)),
         };
-        match (turn.check_admission(endpoint, tuple, opener_id))
+        match (turn.check_congestion(1))
+            .and_then(|()| turn.check_admission(endpoint, tuple, opener_id))
             .and_then(|()| turn.place_flow(tuple, opener, 0, None))
         {
             Ok(placement) => Prediction::Offered(placement.locator, placement.address),

@@ -21,7 +21,7 @@ const MAX_WAIT: Duration = Duration::from_millis(1500);
 const MIN_QUERY_COUNT: u8 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(160);
 /// A storm in a large cluster builds a queue faster than the round trip is measured, and each repeated
-/// query adds an answer to that queue. Under congestion the interval is the longest.
+/// query adds an answer to that queue. Under congestion the longest is the least.
 const LARGE_CLUSTER_RETRY_INTERVALS: Range<Duration> =
     Duration::from_millis(100)..Duration::from_millis(500);
 /// The first retry interval toward a sender, whose round trip is not measured.
@@ -181,7 +181,7 @@ impl<'a> Turn<'a> {
             false => Duration::ZERO..MAX_RETRY_INTERVAL,
         };
         let interval = match self.is_congested() {
-            true => limits.end,
+            true => first_interval.clamp(limits.end, MAX_WAIT),
             false => (first_interval.max(limits.start) * (1 << retry_count.min(4))).min(limits.end),
         };
         self.state.recoveries.set_timer(id, self.now + interval);
