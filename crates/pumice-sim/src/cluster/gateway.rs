@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use pumice_gateway::{
-    Controller, Counters, DropReason, GatewayConfig, Settings, SettingsError, Worker,
+    Controller, Counters, DropReason, EndpointState, GatewayConfig, Settings, SettingsError, Worker,
 };
 use pumice_wire::{Instant, Outbox, SessionId};
 
@@ -18,6 +18,8 @@ pub struct Gateway {
     pub workers: Vec<Worker>,
     /// The sessions of each datagram from which a full recovery table dropped a packet.
     pub overflows: Vec<(Instant, SessionId)>,
+    /// Old processes, which the controller hears only while it serves their identity at another address.
+    pub superseded_addresses: Vec<SocketAddr>,
     data_address: SocketAddr,
     control_address: SocketAddr,
 }
@@ -40,6 +42,7 @@ impl Gateway {
             controller,
             workers,
             overflows: Vec::new(),
+            superseded_addresses: Vec::new(),
             data_address,
             control_address,
         })
@@ -59,6 +62,15 @@ impl Gateway {
         counters
     }
 
+    fn is_hidden(&self, now: Instant, source: SocketAddr) -> bool {
+        self.superseded_addresses.contains(&source)
+            && !self.controller.iter_endpoints(now).any(|endpoint| {
+                endpoint.state == EndpointState::Leased
+                    && endpoint.address.ip() == source.ip()
+                    && !self.superseded_addresses.contains(&endpoint.address)
+            })
+    }
+
     /// Counts the cached sessions of all workers.
     pub fn count_cached_flows(&self) -> usize {
         self.workers
@@ -76,8 +88,10 @@ impl Process for Gateway {
                 .filter(move |datagram| datagram.destination == address)
         };
         for datagram in iter_inbox(self.control_address) {
-            self.controller
-                .handle_datagram(now, datagram.source, &datagram.bytes);
+            if !self.is_hidden(now, datagram.source) {
+                self.controller
+                    .handle_datagram(now, datagram.source, &datagram.bytes);
+            }
         }
         if self.controller.get_deadline() <= now {
             self.controller.handle_timeout(now);

@@ -33,7 +33,6 @@ impl Run<'_> {
             expects_peers: self.plan.options.gateways.len() > 1,
             ..defaults
         };
-        (self.cluster.network.heartbeat_filter).clear_host(addresses.data.ip());
         let clock = self.draw_clock();
         let gateway = Gateway::new(
             config,
@@ -46,11 +45,13 @@ impl Run<'_> {
             self.cluster.now() + 2 * tuning.latency,
             Task::SetPeers(index),
         );
-        self.cluster.spawn(
+        let id = self.cluster.spawn(
             Program::Gateway(gateway.into()),
             &[addresses.data, addresses.control],
             clock,
-        )
+        );
+        self.add_superseded_addresses(id);
+        id
     }
 
     /// A table that the seed has shrunk to a few entries is an injected loss: the 2 s bounds cannot

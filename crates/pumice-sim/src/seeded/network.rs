@@ -12,7 +12,6 @@ use rand_chacha::ChaCha8Rng;
 
 use super::addresses::{is_control_address, is_control_datagram};
 use super::exemptions::LossLog;
-use super::superseded::HeartbeatFilter;
 use crate::{Datagram, Network};
 
 /// The datagrams that a [`Disturbance`] applies to.
@@ -92,7 +91,6 @@ pub struct FaultyNetwork {
     pub unbound: Vec<(Micros, Datagram)>,
     /// For each gateway host and endpoint address, the incarnation that it last accepted.
     pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
-    pub heartbeat_filter: HeartbeatFilter,
     /// A hash of every datagram sent, and of its time.
     pub digest: crc32fast::Hasher,
     pub datagram_count: u64,
@@ -100,26 +98,20 @@ pub struct FaultyNetwork {
 }
 
 impl FaultyNetwork {
-    pub fn new(
-        seed: u64,
-        latency: Micros,
-        disturbances: Vec<Disturbance>,
-        heartbeat_period: Micros,
-    ) -> Self {
+    pub fn new(seed: u64, latency: Micros, disturbances: Vec<Disturbance>) -> Self {
         Self {
             latency,
             disturbances,
             loss_log: LossLog::default(),
             unbound: Vec::new(),
             acceptances: HashMap::new(),
-            heartbeat_filter: HeartbeatFilter::new(heartbeat_period),
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
     }
 
-    fn record_acceptance(&mut self, now: Micros, datagram: &Datagram) {
+    fn record_acceptance(&mut self, datagram: &Datagram) {
         if let Ok(parsed) = pumice_wire::Datagram::parse(&datagram.bytes)
             && let Some(Ok(Frame::HeartbeatAck { mut body })) = parsed.iter_frames().next()
             && HeartbeatAck::read(&mut body).is_ok_and(|ack| ack.verdict == Verdict::Accepted)
@@ -127,7 +119,6 @@ impl FaultyNetwork {
         {
             let link = (datagram.source.ip(), datagram.destination);
             self.acceptances.insert(link, trailer.incarnation);
-            self.heartbeat_filter.record_acceptance(now, link.0, link.1);
         }
     }
 }
@@ -148,10 +139,7 @@ impl Network for FaultyNetwork {
         self.digest.update(&datagram.bytes);
         self.loss_log.record_redirections(now, &datagram);
         if is_control_address(datagram.source) {
-            self.record_acceptance(now, &datagram);
-        }
-        if (self.heartbeat_filter).is_blocked(now, &datagram) {
-            return;
+            self.record_acceptance(&datagram);
         }
         let mut extra_delay = 0;
         for index in 0..self.disturbances.len() {

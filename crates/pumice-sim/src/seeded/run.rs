@@ -157,12 +157,7 @@ impl<'a> Run<'a> {
         let mut generator = Generator::new(seed, 1);
         let disturbances = [script.disturbances.clone(), list_gateway_isolations(plan)].concat();
         let lease = 3 * tuning.heartbeat_period;
-        let mut cluster = Cluster::new(FaultyNetwork::new(
-            seed,
-            tuning.latency,
-            disturbances,
-            tuning.heartbeat_period,
-        ));
+        let mut cluster = Cluster::new(FaultyNetwork::new(seed, tuning.latency, disturbances));
         (cluster.batch_delay, cluster.is_tracing) = (tuning.batch_delay, is_tracing);
         let mut run = Self {
             script,

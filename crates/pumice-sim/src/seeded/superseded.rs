@@ -1,56 +1,13 @@
 //! Two processes with one identity: the old process of a `move` keeps running until it is fenced.
 
-use std::net::{IpAddr, SocketAddr};
-
-use hashbrown::{HashMap, HashSet};
 use pumice_agent::AgentState;
 use pumice_check::{Micros, Outcome, Role, SECOND, Target};
 
-use super::addresses::is_control_address;
 use super::run::{Run, Task};
 use super::script::{MILLISECOND, Step};
-use crate::{Datagram, ProcessId};
+use crate::ProcessId;
 
 const MAX_PAUSE: Micros = 8 * SECOND;
-
-/// Enforces the assumption that a gateway hears a superseded process only while it serves the
-/// successor. A gateway that hears the old one alone must take it for the holder.
-pub struct HeartbeatFilter {
-    heartbeat_period: Micros,
-    superseded_addresses: HashSet<SocketAddr>,
-    /// When each gateway host last accepted the newest process of each endpoint host.
-    accepted_at: HashMap<(IpAddr, IpAddr), Micros>,
-}
-
-impl HeartbeatFilter {
-    pub fn new(heartbeat_period: Micros) -> Self {
-        Self {
-            heartbeat_period,
-            superseded_addresses: HashSet::new(),
-            accepted_at: HashMap::new(),
-        }
-    }
-
-    pub fn record_acceptance(&mut self, now: Micros, gateway: IpAddr, endpoint: SocketAddr) {
-        if !self.superseded_addresses.contains(&endpoint) {
-            self.accepted_at.insert((gateway, endpoint.ip()), now);
-        }
-    }
-
-    /// Forgets the acceptances by or of `host`, which has a new process.
-    pub fn clear_host(&mut self, host: IpAddr) {
-        (self.accepted_at).retain(|&(gateway, endpoint), _| gateway != host && endpoint != host);
-    }
-
-    /// Whether `datagram` comes from a superseded process, for the control address of a gateway
-    /// that has not accepted the successor within a heartbeat period.
-    pub fn is_blocked(&self, now: Micros, datagram: &Datagram) -> bool {
-        let link = (datagram.destination.ip(), datagram.source.ip());
-        is_control_address(datagram.destination)
-            && self.superseded_addresses.contains(&datagram.source)
-            && (self.accepted_at.get(&link)).is_none_or(|&at| now - at > self.heartbeat_period)
-    }
-}
 
 impl Run<'_> {
     /// Whether the process of `target` outlives the `move` that happens now. It does not if gateways
@@ -75,16 +32,6 @@ impl Run<'_> {
     pub fn supersede_hosts(&mut self, target: Target) {
         for id in self.iter_processes(target) {
             self.finish_host(id, Outcome::Died);
-            let Some(address) = self
-                .cluster
-                .get_endpoint(id)
-                .map(|endpoint| endpoint.address)
-            else {
-                continue;
-            };
-            let filter = &mut self.cluster.network.heartbeat_filter;
-            filter.superseded_addresses.insert(address);
-            filter.clear_host(address.ip());
             let instance = self.instances.entry(target).or_default();
             instance.superseded_processes.push(id);
             if self.generator.draw_flag(0.5) {
@@ -93,6 +40,19 @@ impl Run<'_> {
                 self.schedule_task(self.cluster.now() + pause, Task::Resume(id));
             }
         }
+        for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
+            self.add_superseded_addresses(id);
+        }
+    }
+
+    /// Applies the assumption that `gateway` hears an old process only after its successor.
+    pub fn add_superseded_addresses(&mut self, gateway: ProcessId) {
+        let addresses: Vec<_> = (self.iter_superseded_hosts())
+            .filter_map(|(_, id)| Some(self.cluster.get_endpoint(id)?.address))
+            .collect();
+        self.cluster.update_gateway(gateway, |gateway, _| {
+            gateway.superseded_addresses.extend(addresses)
+        });
     }
 
     /// They stop with their successor. Otherwise one would rightly hold the identity again.
