@@ -13,6 +13,7 @@ mod rejection;
 mod steering;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use pumice_wire::prefetch::visit_sessions;
@@ -149,11 +150,19 @@ impl Worker {
         deadlines.into_iter().flatten().min()
     }
 
-    /// Adds the queued queries that now fit their windows. The caller finishes, sends and clears
-    /// the returned outbox.
+    /// How long the oldest miss has waited for its recovery to start, if any waits.
+    pub fn get_backlog_age(&self, now: Instant) -> Option<Duration> {
+        self.state.recoveries.get_backlog_age(now)
+    }
+
+    /// Ends a turn: adds the queued queries that now fit their windows, and starts a bounded number
+    /// of deferred recoveries. The caller finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
         let mut turn = self.start_turn(now);
         while let Some(id) = turn.state.recoveries.poll_queued(now) {
+            turn.advance_recovery(id);
+        }
+        while let Some(id) = turn.state.recoveries.poll_deferred(now) {
             turn.advance_recovery(id);
         }
         self.state.recoveries.discard_stale_timers();

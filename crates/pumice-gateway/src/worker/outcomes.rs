@@ -186,7 +186,7 @@ impl<'a> Turn<'a> {
         });
         if let Some(recovery) = recovery {
             self.count_event(Event::SessionRecovered);
-            let latency = self.now - recovery.started_at;
+            let latency = self.now - recovery.missed_at;
             self.state
                 .recovery_latency
                 .saturating_record(latency.as_micros() as u64);

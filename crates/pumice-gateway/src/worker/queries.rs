@@ -65,12 +65,20 @@ impl<'a> Turn<'a> {
             let credit = frame_length.div_ceil(2) + 1;
             recovery.reply_budget = recovery.reply_budget.saturating_add(credit);
             recovery.expects_answer |= !packet.get_flags().contains(TcpFlags::RST);
-            result = recoveries.hold_packet(id, packet.as_bytes());
+            result = recoveries.hold_packet(id, packet);
         }
         match existing_id {
             Some(_) => {}
             None if is_query_pending => recoveries.set_timer(id, self.now + POLL_INTERVAL),
-            None => self.advance_recovery(id),
+            None if recoveries.try_start() => self.advance_recovery(id),
+            // As in `ask_holder`, the id of an ended session gets only capacity that is idle.
+            None if recoveries.was_denied(holder_id, purpose.get_session_id()) => {
+                self.abandon_recovery(id, DropReason::RecoveryFull);
+            }
+            None => {
+                recoveries.defer(self.now, id);
+                self.count_event(Event::RecoveryDeferred);
+            }
         }
         result
     }

@@ -130,6 +130,7 @@ impl EventLoop for ControlLoop {
                 for (source, payload) in batch.iter() {
                     self.controller.handle_datagram(now, source, payload);
                 }
+                0
             })?;
         let now = read_clock();
         if self.controller.get_deadline() <= now {

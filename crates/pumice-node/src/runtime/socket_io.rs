@@ -13,6 +13,8 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 /// A datagram takes one unit of a work budget, and one more for each this many bytes, which is
 /// about one small inner packet.
 const BYTES_PER_WORK_UNIT: usize = 128;
+/// Reading and holding a packet is this many times cheaper than all the work that it causes.
+const DEFERRED_WORK_DIVISOR: usize = 8;
 const SEND_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The datagrams of one thread.
@@ -48,24 +50,27 @@ impl SocketIo {
     }
 
     /// Passes batches of datagrams to `handle_batch` until `socket` is empty or `work_budget` is spent, and
-    /// returns whether more may be queued.
+    /// returns whether more may be queued. `handle_batch` returns the number of packets whose work
+    /// it has left to later turns.
     pub(super) fn receive(
         &mut self,
         socket: &UdpSocket,
         mut work_budget: usize,
-        mut handle_batch: impl FnMut(Instant, &ReceiveBatch),
+        mut handle_batch: impl FnMut(Instant, &ReceiveBatch) -> usize,
     ) -> io::Result<bool> {
         while work_budget > 0 {
             // Messages count too, or a flood of empty ones would never end the turn.
-            let message_count = self.receive_batch.receive(socket)?;
-            work_budget = work_budget.saturating_sub(message_count);
+            let mut work = self.receive_batch.receive(socket)?;
             // Read after the call, so that a pause of the process cannot leave a lease looking valid.
             let now = read_clock();
-            handle_batch(now, &self.receive_batch);
+            let deferred_count = handle_batch(now, &self.receive_batch);
             for (_, payload) in self.receive_batch.iter() {
                 self.counters.received_count += 1;
-                work_budget = work_budget.saturating_sub(payload.len() / BYTES_PER_WORK_UNIT);
+                work += payload.len() / BYTES_PER_WORK_UNIT;
             }
+            let least_work = work.div_ceil(DEFERRED_WORK_DIVISOR);
+            work_budget =
+                work_budget.saturating_sub(work.saturating_sub(deferred_count).max(least_work));
             if !self.receive_batch.is_full() {
                 return Ok(false);
             }

@@ -4,8 +4,8 @@ use std::io;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use pumice_gateway::Worker;
-use pumice_io::{BusyPoll, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
+use pumice_gateway::{DropReason, Event, Worker};
+use pumice_io::{BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
 use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
@@ -22,6 +22,9 @@ const OUTSIDE_WORK_BUDGET: usize = 1536;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
 const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
+
+/// Misses that have waited this long in the worker count like a half-full receive queue.
+const DEEP_BACKLOG_AGE: Duration = Duration::from_millis(500);
 
 pub(crate) struct WorkerLoop {
     pub(crate) worker: Worker,
@@ -137,6 +140,20 @@ impl WorkerLoop {
     }
 }
 
+/// Returns the number of packets that only joined the worker's backlog of misses.
+fn handle_batch(worker: &mut Worker, now: Instant, batch: &ReceiveBatch) -> usize {
+    let count_deferred = |worker: &Worker| {
+        let counters = worker.get_counters();
+        counters.get_event(Event::RecoveryDeferred) + counters.get_drop(DropReason::AlreadyHeld)
+    };
+    let old_count = count_deferred(worker);
+    worker.prefetch_sessions(batch.iter().map(|(_, payload)| payload));
+    for (source, payload) in batch.iter() {
+        worker.handle_datagram(now, source, payload);
+    }
+    (count_deferred(worker) - old_count) as usize
+}
+
 impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
@@ -145,11 +162,7 @@ impl EventLoop for WorkerLoop {
         for (entry, is_readable) in self.sockets.get_service_order().into_iter().zip(readable) {
             if let ((Some(socket), work_budget), true) = (entry, is_readable) {
                 has_backlog |= self.io.receive(socket, work_budget, |now, batch| {
-                    self.worker
-                        .prefetch_sessions(batch.iter().map(|(_, payload)| payload));
-                    for (source, payload) in batch.iter() {
-                        self.worker.handle_datagram(now, source, payload);
-                    }
+                    handle_batch(&mut self.worker, now, batch)
                 })?;
             }
         }
@@ -176,8 +189,11 @@ impl EventLoop for WorkerLoop {
             .moderator
             .record_turn(now, bundles.map(|transmit| transmit.destination));
         self.io.send(&self.sockets.data.priority, outbox, now);
-        self.overload
-            .record_turn(now, has_backlog, || self.sockets.is_queue_half_full());
+        let backlog_age = self.worker.get_backlog_age(now);
+        has_backlog |= backlog_age.is_some();
+        self.overload.record_turn(now, has_backlog, || {
+            backlog_age >= Some(DEEP_BACKLOG_AGE) || self.sockets.is_queue_half_full()
+        });
         let admission = self.overload.admission;
         self.worker
             .set_deferring_opens(admission == Admission::Defer);
