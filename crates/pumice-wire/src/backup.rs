@@ -27,6 +27,15 @@ pub struct BackupContents<'a> {
     pub sealed_record: &'a [u8],
 }
 
+impl Backup<'_> {
+    /// The session id in the envelope, without verifying the checksum.
+    #[inline]
+    pub(crate) fn peek_session_id(self) -> Option<SessionId> {
+        let (_, session_id) = <((u8, KeyId), SessionId)>::read(&mut &*self.0).ok()?;
+        Some(session_id)
+    }
+}
+
 #[cfg(feature = "std")]
 impl<'a> Backup<'a> {
     /// Verifies the checksum and splits the envelope. This proves integrity, not authenticity.

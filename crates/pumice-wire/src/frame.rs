@@ -4,7 +4,7 @@ use core::net::SocketAddr;
 
 use crate::codec::{Field, Padding};
 use crate::{
-    Backup, EndpointId, GatewayInfo, InnerAddress, Nonce, ParseError, SessionId, wire_enum,
+    Backup, EndpointId, GatewayInfo, InnerAddress, Nonce, Packet, ParseError, SessionId, wire_enum,
     wire_struct,
 };
 
@@ -251,7 +251,35 @@ frames! {
     KeyReport = 27 { body: &'a [u8] }
 }
 
-impl Frame<'_> {
+impl<'a> Frame<'a> {
+    /// The inner packet, if the frame carries one between the two ends of a flow.
+    #[inline]
+    pub fn get_packet(&self) -> Option<&'a [u8]> {
+        match *self {
+            Self::Packet { packet }
+            | Self::Open { packet, .. }
+            | Self::Syn { packet, .. }
+            | Self::Accept { packet, .. } => Some(packet),
+            _ => None,
+        }
+    }
+
+    /// The session that a segment, query, backup, denial or reset names. It is not verified.
+    #[inline]
+    pub fn peek_session_id(&self) -> Option<SessionId> {
+        match *self {
+            Self::Query { session_id }
+            | Self::Deny { session_id, .. }
+            | Self::Reset { session_id, .. }
+            | Self::Unreachable { session_id } => Some(session_id),
+            Self::Backup { backup } | Self::Repair { backup } => backup.peek_session_id(),
+            _ => {
+                let packet = Packet::parse(self.get_packet()?).ok()?;
+                Some(packet.get_session_option().ok()?.session_id)
+            }
+        }
+    }
+
     /// Whether the frame counts only in an authenticated datagram, if no party is outside.
     /// The others are protected by the session id or by the token that they name.
     #[inline]

@@ -5,14 +5,11 @@
 
 use arrayvec::ArrayVec;
 
-use crate::codec::Field;
-use crate::{Datagram, Frame, Packet, SessionId};
+use crate::{Datagram, SessionId};
 
 /// The most flows of one pass. Their state then fits the second-level cache many times over.
 pub const BATCH_LENGTH: usize = 128;
 const CACHE_LINE_BYTES: usize = 64;
-/// In a backup's envelope, the version and the key id precede the session id.
-const BACKUP_SESSION_OFFSET: usize = 3;
 
 /// Starts to load the first `length` bytes of `value`.
 #[inline(always)]
@@ -37,7 +34,11 @@ pub fn visit_sessions<'a>(
 ) {
     let mut batch = ArrayVec::<_, BATCH_LENGTH>::new();
     for datagram in datagrams.flat_map(Datagram::parse) {
-        for session_id in datagram.iter_frames().flatten().filter_map(peek_session_id) {
+        for session_id in datagram
+            .iter_frames()
+            .flatten()
+            .filter_map(|frame| frame.peek_session_id())
+        {
             if batch.is_full() {
                 visit(&batch.take());
             }
@@ -49,23 +50,5 @@ pub fn visit_sessions<'a>(
     // A single lookup has nothing to overlap with.
     if batch.len() > 1 {
         visit(&batch);
-    }
-}
-
-#[inline]
-fn peek_session_id(frame: Frame<'_>) -> Option<SessionId> {
-    match frame {
-        Frame::Packet { packet } => Some(
-            Packet::parse(packet)
-                .ok()?
-                .get_session_option()
-                .ok()?
-                .session_id,
-        ),
-        Frame::Query { session_id } => Some(session_id),
-        Frame::Backup { backup } | Frame::Accept { backup, .. } => {
-            SessionId::read(&mut backup.0.get(BACKUP_SESSION_OFFSET..)?).ok()
-        }
-        _ => None,
     }
 }

@@ -8,7 +8,7 @@ use pumice_check::{Micros, NEVER, Outcome, Record};
 use pumice_wire::{Credential, Frame, Instant, SessionId, Transmit};
 use serde::{Deserialize, Serialize};
 
-use crate::network::{find_packet_bytes, iter_frames};
+use crate::network::iter_frames;
 use crate::{Application, HostId, Link, Plan, Progress, StrayDetector, Tally};
 
 /// How long a backlog of input can defer the stack's timers.
@@ -323,7 +323,7 @@ impl Traffic {
         let (mut packet_count, mut packet_bytes) = (0, 0);
         for frame in iter_frames(datagram) {
             self.sent_segment_count += u64::from(matches!(frame, Frame::Packet { .. }));
-            if let Some(packet) = find_packet_bytes(&frame) {
+            if let Some(packet) = frame.get_packet() {
                 packet_count += 1;
                 packet_bytes += packet.len();
             }
