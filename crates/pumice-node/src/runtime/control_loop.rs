@@ -82,7 +82,8 @@ impl ControlLoop {
             let now = read_clock();
             membership.leave_cluster(now);
             forward_gossip(&mut membership, &mut self.controller);
-            self.io.send(&self.socket, self.controller.flush(now), now);
+            self.io
+                .send(&self.socket, self.controller.flush(now), now, drop);
         }
     }
 
@@ -140,7 +141,8 @@ impl EventLoop for ControlLoop {
         if let Some(xdp) = &mut self.xdp {
             xdp.publish_changes(now, &self.controller)?;
         }
-        self.io.send(&self.socket, self.controller.flush(now), now);
+        self.io
+            .send(&self.socket, self.controller.flush(now), now, drop);
         self.event_logger.log_changes(&mut self.controller);
         // A wake-up with cold caches costs several times as much as a heartbeat.
         if !is_woken

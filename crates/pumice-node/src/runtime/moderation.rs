@@ -34,16 +34,13 @@ impl Moderator {
         }
     }
 
-    /// Records the `destinations` of a turn's bundles, and returns the least duration of that turn.
-    pub(super) fn record_turn(
-        &mut self,
-        now: Instant,
-        destinations: impl Iterator<Item = SocketAddr>,
-    ) -> Duration {
-        for destination in destinations {
-            let bit = FixedState::default().hash_one(destination) as u8;
-            self.peer_bits[usize::from(bit / 64)] |= 1 << (bit % 64);
-        }
+    pub(super) fn record_bundle(&mut self, destination: SocketAddr) {
+        let bit = FixedState::default().hash_one(destination) as u8;
+        self.peer_bits[usize::from(bit / 64)] |= 1 << (bit % 64);
+    }
+
+    /// Returns the least duration of the turn that ends at `now`.
+    pub(super) fn finish_turn(&mut self, now: Instant) -> Duration {
         if now >= self.window_end {
             let peer_bits = std::mem::take(&mut self.peer_bits);
             self.min_turn_time = match peer_bits.into_iter().map(u64::count_ones).sum() {
@@ -72,9 +69,11 @@ mod tests {
         for (index, (peer_count, expected_micros)) in (0..).zip(steps) {
             let peers = (0..peer_count).map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
             let now = Instant::ZERO + WINDOW * index;
-            let micros = moderator
-                .record_turn(now, peers.cycle().take(5000))
-                .as_micros();
+            peers
+                .cycle()
+                .take(5000)
+                .for_each(|peer| moderator.record_bundle(peer));
+            let micros = moderator.finish_turn(now).as_micros();
             assert!(
                 expected_micros.contains(&micros),
                 "{peer_count} peers: {micros} µs"

@@ -1,6 +1,7 @@
 //! Moves datagrams between sockets and a sans-I/O state machine.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
@@ -78,12 +79,22 @@ impl SocketIo {
         Ok(true)
     }
 
-    /// Sends the contents of `outbox` from `socket`, and clears it.
-    pub(super) fn send(&mut self, socket: &UdpSocket, outbox: &mut Outbox, now: Instant) {
+    /// Sends the contents of `outbox` from `socket`, and clears it. `observe_bundle` gets the
+    /// destination of each bundle.
+    pub(super) fn send(
+        &mut self,
+        socket: &UdpSocket,
+        outbox: &mut Outbox,
+        now: Instant,
+        mut observe_bundle: impl FnMut(SocketAddr),
+    ) {
         let pending = outbox.finish();
         // Bundles go first, so that inside endpoints answer while the single datagrams are sent.
         // Sent last, each query would just miss the next turn, and wait for all of it.
-        let bundles = pending.clone().filter(|transmit| transmit.is_bundled);
+        let bundles = pending
+            .clone()
+            .filter(|transmit| transmit.is_bundled)
+            .inspect(|transmit| observe_bundle(transmit.destination));
         let singles = pending.filter(|transmit| !transmit.is_bundled);
         let transmits = bundles.chain(singles).map(|transmit| Transmit {
             destination: transmit.destination,

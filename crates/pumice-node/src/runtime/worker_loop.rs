@@ -184,11 +184,11 @@ impl EventLoop for WorkerLoop {
             self.worker.flush(now).clear();
         }
         let outbox = self.worker.flush(now);
-        let bundles = outbox.finish().filter(|transmit| transmit.is_bundled);
-        let min_turn_time = self
-            .moderator
-            .record_turn(now, bundles.map(|transmit| transmit.destination));
-        self.io.send(&self.sockets.data.priority, outbox, now);
+        self.io
+            .send(&self.sockets.data.priority, outbox, now, |destination| {
+                self.moderator.record_bundle(destination)
+            });
+        let min_turn_time = self.moderator.finish_turn(now);
         let backlog_age = self.worker.get_backlog_age(now);
         has_backlog |= backlog_age.is_some();
         self.overload.record_turn(now, has_backlog, || {
