@@ -17,14 +17,20 @@ type Case = (&'static str, usize, usize, bool, Receiver);
 #[derive(Clone, Copy)]
 enum Receiver {
     Plain,
-    GroupOutside,
+    GroupUnbundled,
     GroupPriority,
 }
 
 const CASES: [Case; 9] = [
     ("one a call", 100, 1, false, Receiver::Plain),
     ("64 a call", 100, 64, false, Receiver::Plain),
-    ("64 a call, steered", 100, 64, false, Receiver::GroupOutside),
+    (
+        "64 a call, steered",
+        100,
+        64,
+        false,
+        Receiver::GroupUnbundled,
+    ),
     (
         "64 a call, GRO socket",
         100,
@@ -32,10 +38,10 @@ const CASES: [Case; 9] = [
         false,
         Receiver::GroupPriority,
     ),
-    ("GSO 8", 100, 8, true, Receiver::GroupOutside),
+    ("GSO 8", 100, 8, true, Receiver::GroupUnbundled),
     ("GSO 8 and GRO", 100, 8, true, Receiver::GroupPriority),
     ("GSO 64 and GRO", 100, 64, true, Receiver::GroupPriority),
-    ("64 a call", 1232, 64, false, Receiver::GroupOutside),
+    ("64 a call", 1232, 64, false, Receiver::GroupUnbundled),
     ("GSO 32 and GRO", 1232, 32, true, Receiver::GroupPriority),
 ];
 
@@ -63,7 +69,10 @@ fn measure_case(
     let mut payload = vec![0; payload_bytes];
     let (receiver, mut receive_batch) = match receiver {
         Receiver::Plain => (&plain_socket, ReceiveBatch::new(call_size, 2048)),
-        Receiver::GroupOutside => (&group[0].outside, ReceiveBatch::new(call_size, 2048)),
+        Receiver::GroupUnbundled => {
+            payload[1] = 0x04;
+            (&group[0].unbundled, ReceiveBatch::new(call_size, 2048))
+        }
         Receiver::GroupPriority => {
             payload[1] = 0x02;
             (&group[0].priority, ReceiveBatch::for_gro(call_size))

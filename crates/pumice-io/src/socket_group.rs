@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use libc::{
-    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_K, BPF_LD, BPF_LSH, BPF_MISC, BPF_MOD,
+    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_K, BPF_LD, BPF_MISC, BPF_MOD, BPF_MUL,
     BPF_RET, BPF_RSH, BPF_TAX, BPF_X,
 };
 use socket2::Socket;
@@ -19,17 +19,22 @@ pub(crate) const STEERING_HEADER_BYTES: usize = 4;
 const FLAGS_OFFSET: u32 = 1;
 const LANE_OFFSET: u32 = 2;
 const PRIORITY_FLAG: u32 = 0x02;
+const UNBUNDLED_FLAG: u32 = 0x04;
+const SOCKETS_PER_WORKER: u32 = 3;
 
-/// The two sockets of one worker. Either can send.
+/// The sockets of one worker. Any of them can send.
 #[derive(Debug)]
 pub struct WorkerSockets {
-    /// Receives datagrams without the priority flag, one a message.
+    /// Receives datagrams with neither flag or both, with GRO.
     pub outside: UdpSocket,
-    /// Receives datagrams with the priority flag, with GRO.
+    /// Receives datagrams with only the priority flag, with GRO.
     pub priority: UdpSocket,
+    /// Receives datagrams with only the unbundled flag, one a message: their sender stands for
+    /// separate devices, whose datagrams no network card would merge.
+    pub unbundled: UdpSocket,
 }
 
-/// Binds two sockets for each of `worker_count` workers to `address`. The kernel delivers a
+/// Binds three sockets for each of `worker_count` workers to `address`. The kernel delivers a
 /// datagram to worker `lane % worker_count`, and one too short to have a lane to worker 0.
 ///
 /// Fails with [`io::ErrorKind::AddrInUse`] if any socket or group already has `address`.
@@ -63,23 +68,27 @@ pub fn bind_socket_group(
     (0..worker_count)
         .map(|worker_index| {
             Ok(WorkerSockets {
-                outside: bind_member(worker_index == 0, false)?,
+                outside: bind_member(worker_index == 0, true)?,
                 priority: bind_member(false, true)?,
+                unbundled: bind_member(false, false)?,
             })
         })
         .collect()
 }
 
-/// Attaches a program that returns `2 * (lane % worker_count) + is_priority`.
+/// Attaches a program that returns `3 * (lane % worker_count)` plus the socket's index in
+/// [`WorkerSockets`].
 fn attach_steering_program(socket: &Socket, worker_count: u32) -> io::Result<()> {
     let mut instructions = [
         (BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),
-        (BPF_ALU | BPF_AND | BPF_K, PRIORITY_FLAG),
+        (BPF_ALU | BPF_AND | BPF_K, PRIORITY_FLAG | UNBUNDLED_FLAG),
         (BPF_ALU | BPF_RSH | BPF_K, PRIORITY_FLAG.trailing_zeros()),
+        // Only an outside opener is unbundled, so a datagram with both flags counts as outside.
+        (BPF_ALU | BPF_MOD | BPF_K, SOCKETS_PER_WORKER),
         (BPF_MISC | BPF_TAX, 0),
         (BPF_LD | BPF_B | BPF_ABS, LANE_OFFSET),
         (BPF_ALU | BPF_MOD | BPF_K, worker_count),
-        (BPF_ALU | BPF_LSH | BPF_K, 1),
+        (BPF_ALU | BPF_MUL | BPF_K, SOCKETS_PER_WORKER),
         (BPF_ALU | BPF_ADD | BPF_X, 0),
         (BPF_RET | BPF_A, 0),
     ]

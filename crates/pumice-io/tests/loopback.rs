@@ -129,23 +129,49 @@ fn full_receive_queue_is_reported() {
 }
 
 #[test]
-fn group_steers_by_lane_and_priority_flag() {
+fn group_steers_by_lane_and_flags() {
     let group = bind_socket_group(LOOPBACK.parse().unwrap(), 3, 1 << 20).unwrap();
     let sender = bind_socket(LOOPBACK, false).unwrap();
     let mut payloads = vec![vec![1]];
     for lane in [0, 1, 2, 3, 4, 254] {
-        payloads.extend([0x00, 0x02, 0xfd, 0xff].map(|flags| vec![1, flags, lane, 0]));
+        payloads.extend(
+            [0x00, 0x02, 0x04, 0xf9, 0xfb, 0xfd, 0xff].map(|flags| vec![1, flags, lane, 0]),
+        );
     }
     send_all(&sender, group[0].outside.local_address(), &payloads);
     for (sockets, worker_index) in group.iter().zip(0..) {
-        for (socket, priority_flag) in [(&sockets.outside, 0), (&sockets.priority, 2)] {
+        for (socket, flag_values) in [
+            (&sockets.outside, [0, 6]),
+            (&sockets.priority, [2; 2]),
+            (&sockets.unbundled, [4; 2]),
+        ] {
             let mut expected = payloads.clone();
             expected.retain(|payload| match payload[..] {
-                [_, flags, lane, _] => (flags & 2, lane % 3) == (priority_flag, worker_index),
-                _ => (priority_flag, worker_index) == (0, 0),
+                [_, flags, lane, _] => {
+                    flag_values.contains(&(flags & 6)) && lane % 3 == worker_index
+                }
+                _ => (flag_values[0], worker_index) == (0, 0),
             });
             assert_eq!(receive_all(socket, &sender, expected.len()).0, expected);
         }
+    }
+}
+
+#[test]
+fn group_merges_a_run_unless_it_is_unbundled() {
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 1, 1 << 20).unwrap();
+    let sender = bind_socket(LOOPBACK, false).unwrap();
+    for (socket, flags, expected_message_count) in [
+        (&group[0].outside, 0, 1),
+        (&group[0].priority, 2, 1),
+        (&group[0].unbundled, 4, 8),
+    ] {
+        let payloads = vec![vec![1, flags, 0, 0]; 8];
+        send_all(&sender, socket.local_address(), &payloads);
+        assert_eq!(
+            receive_all(socket, &sender, 8),
+            (payloads, expected_message_count)
+        );
     }
 }
 

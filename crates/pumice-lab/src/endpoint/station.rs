@@ -215,7 +215,7 @@ impl<'a> Station<'a> {
         let Some(occupant) = &mut self.occupant else {
             return;
         };
-        // A gateway's socket for outside traffic has no GRO, so the kernel splits a run of device
+        // A gateway's socket for unbundled traffic has no GRO, so the kernel splits a run of device
         // datagrams before the gateway reads them.
         let is_device = self.id.target.role == Role::Device;
         occupant.host.flush(read_clock(), |transmits| {

@@ -60,15 +60,17 @@ impl SocketIo {
         mut handle_batch: impl FnMut(Instant, &ReceiveBatch) -> usize,
     ) -> io::Result<bool> {
         while work_budget > 0 {
-            // Messages count too, or a flood of empty ones would never end the turn.
-            let mut work = self.receive_batch.receive(socket)?;
+            let message_count = self.receive_batch.receive(socket)?;
             // Read after the call, so that a pause of the process cannot leave a lease looking valid.
             let now = read_clock();
             let deferred_count = handle_batch(now, &self.receive_batch);
+            let mut work = 0;
             for (_, payload) in self.receive_batch.iter() {
                 self.counters.received_count += 1;
-                work += payload.len() / BYTES_PER_WORK_UNIT;
+                work += 1 + payload.len() / BYTES_PER_WORK_UNIT;
             }
+            // Messages count too, or a flood of empty ones would never end the turn.
+            work = work.max(message_count);
             let least_work = work.div_ceil(DEFERRED_WORK_DIVISOR);
             work_budget =
                 work_budget.saturating_sub(work.saturating_sub(deferred_count).max(least_work));

@@ -1,7 +1,7 @@
 //! The thread of one worker.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use pumice_gateway::{DropReason, Event, Worker};
@@ -26,6 +26,9 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 /// Misses that have waited this long in the worker count like a half-full receive queue.
 const DEEP_BACKLOG_AGE: Duration = Duration::from_millis(500);
 
+/// Those of the data address and of the anycast address.
+const SOCKET_COUNT: usize = 6;
+
 pub(crate) struct WorkerLoop {
     pub(crate) worker: Worker,
     pub(crate) flow_log: Option<FlowLogWriter>,
@@ -44,16 +47,15 @@ struct Sockets {
 
 impl Sockets {
     /// The sockets in the order of service, each with its work budget.
-    fn get_service_order(&self) -> [(Option<&UdpSocket>, usize); 4] {
-        let anycast = self.anycast.as_ref();
+    fn get_service_order(&self) -> [(Option<&UdpSocket>, usize); SOCKET_COUNT] {
+        let (data, anycast) = (&self.data, self.anycast.as_ref());
         [
-            (Some(&self.data.priority), PRIORITY_WORK_BUDGET),
-            (
-                anycast.map(|sockets| &sockets.priority),
-                PRIORITY_WORK_BUDGET,
-            ),
-            (Some(&self.data.outside), OUTSIDE_WORK_BUDGET),
-            (anycast.map(|sockets| &sockets.outside), OUTSIDE_WORK_BUDGET),
+            (Some(&data.priority), PRIORITY_WORK_BUDGET),
+            (anycast.map(|group| &group.priority), PRIORITY_WORK_BUDGET),
+            (Some(&data.outside), OUTSIDE_WORK_BUDGET),
+            (anycast.map(|group| &group.outside), OUTSIDE_WORK_BUDGET),
+            (Some(&data.unbundled), OUTSIDE_WORK_BUDGET),
+            (anycast.map(|group| &group.unbundled), OUTSIDE_WORK_BUDGET),
         ]
     }
 
@@ -105,32 +107,31 @@ impl WorkerLoop {
     }
 
     /// Returns which sockets are readable, in the order of service.
-    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; 4]> {
+    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOCKET_COUNT]> {
         let deadlines = [self.worker.get_deadline(), self.get_flow_log_retry_time()];
         let now = read_clock();
         let timeout = match self.busy_poll.begin_poll(now) {
             true => Some(Duration::ZERO),
             false => (deadlines.into_iter().flatten().min()).map(|deadline| deadline - now),
         };
-        let (priority, outside) = (
-            self.sockets.data.priority.as_fd(),
-            self.sockets.data.outside.as_fd(),
-        );
-        let [is_woken, readable @ ..] = match &self.sockets.anycast {
+        let [priority, outside, unbundled] = get_sources(&self.sockets.data);
+        let [is_woken, readable @ ..] = match self.sockets.anycast.as_ref().map(get_sources) {
             Some(anycast) => {
                 let sources = [
                     waker.as_fd(),
                     priority,
-                    anycast.priority.as_fd(),
+                    anycast[0],
                     outside,
-                    anycast.outside.as_fd(),
+                    anycast[1],
+                    unbundled,
+                    anycast[2],
                 ];
                 wait_readable(sources, timeout)?
             }
             None => {
-                let [is_woken, priority, outside] =
-                    wait_readable([waker.as_fd(), priority, outside], timeout)?;
-                [is_woken, priority, false, outside, false]
+                let [is_woken, priority, outside, unbundled] =
+                    wait_readable([waker.as_fd(), priority, outside, unbundled], timeout)?;
+                [is_woken, priority, false, outside, false, unbundled, false]
             }
         };
         if is_woken {
@@ -138,6 +139,10 @@ impl WorkerLoop {
         }
         Ok(readable)
     }
+}
+
+fn get_sources(sockets: &WorkerSockets) -> [BorrowedFd<'_>; 3] {
+    [&sockets.priority, &sockets.outside, &sockets.unbundled].map(AsFd::as_fd)
 }
 
 /// Returns the number of packets that only joined the worker's backlog of misses.
