@@ -39,8 +39,8 @@ labelled_enum! {
         QueryRetried = "query_retried",
         /// A query waited because its holder's window was full.
         QueryQueued = "query_queued",
-        /// A recovery waited for a later turn, because the worker had a backlog of misses.
-        RecoveryDeferred = "recovery_deferred",
+        /// A missed packet waited in the backlog, for a turn with room for its recovery.
+        MissDeferred = "miss_deferred",
         /// A SYN was offered to an acceptor.
         SynForwarded = "syn_forwarded",
         /// A SYN-ACK was sent to its opener.
@@ -161,8 +161,8 @@ labelled_enum! {
         RecoveryFull = "recovery_full",
         /// The memory for held packets, or the share of this holder, source or session, is full.
         HoldFull = "hold_full",
-        /// It is a retransmission of a packet that waits for its recovery.
-        AlreadyHeld = "already_held",
+        /// It repeats a packet that waits in the backlog of misses, or has just left it.
+        SpuriousRetransmission = "spurious_retransmission",
         /// It is a SYN, and the worker has a backlog that may end before the opener gives up.
         OpenDeferred = "open_deferred",
         /// It was held, and its recovery did not succeed.

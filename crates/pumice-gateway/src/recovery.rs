@@ -1,6 +1,5 @@
 //! One worker's recoveries in progress: their limits, held packets, query windows and timers.
 
-mod backlog;
 mod held_packets;
 mod query_window;
 mod quota;
@@ -14,10 +13,9 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet, HashTable};
-use pumice_wire::{EndpointId, Instant, Packet, SessionId};
+use pumice_wire::{EndpointId, Instant, SessionId};
 use slab::Slab;
 
-use self::backlog::Backlog;
 use self::held_packets::{BLOCK_SIZE, HeldPackets, PacketQueue};
 use self::query_window::QueryWindow;
 use self::quota::{Accounts, Quota};
@@ -54,7 +52,6 @@ struct Storage {
     index: HashTable<(SessionId, RecoveryId)>,
     /// An item is stale unless it has its recovery's `deadline`.
     timers: BinaryHeap<Reverse<(Instant, RecoveryId)>>,
-    backlog: Backlog,
     windows: HashMap<EndpointId, QueryWindow>,
     /// The holders whose window has opened while queries were queued.
     scheduled_holders: Vec<EndpointId>,
@@ -177,20 +174,13 @@ impl RecoveryTable {
         Some(recovery)
     }
 
-    pub fn hold_packet(&mut self, id: RecoveryId, packet: &Packet<'_>) -> Result<(), DropReason> {
+    pub fn hold_packet(&mut self, id: RecoveryId, packet: &[u8]) -> Result<(), DropReason> {
         let Storage {
             recoveries,
             held_packets,
             ..
         } = &mut self.storage;
         let recovery = get_recovery(recoveries, id).ok_or(DropReason::RecoveryFailed)?;
-        // Each copy of a request would draw another reply. Duplicate ACKs signal loss, so they stay.
-        if !packet.payload.is_empty()
-            && held_packets.is_oldest(&recovery.packets, packet.as_bytes())
-        {
-            return Err(DropReason::AlreadyHeld);
-        }
-        let packet = packet.as_bytes();
         let block_count = HeldPackets::count_blocks(packet);
         if recovery.packets.block_count + block_count > MAX_BLOCKS_PER_RECOVERY
             || !self.block_quota.try_charge(
@@ -242,9 +232,6 @@ impl RecoveryTable {
             Phase::Queued(holder_id) => windows.entry(holder_id).or_default().queue.push_back(id),
             _ => {}
         }
-        if recovery.phase == Phase::Deferred {
-            recovery.started_at = now;
-        }
         if phase == Phase::Blocked {
             recovery.blocked_at = recovery.blocked_at.min(now);
         }
@@ -252,35 +239,6 @@ impl RecoveryTable {
         recovery.phase_started_at = now;
         recovery.query_count = 0;
         Some(recovery)
-    }
-
-    /// Whether a new recovery may take its first step in this turn, which this then counts.
-    pub fn try_start(&mut self) -> bool {
-        self.storage.backlog.try_start()
-    }
-
-    /// Leaves the first step of `id` to [`Self::poll_deferred`].
-    pub fn defer(&mut self, now: Instant, id: RecoveryId) {
-        self.set_phase(now, id, Phase::Deferred);
-        self.storage.backlog.push(id);
-    }
-
-    /// Takes the oldest deferred recovery that this turn has room for. `None` ends the turn.
-    pub fn poll_deferred(&mut self, now: Instant) -> Option<RecoveryId> {
-        loop {
-            let id = self.storage.backlog.poll()?;
-            if (self.get_mut(id)).is_some_and(|recovery| recovery.phase == Phase::Deferred) {
-                self.set_phase(now, id, Phase::New);
-                return Some(id);
-            }
-        }
-    }
-
-    /// How long the oldest deferred recovery has waited, if there is one.
-    pub fn get_backlog_age(&self, now: Instant) -> Option<Duration> {
-        let id = self.storage.backlog.get_oldest()?;
-        let recovery = self.storage.recoveries.get(id.index as usize);
-        Some(recovery.map_or(Duration::ZERO, |recovery| now - recovery.missed_at))
     }
 
     /// Notes that `holder_id` does not have `session_id`.
@@ -366,7 +324,6 @@ impl RecoveryTable {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         match self.storage.timers.peek() {
-            _ if self.storage.backlog.get_oldest().is_some() => Some(Instant::ZERO),
             Some(&Reverse((deadline, _))) if self.len() > 0 => Some(deadline),
             _ => self.storage.release_at,
         }

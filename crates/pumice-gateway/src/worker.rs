@@ -20,6 +20,7 @@ use pumice_wire::prefetch::visit_sessions;
 use pumice_wire::{EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;
+use crate::backlog::Backlog;
 use crate::flow_events::FlowEvents;
 use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
@@ -29,6 +30,8 @@ use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, S
 
 /// The most recovery timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
 const MAX_TIMERS_PER_TURN: usize = 1024;
+/// About 170,000 small packets, which is 2 s of work.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const MAX_LATENCY_MICROS: u64 = 10_000_000;
 
 /// Forwards, opens and recovers flows. [`Controller::create_worker`](crate::Controller::create_worker) makes one.
@@ -50,7 +53,7 @@ pub struct WorkerGauges {
     pub cache_bytes: usize,
     /// The recoveries in progress.
     pub recovery_count: usize,
-    /// The packets that wait for them.
+    /// The packets that wait for them, or in the backlog of misses.
     pub held_packet_count: usize,
     /// The memory of those packets.
     pub held_bytes: usize,
@@ -60,6 +63,9 @@ struct WorkerState {
     config: GatewayConfig,
     lane: u8,
     cache: SessionCache,
+    backlog: Backlog,
+    /// Reused for a packet on its way out of the backlog.
+    backlog_buffer: Vec<u8>,
     recoveries: RecoveryTable,
     outbox: Outbox,
     /// Reused for a packet on its way out of a recovery.
@@ -86,6 +92,11 @@ impl Worker {
             config: config.clone(),
             lane,
             cache: SessionCache::new(cache_capacity, config.cache_idle_timeout, seed),
+            backlog: Backlog::new(
+                MAX_BACKLOG_BYTES.min(config.get_worker_share(config.max_held_bytes)),
+                seed,
+            ),
+            backlog_buffer: Vec::new(),
             recoveries: RecoveryTable::new(
                 config.get_worker_share(config.max_recovery_count),
                 config.get_worker_share(config.max_held_bytes),
@@ -144,27 +155,26 @@ impl Worker {
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
     pub fn get_deadline(&self) -> Option<Instant> {
         let deadlines = [
+            self.state.backlog.get_deadline(),
             self.state.recoveries.get_deadline(),
             self.state.cache.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
 
-    /// How long the oldest miss has waited for its recovery to start, if any waits.
+    /// How long the oldest packet in the backlog of misses has waited, if there is one.
     pub fn get_backlog_age(&self, now: Instant) -> Option<Duration> {
-        self.state.recoveries.get_backlog_age(now)
+        Some(now - self.state.backlog.get_oldest_time()?)
     }
 
-    /// Ends a turn: adds the queued queries that now fit their windows, and starts a bounded number
-    /// of deferred recoveries. The caller finishes, sends and clears the returned outbox.
+    /// Ends a turn: adds the queued queries that now fit their windows, and handles a bounded part
+    /// of the backlog of misses. The caller finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
         let mut turn = self.start_turn(now);
         while let Some(id) = turn.state.recoveries.poll_queued(now) {
             turn.advance_recovery(id);
         }
-        while let Some(id) = turn.state.recoveries.poll_deferred(now) {
-            turn.advance_recovery(id);
-        }
+        turn.serve_backlog();
         self.state.recoveries.discard_stale_timers();
         &mut self.state.outbox
     }
@@ -206,8 +216,8 @@ impl Worker {
             cached_flow_count: self.state.cache.len(),
             cache_bytes: self.state.cache.get_allocated_bytes(),
             recovery_count: self.state.recoveries.len(),
-            held_packet_count: held_packets.get_packet_count(),
-            held_bytes: held_packets.get_used_bytes(),
+            held_packet_count: held_packets.get_packet_count() + self.state.backlog.len(),
+            held_bytes: held_packets.get_used_bytes() + self.state.backlog.get_used_bytes(),
         }
     }
 

@@ -66,20 +66,6 @@ impl HeldPackets {
         self.packet_count += 1;
     }
 
-    /// Whether the oldest packet of `queue` equals `packet`.
-    pub(super) fn is_oldest(&self, queue: &PacketQueue, mut packet: &[u8]) -> bool {
-        let mut index = queue.first_index;
-        for _ in 0..queue.block_count {
-            let block = &self.blocks[index as usize];
-            match packet.strip_prefix(&block.bytes[..block.length.into()]) {
-                Some(rest) if block.is_packet_end => return rest.is_empty(),
-                Some(rest) => (packet, index) = (rest, block.next_index),
-                None => break,
-            }
-        }
-        false
-    }
-
     /// Moves the oldest packet of `queue` to the end of `output`. Returns whether there was one.
     pub fn pop(&mut self, queue: &mut PacketQueue, output: &mut Vec<u8>) -> bool {
         while queue.block_count > 0 {

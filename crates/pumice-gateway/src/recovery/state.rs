@@ -81,8 +81,6 @@ pub(crate) enum SenderCopy {
 pub(crate) enum Phase {
     /// The answer to another recovery's query for the same session, or nothing yet.
     New,
-    /// A turn with room for its first step. It has no timer.
-    Deferred,
     /// Room in this holder's window.
     Queued(EndpointId),
     /// This holder's answer. The query counts against its window.
@@ -97,8 +95,8 @@ pub(crate) enum Phase {
 pub(crate) struct Recovery {
     pub purpose: Purpose,
     pub source: Source,
+    /// When its first packet arrived, which may then have waited in the backlog.
     pub missed_at: Instant,
-    /// When it left the backlog. Timeouts count from here, since the wait is not the holder's doing.
     pub started_at: Instant,
     pub holder_answer: Option<HolderAnswer>,
     pub sender_copy: Option<SenderCopy>,

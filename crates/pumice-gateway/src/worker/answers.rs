@@ -114,7 +114,7 @@ impl<'a> Turn<'a> {
             denier: locator,
             cause,
         };
-        self.start_recovery(purpose, &input.source, None)
+        self.start_recovery(purpose, &input.source, None, self.now)
     }
 
     pub(super) fn handle_reseal(

@@ -122,7 +122,7 @@ impl<'a> Turn<'a> {
             input.reply_budget += (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
         }
         match frame {
-            Frame::Packet { packet } => self.handle_packet(&input.source, packet),
+            Frame::Packet { packet } => self.handle_packet(&input.source, packet, None),
             Frame::Open {
                 retransmission_count,
                 cookie,

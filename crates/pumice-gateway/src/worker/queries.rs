@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pumice_wire::{
-    DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Packet, Route, TcpFlags,
+    DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Instant, Packet, Route,
+    TcpFlags,
 };
 
 use super::Turn;
 use crate::directory::Endpoint;
+use crate::record::PacketKey;
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId, Source};
 use crate::{DropReason, Event};
 
@@ -34,12 +36,34 @@ const QUERY_LENGTH: u32 = (HEADER_LENGTH + FRAME_HEADER_LENGTH + 8) as u32;
 const FINAL_ANSWER_LENGTH: u32 = QUERY_LENGTH + 1;
 
 impl<'a> Turn<'a> {
+    /// Whether a packet that has missed must wait in the backlog. One that joins a recovery costs
+    /// little and would be overtaken there. Ids of ended sessions would let a flood fill it.
+    pub(super) fn should_defer(&mut self, key: &PacketKey) -> bool {
+        let recoveries = &self.state.recoveries;
+        recoveries.find(key.session_id).is_empty()
+            && !recoveries.was_denied(key.peer_id, key.session_id)
+            && !self.state.backlog.try_bypass()
+    }
+
+    /// Handles as many packets of the backlog as this turn has room for.
+    pub(super) fn serve_backlog(&mut self) {
+        let mut packet = std::mem::take(&mut self.state.backlog_buffer);
+        while let Some(miss) = self.state.backlog.pop(self.now, &mut packet) {
+            if let Err(reason) = self.handle_packet(&miss.source, &packet, Some(miss.missed_at)) {
+                self.state.counters.count_drop(reason);
+            }
+        }
+        self.state.backlog_buffer = packet;
+        self.state.backlog.finish_turn(self.now);
+    }
+
     /// Starts or joins the recovery for `purpose` and `source`, and holds `packet` for it.
     pub(super) fn start_recovery(
         &mut self,
         purpose: Purpose,
         source: &Source,
         packet: Option<&Packet<'_>>,
+        missed_at: Instant,
     ) -> Result<(), DropReason> {
         let holder_id =
             (self.find_holder(&purpose, source)).map_or(EndpointId::OUTSIDE, Endpoint::get_id);
@@ -64,21 +88,14 @@ impl<'a> Turn<'a> {
             // A relayed packet pays at two gateways. The shortest one pays for a query and an answer.
             let credit = frame_length.div_ceil(2) + 1;
             recovery.reply_budget = recovery.reply_budget.saturating_add(credit);
+            recovery.missed_at = recovery.missed_at.min(missed_at);
             recovery.expects_answer |= !packet.get_flags().contains(TcpFlags::RST);
-            result = recoveries.hold_packet(id, packet);
+            result = recoveries.hold_packet(id, packet.as_bytes());
         }
         match existing_id {
             Some(_) => {}
             None if is_query_pending => recoveries.set_timer(id, self.now + POLL_INTERVAL),
-            None if recoveries.try_start() => self.advance_recovery(id),
-            // As in `ask_holder`, the id of an ended session gets only capacity that is idle.
-            None if recoveries.was_denied(holder_id, purpose.get_session_id()) => {
-                self.abandon_recovery(id, DropReason::RecoveryFull);
-            }
-            None => {
-                recoveries.defer(self.now, id);
-                self.count_event(Event::RecoveryDeferred);
-            }
+            None => self.advance_recovery(id),
         }
         result
     }

@@ -254,3 +254,89 @@ fn outside_source_never_gets_more_bytes_than_it_sent() {
         + count_bytes(&gateway.advance(SECOND * 2));
     assert!((1..=packet.len()).contains(&reply_length));
 }
+
+/// Sends requests on `flow_count` uncached flows in one turn. It returns one more flow, which is cached.
+fn start_storm(gateway: &mut Gateway, backend: &Peer, flow_count: u16) -> (Vec<Flow>, Flow) {
+    let flows = open_uncached_flows(gateway, backend, flow_count);
+    let cached_flow = gateway.open_flow(&Peer::create_device(), flow_count + 1, SERVICE, backend);
+    send_requests(gateway, &flows);
+    (flows, cached_flow)
+}
+
+#[test]
+fn hit_overtakes_the_backlog_of_misses_which_keeps_its_order() {
+    let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    let (flows, cached_flow) = start_storm(&mut gateway, &backend, 4000);
+    assert_eq!(gateway.get_event(Event::MissDeferred), 4000 - 1024);
+    assert!(gateway.worker.get_deadline() <= Some(gateway.now));
+
+    let output = gateway.send_packet(&device, &cached_flow.request[0]);
+    let expected = Frame::Packet {
+        packet: &cached_flow.request[1],
+    };
+    assert_eq!(output.get_only_frame(&backend), expected);
+    let gauges = gateway.worker.get_gauges();
+    assert_eq!(
+        (gauges.recovery_count, gauges.held_packet_count),
+        (2048, 4000)
+    );
+
+    for flow in &flows {
+        let output = gateway.send_backup(&backend, &flow.backup);
+        assert_eq!(
+            output.get_frames(&backend)[0],
+            Frame::Packet {
+                packet: &flow.request[1]
+            }
+        );
+    }
+    assert_eq!(gateway.get_event(Event::CacheMiss), 4000);
+    assert_eq!(gateway.worker.get_backlog_age(gateway.now), None);
+}
+
+#[test]
+fn retransmission_of_a_deferred_packet_is_dropped_until_a_reply_is_overdue() {
+    let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    let (flows, _) = start_storm(&mut gateway, &backend, 1500);
+    let flow = &flows[1499];
+    gateway.send_packet(&device, &flow.request[0]);
+    let expected = Frame::Packet {
+        packet: &flow.request[1],
+    };
+    assert_eq!(
+        gateway
+            .send_backup(&backend, &flow.backup)
+            .get_only_frame(&backend),
+        expected
+    );
+    assert_eq!(
+        gateway.send_packet(&device, &flow.request[0]),
+        Output::default()
+    );
+    assert_eq!(gateway.get_drop(DropReason::SpuriousRetransmission), 2);
+
+    gateway.advance(MILLISECOND * 100);
+    assert_eq!(
+        gateway
+            .send_packet(&device, &flow.request[0])
+            .get_only_frame(&backend),
+        expected
+    );
+}
+
+#[test]
+fn full_backlog_drops_further_misses_and_admits_their_retransmissions() {
+    let (mut gateway, backend) = Gateway::with_backend(|config| config.max_held_bytes = 500_000);
+    let (flows, _) = start_storm(&mut gateway, &backend, 5000);
+    let dropped_count = gateway.get_drop(DropReason::HoldFull);
+    assert!((1..3000).contains(&dropped_count), "{dropped_count}");
+    let (last_flow, flows) = flows.split_last().unwrap();
+    for flow in flows {
+        gateway.send_backup(&backend, &flow.backup);
+    }
+    let output = gateway.send_packet(&Peer::create_device(), &last_flow.request[0]);
+    let expected = Frame::Query {
+        session_id: last_flow.session_id,
+    };
+    assert_eq!(output.get_only_frame(&backend), expected);
+}

@@ -18,7 +18,7 @@ use crate::flow_log::FlowLogWriter;
 
 /// The work of one turn on an outside socket, in small packets: about 15 ms in all. A worker
 /// with a backlog must bundle well, or it spends its time on datagrams with one frame each.
-const OUTSIDE_WORK_BUDGET: usize = 1536;
+const OUTSIDE_WORK_BUDGET: usize = 3072;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
 const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
@@ -145,11 +145,12 @@ fn get_sources(sockets: &WorkerSockets) -> [BorrowedFd<'_>; 3] {
     [&sockets.priority, &sockets.outside, &sockets.unbundled].map(AsFd::as_fd)
 }
 
-/// Returns the number of packets that only joined the worker's backlog of misses.
+/// Returns the number of packets that only joined the backlog of misses, or repeated one in it.
 fn handle_batch(worker: &mut Worker, now: Instant, batch: &ReceiveBatch) -> usize {
     let count_deferred = |worker: &Worker| {
         let counters = worker.get_counters();
-        counters.get_event(Event::RecoveryDeferred) + counters.get_drop(DropReason::AlreadyHeld)
+        counters.get_event(Event::MissDeferred)
+            + counters.get_drop(DropReason::SpuriousRetransmission)
     };
     let old_count = count_deferred(worker);
     worker.prefetch_sessions(batch.iter().map(|(_, payload)| payload));
