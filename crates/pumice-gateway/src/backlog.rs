@@ -1,4 +1,5 @@
-//! The missed packets that wait for a turn in which their recovery can start.
+//! The missed packets that wait for a turn in which their recovery can start, and the requests that
+//! must not overtake them.
 //!
 //! Reading and queueing a packet takes a fifth of the time of recovering its flow and forwarding the
 //! reply. So a worker keeps its sockets empty in a storm, and cache hits do not wait behind misses.
@@ -7,26 +8,37 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::io::Read;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use pumice_wire::{Instant, Packet};
 
-use crate::DropReason;
 use crate::recovery::Source;
 
 /// About 10 ms of work, which a cache hit may wait. Fewer would leave the bundles of queries sparse.
-const MAX_MISSES_PER_TURN: usize = 1024;
+const MAX_ENTRIES_PER_TURN: usize = 1024;
+/// Anyone can send a request, so requests get only this fraction of the memory.
+const REQUEST_SHARE_DIVISOR: usize = 4;
 /// A copy that arrives this soon after its original has left the queue was sent before any reply
 /// could arrive. It is half of TCP's least timeout, so the copy after it passes.
 const DUPLICATE_WINDOW: Duration = Duration::from_millis(100);
 
-/// A queued packet, without its bytes.
+/// What the bytes of an entry are, and where they came from.
 #[derive(Clone, Copy)]
-pub(crate) struct Miss {
-    pub source: Source,
-    pub missed_at: Instant,
+pub(crate) enum Content {
+    /// An inner packet that has missed the cache.
+    Miss(Source),
+    /// A whole datagram, with an outside endpoint's SYN, probe or list request.
+    Request(SocketAddr),
+}
+
+/// A queued packet or datagram, without its bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry {
+    pub content: Content,
+    pub arrived_at: Instant,
     digest: u64,
     length: u32,
 }
@@ -34,11 +46,11 @@ pub(crate) struct Miss {
 /// What grows in a storm and is released after it.
 #[derive(Default)]
 struct Storage {
-    misses: VecDeque<Miss>,
+    entries: VecDeque<Entry>,
     bytes: VecDeque<u8>,
-    /// Of the packets in `misses` and in `expirations`.
+    /// Of the bytes of everything in `entries` and in `expirations`.
     digests: HashSet<u64>,
-    /// The digests of the packets that have left the queue, each with the end of its window.
+    /// The digests of the entries that have left the queue, each with the end of its window.
     expirations: VecDeque<(Instant, u64)>,
 }
 
@@ -46,7 +58,9 @@ pub(crate) struct Backlog {
     storage: Storage,
     max_bytes: usize,
     hasher: FixedState,
-    /// The misses handled in this turn.
+    /// The part of the used memory that requests take.
+    request_bytes: usize,
+    /// The misses and requests handled in this turn.
     handled_count: usize,
 }
 
@@ -56,24 +70,25 @@ impl Backlog {
             storage: Storage::default(),
             max_bytes,
             hasher: FixedState::with_seed(seed),
+            request_bytes: 0,
             handled_count: 0,
         }
     }
 
     pub fn len(&self) -> usize {
-        self.storage.misses.len()
+        self.storage.entries.len()
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.storage.bytes.len() + self.len() * size_of::<Miss>()
+        self.storage.bytes.len() + self.len() * size_of::<Entry>()
     }
 
-    /// When the oldest queued packet arrived.
+    /// When the oldest entry arrived.
     pub fn get_oldest_time(&self) -> Option<Instant> {
-        Some(self.storage.misses.front()?.missed_at)
+        Some(self.storage.entries.front()?.arrived_at)
     }
 
-    /// When the next turn is due: at once for a queued packet, or else to release the memory.
+    /// When the next turn is due: at once for an entry, or else to release the memory.
     pub fn get_deadline(&self) -> Option<Instant> {
         (self.get_oldest_time()).or_else(|| Some(self.storage.expirations.back()?.0))
     }
@@ -85,46 +100,53 @@ impl Backlog {
         let digests = &self.storage.digests;
         !digests.is_empty()
             && !packet.payload.is_empty()
-            && digests.contains(&self.compute_digest(source, packet.as_bytes()))
+            && digests.contains(&self.hasher.hash_one((source.address, packet.as_bytes())))
     }
 
-    fn compute_digest(&self, source: &Source, packet: &[u8]) -> u64 {
-        self.hasher.hash_one((source.address, packet))
-    }
-
-    /// Counts a new miss as handled, if this turn has room for it and no earlier one is queued.
+    /// Counts a new miss as handled, if this turn's budget allows it and the queue is empty.
     pub fn try_bypass(&mut self) -> bool {
-        let has_room = self.len() == 0 && self.handled_count < MAX_MISSES_PER_TURN;
-        self.handled_count += usize::from(has_room);
-        has_room
+        let is_within_budget = self.len() == 0 && self.handled_count < MAX_ENTRIES_PER_TURN;
+        self.handled_count += usize::from(is_within_budget);
+        is_within_budget
     }
 
-    /// Queues `packet`, or drops it if the queue is full.
-    pub fn push(&mut self, now: Instant, source: &Source, packet: &[u8]) -> Result<(), DropReason> {
-        if self.get_used_bytes() + size_of::<Miss>() + packet.len() > self.max_bytes {
-            return Err(DropReason::HoldFull);
+    /// Queues `bytes`, and returns whether there was memory for them.
+    pub fn push(&mut self, now: Instant, content: Content, bytes: &[u8]) -> bool {
+        let size = size_of::<Entry>() + bytes.len();
+        let (address, request_bytes) = match content {
+            Content::Miss(source) => (source.address, self.request_bytes),
+            Content::Request(address) => (address, self.request_bytes + size),
+        };
+        if self.get_used_bytes() + size > self.max_bytes
+            || request_bytes > self.max_bytes / REQUEST_SHARE_DIVISOR
+        {
+            return false;
         }
-        let digest = self.compute_digest(source, packet);
+        self.request_bytes = request_bytes;
+        let digest = self.hasher.hash_one((address, bytes));
         self.storage.digests.insert(digest);
-        self.storage.bytes.extend(packet);
-        self.storage.misses.push_back(Miss {
-            source: *source,
-            missed_at: now,
+        self.storage.bytes.extend(bytes);
+        self.storage.entries.push_back(Entry {
+            content,
+            arrived_at: now,
             digest,
-            length: packet.len() as u32,
+            length: bytes.len() as u32,
         });
-        Ok(())
+        true
     }
 
-    /// Takes the oldest packet if this turn has room for it, and replaces `packet` with its bytes.
-    pub fn pop(&mut self, now: Instant, packet: &mut Vec<u8>) -> Option<Miss> {
-        let has_room = self.handled_count < MAX_MISSES_PER_TURN;
-        let miss = self.storage.misses.pop_front_if(|_| has_room)?;
+    /// Takes the oldest entry if this turn's budget allows it, and replaces `bytes` with its own.
+    pub fn pop(&mut self, now: Instant, bytes: &mut Vec<u8>) -> Option<Entry> {
+        let is_within_budget = self.handled_count < MAX_ENTRIES_PER_TURN;
+        let entry = self.storage.entries.pop_front_if(|_| is_within_budget)?;
         self.handled_count += 1;
-        (self.storage.expirations).push_back((now + DUPLICATE_WINDOW, miss.digest));
-        packet.resize(miss.length as usize, 0);
-        self.storage.bytes.read_exact(packet).ok()?;
-        Some(miss)
+        (self.storage.expirations).push_back((now + DUPLICATE_WINDOW, entry.digest));
+        bytes.resize(entry.length as usize, 0);
+        self.storage.bytes.read_exact(bytes).ok()?;
+        if let Content::Request(_) = entry.content {
+            self.request_bytes -= size_of::<Entry>() + bytes.len();
+        }
+        Some(entry)
     }
 
     pub fn finish_turn(&mut self, now: Instant) {
@@ -132,7 +154,7 @@ impl Backlog {
         let storage = &mut self.storage;
         while let Some((_, digest)) = storage.expirations.pop_front_if(|(end, _)| *end <= now) {
             storage.digests.remove(&digest);
-            if storage.expirations.is_empty() && storage.misses.is_empty() {
+            if storage.expirations.is_empty() && storage.entries.is_empty() {
                 *storage = Storage::default();
             }
         }

@@ -39,8 +39,10 @@ labelled_enum! {
         QueryRetried = "query_retried",
         /// A query waited because its holder's window was full.
         QueryQueued = "query_queued",
-        /// A missed packet waited in the backlog, for a turn with room for its recovery.
+        /// A missed packet waited in the backlog, for a turn in which its recovery could start.
         MissDeferred = "miss_deferred",
+        /// An outside SYN, probe or list request waited behind the backlog of misses.
+        RequestDeferred = "request_deferred",
         /// A SYN was offered to an acceptor.
         SynForwarded = "syn_forwarded",
         /// A SYN-ACK was sent to its opener.

@@ -1,6 +1,7 @@
 //! The data path of one thread.
 
 mod answers;
+mod deferral;
 mod dispatch;
 mod forwarding;
 mod handshake;
@@ -134,7 +135,10 @@ impl Worker {
 
     /// Handles one UDP payload that reached the data address. Any `bytes` are safe.
     pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
-        self.start_turn(now).handle_datagram(source, bytes, false);
+        let mut turn = self.start_turn(now);
+        if !turn.try_defer_request(source, bytes) {
+            turn.handle_datagram(source, bytes, false);
+        }
     }
 
     /// Does a bounded amount of the work that is due: retries, timeouts and idle eviction.

@@ -73,9 +73,8 @@ impl<'a> Turn<'a> {
         }
         if missed_at.is_none() {
             self.count_event(Event::CacheMiss);
-            if self.should_defer(&key) {
-                self.count_event(Event::MissDeferred);
-                return self.state.backlog.push(self.now, source, bytes);
+            if self.should_defer_miss(&key) {
+                return self.defer_miss(source, bytes);
             }
         }
         let missed_at = missed_at.unwrap_or(self.now);

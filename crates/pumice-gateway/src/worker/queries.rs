@@ -10,7 +10,6 @@ use pumice_wire::{
 
 use super::Turn;
 use crate::directory::Endpoint;
-use crate::record::PacketKey;
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId, Source};
 use crate::{DropReason, Event};
 
@@ -36,27 +35,6 @@ const QUERY_LENGTH: u32 = (HEADER_LENGTH + FRAME_HEADER_LENGTH + 8) as u32;
 const FINAL_ANSWER_LENGTH: u32 = QUERY_LENGTH + 1;
 
 impl<'a> Turn<'a> {
-    /// Whether a packet that has missed must wait in the backlog. One that joins a recovery costs
-    /// little and would be overtaken there. Ids of ended sessions would let a flood fill it.
-    pub(super) fn should_defer(&mut self, key: &PacketKey) -> bool {
-        let recoveries = &self.state.recoveries;
-        recoveries.find(key.session_id).is_empty()
-            && !recoveries.was_denied(key.peer_id, key.session_id)
-            && !self.state.backlog.try_bypass()
-    }
-
-    /// Handles as many packets of the backlog as this turn has room for.
-    pub(super) fn serve_backlog(&mut self) {
-        let mut packet = std::mem::take(&mut self.state.backlog_buffer);
-        while let Some(miss) = self.state.backlog.pop(self.now, &mut packet) {
-            if let Err(reason) = self.handle_packet(&miss.source, &packet, Some(miss.missed_at)) {
-                self.state.counters.count_drop(reason);
-            }
-        }
-        self.state.backlog_buffer = packet;
-        self.state.backlog.finish_turn(self.now);
-    }
-
     /// Starts or joins the recovery for `purpose` and `source`, and holds `packet` for it.
     pub(super) fn start_recovery(
         &mut self,

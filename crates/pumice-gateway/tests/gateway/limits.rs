@@ -340,3 +340,51 @@ fn full_backlog_drops_further_misses_and_admits_their_retransmissions() {
     };
     assert_eq!(output.get_only_frame(&backend), expected);
 }
+
+#[test]
+fn outside_requests_wait_behind_the_backlog_within_their_share_and_inside_probes_do_not() {
+    let (mut gateway, backend) = Gateway::with_backend(|config| config.max_held_bytes = 2 << 20);
+    let device = Peer::create_device();
+    start_storm(&mut gateway, &backend, 6000);
+    let backend = Peer {
+        flags: DatagramFlags::PRIORITY,
+        ..backend
+    };
+    let probe = Frame::Probe {
+        token: 1,
+        padding: Padding(8),
+    };
+    let is_reply = |frame: &Frame<'_>| matches!(frame, Frame::ProbeReply { .. });
+    assert!(is_reply(
+        &gateway
+            .send_frame(&backend, probe.clone())
+            .get_only_frame(&backend)
+    ));
+    assert_eq!(
+        gateway.send_frame(&device, probe.clone()),
+        Output::default()
+    );
+    assert_eq!(gateway.send_open(&device, 7000, SERVICE), Output::default());
+
+    let datagram = device.encode(&[probe]);
+    for _ in 0..10_000 {
+        gateway
+            .worker
+            .handle_datagram(gateway.now, device.address, &datagram);
+    }
+    let deferred_count = gateway.get_event(Event::RequestDeferred);
+    assert!((1000..10_000).contains(&deferred_count), "{deferred_count}");
+    let output = gateway.advance(MILLISECOND);
+    assert_eq!(
+        output
+            .get_frames(&device)
+            .into_iter()
+            .filter(is_reply)
+            .count(),
+        10_001
+    );
+    assert!(matches!(
+        output.get_frames(&backend)[..],
+        [Frame::Syn { .. }]
+    ));
+}

@@ -5,7 +5,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use pumice_gateway::{DropReason, Event, Worker};
-use pumice_io::{BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable};
+use pumice_io::{
+    BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable,
+};
 use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
@@ -145,11 +147,12 @@ fn get_sources(sockets: &WorkerSockets) -> [BorrowedFd<'_>; 3] {
     [&sockets.priority, &sockets.outside, &sockets.unbundled].map(AsFd::as_fd)
 }
 
-/// Returns the number of packets that only joined the backlog of misses, or repeated one in it.
+/// Returns the number of frames that only joined the backlog, or repeated one in it.
 fn handle_batch(worker: &mut Worker, now: Instant, batch: &ReceiveBatch) -> usize {
     let count_deferred = |worker: &Worker| {
         let counters = worker.get_counters();
         counters.get_event(Event::MissDeferred)
+            + counters.get_event(Event::RequestDeferred)
             + counters.get_drop(DropReason::SpuriousRetransmission)
     };
     let old_count = count_deferred(worker);
