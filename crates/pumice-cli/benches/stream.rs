@@ -8,36 +8,24 @@ mod bare_relays;
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/endpoints/fixture.rs"]
 mod fixture;
+#[path = "stream/traffic.rs"]
+mod traffic;
 
 use std::io;
 use std::net::SocketAddr;
 use std::process::Command;
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use fixture::{Fixture, SERVICE_ADDRESS, SERVICE_NAME, Server, generate_bytes};
+use fixture::{Fixture, SERVICE_ADDRESS, SERVICE_NAME, Server};
 use pumice::{Endpoint, EndpointConfig};
 use pumice_bench::CpuMeter;
 use pumice_io::get_resource_usage;
 use pumice_testbed::{Process, wait_for_value};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-
-const MESSAGE_BYTES: usize = 64;
-const CHUNK_BYTES: usize = 128 << 10;
-/// The download repeats a pattern of this prime length, so a misplaced segment cannot match.
-const PATTERN_PERIOD: usize = 262_147;
-const DOWNLOAD_REQUEST: u8 = b'd';
-const ECHO_REQUEST: u8 = b'e';
-
-static PATTERN: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let mut pattern = vec![0; PATTERN_PERIOD];
-    generate_bytes("pattern").fill(&mut pattern);
-    pattern.extend_from_within(..CHUNK_BYTES);
-    pattern
-});
+use traffic::*;
 
 #[derive(Parser)]
 struct Arguments {
@@ -88,9 +76,6 @@ enum Path {
     /// Linux TCP through `connect`, one gateway and `serve`
     ProxyPair,
 }
-
-trait Connection: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Connection for T {}
 
 /// The processes of one path, and how the client enters it.
 #[derive(Default)]
@@ -266,22 +251,6 @@ fn spawn_tcp_server() -> io::Result<SocketAddr> {
     Ok(address)
 }
 
-/// Ends with an error when the client leaves.
-async fn serve_connection(mut connection: impl Connection) -> io::Result<()> {
-    let is_download = connection.read_u8().await? == DOWNLOAD_REQUEST;
-    let (mut offset, mut message) = (0, [0; MESSAGE_BYTES]);
-    loop {
-        if is_download {
-            offset += connection
-                .write(&PATTERN[offset % PATTERN_PERIOD..][..CHUNK_BYTES])
-                .await?;
-        } else {
-            connection.read_exact(&mut message).await?;
-            connection.write_all(&message).await?;
-        }
-    }
-}
-
 async fn open_connection(ingress: &Ingress, request: u8) -> io::Result<Box<dyn Connection>> {
     let mut connection: Box<dyn Connection> = match (&ingress.endpoint, ingress.address) {
         (Some(endpoint), _) => Box::new(endpoint.connect(SERVICE_ADDRESS).await?),
@@ -337,44 +306,6 @@ async fn sample_round_trips(
     latencies.sort_unstable();
     let [median, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100]);
     Ok([median, p99, cpu_time].map(|time| time.as_secs_f64() * 1e6))
-}
-
-async fn measure_download(
-    mut connection: impl Connection,
-    duration: Duration,
-) -> io::Result<usize> {
-    let (start_time, mut offset, mut buffer) = (Instant::now(), 0, vec![0; CHUNK_BYTES]);
-    while start_time.elapsed() < duration {
-        let length = connection.read(&mut buffer).await?;
-        let expected = &PATTERN[offset % PATTERN_PERIOD..][..length];
-        assert!(
-            length > 0 && buffer[..length] == *expected,
-            "wrong data at offset {offset}"
-        );
-        offset += length;
-    }
-    Ok(offset)
-}
-
-async fn measure_round_trips(
-    mut connection: impl Connection,
-    duration: Duration,
-    think_time: Duration,
-) -> io::Result<Vec<Duration>> {
-    let (start_time, mut latencies, mut response) =
-        (Instant::now(), Vec::new(), [0; MESSAGE_BYTES]);
-    while latencies.is_empty() || start_time.elapsed() < duration {
-        let request = &PATTERN[latencies.len() % PATTERN_PERIOD..][..MESSAGE_BYTES];
-        let send_time = Instant::now();
-        connection.write_all(request).await?;
-        connection.read_exact(&mut response).await?;
-        latencies.push(send_time.elapsed());
-        assert_eq!(response, request);
-        if !think_time.is_zero() {
-            std::thread::sleep(think_time.mul_f64(-(1.0 - rand::random::<f64>()).ln()));
-        }
-    }
-    Ok(latencies)
 }
 
 /// The result reads the CPU seconds of the path's processes, and of this one with its later threads.

@@ -30,6 +30,11 @@ wire_struct! {
 }
 
 impl Claims {
+    /// The holder's inner addresses, IPv4 first.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = IpAddr> {
+        (self.ipv4.map(IpAddr::V4).into_iter()).chain(self.ipv6.map(IpAddr::V6))
+    }
+
     /// The holder's inner address with the IP version of `peer`.
     pub fn get_address_for(&self, peer: IpAddr) -> Option<IpAddr> {
         match peer {

@@ -36,7 +36,7 @@ impl<'a> Checker<'a> {
             self.compare_with_other_records(end, records);
             self.check_counterpart(end, records);
             self.add_to_digest(end);
-            self.note_tuple_use(end);
+            self.record_tuple_use(end);
         }
         exchanges.sort_unstable_by_key(|exchange| {
             (
@@ -53,7 +53,7 @@ impl<'a> Checker<'a> {
                     self.check_exchanges(end, &exchanges[first..last]);
                     self.count_offered_exchanges(end, &exchanges[first..last]);
                 }
-                None if first < last => self.note_exchange_without_end(),
+                None if first < last => self.record_exchange_without_end(),
                 None => {}
             }
         }
@@ -160,7 +160,7 @@ impl<'a> Checker<'a> {
     }
 
     /// A killed process may have flushed an exchange and not its end.
-    pub(super) fn note_exchange_without_end(&mut self) {
+    pub(super) fn record_exchange_without_end(&mut self) {
         if !self.has_stopped_endpoints() {
             self.summary
                 .add_record_error("an exchange has no end record");

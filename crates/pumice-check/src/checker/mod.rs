@@ -62,7 +62,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
             continue;
         };
         while exchanges.next_if(|chunk| chunk[0].flow < flow).is_some() {
-            checker.note_exchange_without_end();
+            checker.record_exchange_without_end();
         }
         let flow_exchanges = exchanges.next_if(|chunk| chunk[0].flow == flow);
         if schedule.contains_flow(flow) {
@@ -76,7 +76,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
             checker.report_unknown_flow(&ends[0]);
         }
     }
-    exchanges.for_each(|_| checker.note_exchange_without_end());
+    exchanges.for_each(|_| checker.record_exchange_without_end());
     checker.check_tuples();
     checker.check_strays(&history.strays);
     checker.check_identities(&history.identities);

@@ -13,7 +13,7 @@ pub(super) struct TupleUse {
 }
 
 impl Checker<'_> {
-    pub(super) fn note_tuple_use(&mut self, end: &JudgedEnd) {
+    pub(super) fn record_tuple_use(&mut self, end: &JudgedEnd) {
         let mut live_limit = end.get_live_limit();
         // After damage, an idle acceptor may outlive an opener that was reset.
         if let Some(loss) = end

@@ -1,6 +1,7 @@
 //! The scenario file. `docs/lab.md` is the reference for every key.
 
 mod event;
+mod network;
 mod validation;
 
 use std::path::Path;
@@ -10,6 +11,7 @@ use pumice_config::{ConfigDuration, ConfigError, PortRange, deserialize_ignoring
 use serde::{Deserialize, Serialize};
 
 pub use event::*;
+pub use network::*;
 pub use validation::*;
 
 use crate::{Micros, Schedule, to_micros};
@@ -159,77 +161,6 @@ pub enum Steering {
     Ecmp,
     /// Routers that move nearly all flows on any change.
     EcmpModulo,
-}
-
-/// The `[network]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct Networks {
-    /// Between outside endpoints and gateways.
-    pub outside: Network,
-    /// Between inside endpoints and gateways.
-    pub inside: Network,
-}
-
-/// A network table as written. Each key that is set overrides the same field of a [`Link`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-#[expect(missing_docs, reason = "the fields are documented on Link")]
-pub struct Network {
-    pub rtt: Option<ConfigDuration>,
-    pub jitter: Option<ConfigDuration>,
-    pub loss: Option<f64>,
-    pub duplicate: Option<f64>,
-    pub reorder: Option<f64>,
-    pub mtu: Option<u16>,
-    pub shared_hosts: Option<bool>,
-}
-
-impl Network {
-    fn apply_to(&self, base: Link) -> Link {
-        Link {
-            rtt: self.rtt.map_or(base.rtt, Duration::from),
-            jitter: self.jitter.map_or(base.jitter, Duration::from),
-            loss: self.loss.unwrap_or(base.loss),
-            duplicate: self.duplicate.unwrap_or(base.duplicate),
-            reorder: self.reorder.unwrap_or(base.reorder),
-            mtu: self.mtu.unwrap_or(base.mtu),
-            shared_hosts: self.shared_hosts.unwrap_or(base.shared_hosts),
-        }
-    }
-}
-
-/// The conditions between an endpoint and the gateways.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Link {
-    /// The round trip; each direction adds half.
-    pub rtt: Duration,
-    /// The largest random extra delay.
-    pub jitter: Duration,
-    /// The fraction of datagrams dropped.
-    pub loss: f64,
-    /// The fraction of datagrams delivered twice.
-    pub duplicate: f64,
-    /// The fraction of datagrams delivered late.
-    pub reorder: f64,
-    /// The largest underlay IP packet, in bytes.
-    pub mtu: u16,
-    /// Whether the inbound flows of one process share an agent and datagrams.
-    pub shared_hosts: bool,
-}
-
-impl Default for Link {
-    fn default() -> Self {
-        Self {
-            rtt: Duration::ZERO,
-            jitter: Duration::ZERO,
-            loss: 0.0,
-            duplicate: 0.0,
-            reorder: 0.0,
-            mtu: 1500,
-            shared_hosts: false,
-        }
-    }
 }
 
 /// One `[[flows]]` table.

@@ -92,8 +92,7 @@ fn check_endpoint(path: &Path) -> Result<String, ConfigError> {
 fn check_credential(path: &Path) -> Result<String, ConfigError> {
     let file = CredentialFile::load(path)?;
     let claims = file.credential.claims;
-    let addresses = (claims.ipv4.iter().map(ToString::to_string))
-        .chain(claims.ipv6.iter().map(ToString::to_string));
+    let addresses = claims.iter_addresses().map(|ip| ip.to_string());
     Ok(format!(
         "endpoint: {}, addresses: [{}], services: {:?}",
         claims.endpoint_id,

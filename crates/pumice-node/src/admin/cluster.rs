@@ -202,9 +202,7 @@ fn describe_endpoint(
         state: state.into(),
         is_drained,
         underlay: endpoint.address,
-        inner_addresses: (claims.ipv4.map(IpAddr::from).into_iter())
-            .chain(claims.ipv6.map(IpAddr::from))
-            .collect(),
+        inner_addresses: claims.iter_addresses().collect(),
         weights,
         flow_count: endpoint.flow_count,
         backup_counts: (endpoint.key_usages.iter())

@@ -83,9 +83,7 @@ impl TunConfig {
         if let Some(path) = &self.endpoint.credential {
             let credential =
                 pumice_config::load_credential(path).map_err(crate::StartError::from)?;
-            let claims = credential.claims;
-            let addresses = [claims.ipv4.map(IpAddr::from), claims.ipv6.map(IpAddr::from)];
-            return Ok(addresses.into_iter().flatten().collect());
+            return Ok(credential.claims.iter_addresses().collect());
         }
         let mut addresses = self.endpoint.inner_addresses.clone();
         for default in [IpAddr::from(DEFAULT_INNER_IPV4), DEFAULT_INNER_IPV6.into()] {

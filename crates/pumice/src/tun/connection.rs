@@ -41,13 +41,13 @@ pub(super) enum Fin {
 }
 
 impl Fin {
-    fn note_segment(&mut self, header: &SegmentHeader, payload_length: usize) {
+    fn record_segment(&mut self, header: &SegmentHeader, payload_length: usize) {
         if *self == Self::Absent && header.flags.contains(TcpFlags::FIN) {
             *self = Self::Sent(header.get_end_sequence(payload_length));
         }
     }
 
-    fn note_acknowledgment(&mut self, header: &SegmentHeader) {
+    fn record_acknowledgment(&mut self, header: &SegmentHeader) {
         if *self == Self::Sent(header.acknowledgment) {
             *self = Self::Acknowledged;
         }
@@ -75,7 +75,7 @@ impl Position {
 
 /// The last segment that took sequence space, until it is acknowledged.
 #[derive(Debug)]
-struct KeptSegment {
+struct UnacknowledgedSegment {
     sequence: SequenceNumber,
     flags: TcpFlags,
     payload: Box<[u8]>,
@@ -105,7 +105,7 @@ pub(super) struct Connection {
     /// The byte that was last repeated to prompt an ACK.
     repeated_byte: Option<SequenceNumber>,
     pub has_ack_timer: bool,
-    kept_segment: Option<KeptSegment>,
+    unacknowledged_segment: Option<UnacknowledgedSegment>,
 }
 
 impl Connection {
@@ -126,7 +126,7 @@ impl Connection {
             peer_position: None,
             repeated_byte: None,
             has_ack_timer: false,
-            kept_segment: None,
+            unacknowledged_segment: None,
         }
     }
 
@@ -140,7 +140,7 @@ impl Connection {
 
     /// Records the last segment of a packet from the kernel, which has neither SYN nor RST.
     #[inline]
-    pub fn note_sent(&mut self, header: &SegmentHeader, payload: &[u8]) {
+    pub fn record_sent(&mut self, header: &SegmentHeader, payload: &[u8]) {
         let mut position = Position::from_segment(header, payload.len());
         if let Some(old) = self
             .position
@@ -149,10 +149,10 @@ impl Connection {
             position.send_next = old.send_next;
         }
         self.position = Some(position);
-        self.local_fin.note_segment(header, payload.len());
-        self.remote_fin.note_acknowledgment(header);
+        self.local_fin.record_segment(header, payload.len());
+        self.remote_fin.record_acknowledgment(header);
         if header.get_end_sequence(payload.len()) != header.sequence {
-            self.kept_segment = Some(KeptSegment {
+            self.unacknowledged_segment = Some(UnacknowledgedSegment {
                 sequence: header.sequence,
                 flags: header.flags,
                 payload: payload.into(),
@@ -168,12 +168,12 @@ impl Connection {
         payload: &[u8],
         output: &mut Coalescer,
     ) {
-        self.remote_fin.note_segment(header, payload.len());
-        self.local_fin.note_acknowledgment(header);
+        self.remote_fin.record_segment(header, payload.len());
+        self.local_fin.record_acknowledgment(header);
         self.peer_position = Some(Position::from_segment(header, payload.len()));
-        self.kept_segment.take_if(|kept| {
-            let fin_count = u32::from(kept.flags.contains(TcpFlags::FIN));
-            let end = kept.sequence + kept.payload.len() as u32 + fin_count;
+        self.unacknowledged_segment.take_if(|segment| {
+            let fin_count = u32::from(segment.flags.contains(TcpFlags::FIN));
+            let end = segment.sequence + segment.payload.len() as u32 + fin_count;
             !end.is_after(header.acknowledgment)
         });
         self.write_to_kernel(header, payload, output);
@@ -231,8 +231,8 @@ impl Connection {
     /// makes the kernel retransmit all that was lost before it.
     pub fn build_resend(&self) -> Option<(SegmentHeader, &[u8])> {
         let position = self.position?;
-        let (sequence, flags, payload) = match &self.kept_segment {
-            Some(kept) => (kept.sequence, kept.flags, &*kept.payload),
+        let (sequence, flags, payload) = match &self.unacknowledged_segment {
+            Some(segment) => (segment.sequence, segment.flags, &*segment.payload),
             None => (self.peer_position?.receive_next - 1, TcpFlags::ACK, &[][..]),
         };
         let header = SegmentHeader {

@@ -98,7 +98,7 @@ impl Bridge {
         }
         header.flags = last_flags;
         self.agent.send_segment(now, id, &header, [rest, &[]]);
-        connection.note_sent(&header, rest);
+        connection.record_sent(&header, rest);
         if connection.is_closing() {
             self.check_close(now, id);
         }
