@@ -82,12 +82,12 @@ impl Routes {
         contains_time(&self.gateways[usize::from(gateway)].isolations, time)
     }
 
-    /// Whether `gateway`, live at the start of `span`, fails within it or has drained by its end.
+    /// Whether `gateway`, live at the start of `span`, fails or is drained within it.
     pub fn has_left(&self, gateway: u16, span: Range<Micros>) -> bool {
         let spans = &self.gateways[usize::from(gateway)];
         let count_failures = |time| spans.failure_times.partition_point(|&at| at <= time);
         count_failures(span.start) != count_failures(span.end)
-            || contains_time(&spans.drains, span.end)
+            || (spans.drains.iter()).any(|drain| drain.start <= span.end && span.start < drain.end)
     }
 
     /// Returns the announced gateways at `time`.
