@@ -4,8 +4,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 use hashbrown::HashMap;
-use pumice_check::{DropRecord, EndRecord, Micros, Role, Target};
-use pumice_wire::{Frame, SessionId};
+use pumice_check::{
+    DropRecord, EndRecord, History, Micros, Operation, Role, SECOND, Steering, Target, to_micros,
+};
+use pumice_wire::{DatagramFlags, Frame, SessionId};
 use pumice_workload::Plan;
 
 use super::addresses::{get_host_address, is_control_datagram};
@@ -13,6 +15,10 @@ use crate::Datagram;
 
 /// How long a lost probe can keep an endpoint on a dead gateway: the time until its next one.
 const PROBE_MEMORY: Micros = 500_000;
+
+/// How long an endpoint backs off after a report of congestion, unless a timely answer ends that.
+const CONGESTION_MEMORY: Micros = 60 * SECOND;
+const BLACKHOLE_SAMPLE_INTERVAL: Micros = 20_000;
 
 /// A datagram that the network lost or much delayed.
 struct Loss {
@@ -41,6 +47,8 @@ pub struct LossLog {
     losses: Vec<Loss>,
     /// Each time that a gateway said `Unreachable` about a session, or relayed it.
     redirections: Vec<(Micros, IpAddr, SessionId)>,
+    /// When a gateway first told each host of congestion.
+    pub congested_at: HashMap<IpAddr, Micros>,
     /// Packets that arrived while a recovery table that the seed has shrunk was overflowing.
     pub overflows: Vec<(Micros, SessionId)>,
 }
@@ -78,15 +86,21 @@ impl LossLog {
         }
     }
 
-    /// Returns the checker's evidence. `unbound` has the flow traffic that arrived where no process
-    /// ran, and `lease` is how long a lost heartbeat can keep a gateway from serving its sender.
-    pub fn list_drops(
+    pub fn record_congestion(&mut self, now: Micros, datagram: &Datagram) {
+        let parsed = pumice_wire::Datagram::parse(&datagram.bytes);
+        if parsed.is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::CONGESTED)) {
+            (self.congested_at.entry(datagram.destination.ip())).or_insert(now);
+        }
+    }
+
+    /// Adds the evidence to `history`. `unbound` has the flow traffic that arrived where no process ran.
+    pub fn exempt_flows(
         mut self,
         plan: &Plan,
-        ends: &[EndRecord],
+        history: &mut History,
         unbound: &[(Micros, Datagram)],
-        lease: Micros,
-    ) -> Vec<DropRecord> {
+    ) {
+        let (ends, lease) = (&history.ends, history.log.lease);
         // What a failed gateway would have lost anyway exempts nothing.
         self.losses.retain(|loss| {
             (plan.find_gateway(loss.destination)).is_none_or(|gateway| {
@@ -105,12 +119,35 @@ impl LossLog {
         }
         drops.extend(self.iter_unreachable_holders(plan, ends, lease));
         drops.extend(self.iter_failed_searches(unbound));
-        (drops.into_iter())
-            .map(|(at, session_id)| DropRecord {
+        drops.extend(self.iter_backoffs(plan, ends));
+        for at in iter_long_blackholes(plan) {
+            drops.extend(ends.iter().map(|end| (at, SessionId(end.session))));
+        }
+        history
+            .drops
+            .extend(drops.into_iter().map(|(at, session_id)| DropRecord {
                 session: session_id.0,
                 at,
-            })
-            .collect()
+            }));
+    }
+
+    /// Yields every second in which an end may back off, because its host has heard of congestion.
+    fn iter_backoffs(
+        &self,
+        plan: &Plan,
+        ends: &[EndRecord],
+    ) -> impl Iterator<Item = (Micros, SessionId)> {
+        ends.iter().flat_map(move |end| {
+            let target = match end.endpoint.target.role {
+                Role::Device => Target::new(Role::Device, 0),
+                _ => end.endpoint.target,
+            };
+            let start = self
+                .congested_at
+                .get(&get_host_address(target, plan.options.anycast.is_ipv6()));
+            let span = start.map_or(0..0, |&start| start..start + CONGESTION_MEMORY);
+            (span.step_by(SECOND as usize)).map(|at| (at, SessionId(end.session)))
+        })
     }
 
     /// Yields the redirections by a gateway whose heartbeats or probes with an inside end of that
@@ -159,4 +196,23 @@ impl LossLog {
         failed_searches
             .flat_map(|(at, datagram)| datagram.list_sessions().into_iter().map(|id| (*at, id)))
     }
+}
+
+/// Yields the times at which routers have sent to failed gateways for more than half of the last 2 s.
+/// One failure never takes that long, and no endpoint can avoid it.
+fn iter_long_blackholes(plan: &Plan) -> impl Iterator<Item = Micros> {
+    let (cluster, routes) = (&plan.schedule.scenario().cluster, &plan.routes);
+    let has_blackhole = |&at: &Micros| {
+        (routes.get_announced_gateways(at).iter()).any(|&gateway| !routes.is_live(gateway, at))
+    };
+    let events = plan.schedule.events().iter().filter(|event| {
+        matches!(event.operation, Operation::Process { target, .. } if target.role == Role::Gateway)
+            && cluster.steering != Steering::Endpoint
+    });
+    let detection_times = events.map(|event| event.at + to_micros(cluster.detection_delay));
+    detection_times.filter(move |&end| {
+        let times =
+            (end.saturating_sub(2 * SECOND)..end).step_by(BLACKHOLE_SAMPLE_INTERVAL as usize);
+        times.filter(has_blackhole).count() as Micros * BLACKHOLE_SAMPLE_INTERVAL > SECOND
+    })
 }

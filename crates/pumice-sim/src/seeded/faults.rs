@@ -126,6 +126,9 @@ impl FaultGenerator<'_> {
             let at = faults.draw_time();
             faults.script.steps.push((at, step));
         });
+        if self.script.tuning.has_congestion {
+            self.add_congestion();
+        }
         if self.script.tuning.has_closed_windows {
             self.repeat(1.0, 4, Self::add_reading_pause);
         }
@@ -270,6 +273,28 @@ impl FaultGenerator<'_> {
             ]));
         }
         self.script.scenario.events.push(event);
+    }
+
+    /// Delays what the backends send to some gateways, or all control traffic, until the window ends.
+    fn add_congestion(&mut self) {
+        let is_ipv6 = self.script.tuning.is_underlay_ipv6;
+        let backends = self.list_targets(&[Role::Backend]).into_iter();
+        let scope = match self.generator.draw_flag(0.5) {
+            true => Scope::Control,
+            false => Scope::Links {
+                sources: backends
+                    .map(|backend| get_host_address(backend, is_ipv6))
+                    .collect(),
+                destinations: self.draw_hosts(&self.list_targets(&[Role::Gateway]), 4),
+            },
+        };
+        let start = self.draw_time().min(self.window.start + SECOND);
+        self.script.disturbances.push(Disturbance {
+            span: start..self.window.end,
+            scope,
+            effect: Effect::Delay(self.generator.draw_scale(500 * MILLISECOND..=2 * SECOND)),
+            probability: 1.0,
+        });
     }
 
     fn add_reading_pause(&mut self) {

@@ -138,6 +138,7 @@ impl Network for FaultyNetwork {
         self.digest.update(&now.to_be_bytes());
         self.digest.update(&datagram.bytes);
         self.loss_log.record_redirections(now, &datagram);
+        self.loss_log.record_congestion(now, &datagram);
         if is_control_address(datagram.source) {
             self.record_acceptance(&datagram);
         }

@@ -65,6 +65,8 @@ pub struct Tuning {
     pub has_superseded_processes: bool,
     /// Whether gateways limit probes and report congestion, as they do with many flows.
     pub is_cluster_large: bool,
+    /// Whether heartbeats are late, from enough backends for a gateway to report congestion.
+    pub has_congestion: bool,
 }
 
 /// The whole input of one run.
@@ -151,8 +153,8 @@ impl Script {
             disturbances: Vec::new(),
             steps: Vec::new(),
         };
-        script.select_variants(seed, generator);
         script.tuning.is_cluster_large = is_cluster_large;
+        script.select_variants(seed, generator);
         script.limit_load_to_window();
         let mut windows = Vec::from_iter(Some(100 * MILLISECOND..fault_span));
         if has_silence {
@@ -179,6 +181,10 @@ impl Script {
         tuning.has_superseded_processes = matches!(seed % 29, 9 | 10);
         if matches!(seed % 28, 6 | 18) {
             tuning.max_unvalidated_count = Some(generator.draw_item(&[0, 0, 1]));
+        }
+        if seed % 31 == 7 {
+            (tuning.has_congestion, tuning.is_cluster_large) = (true, true);
+            self.scenario.cluster.backends = 17;
         }
         if matches!(seed % 37, 20 | 23 | 33) {
             tuning.has_closed_windows = true;
@@ -329,5 +335,6 @@ fn draw_tuning(generator: &mut Generator, has_silence: bool) -> Tuning {
         has_closed_windows: false,
         has_superseded_processes: false,
         is_cluster_large: false,
+        has_congestion: false,
     }
 }

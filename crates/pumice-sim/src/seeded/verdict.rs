@@ -187,13 +187,8 @@ impl Run<'_> {
         }
         let (network, history) = (&mut self.cluster.network, &mut self.history);
         let loss_log = std::mem::take(&mut network.loss_log);
-        let drops = loss_log.list_drops(
-            self.plan,
-            &history.ends,
-            &network.unbound,
-            history.log.lease,
-        );
-        history.drops.extend(drops);
+        let congested_host_count = loss_log.congested_at.len() as u64;
+        loss_log.exempt_flows(self.plan, history, &network.unbound);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
         log.faults = self.faults.values().cloned().collect();
         // A goodbye and then a packet may each be delayed.
@@ -210,6 +205,7 @@ impl Run<'_> {
         result.failures.extend(self.list_unanswered_connects());
         let flows = report.total.flows;
         result.marks.extend([
+            (("run", "congested_hosts"), congested_host_count),
             (("flow", "established"), flows.established),
             (("flow", "swept"), flows.swept),
             (("flow", "reset"), flows.reset),
