@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, poll};
 use rustix::io::Errno;
 
@@ -12,18 +13,24 @@ use rustix::io::Errno;
 const MAX_EVENT_COUNT: usize = 256;
 
 /// Waits until one of `sources` is readable, `timeout` passes or a signal arrives, and returns
-/// which are readable. `None` waits without limit.
+/// which are readable. An absent source never is, and an absent `timeout` is unlimited.
 ///
 /// For a few sources this is cheaper than a [`Poller`], whose callback runs for every datagram
 /// even while the thread is busy.
-pub fn wait_readable<const COUNT: usize>(
-    sources: [BorrowedFd<'_>; COUNT],
+pub fn wait_readable<'a, const COUNT: usize>(
+    sources: [impl Into<Option<BorrowedFd<'a>>>; COUNT],
     timeout: Option<Duration>,
 ) -> io::Result<[bool; COUNT]> {
-    let mut entries = sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
+    let sources = sources.map(Into::into);
+    let mut entries: ArrayVec<_, COUNT> = (sources.iter().flatten())
+        .map(|&source| PollFd::from_borrowed_fd(source, PollFlags::IN))
+        .collect();
     let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
     match poll(&mut entries, timeout.as_ref()) {
-        Ok(_) | Err(Errno::INTR) => Ok(entries.map(|entry| !entry.revents().is_empty())),
+        Ok(_) | Err(Errno::INTR) => {
+            let mut results = entries.iter().map(|entry| !entry.revents().is_empty());
+            Ok(sources.map(|source| source.is_some() && results.next() == Some(true)))
+        }
         Err(error) => Err(error.into()),
     }
 }

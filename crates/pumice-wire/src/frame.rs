@@ -10,6 +10,10 @@ use crate::{
 
 /// The type byte of [`Frame::Packet`], whose body is just the inner packet.
 pub const PACKET_FRAME_TYPE: u8 = 1;
+/// The type byte of [`Frame::Open`].
+pub const OPEN_FRAME_TYPE: u8 = 2;
+/// The type byte of [`Frame::Accept`].
+pub const ACCEPT_FRAME_TYPE: u8 = 4;
 /// The least packet and padding bytes in an outside [`Frame::Open`]: no reply is longer.
 pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 248;
 /// The padding of a [`Frame::ListRequest`], which bounds the page that answers it.
@@ -146,7 +150,7 @@ frames! {
     /// A segment without SYN, in any direction.
     Packet = PACKET_FRAME_TYPE { packet: &'a [u8] }
     /// Opener to gateway: a SYN.
-    Open = 2 {
+    Open = OPEN_FRAME_TYPE {
         /// How often the opener has sent this SYN before.
         retransmission_count: u8,
         /// The value of a [`Frame::Cookie`], or 0.
@@ -168,7 +172,7 @@ frames! {
         packet: &'a [u8],
     }
     /// Acceptor to gateway, and gateway to opener: the SYN-ACK.
-    Accept = 4 {
+    Accept = ACCEPT_FRAME_TYPE {
         /// The opener's nonce. It is 0 from the acceptor.
         nonce: Nonce,
         backup: Backup<'a>,

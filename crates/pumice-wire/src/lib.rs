@@ -40,8 +40,8 @@ pub use datagram::{
 };
 pub use error::ParseError;
 pub use frame::{
-    DenyReason, Frame, LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH, Origin, PACKET_FRAME_TYPE,
-    RefuseReason, RejectReason, ResetCause,
+    ACCEPT_FRAME_TYPE, DenyReason, Frame, LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH,
+    OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, RefuseReason, RejectReason, ResetCause,
 };
 pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,

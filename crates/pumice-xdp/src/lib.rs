@@ -15,8 +15,8 @@ mod program;
 mod slot;
 
 pub use entries::{
-    EndpointEntry, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT, IPV6_WORD_COUNT, NextHop, Outcome,
-    PackedIp, Parameters,
+    EndpointEntry, FIN_REPORT_SLOT_COUNT, HANDSHAKE_RING_BYTES, Handshake, IPV4_WORD_COUNT,
+    IPV6_WORD_COUNT, MAX_HANDSHAKE_LENGTH, NextHop, Outcome, PackedIp, Parameters,
 };
 pub use flows::{
     CHUNK_BYTES, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout, FlowValue,

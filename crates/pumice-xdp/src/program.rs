@@ -3,6 +3,7 @@
 //! It is stricter than a worker in one way: the sender needs a lease too. Without that, a paused
 //! gateway would keep forwarding toward outside ends by a directory that nothing updates.
 
+mod handshakes;
 mod maps;
 mod underlay;
 
@@ -40,9 +41,13 @@ pub fn pumice_ipv6(context: XdpContext) -> u32 {
 
 #[inline(always)]
 fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
-    let Some(underlay) = Underlay::<IS_IPV4>::parse(context) else {
+    let Some(mut underlay) = Underlay::<IS_IPV4>::parse(context) else {
         return xdp_action::XDP_PASS;
     };
+    if handshakes::queue_handshake(&mut underlay).is_some() {
+        maps::count_outcome(Outcome::QueuedHandshake);
+        return xdp_action::XDP_DROP;
+    }
     let (outcome, action) = match forward_datagram(underlay) {
         Ok(action) => (Outcome::Forwarded, action),
         Err(outcome) => (outcome, xdp_action::XDP_PASS),

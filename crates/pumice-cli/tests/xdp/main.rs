@@ -3,6 +3,6 @@
 mod faults;
 mod fixture;
 mod lifetime;
-mod raw_send;
+mod raw_paths;
 mod table;
 mod translation;

@@ -5,18 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Mutex, PoisonError};
 
 use aya::maps::{Map, MapData};
 use pumice_xdp::{FlowValue, Slot};
 
+use super::map_commands::{create_map, update_map_of_maps};
 use super::mapped_array::MappedArray;
 use crate::Waker;
-use crate::bpf::{call_bpf, split_pointer};
 
-const MAP_CREATE: libc::c_int = 0;
-const MAP_UPDATE_BATCH: libc::c_int = 26;
 const MAP_TYPE_ARRAY: u32 = 2;
 const FLAG_MMAPABLE: u32 = 1 << 10;
 
@@ -70,39 +68,13 @@ impl ChunkDirectory {
         if updates.is_empty() {
             return Ok(());
         }
-        let (keys, values): (Vec<u32>, Vec<_>) = (updates.iter())
-            .map(|(index, chunk)| {
-                (
-                    *index,
-                    chunk.as_ref().unwrap_or(&self.placeholder).as_raw_fd(),
-                )
-            })
-            .unzip();
-        let map_descriptor = self.map.fd().as_fd().as_raw_fd().cast_unsigned();
-        let mut attributes = [
-            [0; 2],
-            [0; 2],
-            split_pointer(keys.as_ptr()),
-            split_pointer(values.as_ptr()),
-            [keys.len() as u32, map_descriptor],
-        ];
-        // SAFETY: the command reads `keys.len()` keys and values of 4 bytes each.
-        unsafe { call_bpf(MAP_UPDATE_BATCH, attributes.as_flattened_mut()) }.map(drop)
+        let chunks = (updates.iter())
+            .map(|(index, chunk)| (*index, chunk.as_ref().unwrap_or(&self.placeholder).as_fd()));
+        update_map_of_maps(self.map.fd().as_fd(), chunks)
     }
 }
 
 fn create_chunk<V: FlowValue>() -> io::Result<OwnedFd> {
-    let (key_bytes, value_bytes) = (size_of::<u32>() as u32, size_of::<Slot<V>>() as u32);
-    let mut attributes = [
-        MAP_TYPE_ARRAY,
-        key_bytes,
-        value_bytes,
-        V::CHUNK_LENGTH,
-        FLAG_MMAPABLE,
-    ];
-    // SAFETY: `attributes` has no pointer, and the command returns a new descriptor.
-    unsafe {
-        call_bpf(MAP_CREATE, &mut attributes)
-            .map(|descriptor| OwnedFd::from_raw_fd(descriptor as _))
-    }
+    let sizes = [size_of::<u32>(), size_of::<Slot<V>>()].map(|size| size as u32);
+    create_map(MAP_TYPE_ARRAY, sizes, V::CHUNK_LENGTH, FLAG_MMAPABLE)
 }

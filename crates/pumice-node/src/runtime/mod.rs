@@ -42,6 +42,13 @@ pub(crate) struct XdpSamples {
     pub(crate) gauges: Vec<(&'static str, &'static str, u64)>,
 }
 
+/// A worker's paths past the kernel's IP and UDP layers, which only a gateway with XDP has.
+#[derive(Default)]
+struct RawPaths {
+    sender: Option<xdp::RawSender>,
+    handshake_ring: Option<xdp::HandshakeRing>,
+}
+
 /// The threads of a gateway. They end when this is dropped.
 pub(crate) struct Node {
     pub(crate) control: LoopHandle<ControlLoop>,
@@ -101,12 +108,12 @@ impl Node {
         let mut workers = Vec::new();
         for (index, (worker, data_sockets)) in worker_states.into_iter().zip(data_group).enumerate()
         {
-            let raw_sender = xdp.as_mut().and_then(xdp::XdpPath::take_raw_sender);
+            let raw_paths = (xdp.as_mut().map(xdp::XdpPath::take_raw_paths)).unwrap_or_default();
             let mut worker_loop = WorkerLoop::new(
                 worker,
                 data_sockets,
                 anycast_sockets.next(),
-                raw_sender,
+                raw_paths,
                 config,
             );
             worker_loop.flow_log = (config.flow_log.as_ref().zip(flow_log_retention.clone())).map(

@@ -1,7 +1,7 @@
 //! The thread of one worker.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use pumice_gateway::{DropReason, Event, Worker};
@@ -10,11 +10,12 @@ use pumice_io::{
 };
 use pumice_wire::Instant;
 
+use super::RawPaths;
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
 use super::overload::{Admission, OverloadDetector};
 use super::socket_io::{SocketCounters, SocketIo};
-use super::xdp::RawSender;
+use super::xdp::HandshakeRing;
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
@@ -24,6 +25,8 @@ const OUTSIDE_WORK_BUDGET: usize = 3072;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
 const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
+/// The handshakes of one turn from the XDP program's ring, which is read after the sockets.
+const HANDSHAKE_BUDGET: usize = 512;
 
 /// Misses that have waited this long in the worker count like a half-full receive queue.
 const DEEP_BACKLOG_AGE: Duration = Duration::from_millis(500);
@@ -36,6 +39,7 @@ pub(crate) struct WorkerLoop {
     pub(crate) flow_log: Option<FlowLogWriter>,
     sockets: Sockets,
     io: SocketIo,
+    handshake_ring: Option<HandshakeRing>,
     overload: OverloadDetector,
     moderator: Moderator,
     busy_poll: BusyPoll,
@@ -78,14 +82,15 @@ impl WorkerLoop {
         worker: Worker,
         data: WorkerSockets,
         anycast: Option<WorkerSockets>,
-        raw_sender: Option<RawSender>,
+        raw_paths: RawPaths,
         config: &NodeConfig,
     ) -> Self {
         Self {
             worker,
             flow_log: None,
             sockets: Sockets { data, anycast },
-            io: SocketIo::new(raw_sender),
+            io: SocketIo::new(raw_paths.sender),
+            handshake_ring: raw_paths.handshake_ring,
             overload: OverloadDetector::default(),
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: BusyPoll::new(config.busy_poll.0),
@@ -108,43 +113,39 @@ impl WorkerLoop {
         self.flow_log.as_ref()?.get_retry_time()
     }
 
-    /// Returns which sockets are readable, in the order of service.
-    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOCKET_COUNT]> {
+    /// Returns which sockets are readable, in the order of service, and then whether the ring is.
+    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOCKET_COUNT + 1]> {
         let deadlines = [self.worker.get_deadline(), self.get_flow_log_retry_time()];
         let now = read_clock();
         let timeout = match self.busy_poll.begin_poll(now) {
             true => Some(Duration::ZERO),
             false => (deadlines.into_iter().flatten().min()).map(|deadline| deadline - now),
         };
-        let [priority, outside, unbundled] = get_sources(&self.sockets.data);
-        let [is_woken, readable @ ..] = match self.sockets.anycast.as_ref().map(get_sources) {
-            Some(anycast) => {
-                let sources = [
-                    waker.as_fd(),
-                    priority,
-                    anycast[0],
-                    outside,
-                    anycast[1],
-                    unbundled,
-                    anycast[2],
-                ];
-                wait_readable(sources, timeout)?
-            }
-            None => {
-                let [is_woken, priority, outside, unbundled] =
-                    wait_readable([waker.as_fd(), priority, outside, unbundled], timeout)?;
-                [is_woken, priority, false, outside, false, unbundled, false]
-            }
-        };
+        let mut sources = [None; SOCKET_COUNT + 2];
+        let [waker_source, socket_sources @ .., ring_source] = &mut sources;
+        *waker_source = Some(waker.as_fd());
+        *socket_sources =
+            (self.sockets.get_service_order()).map(|(socket, _)| socket.map(AsFd::as_fd));
+        *ring_source = self.handshake_ring.as_ref().map(AsFd::as_fd);
+        let [is_woken, readable @ ..] = wait_readable(sources, timeout)?;
         if is_woken {
             waker.reset();
         }
         Ok(readable)
     }
-}
 
-fn get_sources(sockets: &WorkerSockets) -> [BorrowedFd<'_>; 3] {
-    [&sockets.priority, &sockets.outside, &sockets.unbundled].map(AsFd::as_fd)
+    /// Returns whether more handshakes may be queued.
+    fn receive_handshakes(&mut self) -> bool {
+        let Some(ring) = &mut self.handshake_ring else {
+            return false;
+        };
+        // The clock is read for each, so that a pause of the process cannot leave a lease looking valid.
+        (0..HANDSHAKE_BUDGET).all(|_| {
+            ring.receive(|source, payload| {
+                self.worker.handle_datagram(read_clock(), source, payload)
+            })
+        })
+    }
 }
 
 /// Returns the number of frames that only joined the backlog, or repeated one in it.
@@ -175,6 +176,7 @@ impl EventLoop for WorkerLoop {
                 })?;
             }
         }
+        has_backlog |= self.receive_handshakes();
         let now = read_clock();
         if readable.contains(&true) {
             self.busy_poll.record_activity(now);

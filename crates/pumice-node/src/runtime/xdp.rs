@@ -10,18 +10,18 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_gateway::{Controller, Worker};
-pub(super) use pumice_io::xdp::RawSender;
 use pumice_io::xdp::{
     EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, XdpOptions, XdpProgram,
     attach_program,
 };
+pub(super) use pumice_io::xdp::{HandshakeRing, RawSender};
 use pumice_io::{Waker, read_clock, wait_readable};
 use pumice_wire::{DatagramFlags, Instant};
 use pumice_xdp::{EndpointEntry, Outcome, PackedIp};
 
 use self::flow_store::{FlowStore, LaneFinReports};
 use super::event_loop::{EventLoop, LoopHandle};
-use super::{ExitSender, XdpSamples};
+use super::{ExitSender, RawPaths, XdpSamples};
 use crate::NodeError;
 use crate::config::NodeConfig;
 
@@ -43,6 +43,8 @@ pub(crate) struct XdpPath {
     next_hops: NextHopReader,
     /// Those that no worker has taken yet.
     raw_senders: Vec<RawSender>,
+    /// Likewise, by lane.
+    handshake_rings: std::vec::IntoIter<HandshakeRing>,
     raw_sent_count: Arc<AtomicU64>,
     _next_hop_thread: LoopHandle<NextHopLoop>,
     _chunk_thread: LoopHandle<ChunkLoop>,
@@ -64,6 +66,7 @@ impl XdpPath {
             worker_count: config.workers as u8,
             // The flow log records each FIN, with its sender.
             reports_fins: config.flow_log.is_none(),
+            queues_handshakes: config.xdp.raw_receive,
             path_mtu: config.path_mtu,
             ipv4_flow_capacity: match data_address {
                 SocketAddr::V4(_) => config.xdp.ipv4_capacity,
@@ -110,15 +113,19 @@ impl XdpPath {
             flags: None,
             next_hops,
             raw_senders,
+            handshake_rings: maps.handshake_rings.into_iter(),
             raw_sent_count,
             _next_hop_thread: LoopHandle::spawn("next-hops".into(), next_hop_loop, exit_sender)?,
             _chunk_thread: LoopHandle::spawn("flow-chunks".into(), chunk_loop, exit_sender)?,
         })
     }
 
-    /// The sender of one more worker, if `xdp.raw_send` is set.
-    pub(super) fn take_raw_sender(&mut self) -> Option<RawSender> {
-        self.raw_senders.pop()
+    /// The paths of the next worker, in the order of lanes.
+    pub(super) fn take_raw_paths(&mut self) -> RawPaths {
+        RawPaths {
+            sender: self.raw_senders.pop(),
+            handshake_ring: self.handshake_rings.next(),
+        }
     }
 
     /// Call it before each [`Controller::flush`], so that a departed endpoint gets nothing from

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 
 use pumice_gateway::{Controller, Worker};
 use pumice_io::{SendBatch, SendReport, Transmit, UdpSocket};
 use pumice_wire::Instant;
 
-use super::{ExitSender, XdpSamples};
+use super::{ExitSender, RawPaths, XdpSamples};
 use crate::NodeError;
 use crate::config::NodeConfig;
 
@@ -24,7 +25,7 @@ impl XdpPath {
         Err(NodeError::Xdp(io::ErrorKind::Unsupported.into()))
     }
 
-    pub(super) fn take_raw_sender(&mut self) -> Option<RawSender> {
+    pub(super) fn take_raw_paths(&mut self) -> RawPaths {
         match *self {}
     }
 
@@ -46,6 +47,20 @@ impl RawSender {
         _: (&mut SendBatch, &UdpSocket),
         _: impl Iterator<Item = Transmit<'a>>,
     ) -> SendReport {
+        match *self {}
+    }
+}
+
+pub(super) enum HandshakeRing {}
+
+impl HandshakeRing {
+    pub(super) fn receive(&mut self, _: impl FnOnce(SocketAddr, &[u8])) -> bool {
+        match *self {}
+    }
+}
+
+impl AsFd for HandshakeRing {
+    fn as_fd(&self) -> BorrowedFd<'_> {
         match *self {}
     }
 }

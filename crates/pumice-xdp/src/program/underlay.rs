@@ -1,5 +1,6 @@
 //! The Ethernet, IP and UDP headers around a datagram.
 
+use aya_ebpf::helpers::bpf_xdp_load_bytes;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::{finish_checksum, sum_bytes};
 use pumice_wire::sum_valid_packet;
@@ -69,6 +70,35 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
     pub fn has_source(&self, address: &UnderlayAddress) -> bool {
         self.read_u16(Self::UDP_OFFSET) == address.port
             && self.has_ip(Headers::<IS_IPV4>::SOURCE_OFFSET, &address.ip)
+    }
+
+    #[inline(always)]
+    pub fn read_source(&self) -> UnderlayAddress {
+        let (words, _) = self.get_headers()[Headers::<IS_IPV4>::SOURCE_OFFSET..].as_chunks();
+        let read_word = |index| match index < Headers::<IS_IPV4>::IP_WORD_COUNT {
+            true => u32::from_ne_bytes(words[index]),
+            false => 0,
+        };
+        UnderlayAddress {
+            ip: PackedIp(core::array::from_fn(read_word)),
+            port: self.read_u16(Self::UDP_OFFSET),
+        }
+    }
+
+    /// Copies the UDP payload to the start of `buffer` and returns its length, if it fits.
+    #[inline(always)]
+    pub fn copy_payload<const N: usize>(&self, buffer: &mut [u8; N]) -> Option<u16> {
+        // The verifier needs both bounds on the register that is passed, so the optimizer must
+        // not derive the length from the offset that was compared.
+        let last_offset = core::hint::black_box(self.get_frame_length() - Self::PAYLOAD_OFFSET - 1);
+        if last_offset >= N {
+            return None;
+        }
+        let length = last_offset as u32 + 1;
+        let (offset, target) = (Self::PAYLOAD_OFFSET as u32, buffer.as_mut_ptr().cast());
+        // SAFETY: `buffer` has at least `length` bytes.
+        let result = unsafe { bpf_xdp_load_bytes(self.context.ctx, offset, target, length) };
+        (result == 0).then_some(length as u16)
     }
 
     /// The whole UDP payload, if it has `min_length` bytes. The verifier refuses a program that

@@ -87,6 +87,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "xdp_forwarded" => "Packets that the XDP program forwarded.",
         "xdp_ipv4_flows" | "xdp_ipv6_flows" => "Entries of a flow table of the XDP program.",
         "xdp_next_hops" => "Routes and neighbours that the XDP program has.",
+        "xdp_queued_handshakes" => "Handshakes that the XDP program copied to a worker's ring.",
         "xdp_raw_sent" => "Datagrams that workers sent as whole frames.",
         _ if name.starts_with("xdp_passed_") => "Datagrams that the XDP program left to a worker.",
         _ => "A value of the gateway's /status.",

@@ -1,5 +1,8 @@
-//! The datagrams that workers send as whole frames.
+//! The datagrams that workers send and receive past the kernel's IP and UDP layers.
 
+use std::time::Duration;
+
+use pumice_io::Signal;
 use pumice_testbed::wait_until;
 use pumice_wire::TcpFlags;
 
@@ -61,5 +64,37 @@ fn frame_that_the_device_refuses_is_never_sent_later() {
     for index in 0..300 {
         fixture.renew_lease(0);
         forward_packet(&fixture, End::Backend, format!("packet {index}").as_bytes());
+    }
+}
+
+#[test]
+fn handshakes_take_the_ring_and_the_socket_when_it_is_full() {
+    const BURST_LENGTH: u16 = 1000;
+    for is_ipv6 in [false, true] {
+        let options = Options {
+            is_underlay_ipv6: is_ipv6,
+            is_inner_ipv6: is_ipv6,
+            ..Options::default()
+        };
+        let Some(mut fixture) = Fixture::start(options, |config| config.xdp.raw_receive = true)
+        else {
+            return;
+        };
+        assert_eq!(fixture.get_metric("xdp.queued_handshakes"), 2);
+        let old_count = fixture.get_metric("xdp.passed_not_one_packet");
+        fixture.cluster.signal_gateway(0, Signal::STOP).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+        (0..BURST_LENGTH).for_each(|_| fixture.send(End::Backend, 0, &fixture.flow.accept));
+        fixture.cluster.signal_gateway(0, Signal::CONT).unwrap();
+        wait_until("the worker has forwarded the burst", || {
+            fixture.get_metric("event.accept_forwarded") == 1 + u64::from(BURST_LENGTH)
+        });
+        let passed_count = fixture.get_metric("xdp.passed_not_one_packet") - old_count;
+        let queued_count = fixture.get_metric("xdp.queued_handshakes") - 2;
+        assert!(passed_count > 0 && passed_count + queued_count == u64::from(BURST_LENGTH));
+        fixture.discard_received(End::Device);
+        fixture.renew_lease(0);
+        fixture.flow = fixture.open_flow(6000);
+        fixture.wait_for_offload();
     }
 }
