@@ -69,6 +69,33 @@ About half of the later failures were wrong verdicts. Each change below makes a 
 | generator | An open-loop load exceeded what a 2 kB window carries. | The load is cut to the window. |
 | simulator | P4 failed with a recovery table of one entry a worker, through several ECMP outages in a row, and while a host's probes were cut off. | These are logged as injected losses, which waive only the 2 s bounds. A fourth case, [late duplicates](bugs/late-duplicate-revives-a-gateway.md), was a bug of the agent and is no longer waived. |
 
+## Narrowing the exemptions
+
+The lab exempts a flow from the 2 s bounds only if one of its own packets was dropped, or its holder was unreachable. The simulator had four wider rules. I switched each off
+and counted the seeds that then failed, before the steering was rewritten for [the collapse](bugs/congestion-collapse.md).
+
+| rule | seeds that needed it | decision |
+|---|---|---|
+| several router outages in 2 s exempt every flow | 0 of 150,000 | Removed. The lab has no such rule. |
+| an overflow of a shrunken recovery table exempts every flow | 7 of 150,000 | Narrowed to the flows in the datagram that overflowed. The lab counts drops at a survivor, but it cannot shrink the table either: in these seeds a worker has one to three entries, which one unreachable holder fills. |
+| any lost control datagram of a host exempts what it then sends to a dead gateway | 2 of 150,000 | Narrowed to a lost probe of a live gateway. The lab has no such rule, but no endpoint can find a survivor whose answers are lost. |
+| any lost control datagram of a gateway exempts every flow that it redirects | 6 of 20,000 | Narrowed to losses between that gateway and an end of the flow, which is the lab's unreachable holder. |
+
+A fifth was not written down: a datagram that the network lost on its way to a *failed* gateway exempted its flows, which the lab forbids. Removing it failed no seed in 150,000.
+
+## Cookies, closed windows and two processes
+
+A draw for a new variant would change the script of every regression seed, so each variant takes remainders that no regression seed had.
+
+| variant | share of seeds | found |
+|---|---|---|
+| backends require cookies from the first or second handshake on | 7% | a receiver that stayed silent while its only gateway was starting (seed 120026) |
+| applications stop reading, with 2 kB buffers | 8% | two wrong verdicts (316, 66216): the workload counted an answered window probe as unanswered |
+| the old process of a `move` keeps running, half of the time after a pause | 7% | [an older process that displaced its successor](bugs/older-process-displaces-its-successor.md) |
+
+Unrestricted, the last variant failed 32 of 1,034 seeds. Most had two starts within milliseconds, or within a lease and across a clock step, where either process may win. Without those, 9 of 4,138 failed.
+Of the six that I read, one was the bug, one a flow that the harness left open, and in four a gateway heard the old process first. The network now enforces that assumption, and only that: it drops the old process's heartbeats to a gateway that has not just accepted the new one.
+
 ## Wrong guesses
 
 - The first sweep had no limit on datagrams, and hung for 100 s on the retry storm. The limit is now a check.
@@ -77,5 +104,4 @@ About half of the later failures were wrong verdicts. Each change below makes a 
 
 ## Open
 
-- The workload always reads, so closed windows, and also cookies and queued queries, are reached only by scripted tests.
-- Two running processes with one identity are outside the assumptions, and are not generated. See [the model check](model-check.md).
+- Queued queries are reached only by scripted tests, because no seed has 512 recoveries for one holder.

@@ -15,6 +15,6 @@ With five of six gateways dead, and copies of all earlier datagrams arriving eve
 | with the [widening search](slow-search.md), and copies clear no doubt | 1,468 ms |
 | copies also do not count as heard | 443 ms, as without copies |
 
-The other waivers stay. A recovery table of one entry, routers that keep sending to dead gateways and lost probes are injected losses that no endpoint can avoid.
+The other waivers were [narrowed or removed](../simulation.md#narrowing-the-exemptions) later.
 
 Test: `late_duplicates_from_dead_gateways_do_not_delay_a_failover`.

@@ -1,0 +1,16 @@
+# An older process displaced its successor
+
+**Found by** seed 29097, in the first 60,000 seeds that let the old process of a `move` keep running. A flow of the new process was reset, with no partition and no clock step.
+
+**Root cause.** A gateway [dates a process](../directory.md#which-process-is-younger) by an interval: its heartbeat left between the issue of the nonce and now. Registration
+echoes a fresh nonce, so the interval is a round trip wide. But each heartbeat *replaced* the interval, and a routine one echoes a nonce that is a period old. The successor
+had started 532 ms after the old process, so their intervals then overlapped, and the counters decided. The old process had raised its counter while a
+pause of the gateway had let both leases lapse. It won, denied the successor's sessions, and the successor was told that it was fenced.
+
+**Fix.** The gateway keeps the intersection of a process's intervals. A process that is told *fenced* repeats its heartbeat at once, so that a stale nonce does not decide against it either.
+
+Test: `routine_heartbeat_does_not_make_its_process_look_older`.
+
+**Not fixed, and now a stated assumption.** A gateway that hears the old process *before* the new one must take it for the holder. The docs blamed only partitions, but
+a gateway that has just started does the same (seeds 11958 and 13466). It sees a record with a higher counter, tells the old process to raise its own, and believes the next denial. From there
+this looks exactly like a successor whose clock was set back, for which P5 needs the raise: see [the model check](../model-check.md).
