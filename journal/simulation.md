@@ -66,6 +66,7 @@ About half of the later failures were wrong verdicts. Each change below makes a 
 | checker | P6 was timed from a successor, or a goodbye, of a process that died before it registered. | It has only the lease as its bound. |
 | checker | P5 gave 2 s for a server's restart, though the flow ended at its previous address. | No short bound if the life is uncertain. |
 | checker | P5 estimated the next packet as if earlier ones had not been dropped. | Drops since the first unanswered packet count. |
+| workload | P5 was timed from a packet to a drained gateway that had exited, when the next one went to its new process (seed 450538). | That gateway had left. |
 | generator | An open-loop load exceeded what a 2 kB window carries. | The load is cut to the window. |
 | simulator | P4 failed with a recovery table of one entry a worker, through several ECMP outages in a row, and while a host's probes were cut off. | These are logged as injected losses, which waive only the 2 s bounds. A fourth case, [late duplicates](bugs/late-duplicate-revives-a-gateway.md), was a bug of the agent and is no longer waived. |
 
@@ -76,14 +77,14 @@ and counted the seeds that then failed, before the steering was rewritten for [t
 
 | rule | seeds that needed it | decision |
 |---|---|---|
-| several router outages in 2 s exempt every flow | 0 of 150,000 | Removed. The lab has no such rule. |
+| several router outages in 2 s exempt every flow | 0 of 150,000, then 1 of 350,000 | Removed, and then put back narrower: the routers' actual time on failed gateways must exceed 1 s of 2 s. In seed 224638 a gateway was isolated twice in a row, so the return path was gone for 1.8 s. The lab has no such rule. |
 | an overflow of a shrunken recovery table exempts every flow | 7 of 150,000 | Narrowed to the flows in the datagram that overflowed. The lab counts drops at a survivor, but it cannot shrink the table either: in these seeds a worker has one to three entries, which one unreachable holder fills. |
 | any lost control datagram of a host exempts what it then sends to a dead gateway | 2 of 150,000 | Narrowed to a lost probe of a live gateway. The lab has no such rule, but no endpoint can find a survivor whose answers are lost. |
 | any lost control datagram of a gateway exempts every flow that it redirects | 6 of 20,000 | Narrowed to losses between that gateway and an end of the flow, which is the lab's unreachable holder. |
 
 A fifth was not written down: a datagram that the network lost on its way to a *failed* gateway exempted its flows, which the lab forbids. Removing it failed no seed in 150,000.
 
-## Cookies, closed windows and two processes
+## Cookies, closed windows, two processes and congestion
 
 A draw for a new variant would change the script of every regression seed, so each variant takes remainders that no regression seed had.
 
@@ -92,9 +93,11 @@ A draw for a new variant would change the script of every regression seed, so ea
 | backends require cookies from the first or second handshake on | 7% | a receiver that stayed silent while its only gateway was starting (seed 120026) |
 | applications stop reading, with 2 kB buffers | 8% | two wrong verdicts (316, 66216): the workload counted an answered window probe as unanswered |
 | the old process of a `move` keeps running, half of the time after a pause | 7% | [an older process that displaced its successor](bugs/older-process-displaces-its-successor.md) |
+| 17 backends whose heartbeats are up to 2 s late, so that gateways report congestion | 3% | 2 of 4,839 missed P4 by under 0.7 s, through the back-off. That is its purpose, so it is now an exemption. None broke another promise. |
 
 Unrestricted, the last variant failed 32 of 1,034 seeds. Most had two starts within milliseconds, or within a lease and across a clock step, where either process may win. Without those, 9 of 4,138 failed.
-Of the six that I read, one was the bug, one a flow that the harness left open, and in four a gateway heard the old process first. The network now enforces that assumption, and only that: it drops the old process's heartbeats to a gateway that has not just accepted the new one.
+Of the six that I read, one was the bug, one a flow that the harness left open, and in four a gateway heard the old process first. A simulated gateway now enforces that assumption, and only that: it ignores the old process
+unless the new one is in lease. My first filter estimated the lease from the network, and was wrong by the age of a nonce (seed 126).
 
 ## Wrong guesses
 
