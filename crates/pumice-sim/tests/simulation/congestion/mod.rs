@@ -2,6 +2,7 @@
 
 mod large_cluster;
 mod model;
+mod one_gateway;
 
 use pumice_sim::{Micros, SECOND};
 use rayon::prelude::*;
