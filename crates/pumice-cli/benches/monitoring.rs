@@ -11,6 +11,7 @@ mod fixture;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use clap::Parser;
 use pumice::{Endpoint, Stream};
 use pumice_bench::CpuMeter;
 use pumice_node::admin::FlowQuery;
@@ -22,6 +23,21 @@ use crate::fixture::{Fixture, SERVICE_ADDRESS};
 
 const CONCURRENCY: usize = 100;
 const PHASE_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Parser)]
+struct Arguments {
+    /// Run only this part
+    part: Option<Part>,
+    /// Passed by cargo
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Part {
+    FlowLog,
+    Requests,
+}
 
 struct Setup {
     client: Endpoint,
@@ -83,9 +99,10 @@ impl Setup {
             is_done.store(true, Ordering::Relaxed);
             let request_time = start.elapsed() / requests.join().unwrap().max(1) as u32;
             times.sort();
-            let [median, p99, p999] = [500, 990, 999].map(|rank| times[times.len() * rank / 1000]);
+            let [median, p99, p999] =
+                [500, 990, 999].map(|rank| times[times.len() * rank / 1000].as_micros());
             println!(
-                "{label}: round trip {median:.0?}, p99 {p99:.0?}, p99.9 {p999:.0?}; {request_time:.1?} a request"
+                "{label}: round trip {median} us, p99 {p99} us, p99.9 {p999} us; {request_time:.1?} a request"
             );
         });
     }
@@ -135,6 +152,11 @@ fn measure_flow_log() {
 }
 
 fn main() {
-    measure_flow_log();
-    measure_scrapes_and_scans();
+    let part = Arguments::parse().part;
+    if part != Some(Part::Requests) {
+        measure_flow_log();
+    }
+    if part != Some(Part::FlowLog) {
+        measure_scrapes_and_scans();
+    }
 }
