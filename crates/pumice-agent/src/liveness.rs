@@ -12,9 +12,11 @@ const SILENCE_MARGIN: Duration = Duration::from_millis(35);
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Resends reach this interval whatever TCP's backoff, so a returning path is found at once.
 /// Four fit the 2 s of a recovery, in which one may meet a dead gateway and one a cold one.
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(450);
+pub(crate) const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(450);
 /// The longest wait for an answer on a slow path, and the interval while the window is closed.
 const SLOW_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// These follow-ups cover the 2 s of a recovery, in which a cold gateway catches up.
+const CONSECUTIVE_FOLLOW_UP_COUNT: u8 = 4;
 /// The count of resends wraps to this, which is past every special case of the first ones.
 const WRAPPED_RESEND_COUNT: u8 = 100;
 
@@ -30,6 +32,10 @@ bitflags::bitflags! {
         const RESEND_REQUESTED = 16;
         /// A congested gateway has answered since the last resend.
         const DEFERRED = 32;
+        /// The next resend is a follow-up.
+        const FOLLOW_UP_DUE = 64;
+        /// The last resend was one.
+        const FOLLOWING_UP = 128;
     }
 }
 
@@ -93,7 +99,7 @@ pub(crate) struct Liveness {
     /// Whether the next progress measures one round trip.
     is_sample_valid: bool,
     is_round_trip_measured: bool,
-    /// The `resend_count` of the last resend that `Unreachable` brought forward.
+    /// The resends since `waiting_since` that a gateway's answer brought forward.
     follow_up_count: u8,
     flags: Flags,
     knowledge: SequenceKnowledge,
@@ -377,7 +383,11 @@ impl Liveness {
 
     /// Counts a resend and schedules the next one.
     pub fn handle_resend(&mut self, now: Instant, backoff: Backoff) {
-        self.flags.remove(Flags::DEFERRED);
+        (self.flags).set(
+            Flags::FOLLOWING_UP,
+            self.flags.contains(Flags::FOLLOW_UP_DUE),
+        );
+        self.flags.remove(Flags::DEFERRED | Flags::FOLLOW_UP_DUE);
         self.set_exclusive(backoff.is_exclusive);
         self.is_sample_valid = false;
         let silence_timeout = self.get_silence_timeout();
@@ -431,11 +441,14 @@ impl Liveness {
             && !end.is_after(self.send_next)
     }
 
-    /// Suspends the backoff for one resend, since a gateway that has answered `Unreachable` may be
-    /// able to recover the flow a moment later. That resend's own answer earns no further one.
+    /// Suspends the backoff for one resend, since a gateway that has answered may be able to recover the
+    /// flow a moment later. After the first few, that resend's own answer earns no further one.
     pub fn schedule_follow_up(&mut self, now: Instant) {
-        if self.is_backed_off(now) && self.follow_up_count != self.resend_count {
-            self.follow_up_count = self.resend_count.wrapping_add(1);
+        let is_earned = self.follow_up_count < CONSECUTIVE_FOLLOW_UP_COUNT
+            || !self.flags.contains(Flags::FOLLOWING_UP);
+        if self.is_backed_off(now) && is_earned {
+            self.follow_up_count = self.follow_up_count.saturating_add(1);
+            self.flags.insert(Flags::FOLLOW_UP_DUE);
             self.postpone_resend(now, MAX_REPEAT_INTERVAL);
         }
     }

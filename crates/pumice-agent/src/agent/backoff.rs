@@ -7,8 +7,8 @@ use pumice_wire::{DatagramFlags, Instant};
 use rand::Rng;
 
 use super::{Agent, Arrival};
-use crate::liveness::Backoff;
-use crate::steering::SearchScope;
+use crate::liveness::{Backoff, MAX_REPEAT_INTERVAL};
+use crate::steering::{SHARED_VIEW, SearchScope};
 
 /// In a large cluster a host probes this many gateways at a time for each of its flows. With the flow's
 /// first two gateways, that misses every survivor of 14 losses in 40 about once in a hundred times.
@@ -18,6 +18,8 @@ const OUTAGE_TIME: Duration = Duration::from_secs(3);
 const OUTAGE_DIVISOR: u32 = 4;
 /// Routers take about this long to drop a dead gateway. That much silence is no sign of congestion.
 const ROUTER_DETECTION_TIME: Duration = Duration::from_secs(1);
+/// An answer within this time shows that no long queue precedes its gateway.
+const MAX_TIMELY_AGE: Duration = Duration::from_millis(500);
 /// With its jitter, this keeps a false alarm of overload within the 2 s of a recovery.
 const MIN_OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
@@ -59,11 +61,39 @@ impl Agent {
     /// path that may work in a moment, so the backoff is suspended.
     pub(super) fn note_flow_reached_gateway(&mut self, arrival: &Arrival, index: u32) {
         let flow = &mut self.flows[index];
-        if flow.can_resend() && flow.liveness.resend_count > 0 && !arrival.is_congested() {
+        if flow.can_resend() && flow.liveness.resend_count > 1 && !arrival.is_congested() {
             (flow.view.as_mut().unwrap_or(&mut self.view)).reset_unheard_time(arrival.now);
             flow.liveness.schedule_follow_up(arrival.now);
             self.schedule_flow(index);
         }
+    }
+
+    /// Handles the answer, after `age`, to a request of the view that `owner` names. A timely one ends
+    /// the backoff of the flows that had assumed congestion.
+    pub(super) fn note_gateway_answered(&mut self, arrival: &Arrival, owner: u32, age: Duration) {
+        let now = arrival.now;
+        if !self.is_cautious() || arrival.is_congested() || age > MAX_TIMELY_AGE {
+            return;
+        }
+        if owner != SHARED_VIEW {
+            return self.note_flow_reached_gateway(arrival, owner);
+        }
+        if self.view.get_unheard_time(now) > MAX_TIMELY_AGE {
+            let timers = self.timers.iter_until(now + self.get_max_backoff());
+            let indexes: Vec<u32> = timers.map(|(_, index)| index).collect();
+            for index in indexes {
+                if self.flows.get_mut(index).is_some() {
+                    self.note_flow_reached_gateway(arrival, index);
+                }
+            }
+        }
+        self.view.reset_unheard_time(now);
+    }
+
+    /// An inside endpoint has enough traffic to hear of congestion at once. An outside host must
+    /// assume it for as long as it hears nothing.
+    fn is_cautious(&self) -> bool {
+        self.is_cluster_large() && !self.endpoint_id.is_inside()
     }
 
     /// Every waiting flow has a timer within this time.
@@ -77,9 +107,7 @@ impl Agent {
         let (flow, user_timeout) = (&self.flows[index], self.config.user_timeout);
         let view = flow.view.as_ref().unwrap_or(&self.view);
         let waited = flow.liveness.get_waiting_time(now);
-        // An inside endpoint has enough traffic to hear of congestion at once. A device must assume it
-        // for as long as it hears nothing.
-        let is_cautious = self.is_cluster_large() && !self.endpoint_id.is_inside();
+        let is_cautious = self.is_cautious();
         let unheard_time = waited.min(view.get_unheard_time(now));
         let growth = match view.get_overload_age(now) {
             Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
@@ -100,7 +128,7 @@ impl Agent {
         }
         Backoff {
             interval: interval.min(user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME)),
-            is_exclusive: is_cautious && (flow.liveness.resend_count >= 2 || flow.is_opening())
+            is_exclusive: is_cautious && (interval > MAX_REPEAT_INTERVAL || flow.is_opening())
                 || self.is_cluster_large() && view.is_overloaded(now),
         }
     }

@@ -140,6 +140,7 @@ impl Agent {
         let has_new_list = handle(view, &mut prober, age);
         view.handle_heard(now, arrival.key, arrival.header, Evidence::Answer(age));
         self.note_cluster_size(arrival);
+        self.note_gateway_answered(arrival, owner, age);
         if owner != SHARED_VIEW {
             self.fail_over_flow(now, owner);
         } else if has_new_list || was_suspected || self.view.has_search_just_ended(now) {

@@ -178,7 +178,6 @@ impl View {
         let is_slow = age > get_verdict_timeout(search.round_trip) && !search.round_trip.is_zero();
         if !is_congested && (age <= MIN_LATE_AGE || !is_slow) {
             search.overload = None;
-            search.last_heard = now;
         }
         // Only the first answer counts, so a delayed duplicate is no evidence of overload.
         if !search.is_unanswered() || !is_sent_since(now, age, search.unanswered_since) {
@@ -214,11 +213,8 @@ impl View {
         (self.observations.as_ref()).map_or(Duration::MAX, |state| now - state.search.last_heard)
     }
 
-    /// Does nothing for a device that has not searched, since its wait is still short.
     pub fn reset_unheard_time(&mut self, now: Instant) {
-        if let Some(observations) = &mut self.observations {
-            observations.search.last_heard = now;
-        }
+        self.observations.get_or_insert_default().search.last_heard = now;
     }
 
     /// Whether the last search has had no answer, and the next is not due yet.
