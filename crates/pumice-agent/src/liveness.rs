@@ -243,6 +243,7 @@ impl Liveness {
         }
         let was_waiting = self.is_waiting();
         let end = header.get_end_sequence(length);
+        let is_requested = self.flags.contains(Flags::RESEND_REQUESTED);
         if end != header.sequence {
             self.flags.remove(Flags::RESEND_REQUESTED);
         }
@@ -256,12 +257,27 @@ impl Liveness {
             return false;
         } else {
             self.is_sample_valid = false;
+            if !is_requested {
+                self.yield_to_retransmission(now);
+            }
         }
         if !was_waiting {
             self.restart_wait(now);
             self.is_sample_valid = true;
         }
         true
+    }
+
+    /// TCP's first timeout falls just before the second resend. That resend and its probes would
+    /// join the same queue, so they wait for the answer to the retransmission.
+    #[cold]
+    fn yield_to_retransmission(&mut self, now: Instant) {
+        if self.resend_count == 1
+            && self.get_waiting_time(now) < self.get_silence_timeout() + MIN_REPEAT_INTERVAL
+            && self.get_resend_deadline() < now + MIN_REPEAT_INTERVAL
+        {
+            self.postpone_resend(now, MIN_REPEAT_INTERVAL);
+        }
     }
 
     /// Starts to wait for any segment without SYN.
