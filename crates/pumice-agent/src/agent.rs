@@ -125,6 +125,8 @@ pub struct Agent {
     view: View,
     /// The worker count behind the anycast address, as last seen.
     anycast_lane_count: u8,
+    /// When any flow last had an answer, which shows that the routers' gateway for this host works.
+    last_progress_time: Option<Instant>,
     /// Flows on a suspected gateway that wait for their turn to move.
     move_queue: VecDeque<FlowId>,
     next_move_time: Instant,
@@ -238,6 +240,7 @@ impl Agent {
                 handshake_packet: Vec::new(),
             },
             anycast_lane_count: 0,
+            last_progress_time: None,
             move_queue: VecDeque::new(),
             next_move_time: now,
             registration: credential.map(|credential| {

@@ -124,6 +124,9 @@ impl Agent {
                 Evidence::Repeatable
             };
         self.note_gateway_heard(arrival, Some(index), evidence);
+        if observation.has_progress {
+            self.last_progress_time = Some(arrival.now);
+        }
         let flow = &mut self.flows[index];
         if observation.is_timely && !arrival.is_congested() {
             flow.view
@@ -209,7 +212,16 @@ impl Agent {
     /// none while its gateway is heard: a slow recovery must not cause further misses.
     pub(super) fn handle_silence(&mut self, now: Instant, index: u32) {
         if self.config.anycast.is_some() {
-            return self.resend_segment(now, index);
+            let flow = &self.flows[index];
+            let recent = flow.liveness.get_silence_timeout() / 2;
+            let is_path_working = flow.view.is_none()
+                && self
+                    .last_progress_time
+                    .is_some_and(|time| now - time < recent);
+            return match is_path_working {
+                true => self.resend_on_same_path(now, index),
+                false => self.resend_segment(now, index),
+            };
         }
         let waited = self.flows[index].liveness.get_waiting_time(now);
         let (scope, is_final) = (self.get_search_scope(waited), self.is_final_search(waited));
@@ -259,21 +271,33 @@ impl Agent {
             1 => is_gateway_silent && (!has_moved || is_large && is_opening),
             _ => true,
         };
-        let liveness = &self.flows[index].liveness;
-        // A backed-off flow of a large cluster has no retransmissions of TCP to rely on.
-        let skipped_count = 2 - u8::from(is_large && is_overloaded);
-        let may_skip_resend = resend_count < skipped_count && !liveness.is_path_slow();
         if should_move {
             self.move_flow(now, index);
-        } else if liveness.has_unacknowledged_content() && !is_opening && may_skip_resend {
-            // On an unchanged path TCP's own retransmission is enough. The likely cause of the
-            // silence is a queue, which further copies would lengthen. On a slow path both timers
-            // are so long that a skipped resend would use up the 2 s of a recovery.
-            let backoff = self.draw_backoff(now, index);
-            self.flows[index].liveness.handle_resend(now, backoff);
-            return self.schedule_flow(index);
+            self.resend_segment(now, index);
+        } else {
+            self.resend_on_same_path(now, index);
         }
-        self.resend_segment(now, index);
+    }
+
+    /// Leaves the first resends on an unchanged path to TCP's own retransmission. The likely cause
+    /// of the silence is a queue, which further copies would lengthen.
+    fn resend_on_same_path(&mut self, now: Instant, index: u32) {
+        let flow = &self.flows[index];
+        let is_overloaded = flow.view.as_ref().unwrap_or(&self.view).is_overloaded(now);
+        // A backed-off flow of a large cluster has no retransmissions of TCP to rely on.
+        let skipped_count = 2 - u8::from(self.is_cluster_large() && is_overloaded);
+        // On a slow path both timers are so long that a skipped resend would use up the 2 s of a
+        // recovery.
+        let is_skipped = flow.liveness.resend_count < skipped_count
+            && !flow.liveness.is_path_slow()
+            && flow.liveness.has_unacknowledged_content()
+            && !flow.is_opening();
+        if !is_skipped {
+            return self.resend_segment(now, index);
+        }
+        let backoff = self.draw_backoff(now, index);
+        self.flows[index].liveness.handle_resend(now, backoff);
+        self.schedule_flow(index);
     }
 
     fn move_flow(&mut self, now: Instant, index: u32) {
