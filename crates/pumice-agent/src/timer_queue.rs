@@ -80,12 +80,23 @@ impl TimerQueue {
             self.near_entries.push(Reverse(entry));
         } else {
             tick -= tick % BLOCK_TICKS;
-            match self.blocks.binary_search_by_key(&tick, |block| block.0) {
+            match self.find_block(tick) {
                 Ok(position) => self.blocks[position].1.push(entry),
                 Err(position) => self.blocks.insert(position, (tick, vec![entry])),
             }
         }
         self.next_tick = Some(self.next_tick.map_or(tick, |other| other.min(tick)));
+    }
+
+    /// Like a binary search. A busy host's first blocks are consecutive, so one guess finds them.
+    fn find_block(&self, first_tick: u64) -> Result<usize, usize> {
+        let guess = (first_tick.saturating_sub(self.near_limit) / BLOCK_TICKS) as usize;
+        match self.blocks.get(guess) {
+            Some(block) if block.0 == first_tick => Ok(guess),
+            _ => self
+                .blocks
+                .binary_search_by_key(&first_tick, |block| block.0),
+        }
     }
 
     #[inline]
