@@ -21,6 +21,10 @@ const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(1);
 /// each worker limit its partly filled bundles to 20,000 a second.
 const BUNDLING_TIME_PER_WORKER: Duration = Duration::from_micros(50);
 const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(5);
+/// A thread with several hosts wakes less often if it would be busy for over half of the time. Most
+/// of a host's short turn is system calls and cache misses that a longer one pays only once.
+const BUSY_INTERVAL_FACTOR: u32 = 2;
+const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const RECEIVE_BATCH_LENGTH: usize = 64;
 const RECORD_BATCH_LENGTH: usize = 1024;
@@ -126,6 +130,7 @@ impl<'a> Worker<'a> {
         let control = &self.process.control;
         let is_own_process = self.process.placement.groups[self.process.group].is_own_process;
         let wake_interval = self.compute_wake_interval();
+        let busy_factor = BUSY_INTERVAL_FACTOR * u32::from(self.stations.len() > 1);
         let (mut has_started, mut status_deadline, mut woke_at) =
             (false, Instant::ZERO, Instant::ZERO);
         while !control.is_finishing.load(Ordering::Acquire) {
@@ -155,7 +160,8 @@ impl<'a> Worker<'a> {
             if has_input || deadline <= turn_start {
                 self.wait_for_input(Duration::ZERO)?;
             } else {
-                std::thread::sleep(woke_at + wake_interval - now);
+                let busy_interval = ((now - woke_at) * busy_factor).min(MAX_BUSY_INTERVAL);
+                std::thread::sleep(woke_at + wake_interval.max(busy_interval) - now);
                 self.wait_for_input(deadline.min(status_deadline) - read_clock())?;
                 woke_at = read_clock();
             }
