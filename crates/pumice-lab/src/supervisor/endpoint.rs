@@ -223,10 +223,14 @@ impl Drop for Sink {
 
 /// Large flow tables get transparent huge pages, which shortens every lookup. A burst's buffers are
 /// reused from a large cache in each thread. Other runs do without that cache: `realloc` adds to it
-/// and never takes from it, so it fills for hours and would hide a leak.
+/// and never takes from it, so it fills for hours and would hide a leak. With `top_pad` a thread's
+/// heap grows in one step, which gives its small allocations huge pages too.
 fn get_malloc_tunables(scenario: &Scenario) -> &'static str {
     match (scenario.events.iter()).any(|event| event.action == Action::Burst) {
-        true => "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=65535",
+        true => concat!(
+            "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=65535:",
+            "glibc.malloc.top_pad=67108864:glibc.malloc.trim_threshold=1073741824"
+        ),
         false => "glibc.malloc.hugetlb=1",
     }
 }
