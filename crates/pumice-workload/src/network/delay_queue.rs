@@ -7,6 +7,9 @@ use pumice_wire::Instant;
 
 /// 1 GiB is 10 ms of 800 Gbit/s, or 1 s of 8 Gbit/s. Past it, datagrams are dropped and counted.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
+/// A bucket of this size takes no further datagram. The flows of one bucket are then loaded
+/// together and fit the processor's second-level cache, bundled or not.
+const BUCKET_BYTES: usize = 16 << 10;
 /// Emptied buckets kept for reuse. Further ones are freed.
 const MAX_SPARE_COUNT: usize = 256;
 
@@ -40,7 +43,7 @@ struct Entry {
     length: u16,
 }
 
-/// The datagrams that are due at one instant.
+/// Datagrams that are due at one instant.
 #[derive(Debug, Default)]
 pub(super) struct Bucket {
     entries: Vec<Entry>,
@@ -79,13 +82,14 @@ impl DelayQueue {
             return;
         }
         self.queued_bytes += bytes.len();
-        let position = self.buckets.binary_search_by_key(&due, |&(due, _)| due);
-        let position = position.unwrap_or_else(|position| {
+        let mut end = self.buckets.partition_point(|&(other, _)| other <= due);
+        let last = end.checked_sub(1).map(|position| &self.buckets[position]);
+        if !last.is_some_and(|(other, bucket)| *other == due && bucket.bytes.len() < BUCKET_BYTES) {
             self.buckets
-                .insert(position, (due, self.spares.pop().unwrap_or_default()));
-            position
-        });
-        let (_, bucket) = &mut self.buckets[position];
+                .insert(end, (due, self.spares.pop().unwrap_or_default()));
+            end += 1;
+        }
+        let (_, bucket) = &mut self.buckets[end - 1];
         bucket.entries.push(Entry {
             envelope,
             start: bucket.bytes.len() as u32,

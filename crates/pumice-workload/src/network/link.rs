@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pumice_check::{DropRecord, Micros, Record, Role, to_micros};
-use pumice_wire::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, Transmit};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -21,8 +20,9 @@ const REORDER_DELAY: Micros = 10_000;
 /// Delays are rounded up to a tick of a tenth of the mean delay, within this range, so that
 /// one wake-up and one system call serve many datagrams.
 const TICK_RANGE: Range<Micros> = 50..1000;
-/// One call of [`Link::deliver_due`] starts no further tick once it has passed on this many.
-const DELIVERY_BUDGET: usize = 1024;
+/// One call of [`Link::deliver_due`] starts no further batch once it has passed on this many bytes,
+/// so that the host sends its answers while their flows are still in the cache.
+const DELIVERY_BUDGET_BYTES: usize = 32 << 10;
 /// A batch of [`Link::send_due`] takes no further tick once it has this many datagrams.
 const SEND_BATCH_LENGTH: usize = 2048;
 
@@ -165,16 +165,19 @@ impl<'a> Link<'a> {
 
     /// Passes a bounded number of the received datagrams that are due to `deliver`, in batches.
     pub fn deliver_due(&mut self, now: Instant, mut deliver: impl FnMut(&[(SocketAddr, &[u8])])) {
-        let mut delivered_count = 0;
-        while delivered_count < DELIVERY_BUDGET
+        let mut delivered_bytes = 0;
+        while delivered_bytes < DELIVERY_BUDGET_BYTES
             && let Some(bucket) = self.inbound.pop_due_bucket(now)
         {
             let datagrams: Vec<_> = bucket
                 .iter_datagrams()
                 .map(|(envelope, bytes)| (envelope.address, bytes))
                 .collect();
-            delivered_count += datagrams.len();
-            datagrams.chunks(BATCH_LENGTH).for_each(&mut deliver);
+            delivered_bytes += datagrams
+                .iter()
+                .map(|(_, bytes)| bytes.len())
+                .sum::<usize>();
+            deliver(&datagrams);
             self.inbound.recycle_bucket(bucket);
         }
     }
