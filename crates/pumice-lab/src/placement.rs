@@ -17,7 +17,7 @@ const MIN_FLOWS_PER_DEVICE_SHARD: u64 = 10_000;
 pub struct Group {
     /// The index of its machine.
     pub machine: usize,
-    /// Its members, all of one role. Member `i` runs on thread `i % worker_count`.
+    /// Its members, all of one role.
     pub targets: Vec<Target>,
     /// The number of threads that drive hosts.
     pub worker_count: usize,
@@ -26,6 +26,14 @@ pub struct Group {
 }
 
 impl Group {
+    /// Yields the members that the thread `worker_index` runs. They are dealt forwards and
+    /// backwards in turn, so the first servers, which `skew` loads most, share with the last.
+    pub fn iter_worker_targets(&self, worker_index: usize) -> impl Iterator<Item = Target> {
+        let positions = [worker_index, self.worker_count - 1 - worker_index];
+        (self.targets.chunks(self.worker_count).enumerate())
+            .filter_map(move |(round, targets)| targets.get(positions[round % 2]).copied())
+    }
+
     /// Returns a name such as `backend-20`, after its first member.
     pub fn get_name(&self) -> String {
         format!("{}-{}", self.targets[0].role, self.targets[0].index)
@@ -275,6 +283,26 @@ mod tests {
             .map(|group| group.targets[0].index)
             .collect();
         assert_eq!(first_servers, [0, 1, 2, 3, 4, 5, 6, 7]);
+    }
+
+    #[test]
+    fn the_busiest_server_shares_no_thread_while_others_can() {
+        let group = Group {
+            machine: 0,
+            targets: (0..5)
+                .map(|index| Target::new(Role::Server, index))
+                .collect(),
+            worker_count: 3,
+            is_own_process: false,
+        };
+        let indexes = [0, 1, 2].map(|worker_index| {
+            Vec::from_iter(
+                group
+                    .iter_worker_targets(worker_index)
+                    .map(|target| target.index),
+            )
+        });
+        assert_eq!(indexes, [vec![0], vec![1, 4], vec![2, 3]]);
     }
 
     #[test]

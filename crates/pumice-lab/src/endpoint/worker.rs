@@ -81,7 +81,7 @@ impl<'a> Worker<'a> {
             &process.placement.groups[process.group],
         );
         let mut stations = Vec::new();
-        for &target in group.targets.iter().skip(index).step_by(group.worker_count) {
+        for target in group.iter_worker_targets(index) {
             for id in plan.iter_sockets(target) {
                 let mut lives = match target.role {
                     Role::Device => vec![Station::create_device_life(id)],
