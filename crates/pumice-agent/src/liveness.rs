@@ -243,7 +243,6 @@ impl Liveness {
         }
         let was_waiting = self.is_waiting();
         let end = header.get_end_sequence(length);
-        let is_requested = self.flags.contains(Flags::RESEND_REQUESTED);
         if end != header.sequence {
             self.flags.remove(Flags::RESEND_REQUESTED);
         }
@@ -257,27 +256,12 @@ impl Liveness {
             return false;
         } else {
             self.is_sample_valid = false;
-            if !is_requested {
-                self.yield_to_retransmission(now);
-            }
         }
         if !was_waiting {
             self.restart_wait(now);
             self.is_sample_valid = true;
         }
         true
-    }
-
-    /// TCP's first timeout falls just before the second resend. That resend and its probes would
-    /// join the same queue, so they wait for the answer to the retransmission.
-    #[cold]
-    fn yield_to_retransmission(&mut self, now: Instant) {
-        if self.resend_count == 1
-            && self.get_waiting_time(now) < self.get_silence_timeout() + MIN_REPEAT_INTERVAL
-            && self.get_resend_deadline() < now + MIN_REPEAT_INTERVAL
-        {
-            self.postpone_resend(now, MIN_REPEAT_INTERVAL);
-        }
     }
 
     /// Starts to wait for any segment without SYN.
@@ -451,10 +435,27 @@ impl Liveness {
     /// Whether a segment only repeats content, although the agent alone times the resends.
     #[inline]
     pub fn is_withheld(&self, header: &SegmentHeader, length: usize) -> bool {
+        self.flags.contains(Flags::WITHHOLDING) && self.is_own_retransmission(header, length)
+    }
+
+    /// Whether the transport repeats content that the agent has not asked it to.
+    #[inline]
+    pub fn is_own_retransmission(&self, header: &SegmentHeader, length: usize) -> bool {
         let end = header.get_end_sequence(length);
-        self.flags & (Flags::WITHHOLDING | Flags::RESEND_REQUESTED) == Flags::WITHHOLDING
+        !self.flags.contains(Flags::RESEND_REQUESTED)
             && end != header.sequence
             && !end.is_after(self.send_next)
+    }
+
+    /// TCP's first timeout falls just before the second resend. Where the flow cannot move, that
+    /// resend would only join the same queue, so it waits for the answer to the retransmission.
+    pub fn yield_to_retransmission(&mut self, now: Instant) {
+        if self.resend_count == 1
+            && self.get_waiting_time(now) < self.get_silence_timeout() + MIN_REPEAT_INTERVAL
+            && self.get_resend_deadline() < now + MIN_REPEAT_INTERVAL
+        {
+            self.postpone_resend(now, MIN_REPEAT_INTERVAL);
+        }
     }
 
     /// Suspends the backoff for one resend, since a gateway that has answered may be able to recover the

@@ -59,9 +59,11 @@ impl Agent {
     ) {
         let flow = &mut self.flows[index];
         let was_waiting = flow.liveness.is_waiting();
-        let expects_reply =
-            flow.liveness
-                .handle_sent(now, header, payload[0].len() + payload[1].len());
+        let length = payload[0].len() + payload[1].len();
+        if self.config.anycast.is_some() && flow.liveness.is_own_retransmission(header, length) {
+            flow.liveness.yield_to_retransmission(now);
+        }
+        let expects_reply = flow.liveness.handle_sent(now, header, length);
         let Some(target) = self.route_segment(now, index, expects_reply) else {
             return;
         };
