@@ -157,7 +157,7 @@ impl Sender {
     }
 
     /// Whether the congestion window has room for `length` more bytes.
-    pub fn has_congestion_room(&self, path: &Path, length: u32) -> bool {
+    pub fn fits_congestion_window(&self, path: &Path, length: u32) -> bool {
         let in_flight_bytes = self.scoreboard.get_in_flight_bytes();
         in_flight_bytes == 0 || in_flight_bytes + length <= path.congestion.get_window()
     }
@@ -173,7 +173,7 @@ impl Sender {
     pub fn take_retransmission(&mut self, path: &Path, now: Instant) -> Option<SentSegment> {
         let index = self.scoreboard.find_first_lost()?;
         let length = self.scoreboard.get_segment(index)?.length;
-        if self.retransmission_credit == 0 && !self.has_congestion_room(path, length) {
+        if self.retransmission_credit == 0 && !self.fits_congestion_window(path, length) {
             return None;
         }
         self.retransmission_credit = self.retransmission_credit.saturating_sub(length);

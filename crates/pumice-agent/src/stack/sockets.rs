@@ -38,8 +38,8 @@ impl Socket {
     /// The bytes that a write may add while the send buffer may hold `allowance`.
     #[inline]
     pub fn get_writable_length(&self, config: &Config, allowance: usize) -> usize {
-        let room = allowance.saturating_sub(self.connection.get_unacknowledged_length());
-        room.min(self.connection.get_writable_length(config))
+        let free_length = allowance.saturating_sub(self.connection.get_unacknowledged_length());
+        free_length.min(self.connection.get_writable_length(config))
     }
 
     /// See [`Stack::peek`](super::Stack::peek).

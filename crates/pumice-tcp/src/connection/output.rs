@@ -97,7 +97,9 @@ impl Connection {
         let is_silly_window = payload_length < full_length
             && outstanding_count > 0
             && payload_length < self.max_send_window / 2;
-        if length == 0 || is_silly_window || !sender.has_congestion_room(&self.path, payload_length)
+        if length == 0
+            || is_silly_window
+            || !sender.fits_congestion_window(&self.path, payload_length)
         {
             return None;
         }
@@ -165,10 +167,10 @@ impl Connection {
             ..SegmentHeader::default()
         };
         // A full retransmission has no room for SACK blocks, and a pure ACK follows it.
-        let option_room = self.path.segment_size - payload_length;
+        let max_option_length = self.path.segment_size - payload_length;
         let mut needs_another_ack = false;
         if let Some(reassembly) = self.get_reassembly() {
-            if reassembly.get_max_option_length() <= option_room {
+            if reassembly.get_max_option_length() <= max_option_length {
                 header.sack_blocks = reassembly.take_sack_blocks();
             }
             needs_another_ack = reassembly.has_unreported_range();

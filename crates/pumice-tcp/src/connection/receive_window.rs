@@ -18,10 +18,10 @@ impl Connection {
             return 0;
         }
         let capacity = (self.receiver.as_ref()).map_or(0, |receiver| receiver.get_capacity());
-        let room = capacity
+        let free_length = capacity
             .max(max_capacity)
             .saturating_sub(self.get_readable_length() + gap_length);
-        room.min((self.receive_edge - start) as usize)
+        free_length.min((self.receive_edge - start) as usize)
     }
 
     /// The bytes that the peer may still send under the windows advertised so far.
