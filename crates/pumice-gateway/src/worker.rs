@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use pumice_wire::prefetch::visit_sessions;
-use pumice_wire::{EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
+use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;
 use crate::backlog::Backlog;
@@ -77,6 +77,7 @@ struct WorkerState {
     pool_use: PoolUse,
     is_overloaded: bool,
     is_deferring_opens: bool,
+    is_backlogged: bool,
 }
 
 /// One call into a worker, with one reading of the clock and one snapshot.
@@ -112,6 +113,7 @@ impl Worker {
             pool_use: PoolUse::new(seed),
             is_overloaded: false,
             is_deferring_opens: false,
+            is_backlogged: false,
         };
         Self { subscriber, state }
     }
@@ -203,6 +205,12 @@ impl Worker {
         self.state.is_overloaded = is_overloaded;
     }
 
+    /// While `is_backlogged`, a worker of a large cluster tells endpoints to back off. A queue in its
+    /// own sockets delays no heartbeat, so the controller cannot see it.
+    pub fn set_backlogged(&mut self, is_backlogged: bool) {
+        self.state.is_backlogged = is_backlogged;
+    }
+
     /// Whether the controller reports a saturated network, so that new connections are shed.
     pub fn is_congested(&self) -> bool {
         self.subscriber.load_shared().is_congested()
@@ -254,7 +262,16 @@ impl Worker {
 
 impl Turn<'_> {
     fn is_congested(&self) -> bool {
-        self.snapshot.is_congested()
+        self.get_datagram_flags().contains(DatagramFlags::CONGESTED)
+    }
+
+    #[inline]
+    fn get_datagram_flags(&self) -> DatagramFlags {
+        let flags = self.snapshot.datagram_flags;
+        match self.state.is_backlogged && flags.contains(DatagramFlags::LARGE_CLUSTER) {
+            true => flags | DatagramFlags::CONGESTED,
+            false => flags,
+        }
     }
 
     fn count_event(&mut self, event: Event) {

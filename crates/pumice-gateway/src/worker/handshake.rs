@@ -119,7 +119,7 @@ impl<'a> Turn<'a> {
     /// gets `Unreachable`, waits and tries another gateway. Only then may it be refused, because the
     /// congestion may be this gateway's alone.
     pub(super) fn check_congestion(&self, retransmission_count: u8) -> Result<(), Failure> {
-        if !self.is_congested() {
+        if !self.snapshot.is_congested() {
             Ok(())
         } else if retransmission_count == 0 || self.now < self.snapshot.deferral_end {
             Err(Failure::Unreachable)

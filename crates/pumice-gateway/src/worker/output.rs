@@ -17,7 +17,7 @@ impl<'a> Turn<'a> {
         Route {
             address,
             header: DatagramHeader {
-                flags: self.snapshot.datagram_flags,
+                flags: self.get_datagram_flags(),
                 lane: self.state.lane,
                 lane_count: self.state.config.worker_count,
             },

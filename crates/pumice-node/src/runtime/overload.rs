@@ -9,6 +9,8 @@ const BACKLOG_TOLERANCE: Duration = Duration::from_millis(500);
 /// A failover storm is a backlog that ends by itself, so it only delays connections. One that lasts
 /// this long is a lack of capacity, and openers are better served by a refusal.
 const REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// The backed-off flows are still waiting when a backlog ends, and would all resend at once.
+const BACKOFF_HOLD_TIME: Duration = Duration::from_secs(1);
 
 /// What a worker does with new connections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +27,8 @@ pub(super) enum Admission {
 pub(super) struct OverloadDetector {
     backlog_start: Option<Instant>,
     pub(super) admission: Admission,
+    /// Until then, endpoints are told to back off.
+    pub(super) backoff_end: Instant,
 }
 
 impl OverloadDetector {
@@ -36,13 +40,14 @@ impl OverloadDetector {
         is_queue_half_full: impl FnOnce() -> bool,
     ) {
         if !has_backlog {
-            *self = Self::default();
+            (self.backlog_start, self.admission) = (None, Admission::Accept);
             return;
         }
         let backlog_time = now - *self.backlog_start.get_or_insert(now);
         if self.admission != Admission::Accept
             || backlog_time >= BACKLOG_TOLERANCE && is_queue_half_full()
         {
+            self.backoff_end = now + BACKOFF_HOLD_TIME;
             self.admission = if backlog_time < REFUSAL_DELAY {
                 Admission::Defer
             } else {
@@ -75,5 +80,6 @@ mod tests {
             });
             assert_eq!(detector.admission, expected, "at {millis} ms");
         }
+        assert_eq!(detector.backoff_end, Instant::from_micros(4_000_000));
     }
 }

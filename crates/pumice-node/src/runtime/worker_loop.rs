@@ -209,6 +209,7 @@ impl EventLoop for WorkerLoop {
         self.worker
             .set_deferring_opens(admission == Admission::Defer);
         self.worker.set_overloaded(admission == Admission::Refuse);
+        self.worker.set_backlogged(now < self.overload.backoff_end);
         if !has_backlog && !min_turn_time.is_zero() {
             std::thread::sleep((turn_start + min_turn_time) - read_clock());
         }

@@ -129,3 +129,30 @@ fn late_heartbeats_defer_and_then_refuse_connections_while_established_flows_con
     assert!(cluster.wait_until(|cluster| !is_congested(cluster)) < 2 * SECOND);
     cluster.connect(connection.opener.process, SERVICE);
 }
+
+#[test]
+fn backlogged_worker_makes_a_backend_back_off() {
+    let [usual_count, backed_off_count] = [false, true].map(|is_backlogged| {
+        let (mut cluster, [gateway], connection) = create_flow::<1>();
+        cluster.update_gateway(gateway, |gateway, _| {
+            (gateway.workers.iter_mut()).for_each(|worker| worker.set_backlogged(is_backlogged));
+        });
+        cluster.transfer(connection.opener, connection.acceptor, b"request");
+        let [device, backend] =
+            [connection.opener, connection.acceptor].map(|end| cluster.get_address(end.process));
+        (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.source == device
+        });
+        cluster.network.sent.clear();
+        cluster.send(connection.acceptor, b"response");
+        cluster.run_for(3 * SECOND);
+        (cluster.network.sent.iter())
+            .filter(|(_, datagram)| datagram.source == backend)
+            .flat_map(|(_, datagram)| datagram.iter_packets())
+            .count()
+    });
+    assert!(
+        backed_off_count * 3 <= usual_count * 2,
+        "backed_off_count = {backed_off_count}, usual_count = {usual_count}"
+    );
+}
