@@ -56,6 +56,7 @@ The [manual](../README.md#documentation) has the current ones.
 
 ## Bugs
 
+- [After a pause of a month, a cache entry looked new](bugs/cache-entry-from-the-future.md)
 - [Conflict retries cycled through full addresses](bugs/conflict-retries-cycle.md)
 - [Three ways in which endpoints kept a saturated network saturated](bugs/congestion-collapse.md)
 - [One observed probe gave away the gateway list](bugs/forged-gateway-list.md)

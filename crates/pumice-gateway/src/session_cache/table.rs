@@ -16,7 +16,9 @@ const SWEEPS_PER_TIMEOUT: u32 = 4;
 const EVICTION_SAMPLE_COUNT: usize = 8;
 /// How long a closing session stays unused. The last ACK comes within a round trip.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(1);
-/// Ages are signed differences of 32-bit millisecond counts, which overflow after 24 days.
+/// A use is at most this long after `now`. One that seems later is weeks old, from before a pause.
+const MAX_LEAD_MILLIS: u32 = 10_000;
+/// Ages are differences of 32-bit millisecond counts, which overflow after 49 days.
 const MAX_TIMEOUT: Duration = Duration::from_secs(14 * 24 * 3600);
 
 /// The progress of the sweep of one region.
@@ -191,6 +193,9 @@ impl<S: SessionStore + ?Sized> Table<S> {
     /// It is 0 if another forwarder has used the entry after `now`.
     fn get_age_millis(&self, now: Instant, position: Position) -> u32 {
         let age_millis = (now.as_millis() as u32).wrapping_sub(self.store.get_last_use(position));
-        age_millis.cast_signed().max(0).cast_unsigned()
+        match age_millis.wrapping_neg() {
+            ..=MAX_LEAD_MILLIS => 0,
+            _ => age_millis,
+        }
     }
 }

@@ -183,3 +183,11 @@ fn scan_returns_every_flow_that_stays_cached_while_others_move() {
     }
     assert_eq!(seen_ids.len(), sessions.len());
 }
+
+#[test]
+fn entry_expires_after_a_pause_of_a_month() {
+    let mut cache = SessionCache::new(10, IDLE_TIMEOUT, 1);
+    cache.insert(Instant::ZERO, &create_session(0, 1, true));
+    cache.sweep(Instant::ZERO + Duration::from_secs(30 * 24 * 3600));
+    assert_eq!(cache.len(), 0);
+}
