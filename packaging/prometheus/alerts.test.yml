@@ -257,6 +257,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'pumice_workers_overloaded{job="pumice", instance="a"}'
+        values: '0x20'
+      - series: 'pumice_workers_congested{job="pumice", instance="a"}'
+        values: '2x9 0x10'
+    alert_rule_test:
+      - alertname: PumiceSheddingConnections
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: 'pumice', instance: 'a', severity: critical}
+            exp_annotations:
+              summary: "Gateway a delays or refuses new connections, because its workers or its links are saturated."
+      - {alertname: PumiceSheddingConnections, eval_time: 20m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
       - series: 'pumice_flow_log_evicted_files_total{job="pumice", instance="a"}'
         values: '0x9 1x10'
     alert_rule_test:

@@ -72,6 +72,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Flows to {{ $labels.destination }} use most of the public pool. Add public addresses."
+      - alert: PumiceSheddingConnections
+        expr: pumice_workers_overloaded + pumice_workers_congested > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} delays or refuses new connections, because its workers or its links are saturated."
       - alert: PumiceFlowLogBlocked
         expr: pumice_flow_log_blocked_workers > 0
         labels: {severity: critical}
