@@ -48,14 +48,53 @@ Two CPUs can both see a vacant slot. One flow then stays until its idle timeout,
 
 The medians differ by 28%. The second binary also had about twenty minutes of unrelated commits.
 
-## Result: four misses
+## First result: four misses
 
 At a load average of 24 to 43, XDP takes 38.7 µs and sockets 74.3, against 68.9 for nftables with conntrackd and 128 for HAProxy. That is 0.56 and 1.08 of the first, and 0.30 and 0.58 of the second.
 
 XDP is 17 µs above its roofline, and 35% of its profile is sleeping and waking: with 72 connections in flight, the two receive threads and the worker wake for a few frames each.
 `max_batch_delay = 0` was tried, in one run with interference on its cores: 57 µs for XDP and 81 for sockets, so no gain.
 
-Not tried: a window larger than a veth's ring allows, interrupt coalescing on the gateway's devices, and AF_XDP for the two handshake packets. Only the last could reach a tenth of HAProxy.
+Not tried: a window larger than a veth's ring allows, and interrupt coalescing on the gateway's devices.
+
+## The two handshake packets
+
+A second profile, with the core nearly full, gave 43 µs: 31% in the worker's `sendmmsg` for two datagrams, 12% in receiving those two, and 13% in waking the receive threads.
+
+| option | |
+|---|---|
+| Handle `Accept` in the program | Not built. It needs the backup opened, or state kept from the SYN, which a flood could fill. |
+| AF_XDP | Not built. A socket belongs to one queue of a card, and a datagram belongs to the worker of its lane, so workers would share rings under a lock, and a card with fewer queues than workers would not do. |
+| `sendmmsg` on a packet socket | Not built. The profile has 1 µs for each message in the system call's wrappers alone. |
+| **A packet socket's transmit ring for each worker and interface** (`raw_send`) | Chosen. It uses the program's next hops and header code, and any number of workers can share an interface. |
+| **A BPF ring buffer for each worker's `Open` and `Accept`** (`raw_receive`) | Built, and off by default: with it no netfilter rule sees a new connection. A full ring overflows into the socket, so overload is handled as before. |
+
+µs a connection, with the cases alternating:
+
+| | idle VM, four runs | median | busy VM, three runs |
+|---|---|---|---|
+| before (`66d67c0`) | 38.7, 40.3, 35.0, 40.1 | 39.4 | |
+| [one copy of each flow](xdp.md#one-copy-of-each-flow), and batched heartbeats | 33.3, 33.8, 37.6, 35.3 | 34.5 | 42.4, 42.1, 38.8 |
+| and `raw_send` | 28.9, 27.3, 29.4, 24.4 | 28.1 | 29.7, 32.9, 33.8 |
+| and `raw_receive` | 25.8, 19.3, 27.4, 24.4 | 25.1 | 25.9, 27.7, 31.4 |
+
+`raw_send` saves 19% and 22% in the two series, with no overlap: a send fell from 6.7 µs to 1.9. `raw_receive` saves 11% and 16%. Its ranges overlap, but it was no worse in any of the seven rounds.
+
+Three things needed care. The ring keeps a frame that the device refuses and sends it with the next call, perhaps after a lease has ended, so such frames are made malformed, which the kernel skips.
+The kernel verifies only the neighbours that it sends to, so one batch every 250 ms still takes the socket. And each frame has an offload header only so that the kernel copies it, since a veth would otherwise copy the ring's page later; that was taken from the kernel's design, and not measured apart.
+
+What is left of 28 µs, with `raw_send`:
+
+| | µs |
+|---|---|
+| veth's ring, the program and the redirect, for eight packets | 7.0 |
+| waking three threads on one core | 4.5 |
+| receiving two datagrams through UDP, which `raw_receive` replaces | 5.2 |
+| the worker's own code, of which 1.1 picks the backend, mostly waiting for memory | 5.6 |
+| sending two frames | 3.7 |
+| 1,000 heartbeats a second, and the rest | 2.0 |
+
+A tenth of HAProxy is about 13 µs. The first two rows and the last are 13.5, so on this machine even a handshake that cost nothing would only just reach it.
 
 ## Memory after eviction
 

@@ -28,9 +28,22 @@ lasts up to 3 ms, and a request and its reply take two turns. A window of 224 th
 In the two rounds with full cores, 8 workers gave 9.6 and 8.4 times one. In the one such round with 3,000,000 flows, the rate fell by 9%. The other rounds had idle gateway cores, at load averages of 29 to 47,
 and gave 3.8 times and a fall of 50%. The rate for each CPU-second did not fall with idle cores, so there is no sign of contention between workers. Three clean rounds need an idle machine.
 
-## Open: lost requests
+## Lost requests: the load's own rings
 
-Two runs with 8 workers failed because requests got no reply, one of them 141 of 600,000 while the flows were being opened. The cause was not found. One guess: when the generator that sends heartbeats is preempted,
-the gateway challenges up to 1,000 backends at once, and those frames are outside the window that protects the rings. A further run, with the devices' drop counters sampled, lost nothing.
+Two runs with 8 workers failed because requests got no reply, one of them 141 of 600,000 while the flows were being opened. The guess was that a preempted generator makes the gateway challenge its backends all at once. A run with the
+drop counters sampled had lost nothing, but it had no stall either.
+
+Stopping the load twice for 1.2 s reproduced it in two runs of three, with 86 and 52 requests lost, and the counters showed where:
+
+| frames dropped at the inside veth | towards the gateway | towards the load |
+|---|---|---|
+| the two failed runs | 140, 430 | 408, 142 |
+| answers to challenges wait for the heartbeats' window (three runs) | 0, 0, 0 | 115, 123, 1 |
+| and the gateway's interface has a queue, as a card has (two runs at 0.9 s) | 0, 0 | 0, 0 |
+
+A heartbeat that is 250 ms late gets a challenge, so a stall causes up to 1,000 of them, and the load answered each at once. Both bursts were outside the window that protects the rings of 256 frames, and the scripted devices never retransmit. The gateway
+lost nothing itself. Its burst is one small datagram for each late backend, which a real interface queues.
+
+A stall can still fail a run, but with its cause named: once the heartbeats are 1 s late the leases end, and the gateway rightly answers `Unreachable`. That ended three of three runs with two stalls of 1.2 s, and one of three at 0.9 s. A failed run also prints the drop counters.
 
 XDP was not scaled. One generator for each worker cannot load it.

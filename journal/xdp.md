@@ -19,7 +19,7 @@ A throwaway C program put 300,000 random keys into a table for 1,000,000 (thread
 | the same, 64 a call | 1170, 1211, 1156 | |
 | **array, memory-mapped, open addressing** | 124, 130, 117 | 64.0 MB |
 
-The array was chosen. It is 4 to 16 times cheaper, and it settles three other questions:
+The array was chosen first, and [later split into chunks](#one-copy-of-each-flow). It is 4 to 16 times cheaper, and it settles three other questions:
 
 - **Every flow deserves an entry.** An insert costs 0.12 µs, and one packet that it keeps from a worker saves over 7 µs. Even the shortest
   connection has a final ACK. So there is no admission rule and no queue of pending updates.
@@ -28,12 +28,41 @@ The array was chosen. It is 4 to 16 times cheaper, and it settles three other qu
 - **A lookup is one cache line**: key, both tuples, both ends and the stamp fit 64 bytes.
 
 Its cost: the memory is taken at the start, so an idle gateway with XDP holds 102 MB by default, and a flow costs 64 B divided by the load factor,
-on top of the worker's entry. **With XDP, the target of 96 B a flow is missed.** Dropping the worker's copy would meet it only near a full table, and
-would make every FIN a recovery. A table of 8-slot windows without displacement leaves 0.02%, 0.5%, 2.8% and 12% of flows out at 30%, 50%, 70% and 100% load (simulated).
+on top of the worker's entry. That missed the target of 96 B a flow: 281 B at 300,000 flows. A table of 8-slot windows without displacement leaves 0.02%, 0.5%, 2.8% and 12% of flows out at 30%, 50%, 70% and 100% load (simulated).
 
 **Torn reads.** A sequence lock needs acquire loads, which BPF has only on recent kernels, and one writer for each slot. Each slot instead carries a 32-bit hash of its
 contents. A reader that races a writer sees a mismatch and passes the packet, and so does everyone after two writers collide, until a worker's next hit rewrites the slot.
-The directory uses the same table.
+The directory still uses that table.
+
+## One copy of each flow
+
+The two copies cannot both fit 96 B, so the program must read the worker's own cache, and that memory must follow the flow count.
+
+| option | bytes a flow | |
+|---|---|---|
+| The fixed array as the only copy | 64 divided by the load: 213 with the default size | Not built. It meets the target only if the operator guesses the flow count within a third, and frees nothing. |
+| A BPF hash map, allocated on demand | 88 and the buckets | Measured above: a system call for each insertion, removal and use stamp. |
+| A BPF arena | | Not built. Freeing its pages is a kfunc, and those need a GPL-compatible program. |
+| Cuckoo hashing, rebuilt at each growth of a quarter | 68 to 85 by arithmetic | Not built. A rebuild holds both tables, and would fall into the storm that causes it. |
+| **Dense slots in chunks of 256 KiB behind a map of maps, chained from a fixed array of heads** | 64.7 measured, and 4 for each bucket | Chosen (`03e28b2`, working from `16e80b2`). |
+
+The worker's cache was already dense, in two regions, so its sweep and eviction now run over a trait with two implementations. Each worker has its own part, which the program picks by lane, so a slot has one writer.
+Chains need no rehash, and the link fits the slot because an outside end's address takes the place of its incarnation. The idle gateway fell from 118 MB to 31 MB.
+
+An update of a map of maps waits for an RCU grace period. So the worker creates and maps a chunk a quarter of a chunk early, and another thread publishes the chunks in one batched call. A chunk that is not
+published yet only sends its packets to the worker. Deletions cannot be batched, so a freed chunk is replaced with an empty one.
+
+**It costs a second cache miss**, for the head. The two instructions that wait for the head and the slot, by their offsets, take about 20% and 24% of the program's samples, and the head 7% of the whole path. That is below the noise:
+
+| alternating on an idle VM | thousands of packets per CPU-second | µs a short connection, with UDP sends |
+|---|---|---|
+| fixed array (`66d67c0`) | 952, 1,024, 1,034, 963 | 38.7, 40.3, 35.0, 40.1 |
+| chunks (`f99a232`) | 991, 1,352, 936, 946 | 33.3, 33.8, 37.6, 35.3 |
+
+The connection gains because a worker writes one table instead of two. The second commit also batches heartbeats, which may be up to 1 µs of that.
+
+Two mistakes. The kernel pads an array's values to 8 bytes, so the program and the worker disagreed about the 4-byte heads and every lookup missed; a value now has two heads.
+And since the program can stamp a slot after the worker has read its clock, ages became signed, which made [an entry of 25 days look new](bugs/cache-entry-from-the-future.md).
 
 ## Next hops
 
@@ -101,7 +130,20 @@ The second harness remains as `--sk-buffs`, because it is what a container on a 
 Its unfinished run lost 14 requests, probably because heartbeats, which were outside the window, overflowed a 256-frame ring while a thread was preempted. They now have a window of their own, and no run has lost one since.
 nginx first failed at 284,000 flows for lack of ephemeral ports on one source address.
 
-Not built: skipping the IP identifier on sockets (4% of that path, but `Relay` needs fragmentation), and AF_XDP for the workers (privileged, and the design's table has it at a third of XDP).
+### Why a plain veth gives only 1.5x
+
+A veth hands XDP the sender's `sk_buff`. The kernel copies it to a page of its own (`skb_pp_cow_data`) unless its head is a page fragment with 256 bytes of headroom, which a socket's is not. One profile of each harness, on a busy machine:
+
+| µs a packet | bare frames | `--sk-buffs` |
+|---|---|---|
+| copying and freeing the `sk_buff` | | 0.73 |
+| the program and its helpers | 0.45 | 0.47 |
+| the ring, the redirect and sleeping | 0.56 | 0.60 |
+
+The copy happens before the program runs. To be twice as cheap as nftables there, a packet may take three quarters of what it does, and the kernel's share alone is 74%. So only a program that cost nothing would reach it, and nothing was changed.
+A traffic-control program would avoid the copy, at the price of a second entry point that handles partial checksums and GSO. It was not built, since it would help containers only.
+
+Not built: skipping the IP identifier on sockets (4% of that path, but `Relay` needs fragmentation), and AF_XDP for the workers ([connection-cost.md](connection-cost.md#the-two-handshake-packets) has what was built instead).
 
 ## On a crowded machine
 

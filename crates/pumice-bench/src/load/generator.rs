@@ -267,6 +267,10 @@ impl Endpoints<'_> {
         let mut packet_count = 0;
         for frame in datagram.iter_frames() {
             let frame = frame.unwrap();
+            assert!(
+                !matches!(frame, Frame::Unreachable { .. }),
+                "received {frame:?}: a backend's lease ends if the load's heartbeats are 1 s late"
+            );
             if self.load.options.workload != Workload::Exchanges
                 && !matches!(frame, Frame::HeartbeatAck { .. })
             {
