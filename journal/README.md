@@ -59,6 +59,7 @@ The [manual](../README.md#documentation) has the current ones.
 - [After a pause of a month, a cache entry looked new](bugs/cache-entry-from-the-future.md)
 - [Conflict retries cycled through full addresses](bugs/conflict-retries-cycle.md)
 - [Three ways in which endpoints kept a saturated network saturated](bugs/congestion-collapse.md)
+- [A worker's own backlog did not count as congestion](bugs/unreported-worker-backlog.md)
 - [One observed probe gave away the gateway list](bugs/forged-gateway-list.md)
 - [A handshake with an outside acceptor outlived its key](bugs/handshake-outlives-its-key.md)
 - [An idle cache decayed instead of emptying](bugs/idle-sweep-decay.md)
