@@ -8,6 +8,9 @@ use pumice_wire::Instant;
 /// A heartbeat is late if it took this much longer than the fastest recent one. A new connection
 /// resends and moves from about 200 ms on, which multiplies its datagrams.
 const MAX_QUEUE_DELAY_MICROS: i64 = 150_000;
+/// A nonce is echoed within a period and a round trip. This much more shows a queue on the way to the
+/// endpoint or in its socket, which delays no heartbeat.
+const MAX_ECHO_DELAY: Duration = Duration::from_millis(500);
 /// The fastest heartbeat is that of the last one or two windows, so a longer route or a drifting
 /// clock counts as a queue for a bounded time.
 const BASELINE_WINDOW: Duration = Duration::from_secs(30);
@@ -41,6 +44,7 @@ pub(super) struct HeartbeatPath {
     min_offsets_micros: [i64; 2],
     window_end: Instant,
     next_sample_at: Instant,
+    nonce_issued_at: Instant,
 }
 
 /// What one heartbeat says about its path.
@@ -58,6 +62,7 @@ impl HeartbeatPath {
         min_offsets_micros: [i64::MAX; 2],
         window_end: Instant::ZERO,
         next_sample_at: Instant::ZERO,
+        nonce_issued_at: Instant::ZERO,
     };
 
     /// Returns `None` for the first heartbeat, for one after an outage, and for a replayed or reordered one.
@@ -90,6 +95,24 @@ impl HeartbeatPath {
         };
         self.next_sample_at = now + MIN_SAMPLE_INTERVAL;
         Some(sample)
+    }
+
+    /// Corrects `sample` by the age of the echoed nonce. An old nonce that does not advance is no sample,
+    /// because the answers are then lost and not queued.
+    pub fn check_echo(
+        &mut self,
+        now: Instant,
+        sample: Option<Sample>,
+        issued_at: Instant,
+        period: Duration,
+    ) -> Option<Sample> {
+        let has_advanced = issued_at > std::mem::replace(&mut self.nonce_issued_at, issued_at);
+        match sample {
+            Some(Sample::Timely) if now - issued_at > period + MAX_ECHO_DELAY => {
+                has_advanced.then_some(Sample::Late)
+            }
+            _ => sample,
+        }
     }
 }
 

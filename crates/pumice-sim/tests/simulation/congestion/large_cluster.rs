@@ -105,6 +105,22 @@ fn gateway_does_not_take_its_own_pause_for_congestion() {
 }
 
 #[test]
+fn queue_toward_the_backends_is_congestion_but_a_one_way_partition_is_not() {
+    for (action, expected) in [
+        (FilterAction::Delay(2 * SECOND), true),
+        (FilterAction::Drop, false),
+    ] {
+        let (mut cluster, gateway, _) = create_monitored_flow();
+        cluster.network.add_filter(action, |datagram| {
+            (datagram.iter_frames()).any(|frame| matches!(frame, Frame::HeartbeatAck { .. }))
+        });
+        cluster.run_for(8 * SECOND);
+        let controller = &cluster.get_gateway(gateway).unwrap().controller;
+        assert_eq!(controller.is_congested(), expected, "{action:?}");
+    }
+}
+
+#[test]
 fn late_heartbeats_defer_and_then_refuse_connections_while_established_flows_continue() {
     let (mut cluster, gateway, connection) = create_monitored_flow();
     let rule = (cluster.network).add_filter(FilterAction::Delay(SECOND / 4), |datagram| {
