@@ -4,11 +4,13 @@ mod acceptor;
 mod backoff;
 mod backups;
 mod cluster;
+mod failover;
 mod input;
 mod opener;
 mod output;
 mod path;
 mod restore;
+mod silence;
 mod timers;
 
 use std::collections::VecDeque;
