@@ -136,9 +136,9 @@ A veth hands XDP the sender's `sk_buff`. The kernel copies it to a page of its o
 
 | µs a packet | bare frames | `--sk-buffs` |
 |---|---|---|
-| copying and freeing the `sk_buff` | | 0.73 |
+| copying and freeing the `sk_buff` | | 0.71 |
 | the program and its helpers | 0.45 | 0.47 |
-| the ring, the redirect and sleeping | 0.56 | 0.60 |
+| the ring, the redirect and sleeping | 0.56 | 0.62 |
 
 The copy happens before the program runs. To be twice as cheap as nftables there, a packet may take three quarters of what it does, and the kernel's share alone is 74%. So only a program that cost nothing would reach it, and nothing was changed.
 A traffic-control program would avoid the copy, at the price of a second entry point that handles partial checksums and GSO. It was not built, since it would help containers only.
