@@ -45,5 +45,6 @@ A heartbeat that is 250 ms late gets a challenge, so a stall causes up to 1,000 
 lost nothing itself. Its burst is one small datagram for each late backend, which a real interface queues.
 
 A stall can still fail a run, but with its cause named: once the heartbeats are 1 s late the leases end, and the gateway rightly answers `Unreachable`. That ended three of three runs with two stalls of 1.2 s, and one of three at 0.9 s. A failed run also prints the drop counters.
+It also ended two forwarding runs on a busy machine. The controller answers heartbeats every 8 ms, so their window of 16 left only a factor of two over the 1,000 a second needed. It is now 32, and the requests' window is 208 instead of 224.
 
 XDP was not scaled. One generator for each worker cannot load it.

@@ -51,8 +51,8 @@ pub(crate) struct ExchangeArguments {
     /// Make all flows equally busy
     #[arg(long)]
     uniform: bool,
-    /// The requests in flight for each worker. A veth's ring holds 256 frames, of which heartbeats take 16
-    #[arg(long, default_value_t = 224)]
+    /// The requests in flight for each worker. A veth's ring holds 256 frames, of which heartbeats take 32
+    #[arg(long, default_value_t = 208)]
     window: u64,
     #[command(flatten)]
     duration: DurationArgument,

@@ -27,8 +27,9 @@ use crate::topology::{get_backend_address, get_backend_number, get_device_addres
 
 pub(super) const PAYLOAD_LENGTH: usize = 100;
 const MAX_BURST_LENGTH: u64 = 64;
-/// With the requests, these must fit a ring even if a thread stalls.
-const MAX_OPEN_HEARTBEAT_COUNT: u64 = 16;
+/// With the requests, these must fit a ring even if a thread stalls. A gateway answers heartbeats
+/// every 8 ms, so this allows 4,000 a second.
+const MAX_OPEN_HEARTBEAT_COUNT: u64 = 32;
 const PROXY_COUNT: u32 = 16;
 const FIRST_CLIENT_IP: Ipv4Addr = Ipv4Addr::new(172, 16, 0, 0);
 
