@@ -60,6 +60,7 @@ The [manual](../README.md#documentation) has the current ones.
 - [Conflict retries cycled through full addresses](bugs/conflict-retries-cycle.md)
 - [Three ways in which endpoints kept a saturated network saturated](bugs/congestion-collapse.md)
 - [A worker's own backlog did not count as congestion](bugs/unreported-worker-backlog.md)
+- [A gateway refused connections just after a partition healed](bugs/refusal-after-a-partition.md)
 - [One observed probe gave away the gateway list](bugs/forged-gateway-list.md)
 - [A handshake with an outside acceptor outlived its key](bugs/handshake-outlives-its-key.md)
 - [An idle cache decayed instead of emptying](bugs/idle-sweep-decay.md)

@@ -87,6 +87,10 @@ impl Controller {
                     && self.peers.has_had_members()
             }
         };
+        if self.is_isolated {
+            // Endpoints return one by one, as to a cold gateway. Becoming ready publishes this.
+            self.first_lease_end = now + self.get_lease_duration();
+        }
         (self.congestion).update_directory(now, leased_count + recently_lapsed_count);
     }
 }

@@ -1,6 +1,6 @@
 //! When a gateway without peers withdraws its readiness, and with it its route.
 
-use pumice_sim::{ProcessId, SECOND, TestCluster};
+use pumice_sim::{ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::GatewayState;
 
 /// Kills the only peer of a gateway, and all but `survivor_count` of its five backends.
@@ -37,4 +37,17 @@ fn gateway_that_hears_nothing_is_starting_until_an_endpoint_returns() {
     cluster.add_backend(1);
     let elapsed = cluster.wait_until(|cluster| get_state(cluster, last) == GatewayState::Ready);
     assert!(elapsed < SECOND, "elapsed = {elapsed} µs");
+}
+
+#[test]
+fn gateway_that_was_cut_off_refuses_nothing_while_its_backends_return() {
+    let (mut cluster, last) = create_last_gateway(0);
+    cluster.run_for(8 * SECOND);
+    let client = cluster.add_client(6);
+    cluster.wait_until(|cluster| get_state(cluster, last) == GatewayState::Ready);
+    let opener = cluster.start_connect(client, 0, SERVICE);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_flow(opener).error, None);
+    cluster.add_backend(1);
+    cluster.wait_until(|cluster| cluster.get_flow(opener).session_id.is_some());
 }
