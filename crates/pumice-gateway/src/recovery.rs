@@ -258,7 +258,7 @@ impl RecoveryTable {
             .contains(&self.hasher.hash_one((holder_id, session_id)))
     }
 
-    /// Notes that `id` starts to wait for its sender. Returns the recovery that must make room.
+    /// Notes that `id` starts to wait for its sender. Returns the recovery that must end for it.
     pub fn enqueue_sender_wait(&mut self, id: RecoveryId) -> Option<RecoveryId> {
         let limit = (self.recovery_quota.limit * SENDER_WAIT_PERCENT).div_ceil(100);
         let waits = &mut self.storage.sender_waits;
@@ -278,7 +278,7 @@ impl RecoveryTable {
     /// Whether a new query to `holder_id` may go out without waiting in its queue.
     pub fn can_query(&mut self, holder_id: EndpointId) -> bool {
         let window = self.get_window(holder_id);
-        window.has_room() && window.queue.is_empty()
+        window.has_capacity() && window.queue.is_empty()
     }
 
     /// Takes a round-trip sample if the recovery was waiting for its holder.
@@ -291,13 +291,13 @@ impl RecoveryTable {
         }
     }
 
-    /// Moves one queued recovery whose window has room to [`Phase::AskingHolder`].
+    /// Moves one queued recovery whose window has capacity to [`Phase::AskingHolder`].
     pub fn poll_queued(&mut self, now: Instant) -> Option<RecoveryId> {
         loop {
             let holder_id = *self.storage.scheduled_holders.last()?;
             let window = self.storage.windows.entry(holder_id).or_default();
             let Some(id) = window
-                .has_room()
+                .has_capacity()
                 .then(|| window.queue.pop_front())
                 .flatten()
             else {

@@ -113,8 +113,8 @@ impl Controller {
             self.key_reports.record_disagreement(now);
         }
         let (address, received) = (report.data_address, &self.key_reports.received);
-        let has_room = received.len() < MAX_REPORT_COUNT || received.contains_key(&address);
-        if has_room && address != self.config.data_address {
+        let has_capacity = received.len() < MAX_REPORT_COUNT || received.contains_key(&address);
+        if has_capacity && address != self.config.data_address {
             let expires_at = now + self.get_lease_duration();
             (self.key_reports.received).insert(address, (expires_at, report));
             self.check_sealing_key();

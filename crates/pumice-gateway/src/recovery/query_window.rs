@@ -26,7 +26,7 @@ pub(crate) struct QueryWindow {
 }
 
 impl QueryWindow {
-    pub(super) fn has_room(&self) -> bool {
+    pub(super) fn has_capacity(&self) -> bool {
         self.in_flight_count < WINDOW_SIZE
     }
 

@@ -4,7 +4,7 @@
 const ACCOUNT_COUNT: usize = 2048;
 /// An account may use this multiple of what is still free (dynamic thresholds). One account can
 /// take 8/9 of the resource, which a source with thousands of devices may need, and each further
-/// one leaves room for the next.
+/// one leaves capacity for the next.
 const FREE_MULTIPLE: usize = 8;
 
 /// The accounts of a recovery's holder and of its source.

@@ -81,7 +81,7 @@ pub(crate) enum SenderCopy {
 pub(crate) enum Phase {
     /// The answer to another recovery's query for the same session, or nothing yet.
     New,
-    /// Room in this holder's window.
+    /// Capacity in this holder's window.
     Queued(EndpointId),
     /// This holder's answer. The query counts against its window.
     AskingHolder(EndpointId),

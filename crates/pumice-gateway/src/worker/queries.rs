@@ -143,7 +143,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Waits briefly for the directory or the keys to change, and then gives up with `event`.
-    /// The last room in the table is left to recoveries that can proceed, and a packet that
+    /// The last capacity of the table is left to recoveries that can proceed, and a packet that
     /// a ready peer can take does not wait at all.
     pub(super) fn wait_briefly(&mut self, id: RecoveryId, event: Event) {
         let source = self

@@ -19,8 +19,8 @@ use super::xdp::HandshakeRing;
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
-/// The work of one turn on an outside socket, in small packets: about 15 ms in all. A worker
-/// with a backlog must bundle well, or it spends its time on datagrams with one frame each.
+/// The work of one turn on an outside socket, in small packets: about 20 ms of cache hits. It is
+/// three times the recoveries that a turn starts, so that their ACKs never queue in the socket.
 const OUTSIDE_WORK_BUDGET: usize = 3072;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
