@@ -67,5 +67,5 @@ storm arrival is 260 to 530 ms. Once a queue passes 180 ms, TCP's retransmission
 Not tried, in order of promise:
 
 1. Fewer datagrams for each flow. The plain send to the device is a third of the gateway's cost and is the one that XDP removes.
-2. Serving hits before misses in a worker, which would protect bystanders but not shorten the storm.
+2. Serving hits before misses in a worker, which would protect bystanders but not shorten the storm. (Built later, and it does shorten it: [hits-first.md](hits-first.md).)
 3. A 10 ms ACK delay and a 20 ms margin, which would detect the failure 15 ms sooner.
