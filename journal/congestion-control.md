@@ -46,7 +46,7 @@ the last of 40 gateways. In a large one that takes up to 80 s, about as long as 
 In the lab the flag is shared by the devices of a process, which hides those few.
 
 **Heartbeats measure the network.** They already arrive at a steady rate from everywhere, with the sender's uptime, which gives the one-way delay up to a constant. Loss needed one more byte, a sequence number.
-The round trip of a nonce would also cover the outgoing queue, but is a period old when it arrives. Probing by the gateway would add load. Neither was built.
+The age of an echoed nonce covers the outgoing queue, but is a period old when it arrives, so it is only a second signal. Probing by the gateway would add load, and was not built.
 
 **A deferred SYN is answered.** Dropping it, as a worker with a full socket does, looks like a dead gateway, and costs moves and probes.
 
@@ -59,10 +59,30 @@ The round trip of a nonce would also cover the outgoing queue, but is a period o
   - A `Query` or `Unreachable` from an uncongested gateway shows a working path, and now suspends the backoff.
   - An opener answered through its dead gateway, because the one that had delivered was still starting.
   - False congestion: a gateway's own pause made its queued heartbeats late, a healed partition made them all follow a loss, and with two endpoints the flag took 8 s to clear. Hence the three exceptions in `congestion.rs`.
-    Seeds have fewer than 16 endpoints, so they no longer reach the flag; the module `congestion` does.
   - Under ECMP a second of silence is only the routers' delay, and no longer counts.
+- Five more of 400,000 seeds missed P4 after an outage of several seconds: the flow reached a cold gateway, and its next resend was 2 s away. A timely answer now ends the backoff of every flow of the host, and earns up to four quick resends.
+- An independent review found four ways to fake or keep the flag. A gateway whose link degraded and then died stayed congested for ever. A flow that kept writing could have its resend deferred until `user_timeout`.
+  One lossy gateway refused its share of all connections. One credential could send enough gaps to stop every SYN. So the flag expires, a resend is deferred once, a first SYN is never refused, and an endpoint gives one sample in 400 ms.
+- The review also proposed to clear the flag when peers serve endpoints that this gateway has lost. Behind a deep queue the peers' reports are old, so every gateway looks isolated.
+  That change, together with discarding late heartbeats that follow a long run of losses, broke 36,563 flows in the model. Both were undone.
+- Letting ECMP's extra second apply to SYNs too broke 14,237 flows in the hardest case.
+- **The model had unlimited processors, and real machines collapsed again** with the queue in the workers' sockets: [that bug](bugs/unreported-worker-backlog.md). A third place for the queue is the backends' own sockets.
+  Their heartbeats are stamped when sent and look timely, so a nonce that advances but comes back 500 ms late now counts too. One that does not advance means a one-way partition, and must not count.
+
+## Result
+
+At `8a788f8` no case breaks a flow. A cell is the median / longest stall in seconds; then the connections refused, of 20 s of load with one gateway lost and 60 s with 14.
+
+| gateways lost | connections/s | 50 ms queue | 10 s queue | ECMP, 50 ms | ECMP, 10 s |
+|---|---|---|---|---|---|
+| 1 | 200 | 0.2 / 1.9; 0 | 0.2 / 1.3; 0 | 0.1 / 1.6; 0 | 0.1 / 0.6; 0 |
+| 1 | 2,000 | 0.2 / 1.9; 0 | 0.3 / 1.6; 0 | 0.1 / 2.2; 0 | 0.1 / 1.0; 0 |
+| 1 | 3,500 | 0.2 / 2.0; 1,188 | 0.3 / 2.1; 12,275 | 0.2 / 2.5; 2,268 | 0.1 / 2.0; 23,975 |
+| 1 | 6,000 | 0.6 / 13; 56,158 | 30 / 51; 123,725 | 0.4 / 7.6; 73,916 | 2.7 / 51; 129,061 |
+| 14 | 200 | 3.5 / 32; 899 | 24 / 74; 4,548 | 3.9 / 22; 1,194 | 33 / 68; 8,460 |
+| 14 | 1,500 | 3.7 / 48; 10,487 | 38 / 93; 78,740 | 4.1 / 34; 15,065 | 62 / 94; 89,555 |
 
 ## What remains
 
-Behind a 10 s queue, a load of 120% of the links is refused almost entirely for as long as it lasts, since each opener repeats its SYN four times before the refusal arrives. Established flows still get through, in up to 44 s.
-Losing 14 gateways at 1,500 connections a second drains only just within `user_timeout`. Both are reasons to keep queues short.
+Behind a 10 s queue, a load of 120% of the links is refused almost entirely for as long as it lasts, since each opener repeats its SYN four times before the refusal arrives. Under ECMP that state can outlast a storm at 70% load.
+Losing 14 gateways at 1,500 connections a second uses three quarters of `user_timeout`. All three are reasons to keep queues short.

@@ -46,3 +46,5 @@ Tests, in the simulator's `steering.rs`: `resends_back_off_in_a_long_outage`, `h
 
 A gateway does not detect a saturated network, so it sheds no new connections then. An open-loop load above the network's capacity still overloads it until the load stops.
 Heartbeat round trips would be a usable signal, and so would a priority class for the control port in the network.
+
+[Congestion control](../congestion-control.md) has since been built.

@@ -27,3 +27,5 @@ The changes in the third row were made together and not measured apart. A fixed 
 A flow that has backed off finds a returning path only at its next resend, up to 15 s later. A gateway that dies before a host has seen the overload end costs it 1.5 s or more. This was measured only in the model.
 
 Tests: the module `overload`.
+
+[Congestion control](../congestion-control.md) has since been built.
