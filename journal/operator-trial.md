@@ -24,6 +24,17 @@ The load went through `pumice connect` and two `pumice serve` to the page's web 
 
 The machine's 32 cores were shared, with a load average of up to 90, so the times say little.
 
+### Repeated at `8a788f8`
+
+The program was installed again with `cargo install`, and a script ran the page's commands in order, a second apart, again without revocation. The 40 connections made a request every 0.1 s, and the
+client of new connections paused 20 ms. The model that wrote the script had read the code.
+
+| run | responses | wrong or failed | slowest |
+|---|---|---|---|
+| 1 | 8,095 | 0 | 0.25 s |
+| 2 | 7,706 | 0 | 0.22 s |
+| 3 | 8,634 | 0 | 0.19 s |
+
 ## What misled
 
 | where | what happened | change |
@@ -42,4 +53,4 @@ The protocol page named `catch_up_timeout` as if it were a setting.
 
 These ran as written, or with only paths changed: the commands of Configuration, `up`, `serve` and `connect`, `status`, `flows`, `explain`, `flow-log`, each GET path of the admin API, `completions`, `demo`, `sim`, `lab run` and `lab check`.
 With the README's commands, a 100 MiB download arrived intact although all three gateways were killed at once.
-The trial did not run the Debian package, systemd, PostgreSQL, ECMP, XDP, Wireshark, several hosts or the benchmarks.
+A later trial ran the PostgreSQL page, and [the Debian package under systemd](systemd-trial.md). Neither ran ECMP, XDP, Wireshark, several hosts or the benchmarks.
