@@ -30,7 +30,7 @@ use rayon::prelude::*;
 use crate::checker::check_record;
 use crate::record::Millis;
 
-/// A run uses about a tenth of a core.
+/// A run uses about a quarter of a core.
 const PARALLEL_RUN_COUNT: usize = 20;
 
 #[test]

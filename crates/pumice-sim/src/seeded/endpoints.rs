@@ -94,6 +94,8 @@ impl Run<'_> {
         fault.finished_at = now;
         if is_pending {
             let interval = ((now - fault.started_at) / 8).clamp(MILLISECOND, 100 * MILLISECOND);
+            // The run may end before the next poll.
+            fault.finished_at += interval;
             self.schedule_task(now + interval, Task::PollRegistration { id, event });
         }
     }
