@@ -160,6 +160,9 @@ The published figures are from an idle machine at `f9ca68d`. The worker's prefet
 
 The noise hides any effect of the two changes. XDP loses more than nftables does, and its core was only 34 to 62% busy: preempted generators deliver small batches, and a wake-up costs more than a packet.
 
+At `8a788f8` the socket path gave only 1.7 times nginx, at load averages of 37 to 82. A regression was suspected, since the cache had gained a trait and the worker a third socket. Alternating with `66d67c0` showed none beyond
+the noise: 100, 92 and 117 thousand before, and 99, 98 and 94 after.
+
 ## Do the tests notice?
 
 Seven faults were planted in two builds: no lease check, no NOT_READY, no use stamp, no inner source port check; then no incarnation check, no underlay
