@@ -1,6 +1,6 @@
 # The storm's timed runs
 
-Every run behind [the storm's figures](../docs/performance.md#the-storm); none was discarded. [storm.md](storm.md) has the decisions.
+[The runs at `8a788f8`](#runs-at-8a788f8) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
 One 32-vCPU AMD EPYC VM alternated `de7367b` with `4717812`, and another `9a80884` with `4fec398`.
 
 A line has the commit, the seconds that the vCPUs together waited for the host during that round (all of the commit's scenarios, once each), the scenario and its exit code.
@@ -73,3 +73,60 @@ storm-ecmp True True broken 0 refused 0 arrival 298.397 cpu 129 207 ('stall_ms',
 storm True True broken 0 refused 0 arrival 315.148 cpu 128 217 ('stall_ms', [304471, 214, 461, 483, 491]) ('recovery_ms', [304373, 111, 283, 297, 310]) ('bystander_ms', [1575529, 24, 42, 208, 302])
 storm-one-survivor True True broken 0 refused 0 arrival 234.369 cpu 91 143 ('stall_ms', [301858, 287, 598, 676, 1109]) ('recovery_ms', [301738, 188, 496, 578, 920]) ('bystander_ms', [788142, 24, 27, 465, 929])
 ```
+
+## Runs at `8a788f8`
+
+One VM alternated the baseline's `storm` with a round of all nine scenarios, in the order below. It first wrote and deleted 24 GB in `/dev/shm`.
+
+A line has the commit, the seconds that the vCPUs waited for the host in that round, the scenario, its exit code, passed, valid, flows broken (`br`), connections refused (`ref`), storm arrival (`arr`),
+and the gateways' and endpoints' CPU-seconds. `s`, `r` and `b` are p50/p99/p99.9/max of stall, recovery and bystanders, in milliseconds. `n` is the count of stalls, `c` is connect p99.9, and `seg` is segments sent and received.
+
+```text
+9a80884 62.1 storm rc1 True False br 0 ref 69600 arr 551 cpu 230 426 s377/1090/1384/1422 r213/844/979/1004 b21.9/27.3/700/899 n 315098 c 795
+8a788f8 3.2 storm rc0 True True br 0 ref 0 arr 226 cpu 123 168 s226/328/344/356 r130/230/240/244 b24.4/29.1/57.6/76.9 n 300340 c 311
+8a788f8 3.2 storm-ecmp rc0 True True br 0 ref 0 arr 207 cpu 133 175 s354/598/651/668 r123/317/385/511 b25.6/41.5/193/282 n 300631 c 420
+8a788f8 3.2 storm-one-survivor rc0 True True br 0 ref 0 arr 205 cpu 79.5 100 s338/573/586/589 r245/479/494/495 b24.2/29.1/59.9/102 n 301849 c 618
+8a788f8 3.2 storm-acceptor-first rc0 True True br 0 ref 0 arr 171 cpu 125 172 s243/410/442/453 r216/385/420/431 b24.4/32.8/68.1/102 n 304465 c 422
+8a788f8 3.2 storm-outbound rc0 True True br 0 ref 0 arr 183 cpu 106 158 s80.4/161/174/409 r53.0/135/145/155 b24.4/27.8/46.6/120 n 300355 c 279
+8a788f8 3.2 storm-one-holder rc0 True True br 0 ref 0 arr 221 cpu 128 176 s243/338/348/417 r145/234/242/248 b24.4/30.6/60.9/90.4 n 300357 c 354
+8a788f8 3.2 storm-loss rc0 True True br 0 ref 0 arr 555 cpu 127 175 s227/442/631/1428 r131/326/444/1140 b24.4/37.9/64.0/905 n 331054 c 459
+8a788f8 3.2 storm-no-fault rc0 True True br 0 ref 0 arr 393 cpu 131 170 s137/266/305/357 r93.7/204/241/289 b24.6/199/279/338 n 65101 c 125
+8a788f8 3.2 drain-and-scale rc0 True True br 0 ref 0 arr 0.0 cpu 36.1 51.8 s25.2/27.8/28.8/30.1 r4.4/6.9/7.8/9.3 b24.8/26.8/27.5/30.0 n 21309 c 27.3 seg 3621943 3621943
+9a80884 8.3 storm rc0 True True br 0 ref 0 arr 613 cpu 226 419 s251/926/967/973 r103/457/481/486 b21.6/76.8/229/503 n 312008 c 643
+8a788f8 2.1 storm rc0 True True br 0 ref 0 arr 236 cpu 128 177 s244/387/403/703 r148/289/303/606 b24.6/41.2/67.1/82.7 n 300906 c 373
+8a788f8 2.1 storm-ecmp rc0 True True br 0 ref 0 arr 204 cpu 133 175 s356/614/692/717 r122/334/408/582 b25.6/41.7/186/337 n 300638 c 403
+8a788f8 2.1 storm-one-survivor rc0 True True br 0 ref 0 arr 206 cpu 80.4 102 s385/545/553/557 r293/453/461/462 b24.2/29.4/64.8/96.8 n 302170 c 627
+8a788f8 2.1 storm-acceptor-first rc0 True True br 0 ref 0 arr 170 cpu 129 177 s232/406/426/442 r207/383/403/418 b24.4/31.7/67.6/88.6 n 303864 c 422
+8a788f8 2.1 storm-outbound rc0 True True br 0 ref 0 arr 182 cpu 100.0 148 s82.4/198/209/461 r54.0/174/183/193 b24.3/27.5/46.6/145 n 300365 c 279
+8a788f8 2.1 storm-one-holder rc0 True True br 0 ref 0 arr 229 cpu 126 172 s236/354/375/385 r140/255/270/278 b24.4/30.5/58.6/83.8 n 300522 c 348
+8a788f8 2.1 storm-loss rc0 True True br 0 ref 0 arr 540 cpu 123 169 s228/449/639/1425 r133/338/453/1181 b24.4/38.9/64.0/1007 n 331196 c 461
+8a788f8 2.1 storm-no-fault rc0 True True br 0 ref 0 arr 356 cpu 129 165 s139/253/272/298 r90.1/170/196/214 b24.4/154/224/292 n 30886 c 85.0
+8a788f8 2.1 drain-and-scale rc0 True True br 0 ref 0 arr 0.0 cpu 38.3 54.9 s25.3/27.8/28.8/30.1 r4.5/7.0/7.9/8.9 b24.8/26.8/27.5/29.1 n 21307 c 27.4 seg 3621931 3621931
+9a80884 41.6 storm rc1 True False br 0 ref 38830 arr 779 cpu 234 435 s338/1450/1622/1648 r209/934/1016/1039 b21.6/74.8/565/895 n 331813 c 860
+8a788f8 2.5 storm rc0 True True br 0 ref 0 arr 219 cpu 124 169 s229/326/340/479 r135/227/241/387 b24.4/28.9/57.3/81.6 n 300359 c 322
+8a788f8 2.5 storm-ecmp rc0 True True br 0 ref 0 arr 206 cpu 138 181 s352/606/659/679 r136/319/373/480 b25.6/44.0/196/280 n 300623 c 426
+8a788f8 2.5 storm-one-survivor rc0 True True br 0 ref 0 arr 205 cpu 79.1 99.7 s332/522/541/543 r238/430/446/450 b24.2/28.8/60.9/88.4 n 301780 c 602
+8a788f8 2.5 storm-acceptor-first rc0 True True br 0 ref 0 arr 170 cpu 126 173 s217/403/418/431 r193/383/395/407 b24.4/31.4/64.3/90.8 n 303223 c 399
+8a788f8 2.5 storm-outbound rc0 True True br 0 ref 0 arr 179 cpu 103 153 s85.0/185/205/428 r55.6/160/180/186 b24.4/27.6/49.7/136 n 300326 c 279
+8a788f8 2.5 storm-one-holder rc0 True True br 0 ref 0 arr 232 cpu 126 174 s247/377/395/414 r152/276/293/300 b24.4/39.4/65.5/86.4 n 300758 c 371
+8a788f8 2.5 storm-loss rc0 True True br 0 ref 0 arr 545 cpu 127 175 s228/446/631/1676 r133/332/449/1181 b24.4/37.9/65.0/907 n 330965 c 457
+8a788f8 2.5 storm-no-fault rc0 True True br 0 ref 0 arr 365 cpu 132 171 s126/238/266/286 r79.9/158/183/213 b24.6/176/228/282 n 35006 c 87.0
+8a788f8 2.5 drain-and-scale rc0 True True br 0 ref 0 arr 0.0 cpu 37.6 53.9 s25.2/27.6/28.5/29.9 r4.4/6.8/7.8/9.0 b24.8/26.6/27.5/29.0 n 21118 c 27.4 seg 3621945 3621945
+```
+
+The invalid runs established 211,883 and 238,625 of 272,000 `telemetry` flows. Exchanges of `storm` in each 100 ms, from 19.8 s to 21.2 s:
+
+```text
+9a80884 3909 3978 2923 47165 47603 40103 29742 29547 31556 33099 19940 11066 7636 5128 3536
+9a80884 3909 3968 3533 59797 63405 49937 36014 31175 28060 23445 11319 6929 12710 8204 7509
+9a80884 3881 4007 3971 51841 50098 43771 26904 26669 33467 31889 13963 5315 4248 3661 4875
+8a788f8 3952 3958 3253 59466 67258 97895 78850 14961 4063 3975 3966 4099 4381 4839 4939
+8a788f8 3939 3982 3160 52212 62893 86463 71837 40293 8061 4657 4081 4087 4378 4834 4983
+8a788f8 3974 3967 3179 52645 71054 98178 79332 17179 4106 4039 3972 4097 4417 4840 4905
+```
+
+- **The worst `storm` has a longer tail than at `ff2b46f`.** Its p99.9 stall fell from 483 to 403 ms, but the longest stall rose from 491 to 703 and the longest recovery from 310 to 606. The VMs differ, so the two were not timed alternately.
+  In two of three runs the longest recovery is 146 and 303 ms above the p99.9. [hits-first.md](hits-first.md) saw one such stall too, of 701 ms. None was traced.
+- **The host's waits fell on the baseline:** 8 to 62 s in a run of 43 s, against 2 to 3 s in a round of 353 s, as in the earlier comparison. It uses nearly twice the CPU, which may be the cause.
+- **`storm-no-fault` is still no quiet reference.** Its burst takes 356 to 393 ms to arrive, and it records 31,000 to 65,000 stalls without a fault.
+  The class `telemetry` would be the fair comparison ([storm-endpoints.md](storm-endpoints.md#the-bystanders-reference)), but these runs did not keep the figures of each class.
