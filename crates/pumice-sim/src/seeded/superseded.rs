@@ -70,17 +70,6 @@ impl Run<'_> {
         })
     }
 
-    /// Until it is fenced, a superseded process may complete handshakes that nothing would close.
-    pub fn wait_until_fenced(&mut self) {
-        if self.iter_superseded_hosts().next().is_some() {
-            let limit = self.cluster.now() + MAX_PAUSE + 4 * self.history.log.lease;
-            self.poll_until(limit, |run| run.list_unfenced_hosts().is_empty());
-            for (id, _) in self.list_hosts() {
-                self.finish_host(id, Outcome::Open);
-            }
-        }
-    }
-
     /// Every superseded process must learn that it is fenced.
     pub fn list_unfenced_hosts(&self) -> Vec<String> {
         let states = self.iter_superseded_hosts().filter_map(|(target, id)| {

@@ -18,16 +18,13 @@ impl Run<'_> {
         self.run_to(self.plan.get_sweep_end());
         self.poll_until(self.plan.get_time_limit(), Self::check_settled);
         self.cluster.trace(format_args!("== closing every flow"));
-        for (id, _) in self.list_hosts() {
-            self.finish_host(id, Outcome::Open);
-        }
+        self.close_flows();
         let superseded_hosts = Vec::from_iter(self.iter_superseded_hosts());
         for &(_, id) in &superseded_hosts {
             self.finish_host(id, Outcome::Died);
         }
         let mut result = self.judge_history();
         self.cluster.network.disturbances.clear();
-        self.wait_until_fenced();
 
         // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts, and
         // a last gateway that has lost most of its endpoints is not ready for ten leases.
@@ -38,6 +35,8 @@ impl Run<'_> {
             + 2 * scenario.cluster.cache_idle_timeout.map_or(0, to_micros)
             + 12 * self.history.log.lease;
         self.poll_until(limit, |run| {
+            // A late segment or a superseded process may still complete a handshake.
+            run.close_flows();
             run.list_leaks().is_empty() && run.list_divergences().is_empty()
         });
         result.failures.extend(self.list_leaks());
@@ -63,7 +62,13 @@ impl Run<'_> {
         result
     }
 
-    pub fn poll_until(&mut self, limit: Micros, mut condition: impl FnMut(&mut Self) -> bool) {
+    fn close_flows(&mut self) {
+        for (id, _) in self.list_hosts() {
+            self.finish_host(id, Outcome::Open);
+        }
+    }
+
+    fn poll_until(&mut self, limit: Micros, mut condition: impl FnMut(&mut Self) -> bool) {
         while self.cluster.now() < limit && !condition(self) {
             self.run_to(limit.min(self.cluster.now() + POLL_INTERVAL));
         }
