@@ -58,6 +58,11 @@ an abort arrive, and the tuples of the 1% of flows whose segments the capture mi
 | 40, on `1e5c960` | 0 failed; the longest delay was 1,097 ms | 31,534 established flows, 153,947 timed messages, 11,436 reuses of a tuple, 1,803 writes on lost flows |
 | 40, after the steering rewrite, with the stricter reset rule | 0 failed; the longest delay was 862 ms | 32,233 established flows |
 | 40, after the last fix, `ff2b46f` | 0 failed; the longest delay was 1,112 ms | 31,596 established flows |
+| 20, at `515e759`, on eight idle cores | 0 failed; the longest delay was 787 ms | |
+| 40, at `8a788f8`, on four cores, two of them shared | **16 failed: `SlowRecovery`**, up to 5,395 ms | I had believed the manual's "two cores", and first suspected the proxies' new polling. |
+| 20, the same | 1 failed, at 2,574 ms | The four cores were 95% busy. |
+| 20, the same cores, with the product from before the polling and congestion control | 3 failed, up to 3,000 ms | As busy. So it is the check that needs more cores, and the manual now says so. |
+| 40, at `8a788f8`, on eight cores | 0 failed; the longest delay was 825 ms | 31,592 established flows; the cores were 55% busy |
 
 No run had a wrong byte, a false end of the stream or a shared tuple. No flow broke without cause, apart from the SIGHUP.
 
@@ -111,6 +116,23 @@ does this (2.5 s of overlap, a 1 s interval), so the two together are strict eno
 | `b15f165`, `201a0e3`, `67f320c`: lost probes, table overflows, repeated router outages and late duplicates from a dead gateway count as drops | **Looser than the lab's P4 rule**, which exempts only a flow whose own packet was dropped or whose holder was unreachable. The last three exempt *every* flow at that instant. Lost probes, shrunken tables and router outages are injected losses, which is fair. A late duplicate that delays a failover is a weakness of the agent, exempted and not fixed. It has since been [fixed](bugs/late-duplicate-revives-a-gateway.md), and the waiver removed. P1 to P3 are unaffected. |
 | the simulator cuts an open-loop load to what a 2 kB window carries | Accepted from its description in `simulation.md`: a backlog that no fault caused says nothing about recovery. |
 | `4d66169`: a longer drain in the readiness test; `e2899fa`, `9b254af`: flood and relay tests | As strict or stricter. |
+
+## Review of congestion control
+
+By a reader that wrote none of it, against the promises and the trust model. Its author fixed all six in `133bcac`.
+
+| finding | shown by |
+|---|---|
+| Each `Unreachable` from a congested gateway postponed the resend, and a flow moves only at a resend. One that kept writing stayed for 52 s beside two healthy gateways. | `flow_that_keeps_writing_leaves_a_congested_gateway` |
+| One gateway with late heartbeats refused its share of new connections, and the openers did not try another. | `connections_open_beside_a_congested_gateway` |
+| The detector's score moved only with samples, so a gateway that then lost every heartbeat stayed congested for ever. | reading |
+| One credential could fake congestion at every gateway, with a hundred heartbeats. | reading |
+| A forged SYN to an outside server could set its congestion and cluster-size flags. | reading |
+| The detector's threshold counted departed identifiers. | reading |
+
+A flow still needs about 10 s to leave a congested gateway that cannot reach its holder. The other changes to tests and to the lab in those commits only add cases or rename, with three exceptions, all accepted:
+the lab's lease follows the heartbeat period above 2,000 endpoints, which is P6's own bound; an endpoint that stops during a counted burst leaves its share to the others, and the count is still enforced;
+and `storm-no-fault`, a reference and no fault test, spreads its burst over four gateways.
 
 ## Second reading of the corrections
 

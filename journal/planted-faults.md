@@ -33,6 +33,8 @@ The script runs the gateway's tests and the simulation tests, after checking tha
 
 The seeded simulator's quick set caught all seven by itself, so each has at least two independent detectors.
 
+At `8a788f8`, after congestion control and the shared XDP table, the same seven are caught by 85, 10, 7, 6, 5, 8 and 7 tests.
+
 The tests were written knowing the seven faults, so this is no blind trial. That shaped them in two ways:
 
 - A late packet that is merely replayed has old sequence numbers, and TCP drops it whatever the agent does. The tests therefore craft a segment

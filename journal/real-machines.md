@@ -34,6 +34,6 @@ processes are never restarted. The largest resident size in each five minutes, i
 | clients | 36.4 | 37.4 | 37.5 | 37.9 | 40.2 | 41.2 |
 | servers | 28.9 | 29.0 | 29.0 | 29.0 | 29.1 | 29.1 |
 
-The clients' 4.8 MiB is the one rise. It is 14 bytes for each of their 360,000 flows, and comes in steps. I suspect the high-water marks of queues during isolations, and did not prove it.
+The clients' 4.8 MiB is the one rise, and comes in steps. It [is not a leak](bugs/soak-memory-growth.md).
 
 Both runs used builds from before the fixes in [congestion collapse](bugs/congestion-collapse.md) and the later changes to steering.

@@ -42,7 +42,10 @@ through the sweep gave 4 failures in the next 20,000, and five bugs in the end. 
 | the first million | 2 | [false resets under a retired key](bugs/stale-answer-under-a-retired-key.md) |
 | the second million, at `041a1ca` | 0 | 1.2 billion datagrams, 8.8 million flows, 31 million recoveries, 116,000 retired keys; the rarest outcome row 16,000 times |
 | three more, after the steering rewrite and each fix | 1, 2, 1 | [late recoveries on slow paths](bugs/lost-sack-after-failover.md) |
-| the last million, at `ff2b46f` | 0 | |
+| a million at `ff2b46f` | 0 | |
+| 700,000 during the work on congestion | 2, beside late recoveries | [a cache entry that looked new](bugs/cache-entry-from-the-future.md) |
+| a million at `8a788f8`, and again at `8814018` | 1, then 0 | a wrong verdict |
+| the same million in the other cluster size | 8 | a wrong verdict, and seven late recoveries or resets: see below |
 
 The first million ran with overflow checks and debug assertions (617 s on 10 cores), and the second as a plain release build (349 s):
 `pumice sim --count 1000000 --threads 10 --marks`. Both are seeds 0 to 999,999, so the second shows that the fixes hold, not that new seeds would find nothing.
@@ -67,6 +70,8 @@ About half of the later failures were wrong verdicts. Each change below makes a 
 | checker | P5 gave 2 s for a server's restart, though the flow ended at its previous address. | No short bound if the life is uncertain. |
 | checker | P5 estimated the next packet as if earlier ones had not been dropped. | Drops since the first unanswered packet count. |
 | workload | P5 was timed from a packet to a drained gateway that had exited, when the next one went to its new process (seed 450538). | That gateway had left. |
+| simulator | A run ended between two polls of a successor's registration, so it counted as registered (seed 388726). | A pending registration ends at the next poll. |
+| simulator | A late segment established an acceptor after every flow had been closed, and it counted as a leak (seed 1000417385). | The healed phase closes such flows too. |
 | generator | An open-loop load exceeded what a 2 kB window carries. | The load is cut to the window. |
 | simulator | P4 failed with a recovery table of one entry a worker, through several ECMP outages in a row, and while a host's probes were cut off. | These are logged as injected losses, which waive only the 2 s bounds. A fourth case, [late duplicates](bugs/late-duplicate-revives-a-gateway.md), was a bug of the agent and is no longer waived. |
 
@@ -107,4 +112,8 @@ unless the new one is in lease. My first filter estimated the lease from the net
 
 ## Open
 
+- **Seven seeds of the large size are late**, by 0.1 to 1.3 s, and are not fixed: [Testing](../docs/testing.md#the-long-run) lists them. They are not among the regression seeds, since they fail. I read three traces, and only the events of the
+  others. In 1000182453 the only known gateway dies, a new one delivers the backend's segment, and the device answers through the dead one for 3.2 s, while the backend's own resend is 2.7 s away. In the other two the
+  device has backed off when a gateway returns. A delivery through an unlisted gateway should probably end the back-off and fetch the list at once.
+- The changes to the verdict from "Narrowing the exemptions" on, and the last three rows of the simulator and the workload under "False alarms", have had no second reader.
 - Queued queries are reached only by scripted tests, because no seed has 512 recoveries for one holder.

@@ -1,7 +1,7 @@
 # The soak's endpoint processes grew
 
 **Found by** the first [soak](../real-machines.md#the-soak), in which the clients grew by 4.8 MiB, in steps. A second run grew faster: the devices' process by 2.7 MiB a minute,
-from 38 to 74 MiB in 14 minutes. These were two effects. Both belong to the lab, and neither is a leak.
+from 38 to 74 MiB in 14 minutes. These were two effects. The first is the lab's schedule and table growth, the second the lab's allocator setting, and neither is a leak.
 
 ## The steady growth: glibc's thread cache
 
@@ -14,7 +14,7 @@ from 38 to 74 MiB in 14 minutes. These were two effects. Both belong to the lab,
 The lab started its endpoints with `glibc.malloc.tcache_count=65535`, to speed up storms. `free` adds a chunk to that cache, but `realloc` does not take from it. So each size that a growing `Vec` reaches
 collects 65,535 free chunks in each thread: 327,962 is five threads' worth.
 
-**Fix.** Only a scenario with a burst gets the large cache. In the next run the devices' process stayed within 0.2 MiB for the last 25 minutes, and the clients' within 0.1 MiB.
+**Fix.** Only a scenario with a burst gets the large cache. In the next run the devices' process stayed within 0.2 MiB for the last 20 minutes, and the clients' too.
 
 ## The steps: the schedule and huge pages
 
@@ -32,4 +32,4 @@ the scenario's `user_timeout` of 30 s. The steering had just been rewritten, so 
 | 40 | 537; 0 | 5.2 s; 5.3 s | held | within 3 s |
 | 80 | 3,554; 3,494 | 11.6 s; 11.8 s | held | within 3 s |
 
-So neither build sustains the overload, and I take the failure for starvation: no path served those flows within `user_timeout`. The final soak had cores of its own.
+So neither build sustains the overload, and I take the failure for starvation: no path served those flows within `user_timeout`. The next soak, at `8a788f8`, had four cores of its own and [passed](../../docs/performance.md#soak).
