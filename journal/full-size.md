@@ -6,7 +6,7 @@
 second each way. The first bare UDP test, between two VMs, gave 135,000 each way, and I planned on that. It was the wrong test: with 108 peers a VM passes about 75,000, and one in nine passes half to three quarters of that.
 The tunnel is one thread, so larger VMs do not help. The current figures are in `docs/performance.md`.
 
-## Every run, in order
+## Before congestion control: every run, in order
 
 | run | result | cause, and what followed |
 |---|---|---|
@@ -28,7 +28,7 @@ The tunnel is one thread, so larger VMs do not help. The current figures are in 
 
 A stopped run has no verdict. I stopped them to keep time and machines for other runs; I expect that each would have failed.
 
-## Options for the full rate
+### Options for the full rate, then
 
 | option | result |
 |---|---|
@@ -36,11 +36,54 @@ A stopped run has no verdict. I stopped them to keep time and machines for other
 | Larger VMs | Two 8-core VMs passed no more than two 4-core ones. |
 | **Twice the gateways** | Chosen. It keeps separate devices, and halves each VM's datagrams. |
 
+## With congestion control: every run, in order
+
+The runs above led to [congestion control](congestion-control.md). This time there were 135 core-hours, a quarter of what they had cost, so I looked for the smallest VMs that would do. Every VM run has a verdict.
+
+| run | result | cause, and what followed |
+|---|---|---|
+| 4 gateways on 2-core VMs, rising rates | Shared hosts: 17,000 connections/s a gateway. Separate devices: 9,000, and collapse at 11,000, still without congestion control | I concluded that 2 cores suffice. **That repeated the first mistake:** these VMs had a dozen peers. |
+| `tenth-size` | **Failed** P1 for 175,644 flows | [A worker's backlog was not reported](bugs/unreported-worker-backlog.md). Its two device VMs were saturated too. |
+| a tenth of `zone-loss` | Drained in 125 s; with that fix, in 15 s | |
+| `tenth-size` again | No P1; failed P4 and P5; 90% refused | An opener repeats its SYN inside the standing queue, and gets 2.5 refusals. |
+| `cold-join` | Ready in 200 ms; 4.1% of a core | [The cost of heartbeats](heartbeat-cost.md). |
+| `real-faults`, twice | Passed | The first found [a refusal after a partition](bugs/refusal-after-a-partition.md). |
+| `full-size-shared` 1, on 134 VMs with 2 cores | **Failed** P1 for 1,082,274 flows | With 137 peers these VMs passed 37,000 datagrams/s, and the best 42 from 44,000. I had that figure before the run, but the run was in the same batch of commands. It cost 32 core-hours with its start. |
+| `full-size-shared` 2, on 140 larger VMs | **Failed** P1 for 965,178 flows | One 2-core device host, whose process got about a third of a core beside the tunnel. It fell behind at about 45 s and never caught up. I did not check that every broken flow was its own. |
+| `full-size-shared` 3, the same VMs with roles swapped | 13.07 million flows and 399,961 connections/s; valid; **failed** P4 for 6 flows | The storm is 1.2 to 1.9 s of the spare datagram rate, so its tail touches 2 s. |
+| `zone-loss-small`, with real power loss | No flow lost; 95% drained in 11.6 s; failed P4 | At 15% of the size, like the next two: the three runs above had used the budget. |
+| `full-size-modulo-small` | Passed; recovery max 87 ms | The flows send over 70 s, which the links can carry. I lengthened the unrun full scenario from 30 s for 40 gateways. |
+| `full-size-half-small` | Passed; stall max 652 ms | |
+
+The scenario did not change between the three full runs; only the machines did.
+
+### On one machine
+
+All have 40 gateways and 3,000 backends on 16 cores, while other work ran on the other 16.
+
+| flows a second | backend threads | result |
+|---|---|---|
+| 84,000 | 10 | 1.26 million flows; failed P4 for 15,381; before congestion control |
+| 70,000 | 10 | Collapsed; stopped. Gateways sent 14 million challenges and 13 million queries. The machine's load average reached 76. |
+| 70,000, with stale nonces counting as congestion | 10 | Passed, with 1.44 million flows. The machine was quieter and nothing was shed, so this does not test that rule. |
+| 110,000, the same build | 4 | Collapsed; stopped. 15 million packets met a lapsed lease. |
+| 101,000, with shared hosts, toward 12.6 million | 20 | Collapsed at 1.7 million flows; stopped at the limit of four minutes |
+| `ecmp-modulo`, 40,000 | 6 | Passed, with 1 million flows |
+
+I chose the last rate to fit the time that I had, from the VMs' CPU figures, and not from a rate that this machine had sustained. In the profiles nothing grows faster than the load: over half is the kernel, and no function of ours has more than 6% of its role.
+The fixed cost is the heartbeats, gateways times endpoints.
+
+### Changes to the lab
+
+- **Shared hosts did not bundle.** A thread woke every millisecond, and at once if a flow had become due meanwhile, so a turn had about one packet for each of 80 workers. It now sleeps 50 µs a worker. With one worker a gateway and 18 hosts, a host
+  sends about 85,000 packets a second in 19,000 datagrams. I have no figure for the sleep alone.
+- **A burst lost the share of any backend that restarted during it.** That was the 28 missing flows, most likely, and it would have made every run of `full-size` invalid, since a restart coincides with its storm. A test reproduces it.
+  Such an endpoint now publishes no matches.
+
 ## What is still wrong
 
-The design assumes that a slow path is rare, so that a false alarm costs one lookup. When a shared queue passes the silence timeout, every flow raises one at once, and that at least doubles the
-packets of a connection. A network loaded above about half of its capacity then does not recover while the load lasts. Gateways should refuse new connections when
-heartbeat round trips rise, as they do when their own sockets back up. That is not built.
-
-That alone would not have saved the last run. A device cannot tell slow gateways from dead ones, so once the queue outlasts its search it probes all forty, and 300,000 devices doing so are
-12 million datagrams. The search needs a cap that holds under overload, at the price of finding the last of 40 survivors more slowly.
+- **An overload that lasts can still break P1.** In run 1 the gateways recovered 67 million sessions for 13 million flows, so flows kept moving between gateways that were only slow. I suspect the shared hosts, which move all
+  flows of a suspected gateway at once: the last run on one machine had 28 million recoveries for 1.7 million flows, and shed nothing. In run 2 nothing slowed the peers of the one overloaded host, since a gateway sees only its own queues and its inside endpoints'.
+- **Slow backends attract more work.** A gateway challenges a late endpoint four times a period, up to eight times, and every gateway does so. Lapsed leases then turn each packet into a failed recovery.
+- **Refusal is not cheap**, so a cluster at its limit refuses far more than its excess.
+- Not run at full size: separate devices, the loss of 14 gateways with the 2 s burst, `ecmp-modulo`, and the capacity steps with congestion control.

@@ -13,7 +13,10 @@ comes back with ICMP errors. Neither had been tried. Nor had any process run for
 | **Declare none** | Nothing is excused, and the time to detect a dead gateway counts as recovery. Stricter than P4, so it may fail without a bug. |
 
 I declared none, and kept the faults on the gateways' side, where the promises allow anything while one gateway is reachable. It passed at the first attempt, in one run of nine machines at MTU 1500:
-375,000 flows, none broken, recovery at most 906 ms. The table is in `docs/performance.md`.
+375,000 flows, none broken, recovery at most 906 ms.
+
+With [congestion control](congestion-control.md) its 75,000 flows make a large cluster, where devices search and resend more cautiously. Two more runs passed, on VMs with 2 cores. The p99 of recovery fell from 754 to about 500 ms,
+but its maximum rose to 1,427 and 1,969 ms. I did not find out which fault gave the maximum. The first of them found [five needless refusals](bugs/refusal-after-a-partition.md). The table is in `docs/performance.md`.
 
 A connection's p99 was 967 ms. I did not attribute that to a fault. A new device has no round-trip sample, so each dead gateway that it tries costs it 250 ms or more.
 
