@@ -39,4 +39,4 @@ processes are never restarted. The largest resident size in each five minutes, i
 
 The clients' 4.8 MiB is the one rise, and comes in steps. It [is not a leak](bugs/soak-memory-growth.md).
 
-Both runs used builds from before the fixes in [congestion collapse](bugs/congestion-collapse.md) and the later changes to steering.
+The first fault run and this soak used builds from before the fixes in [congestion collapse](bugs/congestion-collapse.md) and the later changes to steering.
