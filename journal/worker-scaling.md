@@ -28,6 +28,9 @@ lasts up to 3 ms, and a request and its reply take two turns. A window of 224 th
 In the two rounds with full cores, 8 workers gave 9.6 and 8.4 times one. In the one such round with 3,000,000 flows, the rate fell by 9%. The other rounds had idle gateway cores, at load averages of 29 to 47,
 and gave 3.8 times and a fall of 50%. The rate for each CPU-second did not fall with idle cores, so there is no sign of contention between workers. Three clean rounds need an idle machine.
 
+On an idle VM, `ff2b46f` gave 8.2, 5.7 and 7.9 times, and `8a788f8` 5.3, 6.2 and 6.8. Eight workers hardly changed (medians of 865,000 and 846,000); the single worker did (109,000 and 147,000), and the two series were not
+alternated. So the earlier "met" rested on a slow single worker. Four workers, alternating with `66d67c0`, gave 432 and 433 thousand before and 454 and 452 after, so the workers have not become slower. The gap was not profiled.
+
 ## Lost requests: the load's own rings
 
 Two runs with 8 workers failed because requests got no reply, one of them 141 of 600,000 while the flows were being opened. The guess was that a preempted generator makes the gateway challenge its backends all at once. A run with the
