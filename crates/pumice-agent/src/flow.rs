@@ -152,15 +152,17 @@ impl Flow {
 
     /// Whether a forged SYN, without a completed handshake, could have led to this phase.
     pub fn may_be_forged(&self) -> bool {
-        !self.is_opener
-            && matches!(
-                self.phase,
-                Phase::Accepting { .. }
-                    | Phase::Ended {
-                        ending: Ending::Aborted,
-                        ..
-                    }
-            )
+        !self.is_opener && (matches!(self.phase, Phase::Accepting { .. }) || self.is_aborted())
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::Ended {
+                ending: Ending::Aborted,
+                ..
+            }
+        )
     }
 
     /// Whether the flow waits for an answer and may repeat a segment to get it.

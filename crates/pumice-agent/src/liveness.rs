@@ -26,10 +26,9 @@ bitflags::bitflags! {
         const RESEND_REQUESTED = 16;
         /// A congested gateway has answered since the last resend.
         const DEFERRED = 32;
-        /// The next resend is a follow-up.
-        const FOLLOW_UP_DUE = 64;
-        /// The last resend was one.
-        const FOLLOWING_UP = 128;
+        /// The last resend was a follow-up.
+        const FOLLOWING_UP = 64;
+        const ROUND_TRIP_MEASURED = 128;
     }
 }
 
@@ -83,9 +82,10 @@ pub(crate) struct Liveness {
     pub is_probing: bool,
     /// Whether the next progress measures one round trip.
     is_sample_valid: bool,
-    is_round_trip_measured: bool,
-    /// The resends since `waiting_since` that a gateway's answer brought forward.
+    /// The gateways' answers since `waiting_since` that brought a resend forward.
     follow_up_count: u8,
+    /// The next resends that are follow-ups, and so are not backed off.
+    pending_follow_up_count: u8,
     flags: Flags,
     knowledge: SequenceKnowledge,
 }
@@ -106,8 +106,8 @@ impl Liveness {
             duplicate_count: 0,
             is_probing: false,
             is_sample_valid: false,
-            is_round_trip_measured: false,
             follow_up_count: 0,
+            pending_follow_up_count: 0,
             flags: Flags::empty(),
             knowledge: SequenceKnowledge::Exact,
         }
@@ -329,11 +329,11 @@ impl Liveness {
         let sample = elapsed.as_micros().clamp(1, max_sample) as u32;
         if self.is_sample_valid {
             self.round_trip_micros = match sample.checked_sub(estimate) {
-                _ if !self.is_round_trip_measured => sample,
+                _ if !self.flags.contains(Flags::ROUND_TRIP_MEASURED) => sample,
                 Some(excess) => estimate + excess / 2,
                 None => estimate - (estimate - sample) / 4,
             };
-            self.is_round_trip_measured = true;
+            self.flags.insert(Flags::ROUND_TRIP_MEASURED);
         } else if self.resend_count > 0 {
             // Either transmission may have been answered. Without this growth, a path whose delay
             // has risen above the timeout would never give a valid sample again.
@@ -343,7 +343,7 @@ impl Liveness {
             } else {
                 sample.min(limit)
             };
-            self.is_round_trip_measured = false;
+            self.flags.remove(Flags::ROUND_TRIP_MEASURED);
         }
     }
 

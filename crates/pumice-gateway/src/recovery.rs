@@ -242,7 +242,8 @@ impl RecoveryTable {
     }
 
     /// Notes that `holder_id` does not have `session_id`.
-    pub fn record_denial(&mut self, holder_id: EndpointId, session_id: SessionId) {
+    pub fn record_denial(&mut self, now: Instant, holder_id: EndpointId, session_id: SessionId) {
+        self.storage.release_at.get_or_insert(now + RELEASE_DELAY);
         if self.storage.denials.len() >= self.recovery_quota.limit {
             self.storage.denials.clear();
         }

@@ -18,6 +18,8 @@ const OUTAGE_TIME: Duration = Duration::from_secs(3);
 const OUTAGE_DIVISOR: u32 = 4;
 /// Routers take about this long to drop a dead gateway. That much silence is no sign of congestion.
 const ROUTER_DETECTION_TIME: Duration = Duration::from_secs(1);
+/// Until [`OUTAGE_TIME`] later, two resends still fit the 2 s of a recovery.
+const MAX_EARLY_INTERVAL: Duration = Duration::from_millis(900);
 /// An answer within this time shows that no long queue precedes its gateway.
 const MAX_TIMELY_AGE: Duration = Duration::from_millis(500);
 /// With its jitter, this keeps a false alarm of overload within the 2 s of a recovery.
@@ -92,7 +94,7 @@ impl Agent {
 
     /// An inside endpoint has enough traffic to hear of congestion at once. An outside host must
     /// assume it for as long as it hears nothing.
-    fn is_cautious(&self) -> bool {
+    pub(super) fn is_cautious(&self) -> bool {
         self.is_cluster_large() && !self.endpoint_id.is_inside()
     }
 
@@ -113,10 +115,14 @@ impl Agent {
             Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
             None if !is_cautious => None,
             None if flow.is_opening() => Some((unheard_time, 1.0..2.0)),
-            None if self.config.anycast.is_some() => {
-                Some((unheard_time.saturating_sub(ROUTER_DETECTION_TIME), 0.5..1.0))
+            None => {
+                let router_time = ROUTER_DETECTION_TIME * u32::from(self.config.anycast.is_some());
+                let early_base = (unheard_time.saturating_sub(router_time)).min(MAX_EARLY_INTERVAL);
+                Some((
+                    early_base.max(unheard_time.saturating_sub(OUTAGE_TIME)),
+                    0.5..1.0,
+                ))
             }
-            None => Some((unheard_time, 0.5..1.0)),
         };
         let mut interval = growth.map_or(Duration::ZERO, |(base, factors)| {
             let base = base.min(user_timeout / MIN_RESENDS_PER_USER_TIMEOUT);

@@ -65,9 +65,15 @@ impl Agent {
                         .link
                         .push_frame(arrival.sender, &Frame::Backup { backup });
                     self.io.link.add_trace(flow.token, false);
-                    return Ok(());
+                    // The backup lets an aborted flow's RST pass. A denial of the peer's segment would
+                    // come a round trip later, when the gateway may have evicted the session.
+                    if !flow.is_aborted() || !self.endpoint_id.is_inside() {
+                        return Ok(());
+                    }
+                    DenyReason::Unknown
+                } else {
+                    DenyReason::Damaged
                 }
-                DenyReason::Damaged
             }
             // A denial is longer than the query, and anyone can query an outside endpoint.
             None if !self.endpoint_id.is_inside() => return Err(DropReason::Unexpected),

@@ -40,7 +40,7 @@ impl Agent {
         }
         let waited = self.flows[index].liveness.get_waiting_time(now);
         let (scope, is_final) = (self.get_search_scope(waited), self.is_final_search(waited));
-        let is_large = scope.is_some();
+        let (is_large, is_cautious) = (scope.is_some(), self.is_cautious());
         let flow = &mut self.flows[index];
         let (key, has_moved, flow_key) = (flow.gateway, flow.has_moved, flow.flow_key);
         let resend_count = flow.liveness.resend_count;
@@ -68,7 +68,12 @@ impl Agent {
             && (!is_large || !is_overloaded || is_final)
             && view.start_search(&mut prober, key, flow_key, round_trip, scope);
         // A gateway that answers probes but cannot serve the flow must not hide the seeds.
-        if has_search_begun && resend_count >= UNRESTRICTED_RESEND_COUNT {
+        // Nor must the rare searches of a large cluster, since the list may be stale.
+        let is_seed_probe_due = match has_search_begun {
+            true => resend_count >= UNRESTRICTED_RESEND_COUNT,
+            false => is_cautious && !is_overloaded && resend_count > first_search_count,
+        };
+        if is_seed_probe_due {
             view.probe_seeds(&mut prober);
         }
         let should_move = match resend_count {

@@ -36,7 +36,7 @@ impl Liveness {
     pub fn restart_wait(&mut self, now: Instant) {
         self.waiting_since = now;
         self.resend_count = 0;
-        self.follow_up_count = 0;
+        (self.follow_up_count, self.pending_follow_up_count) = (0, 0);
         self.flags.remove(Flags::DEFERRED);
         self.is_sample_valid = false;
         self.postpone_resend(now, self.get_silence_timeout());
@@ -49,11 +49,17 @@ impl Liveness {
 
     /// Counts a resend and schedules the next one.
     pub fn handle_resend(&mut self, now: Instant, backoff: Backoff) {
-        (self.flags).set(
-            Flags::FOLLOWING_UP,
-            self.flags.contains(Flags::FOLLOW_UP_DUE),
-        );
-        self.flags.remove(Flags::DEFERRED | Flags::FOLLOW_UP_DUE);
+        let is_follow_up = self.pending_follow_up_count > 0;
+        self.pending_follow_up_count -= u8::from(is_follow_up);
+        self.flags.set(Flags::FOLLOWING_UP, is_follow_up);
+        self.flags.remove(Flags::DEFERRED);
+        let backoff = match self.pending_follow_up_count {
+            0 => backoff,
+            _ => Backoff {
+                interval: Duration::ZERO,
+                ..backoff
+            },
+        };
         self.set_exclusive(backoff.is_exclusive);
         self.is_sample_valid = false;
         let silence_timeout = self.get_silence_timeout();
@@ -75,6 +81,7 @@ impl Liveness {
             return;
         }
         self.flags.insert(Flags::DEFERRED);
+        self.pending_follow_up_count = 0;
         self.set_exclusive(backoff.is_exclusive);
         if self.get_resend_deadline() < now + backoff.interval / 2 {
             self.postpone_resend(now, backoff.interval);
@@ -124,14 +131,22 @@ impl Liveness {
         }
     }
 
-    /// Suspends the backoff for one resend, since a gateway that has answered may be able to recover the
-    /// flow a moment later. After the first few, that resend's own answer earns no further one.
+    /// Suspends the backoff, since a gateway that has answered may be able to recover the flow a moment
+    /// later. Each of the first few answers earns several resends, of which some may go to dead gateways.
+    /// A later one earns one, unless it answers a follow-up.
     pub fn schedule_follow_up(&mut self, now: Instant) {
-        let is_earned = self.follow_up_count < CONSECUTIVE_FOLLOW_UP_COUNT
-            || !self.flags.contains(Flags::FOLLOWING_UP);
-        if self.is_backed_off(now) && is_earned {
-            self.follow_up_count = self.follow_up_count.saturating_add(1);
-            self.flags.insert(Flags::FOLLOW_UP_DUE);
+        if self.follow_up_count < CONSECUTIVE_FOLLOW_UP_COUNT {
+            self.follow_up_count += 1;
+            self.pending_follow_up_count = CONSECUTIVE_FOLLOW_UP_COUNT;
+        } else if self.is_backed_off(now) && !self.flags.contains(Flags::FOLLOWING_UP) {
+            self.pending_follow_up_count = 1;
+        } else {
+            return;
+        }
+        let interval = self
+            .get_silence_timeout()
+            .clamp(MAX_REPEAT_INTERVAL, SLOW_REPEAT_INTERVAL);
+        if self.get_resend_deadline() > now + interval {
             self.postpone_resend(now, MAX_REPEAT_INTERVAL);
         }
     }

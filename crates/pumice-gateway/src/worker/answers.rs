@@ -46,6 +46,10 @@ impl<'a> Turn<'a> {
         }
         let (answer, reason) = match self.snapshot.policy.sealer.open(&contents) {
             Ok(record) if record.session.find_side(locator).is_some() => {
+                // If the entry is evicted before each denial returns, only a query leads to the reset.
+                if self.is_denied_attachment(&record.session, locator) {
+                    return Err(DropReason::StaleAnswer);
+                }
                 self.cache_session(&record.session, FlowEventKind::Recovered);
                 self.apply_answer(input, session_id, Answer::Record(&record));
                 return Ok(());
@@ -72,6 +76,14 @@ impl<'a> Turn<'a> {
         };
         self.apply_answer(input, session_id, answer);
         Err(reason.into())
+    }
+
+    /// Whether `sender` offers a backup that nobody asked for, of a session that its peer has denied.
+    fn is_denied_attachment(&self, session: &Session, sender: Locator) -> bool {
+        let (recoveries, session_id) = (&self.state.recoveries, session.session_id);
+        let peer = (session.find_side(sender)).map(|side| session.get_locator(side.get_opposite()));
+        peer.is_some_and(|peer| recoveries.was_denied(peer.get_endpoint_id(), session_id))
+            && recoveries.find(session_id).is_empty()
     }
 
     pub(super) fn handle_deny(
@@ -103,6 +115,9 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         if !peer_id.is_inside() {
+            if let Sender::Inside(denier) = input.sender {
+                (self.state.recoveries).record_denial(self.now, denier.get_id(), session_id);
+            }
             return Err(DropReason::StaleAnswer);
         }
         if !self.snapshot.policy.sealer.is_plausible(session_id) {
@@ -187,7 +202,7 @@ impl<'a> Turn<'a> {
                     if matches!(answer, Answer::Unknown | Answer::Closed) {
                         self.state
                             .recoveries
-                            .record_denial(holder.get_id(), session_id);
+                            .record_denial(self.now, holder.get_id(), session_id);
                     }
                     self.apply_holder_answer(id, &recovery, holder, answer);
                 }
