@@ -17,6 +17,7 @@ const SINGLE_LOSS: Storm = Storm {
     max_queue_delay: 10 * SECOND,
     duration: 20 * SECOND,
     is_routed: false,
+    has_shared_hosts: false,
 };
 /// 14 gateways die. The exchanges alone need several times `burst_time` on the remaining links.
 const ZONE_LOSS: Storm = Storm {
@@ -39,6 +40,7 @@ fn storm_on_busy_links_keeps_p4_and_refuses_no_connection() {
         "{outcome:?}"
     );
     // The storm has about 3,000 flows.
+    assert!(outcome.recovery_count < 12_000, "{outcome:?}");
     assert!(outcome.probe_count < 15_000, "{outcome:?}");
 }
 
@@ -77,10 +79,11 @@ fn print_outcomes() {
         (ZONE_LOSS, 1500),
     ];
     let mut storms = Vec::new();
-    for is_routed in [false, true] {
+    for (is_routed, has_shared_hosts) in [(false, false), (true, false), (false, true)] {
         for max_queue_delay in [SHALLOW_QUEUE_DELAY, SINGLE_LOSS.max_queue_delay] {
             storms.extend(loads.map(|(base, connection_rate)| Storm {
                 is_routed,
+                has_shared_hosts,
                 max_queue_delay,
                 connection_rate,
                 ..base

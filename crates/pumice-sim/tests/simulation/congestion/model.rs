@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use pumice_agent::FlowError;
+use pumice_gateway::Event;
 use pumice_sim::{Connection, End, FilterAction, Micros, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::Frame;
 
@@ -30,6 +31,8 @@ pub struct Storm {
     pub duration: Micros,
     /// Whether routers choose the gateways. They drop the victims at the kill.
     pub is_routed: bool,
+    /// Whether the flows of each of the four outside hosts share its knowledge of gateways.
+    pub has_shared_hosts: bool,
 }
 
 /// What the applications saw.
@@ -44,6 +47,8 @@ pub struct Outcome {
     pub disturbed_time: Micros,
     /// The probes sent from the kill until the last short connection starts.
     pub probe_count: usize,
+    /// The sessions that the survivors recovered.
+    pub recovery_count: u64,
 }
 
 struct Model {
@@ -55,14 +60,16 @@ struct Model {
 }
 
 impl Model {
-    fn new(is_routed: bool) -> Self {
+    fn new(storm: Storm) -> Self {
         let mut cluster = TestCluster::new();
         cluster.network.latency = 5000;
         cluster.network.is_recording = false;
-        cluster.agent_config.is_device_per_flow = true;
+        cluster.agent_config.is_device_per_flow = !storm.has_shared_hosts;
         cluster.gateway_config.large_cluster_flow_count /= 100;
         let gateways = cluster.add_gateways();
-        let router = is_routed.then(|| Router::install(&mut cluster, gateways[0]));
+        let router = storm
+            .is_routed
+            .then(|| Router::install(&mut cluster, gateways[0]));
         let backends: Vec<_> = (1..=BACKEND_COUNT)
             .map(|endpoint_id| cluster.add_backend(endpoint_id))
             .collect();
@@ -165,7 +172,7 @@ impl Model {
 impl Storm {
     /// Runs until every flow has its result.
     pub fn run_to_end(self) -> Outcome {
-        let mut model = Model::new(self.is_routed);
+        let mut model = Model::new(self);
         let connections = model.open_long_flows(self.victim_count);
         for gateway in model.gateways {
             let host = model.cluster.get_address(gateway).ip();
@@ -209,6 +216,7 @@ impl Storm {
             model.cluster.run_for(SECOND);
         }
 
+        outcome.recovery_count = (model.cluster.sum_counters()).get_event(Event::SessionRecovered);
         let mut stalls: Vec<_> = (exchanges.iter())
             .filter(|(opener, _)| model.cluster.get_flow(*opener).error.is_none())
             .filter_map(|&(opener, start)| model.get_stall(opener, start))
