@@ -252,6 +252,13 @@ impl RecoveryTable {
             .insert(self.hasher.hash_one((holder_id, session_id)));
     }
 
+    /// Notes that `holder_id` has `session_id` after all: another process had sent the denial.
+    pub fn clear_denial(&mut self, holder_id: EndpointId, session_id: SessionId) {
+        if !self.storage.denials.is_empty() {
+            (self.storage.denials).remove(&self.hasher.hash_one((holder_id, session_id)));
+        }
+    }
+
     /// Whether `holder_id` has recently denied `session_id`. This is a hint, and no evidence.
     pub fn was_denied(&self, holder_id: EndpointId, session_id: SessionId) -> bool {
         self.storage

@@ -50,6 +50,7 @@ impl<'a> Turn<'a> {
                 if self.is_denied_attachment(&record.session, locator) {
                     return Err(DropReason::StaleAnswer);
                 }
+                (self.state.recoveries).clear_denial(locator.get_endpoint_id(), session_id);
                 self.cache_session(&record.session, FlowEventKind::Recovered);
                 self.apply_answer(input, session_id, Answer::Record(&record));
                 return Ok(());
