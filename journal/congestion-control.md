@@ -86,3 +86,20 @@ At `8a788f8` no case breaks a flow. A cell is the median / longest stall in seco
 
 Behind a 10 s queue, a load of 120% of the links is refused almost entirely for as long as it lasts, since each opener repeats its SYN four times before the refusal arrives. Under ECMP that state can outlast a storm at 70% load.
 Losing 14 gateways at 1,500 connections a second uses three quarters of `user_timeout`. All three are reasons to keep queues short.
+
+## After a second million seeds
+
+Running the first million scripts in the other cluster size gave seven late recoveries or resets, by up to 1.3 s. Each followed seconds in which no gateway that the device knew was running.
+
+| cause | fix |
+|---|---|
+| After reaching a live gateway, a flow had one quick resend, which went to a dead one. | Each of the first four answers earns four. |
+| A device that heard nothing soon waited over a second, so two resends did not fit 2 s. | At most 900 ms for the first 4 s. |
+| Searches were 15 s apart, and only they asked the seeds. | Resends probe the unlisted seeds. |
+| In two seeds, a denial came back after a tiny cache had evicted the session, again and again. More resends had hidden that. | An aborted flow denies the session with its backup, and a gateway ignores an attached backup of a denied session. |
+
+Both millions then passed. The changes were made together. They cost margin where it is thinnest: with 14 gateways lost behind the 10 s queue, the longest stall rose from 74 to 79 s at 200 connections a second, and from 93 to 105 s at 1,500.
+No case of the model breaks a flow. They have not run on real machines.
+
+Shared outside hosts were suspected of the [collapse at full size](full-size.md), with five recoveries for each flow. The model does not reproduce it: with shared hosts its twelve cases break no flow, and losing 14 gateways
+costs at most 85,000 recoveries for 42,000 flows. Its hosts and gateways have unlimited CPU, which is the next thing to model.

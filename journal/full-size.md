@@ -86,4 +86,5 @@ The fixed cost is the heartbeats, gateways times endpoints.
   flows of a suspected gateway at once: the last run on one machine had 28 million recoveries for 1.7 million flows, and shed nothing. In run 2 nothing slowed the peers of the one overloaded host, since a gateway sees only its own queues and its inside endpoints'.
 - **Slow backends attract more work.** A gateway challenges a late endpoint four times a period, up to eight times, and every gateway does so. Lapsed leases then turn each packet into a failed recovery.
 - **Refusal is not cheap**, so a cluster at its limit refuses far more than its excess.
+- `full-size-modulo.toml` changed from 80 gateways and a 30 s burst to 40 and 70 s, which is 14% less for each gateway. It is a new workload; neither version has run.
 - Not run at full size: separate devices, the loss of 14 gateways with the 2 s burst, `ecmp-modulo`, and the capacity steps with congestion control.

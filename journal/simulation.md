@@ -112,8 +112,6 @@ unless the new one is in lease. My first filter estimated the lease from the net
 
 ## Open
 
-- **Seven seeds of the large size are late**, by 0.1 to 1.3 s, and are not fixed: [Testing](../docs/testing.md#the-long-run) lists them. They are not among the regression seeds, since they fail. I read three traces, and only the events of the
-  others. In 1000182453 the only known gateway dies, a new one delivers the backend's segment, and the device answers through the dead one for 3.2 s, while the backend's own resend is 2.7 s away. In the other two the
-  device has backed off when a gateway returns. A delivery through an unlisted gateway should probably end the back-off and fetch the list at once.
-- The changes to the verdict from "Narrowing the exemptions" on, and the last three rows of the simulator and the workload under "False alarms", have had no second reader.
+- **The waiver for congestion is too wide.** A second reader found that one CONGESTED datagram excuses every flow of its host from the 2 s bounds for 60 s, even after a timely answer has ended the backoff.
+  It should end shortly after the injected delay or overload. That reader also noted that a stale zero-window segment counts as an answer, and that no seed lets a gateway hear a superseded process first.
 - Queued queries are reached only by scripted tests, because no seed has 512 recoveries for one holder.

@@ -130,3 +130,18 @@ The invalid runs established 211,883 and 238,625 of 272,000 `telemetry` flows. E
 - **The host's waits fell on the baseline:** 8 to 62 s in a run of 43 s, against 2 to 3 s in a round of 353 s, as in the earlier comparison. It uses nearly twice the CPU, which may be the cause.
 - **`storm-no-fault` is still no quiet reference.** Its burst takes 356 to 393 ms to arrive, and it records 31,000 to 65,000 stalls without a fault.
   The class `telemetry` would be the fair comparison ([storm-endpoints.md](storm-endpoints.md#the-bystanders-reference)), but these runs did not keep the figures of each class.
+
+## `storm` at `d2dc595`, against the baseline
+
+Alternately on one VM. All six runs passed and broke no flow. The lists are p50, p99, p99.9 and max, in ms.
+
+| commit | valid | refused | arrival | stall | recovery | bystander | vCPU wait, s |
+|---|---|---|---|---|---|---|---|
+| `9a80884` | no | 54,600 | 334 | 319, 799, 999, 1,186 | 214, 737, 938, 998 | 22, 25, 586, 891 | 3.4 |
+| `d2dc595` | yes | 0 | 233 | 223, 350, 373, 387 | 127, 247, 262, 271 | 24, 31, 58, 80 | 0.2 |
+| `9a80884` | no | 23,868 | 416 | 307, 807, 913, 1,123 | 179, 598, 770, 886 | 22, 91, 506, 891 | 13.3 |
+| `d2dc595` | yes | 0 | 256 | 245, 377, 401, 454 | 146, 266, 285, 293 | 24, 34, 60, 92 | 0.3 |
+| `9a80884` | no | 18,261 | 356 | 274, 721, 799, 882 | 155, 532, 627, 688 | 22, 63, 352, 710 | 3.0 |
+| `d2dc595` | yes | 0 | 225 | 233, 350, 369, 383 | 137, 248, 264, 272 | 24, 31, 59, 76 | 0.2 |
+
+Three runs on a development VM looked for the tail of `8a788f8`. Their longest recoveries were 238, 383 and 306 ms, each within 12 ms of its p99.9, and no query was repeated. Their longest stalls were 410, 555 and 478 ms; the last ran under `perf`.

@@ -29,7 +29,8 @@ In the two rounds with full cores, 8 workers gave 9.6 and 8.4 times one. In the 
 and gave 3.8 times and a fall of 50%. The rate for each CPU-second did not fall with idle cores, so there is no sign of contention between workers. Three clean rounds need an idle machine.
 
 On an idle VM, `ff2b46f` gave 8.2, 5.7 and 7.9 times, and `8a788f8` 5.3, 6.2 and 6.8. Eight workers hardly changed (medians of 865,000 and 846,000); the single worker did (109,000 and 147,000), and the two series were not
-alternated. So the earlier "met" rested on a slow single worker. Four workers, alternating with `66d67c0`, gave 432 and 433 thousand before and 454 and 452 after, so the workers have not become slower. The gap was not profiled.
+alternated. So the earlier "met" rested on a slow single worker. Four workers, alternating with `66d67c0`, gave 432 and 433 thousand before and 454 and 452 after, so the workers have not become slower. A profile of one and of eight workers puts the whole gap in the kernel, 6.6 against 8.1 µs a packet, with Pumice's own code at 0.95 and 0.90.
+A hashing loop on 8 and on 24 cores was no slower than the spread between single runs, which speaks against shared physical cores, though weakly.
 
 ## Lost requests: the load's own rings
 
