@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::{Agent, Arrival};
 use crate::liveness::{Backoff, MAX_REPEAT_INTERVAL};
-use crate::steering::{SHARED_VIEW, SearchScope};
+use crate::steering::{SHARED_VIEW, SearchScope, View};
 
 /// In a large cluster a host probes this many gateways at a time for each of its flows. With the flow's
 /// first two gateways, that misses every survivor of 14 losses in 40 about once in a hundred times.
@@ -41,6 +41,11 @@ impl Agent {
 
     pub(super) fn is_cluster_large(&self) -> bool {
         self.io.probe_limit.is_some()
+    }
+
+    /// Whether `view` has seen overload in a large cluster, where further datagrams would only queue.
+    pub(super) fn is_network_congested(&self, now: Instant, view: &View) -> bool {
+        self.is_cluster_large() && view.is_overloaded(now)
     }
 
     /// The limits on a search by a flow that has `waited`, or `None` in a small cluster. Its resends
@@ -135,7 +140,7 @@ impl Agent {
         Backoff {
             interval: interval.min(user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME)),
             is_exclusive: is_cautious && (interval > MAX_REPEAT_INTERVAL || flow.is_opening())
-                || self.is_cluster_large() && view.is_overloaded(now),
+                || self.is_network_congested(now, view),
         }
     }
 }

@@ -52,8 +52,7 @@ impl Agent {
             .find_by_session(session_id)
             .filter(|index| self.flows[*index].has_session);
         // Anyone can give an outside acceptor a half-open flow, and a backup is longer than a query.
-        let index = index
-            .filter(|&index| self.endpoint_id.is_inside() || !self.flows[index].may_be_forged());
+        let index = index.filter(|&index| !self.is_peer_unproven(index));
         let reason = match index {
             Some(index) => {
                 self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);

@@ -102,7 +102,8 @@ impl Agent {
                 .sweep_gateways(&mut prober, Duration::from_millis(250));
         }
         self.view.probe_seeds(&mut prober);
-        let limit = if self.view.has_usable_gateway() || self.is_network_congested(now) {
+        let limit = if self.view.has_usable_gateway() || self.is_network_congested(now, &self.view)
+        {
             DISCOVERY_INTERVAL
         } else {
             URGENT_DISCOVERY_INTERVAL
@@ -288,16 +289,11 @@ impl Agent {
         }
     }
 
-    /// Whether heartbeats are late and not lost, so that a search for other gateways would only queue.
-    fn is_network_congested(&self, now: Instant) -> bool {
-        self.is_cluster_large() && self.view.is_overloaded(now)
-    }
-
     /// Looks for other gateways at once if an inside endpoint has no usable one.
     pub(super) fn expedite_discovery(&mut self, now: Instant) {
         if self.discovery.interval > URGENT_DISCOVERY_INTERVAL
             && !self.view.has_usable_gateway()
-            && !self.is_network_congested(now)
+            && !self.is_network_congested(now, &self.view)
         {
             self.restart_discovery(now);
         }

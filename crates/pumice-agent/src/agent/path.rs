@@ -60,6 +60,12 @@ impl Agent {
         Some(target)
     }
 
+    /// Whether the flow at `index` is an outside acceptor's, and a forged SYN could have created it.
+    #[inline]
+    pub(super) fn is_peer_unproven(&self, index: u32) -> bool {
+        !self.endpoint_id.is_inside() && self.flows[index].may_be_forged()
+    }
+
     /// Credits a valid frame to its gateway, in the view of the flow at `index` or the shared one.
     #[inline]
     pub(super) fn note_gateway_heard(
@@ -72,10 +78,8 @@ impl Agent {
         self.io.link.is_unbundled_requested =
             arrival.header.flags.contains(DatagramFlags::UNBUNDLED);
         // Anyone can send a SYN to an outside acceptor, so its flags must not slow the other flows.
-        let is_unproven =
-            |index| !self.endpoint_id.is_inside() && self.flows[index].may_be_forged();
         let mut arrival = *arrival;
-        if index.is_some_and(is_unproven) {
+        if index.is_some_and(|index| self.is_peer_unproven(index)) {
             arrival.header.flags.remove(DatagramFlags::CONGESTED);
         } else {
             self.note_cluster_size(&arrival);
@@ -104,6 +108,7 @@ impl Agent {
                 Evidence::Repeatable
             };
         self.note_gateway_heard(arrival, Some(index), evidence);
+        let is_sender_unproven = self.is_peer_unproven(index);
         if observation.has_progress {
             self.last_progress_time = Some(arrival.now);
         }
@@ -137,7 +142,6 @@ impl Agent {
         let is_searching = flow.liveness.resend_count > 0 && flow.can_resend();
         // Anyone can send a SYN to an outside acceptor. Only a peer behind a listed gateway may see
         // the SYN-ACK, and so complete the handshake.
-        let is_sender_unproven = !self.endpoint_id.is_inside() && flow.may_be_forged();
         if let Phase::Accepting { reply_target, .. } = &mut flow.phase {
             let is_replied_to = !is_listed && !is_alternating && !is_sender_unproven;
             *reply_target = is_replied_to.then(|| Box::new(arrival.sender));

@@ -103,9 +103,9 @@ impl Agent {
     /// of the silence is a queue, which further copies would lengthen.
     fn resend_on_same_path(&mut self, now: Instant, index: u32) {
         let flow = &self.flows[index];
-        let is_overloaded = flow.view.as_ref().unwrap_or(&self.view).is_overloaded(now);
+        let view = flow.view.as_ref().unwrap_or(&self.view);
         // A backed-off flow of a large cluster has no retransmissions of TCP to rely on.
-        let skipped_count = 2 - u8::from(self.is_cluster_large() && is_overloaded);
+        let skipped_count = 2 - u8::from(self.is_network_congested(now, view));
         // On a slow path both timers are so long that a skipped resend would use up the 2 s of a
         // recovery.
         let is_skipped = flow.liveness.resend_count < skipped_count
