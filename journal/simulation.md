@@ -104,6 +104,30 @@ Unrestricted, the last variant failed 32 of 1,034 seeds. Most had two starts wit
 Of the six that I read, one was the bug, one a flow that the harness left open, and in four a gateway heard the old process first. A simulated gateway now enforces that assumption, and only that: it ignores the old process
 unless the new one is in lease. My first filter estimated the lease from the network, and was wrong by the age of a nonce (seed 126).
 
+## The exemption for congestion
+
+A second reader found that any CONGESTED datagram excused every flow of its host from the 2 s bounds for 60 s, so a gateway that set the flag for no reason would have hidden its own damage.
+A report now counts only within a *lag* of an injected loss or delay of that gateway's control traffic, and for a *memory* after it. The overload step is no cause, because it never sets the flag.
+
+Without any exemption, 7 of the 32,258 seeds with congestion below 1,000,000 fail: 208854, 222246, 354492, 566997, 572112, 655533 and 734459. Their recoveries take up to 5.1 s. This many of them still fail with:
+
+| lag | memory 0 | 1 s | 2 s | 3 s | 5 s | 60 s |
+|---|---|---|---|---|---|---|
+| 0 | 7 | 5 | 3 | 2 | 1 | 1 |
+| 0.5 s | 7 | 5 | 3 | 2 | 1 | 1 |
+| 1 s, 2 s or 3 s | 5 | 4 | 2 | 1 | **0** | 0 |
+
+I chose 1 s and 5 s, and none of the 96,774 such seeds below 3,000,000 fails. In seeds 0 to 199,999, with 1,760,909 established flows:
+
+| rule | seeds with an exempt flow | flows exempt at some time | for how long after a report |
+|---|---|---|---|
+| any report | 6,045 | 54,012 | 60 s after the first |
+| a report with an injected cause | 5,931 | 44,242 | 5 s |
+
+The counts fall little, because nearly every report does have a cause and a seed's faults last only 2 to 8 s. My first guess was that a flow must have been waiting when the report came (memory 0). That passed
+200,000 seeds, which shows how few of them need the exemption at all. It is wrong because a host remembers the report until a timely answer: a host that is idle meanwhile starts its next recovery backed off. For that reason
+the promise keeps its limit of a minute, and the 5 s are only what the seeds need. A seed that fails just beyond them may be within the promise.
+
 ## Wrong guesses
 
 - The first sweep had no limit on datagrams, and hung for 100 s on the retry storm. The limit is now a check.
@@ -112,6 +136,4 @@ unless the new one is in lease. My first filter estimated the lease from the net
 
 ## Open
 
-- **The waiver for congestion is too wide.** A second reader found that one CONGESTED datagram excuses every flow of its host from the 2 s bounds for 60 s, even after a timely answer has ended the backoff.
-  It should end shortly after the injected delay or overload. That reader also noted that a stale zero-window segment counts as an answer, and that no seed lets a gateway hear a superseded process first.
 - Queued queries are reached only by scripted tests, because no seed has 512 recoveries for one holder.
