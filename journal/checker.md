@@ -58,6 +58,25 @@ session's drop exempts, the round trip subtracted twice). The tests caught all t
   class is cut into windows of 65,536 flows with independent uniform times, which is a Poisson process conditioned on
   its count. The total is exact, so "99% offered" has an exact denominator.
 
+## Connections that stay anonymous
+
+An overloaded run on 140 machines counted 18 connections under P2, as accepted but used by no opener, beside a million flows that timed out. Had an application seen a connection that no opener established?
+
+- **Reading the agent says no.** An acceptor is established only by a segment that has the session id and acknowledges the SYN-ACK. An opener learns that id in the step that establishes it, and denies any other SYN-ACK.
+- **So do 100,000 seeds.** They had 272 anonymous connections. For 200 an opener with that session had been established earlier, and 19 of those timed out. The other 72 were all in seeds with a superseded process, which keeps running but records nothing.
+- **The execution.** The opener's first ACK carries the flow's name and is lost. A second SYN-ACK, the answer to a repeated SYN, gets an ACK without payload, which arrives. Every retransmission of the name is lost, or the run ends first.
+  `accepted_connection_stays_empty_if_only_the_final_ack_arrives` scripts it.
+
+On one host the checker joined the two records by session, and counted P1 alone. On several hosts the acceptor's host could not, and counted P2 as well. So the verdict depended on the placement.
+
+| option | decision |
+|---|---|
+| Drop the rule if any flow broke P1 | Rejected: it hides a real second session in just the runs that could produce one. |
+| Add anonymous connections to the digests | Rejected: a broken flow may lack an end, so the sums are no evidence in such a run. |
+| Each host lists its anonymous connections, and its established openers that broke P1 before reading a byte. The merge pairs them by session and acceptor. | Chosen. A connection is excused only by a flow that already fails the run. The lists are empty in a run that passes. |
+
+The 18 themselves stay unproved, because that run kept only summaries.
+
 ## The stream format
 
 The plan was fixed-size records, so that a torn tail is found by division. `postcard` gives the same property, since a

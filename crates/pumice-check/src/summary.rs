@@ -1,10 +1,12 @@
-//! What one host contributes to the report. Its size depends on the duration, not on the flows.
+//! What one host contributes to the report. Its size depends on the duration, and on the flows only
+//! through bounded lists of broken ones.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checker::anonymous::AnonymousEvidence;
 use crate::histogram::to_millis;
 use crate::{FlowCounts, FlowId, Histogram, Micros, RunLog, Side};
 
@@ -196,6 +198,7 @@ pub struct Summary {
     pub(crate) examples: Vec<Violation>,
     /// Indexed by [`Side`].
     pub(crate) digests: [ConnectionDigest; 2],
+    pub(crate) anonymous: AnonymousEvidence,
     /// Counts of missing or inconsistent records, by cause.
     pub(crate) record_errors: BTreeMap<String, u64>,
 }
@@ -211,6 +214,7 @@ impl Summary {
             unlisted_violations: [0; 6],
             examples: Vec::new(),
             digests: Default::default(),
+            anonymous: AnonymousEvidence::default(),
             record_errors: BTreeMap::new(),
         }
     }
@@ -314,6 +318,7 @@ impl Summary {
             *count += other;
         }
         self.examples.extend(other.examples);
+        self.anonymous.merge(other.anonymous);
         for (digest, other) in self.digests.iter_mut().zip(other.digests) {
             digest.add(other.count, other.hash_sum);
         }

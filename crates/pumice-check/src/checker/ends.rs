@@ -4,7 +4,7 @@ use super::Checker;
 use super::losses::{JudgedEnd, Loss, LossKind};
 use crate::histogram::to_millis;
 use crate::summary::BIN_WIDTH;
-use crate::{Action, EndRecord, NEVER, Operation, Outcome, Promise, Role, SECOND, Side, Sweep};
+use crate::{Action, EndRecord, NEVER, Operation, Outcome, Promise, Side, Sweep};
 
 impl Checker<'_> {
     pub(super) fn check_end(&mut self, end: &JudgedEnd) {
@@ -165,31 +165,6 @@ impl Checker<'_> {
         } else if record.outcome == Outcome::Refused {
             class.flows.refused += 1;
             self.summary.get_bin(record.ended_at).refused += 1;
-        }
-    }
-
-    /// An opener names its flow as soon as it is established. So a connection that stayed anonymous
-    /// is a second session of some flow, unless a fault silenced an opener or stopped the acceptor.
-    pub(super) fn check_unidentified_end(&mut self, record: &EndRecord) {
-        if record.mismatch_count > 0 {
-            return self.report_unknown_flow(record);
-        }
-        let window = record.opened_at.saturating_sub(self.user_timeout)..record.ended_at + SECOND;
-        let has_cause = record.outcome == Outcome::Provisional
-            || self
-                .faults
-                .was_unavailable(record.endpoint.target, &(record.opened_at..window.end))
-            || self.faults.has_long_outage([], &window, self.user_timeout)
-            || (self.faults.iter_targets(Role::Client))
-                .any(|client| self.faults.was_unavailable(client, &window))
-            || (self.faults.flow_faults.iter())
-                .any(|fault| fault.started_at <= window.end && fault.finished_at >= window.start);
-        if !has_cause {
-            let (target, session) = (record.endpoint.target, record.session);
-            let detail =
-                format_args!("{target} accepted session {session:#x}, which no opener used");
-            self.summary
-                .add_violation(Promise::P2, None, record.opened_at, detail);
         }
     }
 

@@ -57,6 +57,7 @@ impl<'a> Checker<'a> {
                 None => {}
             }
         }
+        (judged_ends.iter()).for_each(|end| self.record_broken_opener(end));
     }
 
     fn compare_with_other_records(&mut self, end: &JudgedEnd, records: &[EndRecord]) {

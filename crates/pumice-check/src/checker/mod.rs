@@ -3,6 +3,7 @@
 //! Each end is judged from its own record, the schedule and the fault log, so the two ends of a
 //! flow may be on different hosts. Where both are present they are also compared.
 
+pub(crate) mod anonymous;
 mod departures;
 mod ends;
 mod exchanges;
@@ -77,6 +78,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         }
     }
     exchanges.for_each(|_| checker.record_exchange_without_end());
+    checker.check_repeated_sessions(&history.ends);
     checker.check_tuples();
     checker.check_strays(&history.strays);
     checker.check_identities(&history.identities);

@@ -1,5 +1,6 @@
 //! Tests of the public API, in one binary.
 
+mod anonymous;
 mod fixture;
 mod hosts;
 mod promises;

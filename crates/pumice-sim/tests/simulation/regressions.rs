@@ -286,3 +286,46 @@ fn gateway_that_drains_and_restarts_between_two_refreshes_gets_flows_again() {
     cluster.run_for(6 * SECOND);
     assert!(count_flows_through(&mut cluster, upgraded) > 0);
 }
+
+/// This is the execution in which the lab's acceptor never learns the name of its flow.
+#[test]
+fn accepted_connection_stays_empty_if_only_the_final_ack_arrives() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<2>();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    cluster.network.add_filter(FilterAction::Drop, has_payload);
+    let address = cluster.get_address(device);
+    (cluster.network).add_filter(FilterAction::Delay(SECOND), move |datagram| {
+        datagram.destination == address && has_accept(datagram)
+    });
+    // The first ACK is lost with the payload. A repeated SYN has earned a second SYN-ACK, whose ACK has none.
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    cluster.send(opener, b"name of the flow");
+    let acceptor = cluster.finish_connect(opener).acceptor;
+    assert_eq!(cluster.wait_for_error(opener), FlowError::TimedOut);
+    assert!(cluster.get_flow(acceptor).received.is_empty());
+}
+
+#[test]
+fn no_application_accepts_a_connection_whose_connect_timed_out() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<2>();
+    let backends = [1, 2].map(|endpoint_id| cluster.add_backend(endpoint_id));
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let address = cluster.get_address(device);
+    let rule = (cluster.network).add_filter(FilterAction::Hold, move |datagram| {
+        datagram.destination == address && has_accept(datagram)
+    });
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    assert_eq!(cluster.wait_for_error(opener), FlowError::TimedOut);
+    assert!(!cluster.network.held.is_empty());
+    cluster.network.remove_rule(rule);
+    cluster.release_held();
+    cluster.run_for(300 * SECOND);
+    for backend in backends {
+        assert!(cluster.get_endpoint(backend).unwrap().flows.is_empty());
+    }
+}
