@@ -70,6 +70,7 @@ The [manual](../README.md#documentation) has the current ones.
 - [`iperf3 --bidir` moved no data](bugs/iperf3-bidir-stall.md)
 - [The last gateway withdrew its route](bugs/last-gateway-withdraws.md)
 - [A late duplicate made a dead gateway look alive](bugs/late-duplicate-revives-a-gateway.md)
+- [A late zero window delayed a failover](bugs/late-zero-window-delays-failover.md)
 - [An older process displaced its successor](bugs/older-process-displaces-its-successor.md)
 - [The soak's endpoint processes grew](bugs/soak-memory-growth.md)
 - [A closed flow kept its tuple until the keepalive](bugs/orphan-waits-for-ever.md)

@@ -13,10 +13,13 @@ pub(crate) use self::resend::{Backoff, MAX_REPEAT_INTERVAL};
 const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The peer's ACK delay of 20 ms, and 15 ms for scheduling.
 const SILENCE_MARGIN: Duration = Duration::from_millis(35);
+/// A zero window that leaves content unacknowledged may be a late copy from before the window opened.
+/// It counts as an answer only after this many resends, which are those of a failover.
+const SHRUNK_WINDOW_RESEND_COUNT: u8 = 4;
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-    struct Flags: u8 {
+    struct Flags: u16 {
         const FIN_SENT = 1;
         const FIN_RECEIVED = 2;
         /// The application has closed the flow, and so can no longer give up on it.
@@ -29,6 +32,14 @@ bitflags::bitflags! {
         /// The last resend was a follow-up.
         const FOLLOWING_UP = 64;
         const ROUND_TRIP_MEASURED = 128;
+        /// Another process began the flow, so more may have been sent than `send_next` says.
+        const RESTORED = 256;
+        /// The restored flow's numbers are the peer's until the local TCP sends a segment.
+        const SEQUENCES_PROVISIONAL = 512;
+        /// The restored flow has had no segment yet.
+        const SEQUENCES_UNKNOWN = 1024;
+        /// The peer has closed its window over content in flight.
+        const WINDOW_SHRUNK = 2048;
     }
 }
 
@@ -45,19 +56,6 @@ pub(crate) struct Observation {
     pub is_duplicate: bool,
     /// Nothing had arrived for a silence timeout.
     pub follows_silence: bool,
-}
-
-/// How much is known of a flow's sequence numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum SequenceKnowledge {
-    /// Every segment since the SYN was seen.
-    Exact,
-    /// The flow is restored, so more may have been sent than `send_next` says.
-    Partial,
-    /// The flow is restored, and the numbers are the peer's until the local TCP sends a segment.
-    Provisional,
-    /// The flow is restored and has had no segment since.
-    Unknown,
 }
 
 #[derive(Debug)]
@@ -87,7 +85,6 @@ pub(crate) struct Liveness {
     /// The next resends that are follow-ups, and so are not backed off.
     pending_follow_up_count: u8,
     flags: Flags,
-    knowledge: SequenceKnowledge,
 }
 
 impl Liveness {
@@ -109,26 +106,26 @@ impl Liveness {
             follow_up_count: 0,
             pending_follow_up_count: 0,
             flags: Flags::empty(),
-            knowledge: SequenceKnowledge::Exact,
         }
     }
 
     /// Takes the sequence numbers from the next segments, for a flow that another process began.
     pub fn relearn_sequences(&mut self) {
-        self.knowledge = SequenceKnowledge::Unknown;
+        self.flags |= Flags::RESTORED | Flags::SEQUENCES_PROVISIONAL | Flags::SEQUENCES_UNKNOWN;
     }
 
     /// A restored peer's keepalive has arbitrary numbers, so only the local TCP's are kept.
     #[cold]
     fn learn_sequences(&mut self, received: &SegmentHeader) {
-        if self.knowledge == SequenceKnowledge::Unknown {
+        if self.flags.contains(Flags::SEQUENCES_UNKNOWN) {
+            self.flags.remove(Flags::SEQUENCES_UNKNOWN);
             // Earlier data may be lost, and only a number below any window is sure to be old.
             self.last_acknowledgment = received.sequence - (1 << 30);
         }
-        if self.knowledge != SequenceKnowledge::Partial
+        if self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
             || received.acknowledgment.is_after(self.send_next)
         {
-            self.knowledge = SequenceKnowledge::Provisional;
+            self.flags.insert(Flags::SEQUENCES_PROVISIONAL);
             // Whatever was awaited, this segment answers it.
             self.is_probing = self.is_waiting();
             self.set_initial_sequence(received.acknowledgment);
@@ -208,12 +205,10 @@ impl Liveness {
             return false;
         }
         // The agent's own segments only repeat its guess.
-        if matches!(
-            self.knowledge,
-            SequenceKnowledge::Unknown | SequenceKnowledge::Provisional
-        ) && (length > 0 || *header != self.build_probe() && *header != self.build_ack())
+        if self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
+            && (length > 0 || *header != self.build_probe() && *header != self.build_ack())
         {
-            self.knowledge = SequenceKnowledge::Partial;
+            self.flags -= Flags::SEQUENCES_PROVISIONAL | Flags::SEQUENCES_UNKNOWN;
             self.set_initial_sequence(header.sequence);
         }
         self.last_acknowledgment = header.acknowledgment;
@@ -266,16 +261,19 @@ impl Liveness {
     ) -> Observation {
         let is_syn = header.flags.contains(TcpFlags::SYN);
         let has_acknowledgment = header.flags & (TcpFlags::ACK | TcpFlags::RST) == TcpFlags::ACK;
-        if self.knowledge != SequenceKnowledge::Exact && has_acknowledgment {
+        if self.flags.contains(Flags::RESTORED) && has_acknowledgment {
             self.learn_sequences(header);
         }
         let acknowledged_count = header.acknowledgment - self.send_unacknowledged;
         let is_current =
             has_acknowledgment && acknowledged_count <= self.send_next - self.send_unacknowledged;
+        let is_window_shrunk = header.window == 0
+            && (self.flags.contains(Flags::WINDOW_SHRUNK)
+                || self.resend_count >= SHRUNK_WINDOW_RESEND_COUNT);
         let has_progress = is_current
             && self.is_waiting()
             && (acknowledged_count > 0
-                || !is_syn && (header.window == 0 || !self.has_unacknowledged_content()));
+                || !is_syn && (is_window_shrunk || !self.has_unacknowledged_content()));
         let end = header.get_end_sequence(length);
         let is_old = header.sequence.is_before(self.last_acknowledgment)
             && !end.is_after(self.last_acknowledgment);
@@ -304,12 +302,16 @@ impl Liveness {
         } else {
             0
         };
+        if is_current {
+            let is_blocked = acknowledged_count == 0 && self.has_unacknowledged_content();
+            (self.flags).set(Flags::WINDOW_SHRUNK, has_progress && is_blocked);
+        }
         if has_progress {
             self.update_round_trip_time(now - self.waiting_since);
             self.send_unacknowledged = header.acknowledgment;
             self.is_probing = false;
             self.restart_wait(now);
-            if acknowledged_count == 0 && self.has_unacknowledged_content() {
+            if self.flags.contains(Flags::WINDOW_SHRUNK) {
                 // A closed window: the peer answers, so only TCP's own probes need to continue.
                 self.postpone_resend(now, SLOW_REPEAT_INTERVAL);
             }
