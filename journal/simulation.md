@@ -104,6 +104,10 @@ Unrestricted, the last variant failed 32 of 1,034 seeds. Most had two starts wit
 Of the six that I read, one was the bug, one a flow that the harness left open, and in four a gateway heard the old process first. A simulated gateway now enforces that assumption, and only that: it ignores the old process
 unless the new one is in lease. My first filter estimated the lease from the network, and was wrong by the age of a nonce (seed 126).
 
+The module `superseded_process` scripts what that filter hides: each of two gateways hears one process. Both processes serve their own flows, and with a small pool they give out the same public tuples, since each arbitrates only
+its own. That is P3's assumption of one acceptor for an address, which the guarantees had not connected with this case. Session ids keep the flows apart. A successor's flow that reaches the wrong gateway is reset within 2 s. Within 5 s of the partition's end
+the old process is fenced, and nothing leaks.
+
 ## The exemption for congestion
 
 A second reader found that any CONGESTED datagram excused every flow of its host from the 2 s bounds for 60 s, so a gateway that set the flag for no reason would have hidden its own damage.

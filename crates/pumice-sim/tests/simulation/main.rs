@@ -13,4 +13,5 @@ mod readiness;
 mod regressions;
 mod seeds;
 mod steering;
+mod superseded_process;
 mod trust;

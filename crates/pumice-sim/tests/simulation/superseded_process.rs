@@ -1,0 +1,211 @@
+//! A gateway hears the old process of an identity without its successor. That is outside the
+//! assumptions of P1, so flows may be reset, but none may be delivered to the wrong process.
+
+use pumice_agent::{AgentState, FlowError};
+use pumice_gateway::EndpointState;
+use pumice_sim::{Connection, Datagram, End, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
+use pumice_wire::InnerAddress;
+
+use crate::fixtures::{
+    EVERY_TIMEOUT, count_cached_flows, count_flows, exchange_all, get_public_address, open_flows,
+};
+
+const FLOW_COUNT: usize = 3;
+
+/// Two processes of backend 1, each with flows, and each heard by one of two gateways.
+struct SplitIdentity {
+    cluster: TestCluster,
+    old_gateway: ProcessId,
+    old_process: ProcessId,
+    successor: ProcessId,
+    old_device: ProcessId,
+    new_device: ProcessId,
+    old_flows: Vec<Connection>,
+    new_flows: Vec<Connection>,
+    /// The rules that keep each process from the other's gateway.
+    backend_cuts: Vec<RuleId>,
+    /// The same for the devices.
+    device_cuts: Vec<RuleId>,
+}
+
+fn cut_pairs(cluster: &mut TestCluster, pairs: &[(ProcessId, ProcessId)]) -> Vec<RuleId> {
+    (pairs.iter())
+        .flat_map(|&(left, right)| [cluster.cut_link(left, right), cluster.cut_link(right, left)])
+        .collect()
+}
+
+fn remove_rules(cluster: &mut TestCluster, rules: &[RuleId]) {
+    (rules.iter()).for_each(|&rule| cluster.network.remove_rule(rule));
+}
+
+impl SplitIdentity {
+    /// With `is_restarted`, the old process's gateway starts empty after the successor has its flows.
+    fn new(is_restarted: bool) -> Self {
+        let mut cluster = TestCluster::new();
+        // Both processes must use the same ports, and each has one to spare.
+        cluster.settings.public_ports = 2000..=2000 + FLOW_COUNT as u16;
+        let [mut old_gateway, new_gateway] = cluster.add_gateways();
+        let old_process = cluster.add_backend(1);
+        let [old_device, new_device] = [(); 2].map(|()| cluster.add_device());
+        cluster.wait_until_ready();
+        let device_pairs = [(old_device, new_gateway), (new_device, old_gateway)];
+        let device_cuts = cut_pairs(&mut cluster, &device_pairs);
+        let old_flows = open_flows(&mut cluster, old_device, SERVICE, FLOW_COUNT);
+
+        let successor = cluster.add_backend(1);
+        let backend_pairs = [(old_process, new_gateway), (successor, old_gateway)];
+        let backend_cuts = cut_pairs(&mut cluster, &backend_pairs);
+        cluster.run_for(5 * SECOND);
+        let new_flows = open_flows(&mut cluster, new_device, SERVICE, FLOW_COUNT);
+        if is_restarted {
+            old_gateway = cluster.restart_gateway(old_gateway);
+            cluster.wait_until_ready();
+        }
+        for (flows, process) in [(&old_flows, old_process), (&new_flows, successor)] {
+            assert!(flows.iter().all(|flow| flow.acceptor.process == process));
+            exchange_all(&mut cluster, flows);
+        }
+        Self {
+            cluster,
+            old_gateway,
+            old_process,
+            successor,
+            old_device,
+            new_device,
+            old_flows,
+            new_flows,
+            backend_cuts,
+            device_cuts,
+        }
+    }
+
+    /// Sends on each of `flows`, and returns their openers' errors 2 s later. Checks that no
+    /// application read anything but the message of its own opener (P2).
+    fn send_messages(&mut self, flows: &[Connection]) -> Vec<Option<FlowError>> {
+        let cluster = &mut self.cluster;
+        let mut expected_streams = Vec::new();
+        for flow in self.old_flows.iter().chain(&self.new_flows) {
+            let mut expected = cluster.get_flow(flow.acceptor).received.clone();
+            if flows.contains(flow) {
+                let message = format!("{flow:?}");
+                cluster.send(flow.opener, message.as_bytes());
+                expected.extend(message.bytes());
+            }
+            expected_streams.push((*flow, expected));
+        }
+        cluster.run_for(2 * SECOND);
+        for (flow, expected) in expected_streams {
+            let received = &cluster.get_flow(flow.acceptor).received;
+            match cluster.get_flow(flow.opener).error {
+                None => assert_eq!(*received, expected),
+                Some(_) => assert!(expected.starts_with(received)),
+            }
+        }
+        let get_error = |flow: &Connection| cluster.get_flow(flow.opener).error;
+        flows.iter().map(get_error).collect()
+    }
+
+    fn list_public_addresses(&self, flows: &[Connection]) -> Vec<InnerAddress> {
+        let get_address = |&flow| get_public_address(&self.cluster, flow);
+        flows.iter().map(get_address).collect()
+    }
+
+    /// Ends the partition, and checks that the cluster settles on the successor.
+    fn assert_convergence(mut self) {
+        let cluster = &mut self.cluster;
+        remove_rules(cluster, &self.backend_cuts);
+        remove_rules(cluster, &self.device_cuts);
+        cluster.run_for(5 * SECOND);
+        let [old_state, new_state] = [self.old_process, self.successor]
+            .map(|id| cluster.update_stack(id, |stack, _| stack.get_status().state));
+        assert_eq!(
+            (old_state, new_state),
+            (AgentState::Fenced, AgentState::Ready)
+        );
+        let served = cluster.update_gateway(self.old_gateway, |gateway, now| {
+            let endpoints = gateway.controller.iter_endpoints(now);
+            Vec::from_iter(endpoints.map(|endpoint| (endpoint.state, endpoint.address)))
+        });
+        let expected = (EndpointState::Leased, cluster.get_address(self.successor));
+        assert_eq!(served, Some(vec![expected]));
+        let converged_at = cluster.now();
+
+        // The flows of the old process fail at both ends, so each tuple has one live flow (P3).
+        for flow in &self.old_flows {
+            assert!(cluster.get_flow(flow.acceptor).error.is_some());
+        }
+        let is_open = |end: End| cluster.get_flow(end).error.is_none();
+        let [mut old_flows, mut new_flows] = [self.old_flows.clone(), self.new_flows.clone()];
+        old_flows.retain(|flow| is_open(flow.opener));
+        new_flows.retain(|flow| is_open(flow.opener));
+        assert!(self.send_messages(&old_flows).iter().all(is_reset));
+        assert!(self.send_messages(&new_flows).iter().all(Option::is_none));
+        let added_flow = self.cluster.connect(self.old_device, SERVICE);
+        assert_eq!(added_flow.acceptor.process, self.successor);
+        let added_address = get_public_address(&self.cluster, added_flow);
+        assert!(
+            !self
+                .list_public_addresses(&new_flows)
+                .contains(&added_address)
+        );
+
+        let cluster = &mut self.cluster;
+        new_flows.push(added_flow);
+        new_flows.into_iter().for_each(|flow| cluster.close(flow));
+        // An acceptor whose opener was reset learns of that when it next sends.
+        for flow in &self.new_flows {
+            if cluster.get_flow(flow.opener).error.is_some() {
+                cluster.send(flow.acceptor, b"late");
+                assert!(is_reset(&Some(cluster.wait_for_error(flow.acceptor))));
+            }
+        }
+        cluster.run_for(EVERY_TIMEOUT);
+        assert_eq!(count_cached_flows(cluster), 0);
+        for process in [self.successor, self.old_device, self.new_device] {
+            assert_eq!(count_flows(cluster, process), 0);
+        }
+
+        // P6: nothing of a flow has gone to the old address since.
+        let old_address = cluster.get_address(self.old_process);
+        let is_stray = |(at, datagram): &(_, Datagram)| {
+            *at >= converged_at
+                && datagram.destination == old_address
+                && !datagram.list_sessions().is_empty()
+        };
+        assert!(!cluster.network.sent.iter().any(is_stray));
+    }
+}
+
+fn is_reset(error: &Option<FlowError>) -> bool {
+    matches!(error, Some(FlowError::Reset(_)))
+}
+
+#[test]
+fn both_processes_serve_their_own_flows_until_the_old_one_is_fenced() {
+    for is_restarted in [false, true] {
+        let mut split = SplitIdentity::new(is_restarted);
+        // Two acceptors serve one inner address, so P3's assumption does not hold either.
+        let old_addresses = split.list_public_addresses(&split.old_flows);
+        let new_addresses = split.list_public_addresses(&split.new_flows);
+        assert!(old_addresses.iter().any(|old| new_addresses.contains(old)));
+        let flows = [&split.old_flows[..], &split.new_flows].concat();
+        assert!(split.send_messages(&flows).iter().all(Option::is_none));
+        split.assert_convergence();
+    }
+}
+
+#[test]
+fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_old_process() {
+    for is_restarted in [false, true] {
+        let mut split = SplitIdentity::new(is_restarted);
+        let (cluster, new_flows) = (&mut split.cluster, split.new_flows.clone());
+        let new_gateway = cluster.find_gateway(new_flows[0].opener).unwrap();
+        remove_rules(cluster, &split.device_cuts);
+        split.device_cuts = cut_pairs(cluster, &[(split.new_device, new_gateway)]);
+        let errors = split.send_messages(&new_flows[1..]);
+        assert!(errors.iter().all(is_reset), "errors = {errors:?}");
+        let old_process = split.cluster.get_endpoint(split.old_process).unwrap();
+        assert_eq!(old_process.flows.len(), FLOW_COUNT);
+        split.assert_convergence();
+    }
+}
