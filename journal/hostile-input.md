@@ -99,3 +99,6 @@ A further 270 s on the final code found nothing either: `tcp` 255,488 executions
 The cluster targets have had few executions, and were still finding new coverage when they stopped. They deserve hours.
 
 One false alarm: the `outsider` target paused every process for 268 s while a bystander awaited an ACK, and that flow rightly timed out.
+
+The `state` target edits the golden state file of the TUN agent and repairs its checksums. It restores the flows into a real agent without a device, and runs their timers, since a record that parses could still panic later.
+In 200 s it ran 301,760 inputs, reached 1,920 edges and found nothing. No peer or kernel segment reaches the restored flows in it.

@@ -4,6 +4,7 @@
 
 mod cluster;
 mod files;
+mod state_file;
 mod tampering;
 mod tcp;
 mod wire;
@@ -36,6 +37,7 @@ targets! {
     "gossip": wire::parse_gossip, wire::create_gossip_corpus;
     "history": files::parse_history, files::create_history_corpus;
     "config": files::parse_config, files::create_config_corpus;
+    "state": state_file::restore_flows, state_file::create_corpus;
     "tcp": tcp::run_connection_pair, create_random_corpus;
     "record": cluster::run_with_edited_records, create_random_corpus;
     "gateway": cluster::run_against_gateways, create_random_corpus;

@@ -46,6 +46,7 @@ seeded_tests! {
     gossip_never_panics: "gossip", 10_000;
     histories_parse_and_round_trip: "history", 20_000;
     configuration_files_load_or_name_their_error: "config", 3000;
+    state_files_are_restored_or_refused: "state", 3000;
     tcp_delivers_every_byte_and_keeps_its_limits: "tcp", 500;
     edited_records_never_panic_a_gateway: "record", 200;
     authenticated_frames_never_panic_a_gateway: "gateway", 200;

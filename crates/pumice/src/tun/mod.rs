@@ -8,6 +8,7 @@ mod coalescer;
 mod config;
 mod connection;
 mod data_path;
+mod dry_run;
 mod error;
 mod queries;
 mod records;
@@ -29,6 +30,8 @@ use tokio::task::JoinSet;
 pub use self::bridge::TunCounters;
 pub use self::config::{TunConfig, TunInstance, TunListener};
 use self::data_path::{DataPath, Output};
+#[doc(hidden)]
+pub use self::dry_run::restore_without_device;
 pub use self::error::TunError;
 pub use self::queries::{ClientInfo, TunStatus};
 use self::records::{ClusterRecord, MAX_SAVED_GATEWAYS};

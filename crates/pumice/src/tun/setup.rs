@@ -43,7 +43,7 @@ pub(super) fn get_listener_address(port: u16) -> InnerAddress {
 /// Creates the agent: as `saved` if that can continue, and otherwise as a new incarnation.
 pub(super) fn create_bridge(
     config: &TunConfig,
-    mut agent_config: AgentConfig,
+    agent_config: AgentConfig,
     mut state_file: StateFile,
     saved: Option<IdentityRecord>,
     underlay_address: SocketAddr,
@@ -59,20 +59,9 @@ pub(super) fn create_bridge(
         saved.endpoint_id == endpoint_id
             && (endpoint_id.is_inside() || saved.underlay_address == underlay_address)
     });
-    let mut agent = if let Some(saved) = saved {
-        let cluster = state_file.read_cluster().unwrap_or_default();
-        let identity = Identity {
-            incarnation: saved.incarnation,
-            counter: cluster.counter.unwrap_or_else(read_wall_clock_millis),
-            start_time: Instant::from_micros(saved.start_micros),
-        };
-        // The configured gateways may all have been replaced since the first start.
-        agent_config.seeds.extend(cluster.gateways);
-        agent_config.seeds.sort_unstable();
-        agent_config.seeds.dedup();
-        Agent::resume(agent_config, rand::random(), identity, now)
-    } else {
-        Agent::new(agent_config, rand::random(), read_wall_clock_millis(), now)
+    let mut agent = match saved {
+        Some(saved) => resume_agent(agent_config, &state_file, saved, rand::random(), now),
+        None => Agent::new(agent_config, rand::random(), read_wall_clock_millis(), now),
     };
     for listener in &config.listeners {
         let settings = Listener {
@@ -103,6 +92,27 @@ pub(super) fn create_bridge(
     let result = bridge.restore_flows(now);
     result.map_err(TunError::describe("read the state file"))?;
     Ok(bridge)
+}
+
+/// Creates the agent that continues the incarnation `saved` of `state_file`.
+pub(super) fn resume_agent(
+    mut agent_config: AgentConfig,
+    state_file: &StateFile,
+    saved: IdentityRecord,
+    random_seed: [u8; 32],
+    now: Instant,
+) -> Agent {
+    let cluster = state_file.read_cluster().unwrap_or_default();
+    let identity = Identity {
+        incarnation: saved.incarnation,
+        counter: cluster.counter.unwrap_or_else(read_wall_clock_millis),
+        start_time: Instant::from_micros(saved.start_micros),
+    };
+    // The configured gateways may all have been replaced since the first start.
+    agent_config.seeds.extend(cluster.gateways);
+    agent_config.seeds.sort_unstable();
+    agent_config.seeds.dedup();
+    Agent::resume(agent_config, random_seed, identity, now)
 }
 
 /// The device `name`, if it exists and no process has it open.

@@ -1,0 +1,105 @@
+//! The TUN agent's state file, and the flows that an agent restores from it.
+
+use std::fs;
+use std::time::Duration;
+
+use pumice::tun::restore_without_device;
+use pumice_agent::AgentConfig;
+use pumice_gateway::{ClusterKeys, issue_credential};
+use pumice_sim::TestCluster;
+use tempfile::NamedTempFile;
+
+const SLOT_LENGTH: usize = 512;
+/// The magic number, the version and the length of the body.
+const SLOT_HEADER_LENGTH: usize = 8;
+const FIRST_FLOW_SLOT: usize = 2;
+/// The bits of an input's first byte.
+const REPAIR_CHECKSUMS: u8 = 1;
+const RUN_AS_INSIDE: u8 = 2;
+/// These reach the resends, the socket checks, the keepalives and the timeouts that follow.
+const DELAYS_SECONDS: [u64; 11] = [0, 1, 1, 130, 130, 7200, 7200, 1, 130, 130, 130];
+
+/// An error must name the file and leave it unchanged. Otherwise each used slot is restored or
+/// cleared, and the file is empty once no restored flow has a socket.
+pub fn restore_flows(input: &[u8]) {
+    let Some((options, contents)) = input.split_first() else {
+        return;
+    };
+    let mut contents = contents.to_vec();
+    if options & REPAIR_CHECKSUMS != 0 {
+        for slot in contents.chunks_exact_mut(SLOT_LENGTH) {
+            repair_checksum(slot);
+        }
+    }
+    let secret = ClusterKeys::from_seed([1; 32]).cluster_secret;
+    let config = AgentConfig {
+        seeds: vec![([10, 0, 0, 1], 7000).into()],
+        credential: (options & RUN_AS_INSIDE != 0)
+            .then(|| issue_credential(&secret, TestCluster::create_claims(3))),
+        ..AgentConfig::default()
+    };
+    let file = NamedTempFile::new().expect("the temporary directory is writable");
+    let path = file.path();
+    fs::write(path, &contents).expect("the file is writable");
+    let read_file = || fs::read(path).expect("the file exists");
+
+    let first = match restore_without_device(path, config.clone(), &[]) {
+        Ok(Some(counters)) => counters,
+        result => {
+            let names_file = |text: String| text.contains(&*path.to_string_lossy());
+            assert!(
+                result
+                    .err()
+                    .is_none_or(|error| names_file(error.to_string()))
+            );
+            return assert_eq!(read_file(), contents);
+        }
+    };
+    let used_count = count_used_slots(&contents);
+    assert_eq!(first.restored_flows + first.lost_slots, used_count);
+    assert_eq!(count_used_slots(&read_file()), first.restored_flows);
+
+    let second = restore_without_device(path, config, &DELAYS_SECONDS.map(Duration::from_secs));
+    let second = second.ok().flatten().expect("the identity is still intact");
+    let counts = (second.restored_flows, second.lost_slots);
+    assert_eq!(counts, (first.restored_flows, 0));
+    assert_eq!(count_used_slots(&read_file()), 0);
+}
+
+fn count_used_slots(contents: &[u8]) -> u64 {
+    let slots = contents.chunks_exact(SLOT_LENGTH).skip(FIRST_FLOW_SLOT);
+    slots.filter(|slot| **slot != [0; SLOT_LENGTH]).count() as u64
+}
+
+fn repair_checksum(slot: &mut [u8]) {
+    let body_length = u16::from_be_bytes([slot[6], slot[7]]);
+    if let Some((covered, rest)) =
+        slot.split_at_mut_checked(SLOT_HEADER_LENGTH + usize::from(body_length))
+        && let Some(checksum) = rest.first_chunk_mut()
+    {
+        *checksum = crc32fast::hash(covered).to_be_bytes();
+    }
+}
+
+/// The golden file under each combination of options.
+pub fn create_corpus() -> Vec<Vec<u8>> {
+    let contents = include_bytes!("../../../golden/v1/agent-state.bin");
+    (0..=REPAIR_CHECKSUMS | RUN_AS_INSIDE)
+        .map(|options| [&[options][..], contents].concat())
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise every edited input would stop at its checksum.
+    #[test]
+    fn repair_reproduces_the_checksums_of_the_golden_file() {
+        for slot in create_corpus()[0][1..].chunks(SLOT_LENGTH) {
+            let mut repaired = slot.to_vec();
+            repair_checksum(&mut repaired);
+            assert_eq!(repaired, slot);
+        }
+    }
+}
