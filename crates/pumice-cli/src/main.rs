@@ -2,11 +2,11 @@
 //!
 //! The exit status is 0 on success, 1 on failure, and 2 for bad arguments or a bad input file.
 
+mod closed_stdout;
 mod commands;
 mod logging;
 mod table;
 
-use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -47,15 +47,13 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    closed_stdout::install_panic_hook();
     let arguments = Arguments::parse();
     let log_guard = init_logging(arguments.log_format);
     let result = arguments.command.run();
     drop(log_guard);
     result.unwrap_or_else(|error| {
-        // A reader of the output, such as `head`, has closed it.
-        if (error.downcast_ref::<io::Error>()).is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
-            return ExitCode::FAILURE;
-        }
+        closed_stdout::handle_error(&error);
         match arguments.log_format {
             LogFormat::Text => eprintln!("error: {error:#}"),
             LogFormat::Json => eprintln!("{}", serde_json::json!({"timestamp": jiff::Timestamp::now(), "level": "ERROR", "message": format!("{error:#}")})),

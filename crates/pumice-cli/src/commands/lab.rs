@@ -3,6 +3,7 @@
 mod progress;
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -264,13 +265,15 @@ fn load_summary(path: &Path) -> Result<Summary, ConfigError> {
 }
 
 fn write_report(report: &Report, outputs: &ReportOutputs) -> anyhow::Result<ExitCode> {
-    println!("{report}");
+    // Neither a closed pipe nor an unwritable file may lose the other outputs of a long run.
+    let print_result = writeln!(io::stdout(), "{report}");
     if let Some(path) = &outputs.report {
         write_file(path, serde_json::to_string_pretty(report)? + "\n")?;
     }
     if let Some(path) = &outputs.html {
         write_file(path, render_html(report))?;
     }
+    print_result?;
     Ok(ExitCode::from(u8::from(!(report.passed && report.valid))))
 }
 

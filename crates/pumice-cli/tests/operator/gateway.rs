@@ -14,6 +14,7 @@ use pumice_testbed::TIMEOUT;
 use pumice_wire::codec::Padding;
 use pumice_wire::{Datagram, DatagramFlags, DatagramHeader, Frame, GatewayState, Outbox, Route};
 
+use crate::closed_stdout::expect_quiet_exit;
 use crate::{build_command, create_cluster_directory, expect_exit};
 
 const WORKER_COUNT: u8 = 3;
@@ -223,4 +224,17 @@ fn readiness_follows_the_state() {
     assert_eq!(gateway.fetch_status_code("/live"), "200");
     send_signal(&mut gateway.child, Signal::INT).unwrap();
     assert_eq!(gateway.child.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn sigpipe_ends_a_status_command_but_not_its_gateway() {
+    let directory = create_cluster_directory();
+    let mut gateway = Gateway::start(directory.path(), "first", |_| {});
+    gateway.wait_for_members(1);
+    // A write to a closed socket raises this signal.
+    send_signal(&mut gateway.child, Signal::PIPE).unwrap();
+    for command in ["status", "status --watch 1s", "flows", "reload"] {
+        expect_quiet_exit(directory.path(), &format!("{command} --config first.toml"));
+    }
+    gateway.wait_for_members(1);
 }

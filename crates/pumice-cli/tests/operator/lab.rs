@@ -9,6 +9,7 @@ use pumice_io::{Signal, send_signal};
 use pumice_testbed::{CoreReservation, wait_until};
 use serde_json::Value;
 
+use crate::closed_stdout::expect_quiet_exit;
 use crate::{build_command, expect_exit};
 
 const SMALL_SCENARIO: &str = r#"
@@ -42,6 +43,8 @@ fn smoke_passes_and_its_history_gives_the_same_report() {
     assert!(report["stall_ms"]["count"].as_u64().unwrap() > 0);
     assert!(report["gateways"]["packets_forwarded"].as_u64().unwrap() > 0);
     assert_eq!(run_lab(directory.path(), "check history", 0), report);
+    expect_quiet_exit(directory.path(), "lab check history --report piped.json");
+    assert!(directory.path().join("piped.json").exists());
 
     fs::write(directory.path().join("history/backend-0.0.records"), "").unwrap();
     assert_eq!(

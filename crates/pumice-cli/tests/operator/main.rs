@@ -1,6 +1,7 @@
 //! Runs the operator's commands as real processes.
 
 mod admin;
+mod closed_stdout;
 mod gateway;
 mod golden;
 mod lab;
