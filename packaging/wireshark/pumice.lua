@@ -239,7 +239,7 @@ local frames = {
     [19] = { "Heartbeat", {
         read_claims, define_integer("counter", 8), define_integer("uptime_millis", 8),
         define_integer("sequence", 1), read_lease_nonce,
-        define_integer("is_goodbye", 1), define_integer("flow_count", 4),
+        define_integer("is_goodbye", 1), define_integer("shed_share", 1), define_integer("flow_count", 4),
         define_list(define_group("offer", { read_service_id, read_port, define_integer("weight", 2) })),
         define_list(read_key_usage), define_rest("padding", "bytes"),
     } },

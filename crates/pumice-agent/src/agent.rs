@@ -10,6 +10,7 @@ mod opener;
 mod output;
 mod path;
 mod restore;
+mod shedding;
 mod silence;
 mod timers;
 
@@ -31,6 +32,7 @@ use crate::flow::{Flow, Phase};
 use crate::flow_table::FlowTable;
 use crate::link::{Link, Target};
 use crate::listeners::Listeners;
+use crate::queue_monitor::QueueMonitor;
 use crate::registration::Registration;
 use crate::steering::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, View};
 use crate::timer_queue::TimerQueue;
@@ -125,6 +127,7 @@ pub struct Agent {
 
     io: Io,
     view: View,
+    monitor: QueueMonitor,
     /// The worker count behind the anycast address, as last seen.
     anycast_lane_count: u8,
     /// When any flow last had an answer, which shows that the routers' gateway for this host works.
@@ -241,6 +244,7 @@ impl Agent {
                 probe_limit: None,
                 handshake_packet: Vec::new(),
             },
+            monitor: QueueMonitor::new(),
             anycast_lane_count: 0,
             last_progress_time: None,
             move_queue: VecDeque::new(),

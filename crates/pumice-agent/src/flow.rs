@@ -56,6 +56,8 @@ pub(crate) enum Phase {
     Opening {
         cookie: u64,
         syn_count: u8,
+        /// Whether the first SYN is held back, because the host is congested.
+        is_deferred: bool,
     },
     /// The acceptor waits for the final ACK.
     Accepting {

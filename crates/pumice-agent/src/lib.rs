@@ -13,6 +13,7 @@ mod flow_table;
 mod link;
 mod listeners;
 mod liveness;
+mod queue_monitor;
 mod registration;
 mod stack;
 mod status;

@@ -40,6 +40,8 @@ bitflags::bitflags! {
         const SEQUENCES_UNKNOWN = 1024;
         /// The peer has closed its window over content in flight.
         const WINDOW_SHRUNK = 2048;
+        /// The next progress measures one round trip.
+        const SAMPLE_VALID = 4096;
     }
 }
 
@@ -74,12 +76,12 @@ pub(crate) struct Liveness {
     last_content_end: u16,
     /// The resends since `waiting_since`. After 255 it wraps to a count past the first ones.
     pub resend_count: u8,
+    /// Those of the transmissions since then that a working gateway probably passed on.
+    pub delivered_count: u8,
     /// The bursts of duplicates received in a row, modulo 256.
     pub duplicate_count: u8,
     /// A window probe, a keepalive or the final ACK of the handshake is unanswered.
     pub is_probing: bool,
-    /// Whether the next progress measures one round trip.
-    is_sample_valid: bool,
     /// The gateways' answers since `waiting_since` that brought a resend forward.
     follow_up_count: u8,
     /// The next resends that are follow-ups, and so are not backed off.
@@ -100,9 +102,9 @@ impl Liveness {
             last_window: 0,
             last_content_end: 0,
             resend_count: 0,
+            delivered_count: 0,
             duplicate_count: 0,
             is_probing: false,
-            is_sample_valid: false,
             follow_up_count: 0,
             pending_follow_up_count: 0,
             flags: Flags::empty(),
@@ -230,11 +232,11 @@ impl Liveness {
         } else if end == header.sequence {
             return false;
         } else {
-            self.is_sample_valid = false;
+            self.flags.remove(Flags::SAMPLE_VALID);
         }
         if !was_waiting {
             self.restart_wait(now);
-            self.is_sample_valid = true;
+            self.flags.insert(Flags::SAMPLE_VALID);
         }
         true
     }
@@ -243,7 +245,7 @@ impl Liveness {
     pub fn expect_confirmation(&mut self, now: Instant, syn_ack: &SegmentHeader) {
         self.last_acknowledgment = syn_ack.sequence + 1;
         self.expect_answer(now);
-        self.is_sample_valid = true;
+        self.flags.insert(Flags::SAMPLE_VALID);
     }
 
     /// Starts to wait for any segment, although nothing sent needs an answer.
@@ -329,7 +331,7 @@ impl Liveness {
             _ => u128::from(u32::MAX / 4),
         };
         let sample = elapsed.as_micros().clamp(1, max_sample) as u32;
-        if self.is_sample_valid {
+        if self.flags.contains(Flags::SAMPLE_VALID) {
             self.round_trip_micros = match sample.checked_sub(estimate) {
                 _ if !self.flags.contains(Flags::ROUND_TRIP_MEASURED) => sample,
                 Some(excess) => estimate + excess / 2,

@@ -30,7 +30,21 @@ const STARTING_INTERVAL: Duration = Duration::from_millis(200);
 /// A routine heartbeat goes early to share a pass over the gateways, so that the passes of a period
 /// do not grow with the number of gateways.
 const PASSES_PER_PERIOD: u32 = 16;
+/// A routine heartbeat follows the last one after at least this share of a period.
+const MIN_PERIOD_SHARE: f32 = 0.85;
+/// In a large cluster, a lease holder repeats a heartbeat after this fraction of a period at the earliest.
+const LARGE_CLUSTER_RETRY_DIVISOR: u32 = 3;
 const MAX_GOODBYE_COUNT: u8 = 4;
+
+/// How much a heartbeat that is not routine would harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Load {
+    Light,
+    /// A storm delays the answers of all endpoints at once, so a lease holder retries late.
+    LargeCluster,
+    /// The answers wait in a queue, so there is one heartbeat a period.
+    Congested,
+}
 
 #[derive(Debug)]
 struct Lease {
@@ -236,7 +250,9 @@ impl Registration {
         // The jitter keeps endpoints that started together from sending together.
         let interval = match ack.gateway.state {
             GatewayState::Starting => STARTING_INTERVAL.max(lease.get_min_interval()),
-            _ => lease.period.mul_f32(rng.random_range(0.85..1.0)),
+            _ => lease
+                .period
+                .mul_f32(rng.random_range(MIN_PERIOD_SHARE..1.0)),
         };
         lease.next_heartbeat = lease.last_sent + interval;
         match ack.verdict {
@@ -294,6 +310,7 @@ impl Registration {
             sequence: 0,
             nonce: LeaseNonce::default(),
             is_goodbye: self.is_leaving,
+            shed_share: 0,
             flow_count: 0,
             offers: Default::default(),
             key_usages: Default::default(),
@@ -301,13 +318,24 @@ impl Registration {
     }
 
     /// Sends `heartbeat` to each gateway where one is due, and drops the gateways that are gone.
-    pub fn send_heartbeats(&mut self, now: Instant, link: &mut Link, mut heartbeat: Heartbeat) {
+    pub fn send_heartbeats(
+        &mut self,
+        now: Instant,
+        link: &mut Link,
+        mut heartbeat: Heartbeat,
+        load: Load,
+    ) {
         self.deadline = Instant::MAX;
         self.leases.retain(|_, lease| {
             let is_routine =
                 lease.unanswered_count == 0 && now - lease.last_sent > lease.period / 2;
             let lead_time =
                 lease.period / PASSES_PER_PERIOD * u32::from(is_routine && !self.is_leaving);
+            if load == Load::Congested && !self.is_leaving {
+                lease.next_heartbeat = lease
+                    .next_heartbeat
+                    .max(lease.last_sent + lease.period.mul_f32(MIN_PERIOD_SHARE));
+            }
             if lease.next_heartbeat <= now + lead_time {
                 // Unanswered heartbeats are the evidence: this process may itself have been paused.
                 let is_silent = lease.unanswered_count > 1;
@@ -334,7 +362,11 @@ impl Registration {
                 let mut body = encode(&heartbeat);
                 body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
                 link.push_frame(target, &Frame::Heartbeat { body: &body });
-                let retry_interval = FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
+                let mut retry_interval =
+                    FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
+                if load != Load::Light && lease.accepted_until.is_some() && !self.is_leaving {
+                    retry_interval = retry_interval.max(lease.period / LARGE_CLUSTER_RETRY_DIVISOR);
+                }
                 lease.last_sent = now;
                 lease.next_heartbeat =
                     now + retry_interval.clamp(lease.get_min_interval(), lease.period / 2);

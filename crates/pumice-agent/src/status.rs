@@ -50,6 +50,8 @@ pub struct Counters {
     pub conflict_count: u64,
     /// SYNs rejected for any other reason.
     pub rejection_count: u64,
+    /// New connections, in either direction, that this host refused or ignored because of a standing queue.
+    pub shed_count: u64,
     /// Segments repeated ahead of TCP's own timer.
     pub resend_count: u64,
     /// Times that a silent flow changed its gateway.

@@ -254,7 +254,7 @@ impl Controller {
                 policy: Arc::clone(&self.policy),
                 gateway_list: Arc::clone(&self.gateway_list),
                 datagram_flags: flags,
-                deferral_end: self.congestion.deferral_end,
+                deferral_end: self.congestion.deferral.end,
                 state: self.state,
                 first_lease_end: self.first_lease_end,
             });

@@ -3,13 +3,14 @@
 use std::hash::{BuildHasher, Hash};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use pumice_wire::{Credential, EndpointId, Incarnation, Instant, Signer};
 
 use crate::Locator;
+use crate::overload::DEFERRAL_TIME;
 
 /// A change copies 1/128 of the directory, and a snapshot copies 128 pointers for each map.
 const SHARD_COUNT: usize = 128;
@@ -42,6 +43,10 @@ pub(crate) struct Endpoint {
     pub lease_end: AtomicInstant,
     /// From then on, new flows prefer other backends.
     pub overdue_at: AtomicInstant,
+    /// The share of new flows that it asks to be spared, in 256ths.
+    shed_share: AtomicU8,
+    /// Until then, a connection that it sheds is only deferred.
+    pub deferral_end: AtomicInstant,
     /// Written by workers: until then, an outside opener needs a cookie.
     pub cookie_required_until: AtomicInstant,
     /// Written by workers: 1 above the highest counter seen in another incarnation's record.
@@ -64,6 +69,8 @@ impl Endpoint {
             is_departed: false,
             lease_end: AtomicInstant::default(),
             overdue_at: AtomicInstant::default(),
+            shed_share: AtomicU8::new(0),
+            deferral_end: AtomicInstant::default(),
             cookie_required_until: AtomicInstant::default(),
             required_counter: AtomicU64::new(0),
         }
@@ -82,6 +89,23 @@ impl Endpoint {
             endpoint_id: self.get_id(),
             incarnation: self.get_incarnation(),
         }
+    }
+
+    pub fn set_shed_share(&self, now: Instant, share: u8) {
+        if share > 0 && !self.is_shedding() {
+            self.deferral_end.advance(now + DEFERRAL_TIME);
+        }
+        self.shed_share.store(share, Ordering::Release);
+    }
+
+    #[inline]
+    pub fn get_shed_share(&self) -> u8 {
+        self.shed_share.load(Ordering::Acquire)
+    }
+
+    /// Whether it has a standing queue, or has just had one.
+    pub fn is_shedding(&self) -> bool {
+        self.get_shed_share() > 0
     }
 
     #[inline]

@@ -23,6 +23,7 @@ use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_dat
 pub use self::inspection::Prediction;
 use crate::backlog::Backlog;
 use crate::flow_events::FlowEvents;
+use crate::overload::{Admission, OverloadDetector};
 use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
 use crate::session_cache::SessionCache;
@@ -33,6 +34,8 @@ use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, S
 const MAX_TIMERS_PER_TURN: usize = 1024;
 /// About 170,000 small packets, which is 2 s of work.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// Misses that have waited this long count like a half-full socket.
+const DEEP_BACKLOG_AGE: Duration = Duration::from_millis(500);
 const MAX_LATENCY_MICROS: u64 = 10_000_000;
 
 /// Forwards, opens and recovers flows. [`Controller::create_worker`](crate::Controller::create_worker) makes one.
@@ -75,9 +78,7 @@ struct WorkerState {
     recovery_latency: Histogram<u64>,
     flow_events: FlowEvents,
     pool_use: PoolUse,
-    is_overloaded: bool,
-    is_deferring_opens: bool,
-    is_backlogged: bool,
+    overload: OverloadDetector,
 }
 
 /// One call into a worker, with one reading of the clock and one snapshot.
@@ -111,9 +112,7 @@ impl Worker {
                 .expect("the bounds are valid constants"),
             flow_events: FlowEvents::default(),
             pool_use: PoolUse::new(seed),
-            is_overloaded: false,
-            is_deferring_opens: false,
-            is_backlogged: false,
+            overload: OverloadDetector::default(),
         };
         Self { subscriber, state }
     }
@@ -168,11 +167,6 @@ impl Worker {
         deadlines.into_iter().flatten().min()
     }
 
-    /// How long the oldest packet in the backlog of misses has waited, if there is one.
-    pub fn get_backlog_age(&self, now: Instant) -> Option<Duration> {
-        Some(now - self.state.backlog.get_oldest_time()?)
-    }
-
     /// Ends a turn: adds the queued queries that now fit their windows, and handles a bounded part
     /// of the backlog of misses. The caller finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
@@ -195,20 +189,30 @@ impl Worker {
         self.state.cache.set_fin_source(source);
     }
 
-    /// While `is_deferring_opens`, SYNs are dropped, so that their openers try again later.
-    pub fn set_deferring_opens(&mut self, is_deferring_opens: bool) {
-        self.state.is_deferring_opens = is_deferring_opens;
+    /// Decides on new connections at the end of a turn, and returns whether work is left for the next.
+    /// `has_input` says whether the turn left datagrams in a socket.
+    pub fn record_turn(
+        &mut self,
+        now: Instant,
+        has_input: bool,
+        is_socket_half_full: impl FnOnce() -> bool,
+    ) -> bool {
+        let oldest_time = self.state.backlog.get_oldest_time();
+        let has_backlog = has_input || oldest_time.is_some();
+        self.state.overload.record_turn(now, has_backlog, || {
+            oldest_time.is_some_and(|time| now - time >= DEEP_BACKLOG_AGE) || is_socket_half_full()
+        });
+        has_backlog
     }
 
-    /// While `is_overloaded`, new connections are refused so that established flows keep up.
-    pub fn set_overloaded(&mut self, is_overloaded: bool) {
-        self.state.is_overloaded = is_overloaded;
+    /// What the worker does with new connections because of its own backlog.
+    pub fn get_admission(&self) -> Admission {
+        self.state.overload.admission
     }
 
-    /// While `is_backlogged`, a worker of a large cluster tells endpoints to back off. A queue in its
-    /// own sockets delays no heartbeat, so the controller cannot see it.
-    pub fn set_backlogged(&mut self, is_backlogged: bool) {
-        self.state.is_backlogged = is_backlogged;
+    /// Overrides that until the next [`Self::record_turn`]. Fault tests use it.
+    pub fn set_admission(&mut self, admission: Admission) {
+        self.state.overload.admission = admission;
     }
 
     /// Whether the controller reports a saturated network, so that new connections are shed.
@@ -268,7 +272,9 @@ impl Turn<'_> {
     #[inline]
     fn get_datagram_flags(&self) -> DatagramFlags {
         let flags = self.snapshot.datagram_flags;
-        match self.state.is_backlogged && flags.contains(DatagramFlags::LARGE_CLUSTER) {
+        match self.now < self.state.overload.backoff_end
+            && flags.contains(DatagramFlags::LARGE_CLUSTER)
+        {
             true => flags | DatagramFlags::CONGESTED,
             false => flags,
         }

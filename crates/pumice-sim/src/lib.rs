@@ -10,7 +10,9 @@ mod scripted;
 mod seeded;
 mod trace;
 
-pub use cluster::{Cluster, Datagram, Gateway, Network, Process, ProcessId, Program};
+pub use cluster::{
+    Backlog, Cluster, Datagram, Gateway, Network, Process, ProcessId, Processor, Program,
+};
 pub use pumice_check::{Micros, SECOND};
 pub use scripted::*;
 pub use seeded::{

@@ -148,6 +148,7 @@ impl ScriptedBackend {
             sequence: 0,
             nonce,
             is_goodbye,
+            shed_share: 0,
             flow_count: 0,
             offers: claims.services.iter().map(create_offer).collect(),
             key_usages: Default::default(),

@@ -95,6 +95,8 @@ wire_struct! {
         pub nonce: LeaseNonce,
         /// Whether this incarnation has ended for good.
         pub is_goodbye: bool,
+        /// The share of new connections that the endpoint asks to be spared, in 256ths.
+        pub shed_share: u8,
         /// The number of flows that the endpoint holds.
         pub flow_count: u32,
         /// The services that the endpoint listens for.

@@ -92,7 +92,21 @@ impl Agent {
         }
 
         let tuple = segment.packet.tuple.reverse();
-        if let Some(reason) = self.check_admission(&segment, is_validated) {
+        let is_shed = self.should_shed_connection(arrival.now, session_id);
+        let reason = match (is_shed, self.endpoint_id.is_inside()) {
+            (true, false) => {
+                self.counters.shed_count += 1;
+                Some(RejectReason::Overloaded)
+            }
+            // Gateways shed for a backend once its next heartbeat has told them to. A rejection
+            // would send the SYN on to other backends, which may be as busy.
+            (true, true) if self.monitor.is_congested(arrival.now) => {
+                self.counters.shed_count += 1;
+                return Ok(());
+            }
+            _ => self.check_admission(&segment, is_validated),
+        };
+        if let Some(reason) = reason {
             let mut free_port = None;
             if reason == RejectReason::Conflict {
                 self.counters.conflict_count += 1;

@@ -24,6 +24,10 @@ const MAX_EARLY_INTERVAL: Duration = Duration::from_millis(900);
 const MAX_TIMELY_AGE: Duration = Duration::from_millis(500);
 /// With its jitter, this keeps a false alarm of overload within the 2 s of a recovery.
 const MIN_OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// A gateway that was heard this recently, and is not suspected, probably forwards.
+const WORKING_GATEWAY_AGE: Duration = Duration::from_secs(2);
+/// The second copy makes a peer leave its own dead gateway, so a third shows that it is slow.
+const SLOW_PEER_RESEND_COUNT: u8 = 3;
 const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
 /// The backoff ends this long before `user_timeout`, so a path that returns by then is found.
 const FINAL_SEARCH_TIME: Duration = Duration::from_secs(3);
@@ -67,8 +71,9 @@ impl Agent {
     /// Handles a gateway's `Query` or `Unreachable` for the flow at `index`. Without congestion, it shows a
     /// path that may work in a moment, so the backoff is suspended.
     pub(super) fn note_flow_reached_gateway(&mut self, arrival: &Arrival, index: u32) {
+        let is_backoff_due = arrival.is_congested() || self.is_peer_slow(index);
         let flow = &mut self.flows[index];
-        if flow.can_resend() && flow.liveness.resend_count > 1 && !arrival.is_congested() {
+        if flow.can_resend() && flow.liveness.resend_count > 1 && !is_backoff_due {
             (flow.view.as_mut().unwrap_or(&mut self.view)).reset_unheard_time(arrival.now);
             flow.liveness.schedule_follow_up(arrival.now);
             self.schedule_flow(index);
@@ -103,6 +108,23 @@ impl Agent {
         self.is_cluster_large() && !self.endpoint_id.is_inside()
     }
 
+    /// Whether the flow at `index` has resent in vain through gateways that work. The cause is then
+    /// probably a queue before the peer, which a move or a quick resend would lengthen.
+    pub(super) fn is_peer_slow(&self, index: u32) -> bool {
+        self.is_cluster_large()
+            && self.flows[index].liveness.delivered_count >= SLOW_PEER_RESEND_COUNT
+    }
+
+    /// Counts the segment that the flow at `index` last sent as delivered, if its gateway works.
+    pub(super) fn count_delivery(&mut self, now: Instant, index: u32) {
+        let flow = &mut self.flows[index];
+        let view = flow.view.as_ref().unwrap_or(&self.view);
+        let is_delivered = view.is_usable(flow.gateway)
+            && view.was_heard_within(now, flow.gateway, WORKING_GATEWAY_AGE);
+        let count = &mut flow.liveness.delivered_count;
+        *count = count.saturating_add(is_delivered.into());
+    }
+
     /// Every waiting flow has a timer within this time.
     pub(super) fn get_max_backoff(&self) -> Duration {
         (self.config.user_timeout / OUTAGE_DIVISOR).max(2 * MIN_OVERLOAD_INTERVAL)
@@ -116,7 +138,9 @@ impl Agent {
         let waited = flow.liveness.get_waiting_time(now);
         let is_cautious = self.is_cautious();
         let unheard_time = waited.min(view.get_unheard_time(now));
+        let is_peer_slow = self.is_peer_slow(index);
         let growth = match view.get_overload_age(now) {
+            _ if is_peer_slow => Some((waited, 0.75..1.5)),
             Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
             None if !is_cautious => None,
             None if flow.is_opening() => Some((unheard_time, 1.0..2.0)),
@@ -140,6 +164,7 @@ impl Agent {
         Backoff {
             interval: interval.min(user_timeout.saturating_sub(waited + FINAL_SEARCH_TIME)),
             is_exclusive: is_cautious && (interval > MAX_REPEAT_INTERVAL || flow.is_opening())
+                || is_peer_slow
                 || self.is_network_congested(now, view),
         }
     }

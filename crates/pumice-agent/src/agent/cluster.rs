@@ -9,6 +9,7 @@ use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, build_seed_list};
+use crate::registration::Load;
 use crate::steering::{Evidence, ListPage, Prober, RequestKind, SHARED_VIEW, View};
 use crate::{AgentState, FlowId};
 
@@ -144,7 +145,10 @@ impl Agent {
         self.note_gateway_answered(arrival, owner, age);
         if owner != SHARED_VIEW {
             self.fail_over_flow(now, owner);
-        } else if has_new_list || was_suspected || self.view.has_search_just_ended(now) {
+            return Ok(());
+        }
+        self.monitor.handle_answer(now, arrival.sender.address, age);
+        if has_new_list || was_suspected || self.view.has_search_just_ended(now) {
             self.queue_stranded_flows(now);
         }
         Ok(())
@@ -248,6 +252,7 @@ impl Agent {
             .filter(|_| !is_silenced)
             .ok_or(DropReason::Unexpected)?;
         if let Some(round_trip) = registration.get_round_trip_time(now, &ack) {
+            (self.monitor).check_delay(now, ack.gateway.data_address, round_trip);
             self.view
                 .add_round_trip_sample(round_trip.min(URGENT_DISCOVERY_INTERVAL));
         }
@@ -264,16 +269,23 @@ impl Agent {
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Instant) {
+        let shed_share = self.get_shed_share(now);
         let Some(registration) = &mut self.registration else {
             return;
         };
         let heartbeat = Heartbeat {
+            shed_share,
             flow_count: self.flows.active_count as u32,
             offers: self.listeners.get_offers(),
             key_usages: self.key_usages.get_report(),
             ..registration.build_heartbeat(now)
         };
-        registration.send_heartbeats(now, &mut self.io.link, heartbeat);
+        let load = match (self.monitor.is_congested(now), self.io.probe_limit) {
+            (true, _) => Load::Congested,
+            (_, Some(_)) => Load::LargeCluster,
+            _ => Load::Light,
+        };
+        registration.send_heartbeats(now, &mut self.io.link, heartbeat, load);
         self.update_inside_list(now);
     }
 

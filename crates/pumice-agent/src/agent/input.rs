@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    Datagram, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError, ResetCause,
-    SegmentHeader, SessionId, SessionOption, TcpFlags,
+    Datagram, DatagramFlags, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError,
+    ResetCause, SegmentHeader, SessionId, SessionOption, TcpFlags,
 };
 use rand::Rng;
 
@@ -77,6 +77,11 @@ impl Agent {
         let Ok(datagram) = Datagram::parse(bytes) else {
             return self.count_drop(DropReason::Malformed);
         };
+        let mut header = datagram.header;
+        // A queue that all traffic shares calls for the same restraint as congested gateways.
+        if self.monitor.is_congested(now) {
+            header.flags |= DatagramFlags::CONGESTED;
+        }
         let arrival = Arrival {
             now,
             sender: Target {
@@ -84,9 +89,15 @@ impl Agent {
                 lane: datagram.header.lane,
             },
             key: GatewayKey::from_address(source),
-            header: datagram.header,
+            header,
         };
         let trust = self.authenticate_datagram(&datagram);
+        // Only data addresses set the flags of the cluster.
+        let flags = datagram.header.flags;
+        if trust == Trust::Full && flags.contains(DatagramFlags::LARGE_CLUSTER) {
+            self.monitor.is_shed_by_gateways =
+                flags.contains(DatagramFlags::CONGESTED) && self.endpoint_id.is_inside();
+        }
         for frame in datagram.iter_frames() {
             let result = match frame {
                 Ok(frame) if trust == Trust::Full || !frame.requires_authentication() => {
@@ -263,7 +274,8 @@ impl Agent {
         let reason = self.get_deny_reason(session_id);
         self.deny_session(arrival, session_id, endpoint_id, reason);
         // The peer has missed the last ACK, so the path to this gateway may be broken one way.
-        if reason == DenyReason::Closed && self.config.anycast.is_none() {
+        if reason == DenyReason::Closed && self.config.anycast.is_none() && !arrival.is_congested()
+        {
             let choice = self.rng.random();
             let other = (self.view).select_other(choice, arrival.key, 0, Candidates::All);
             if let Some(sender) =

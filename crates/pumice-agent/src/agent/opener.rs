@@ -54,6 +54,7 @@ impl Agent {
         let phase = Phase::Opening {
             cookie: 0,
             syn_count: 0,
+            is_deferred: false,
         };
         let mut flow = Flow::new(now, phase, tuple, SessionId(self.rng.random()));
         flow.token = token;

@@ -101,6 +101,9 @@ impl Agent {
             }
         }
         flow.liveness.handle_sent(now, header, 0);
+        if self.try_defer_syn(now, index) {
+            return;
+        }
         let Some(target) = self.route_segment(now, index, true) else {
             return;
         };
@@ -129,7 +132,10 @@ impl Agent {
         let packet = &mut self.io.handshake_packet;
         packet.resize(builder.get_length(), 0);
         builder.write(packet);
-        let frame = if let Phase::Opening { cookie, syn_count } = &mut flow.phase {
+        let frame = if let Phase::Opening {
+            cookie, syn_count, ..
+        } = &mut flow.phase
+        {
             let min_length = if self.endpoint_id.is_inside() {
                 0
             } else {

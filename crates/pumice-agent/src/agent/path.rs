@@ -83,6 +83,9 @@ impl Agent {
             arrival.header.flags.remove(DatagramFlags::CONGESTED);
         } else {
             self.note_cluster_size(&arrival);
+            if !self.config.is_device_per_flow {
+                self.monitor_queue(&arrival);
+            }
         }
         let own_view = index.and_then(|index| self.flows[index].view.as_mut());
         let view = own_view.unwrap_or(&mut self.view);
@@ -112,7 +115,12 @@ impl Agent {
         if observation.has_progress {
             self.last_progress_time = Some(arrival.now);
         }
+        let is_peer_back = self.is_peer_slow(index) && !arrival.is_congested();
         let flow = &mut self.flows[index];
+        if is_peer_back {
+            // It has not acknowledged what is awaited, which may therefore be lost.
+            flow.liveness.expedite_resend(arrival.now);
+        }
         if observation.is_timely && !arrival.is_congested() {
             flow.view
                 .as_mut()

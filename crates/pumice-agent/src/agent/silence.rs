@@ -6,11 +6,13 @@ use pumice_wire::{Instant, SessionId};
 
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
+use crate::flow::Phase;
 use crate::steering::{Candidates, Evidence};
 
 /// From this resend on, every second one may try a suspected or draining gateway.
 const UNRESTRICTED_RESEND_COUNT: u8 = 5;
 /// In a large cluster a SYN, which any gateway answers, takes the place of probes until this resend.
+/// A device with one flow never searches for it.
 const OPENING_SEARCH_RESEND_COUNT: u8 = 4;
 /// For a flow that has backed off, a gateway is silent if nothing has come from it for this long.
 pub(super) const BACKOFF_SILENCE_TIME: Duration = Duration::from_millis(500);
@@ -19,6 +21,8 @@ pub(super) const BACKOFF_SILENCE_TIME: Duration = Duration::from_millis(500);
 const OVERLOAD_MOVE_PERIOD: u8 = 7;
 /// The same in a large cluster, whose flows have fewer resends.
 const CONGESTED_MOVE_PERIOD: u8 = 5;
+/// The same for a flow whose peer seems slow.
+const SLOW_PEER_MOVE_PERIOD: u8 = 3;
 /// After this many resends, `Unreachable` no longer expedites the next one.
 const MAX_EXPEDITED_RESEND_COUNT: u8 = 8;
 
@@ -26,6 +30,12 @@ impl Agent {
     /// Handles a flow whose answer is overdue. Its first two resends include at most one move, and
     /// none while its gateway is heard: a slow recovery must not cause further misses.
     pub(super) fn handle_silence(&mut self, now: Instant, index: u32) {
+        if let Phase::Opening {
+            is_deferred: true, ..
+        } = self.flows[index].phase
+        {
+            return self.retry_deferred_syn(now, index);
+        }
         if self.config.anycast.is_some() {
             let flow = &self.flows[index];
             let recent = flow.liveness.get_silence_timeout() / 2;
@@ -41,6 +51,8 @@ impl Agent {
         let waited = self.flows[index].liveness.get_waiting_time(now);
         let (scope, is_final) = (self.get_search_scope(waited), self.is_final_search(waited));
         let (is_large, is_cautious) = (scope.is_some(), self.is_cautious());
+        self.count_delivery(now, index);
+        let is_peer_slow = self.is_peer_slow(index);
         let flow = &mut self.flows[index];
         let (key, has_moved, flow_key) = (flow.gateway, flow.has_moved, flow.flow_key);
         let resend_count = flow.liveness.resend_count;
@@ -64,14 +76,19 @@ impl Agent {
             true => OPENING_SEARCH_RESEND_COUNT,
             false => 1 + u8::from(!is_gateway_silent),
         };
+        // Devices whose SYNs an overloaded cluster drops would fill it with probes.
+        let may_search = !(is_cautious && is_opening && is_sole_flow);
         let has_search_begun = resend_count >= first_search_count
+            && may_search
             && (!is_large || !is_overloaded || is_final)
             && view.start_search(&mut prober, key, flow_key, round_trip, scope);
         // A gateway that answers probes but cannot serve the flow must not hide the seeds.
         // Nor must the rare searches of a large cluster, since the list may be stale.
         let is_seed_probe_due = match has_search_begun {
             true => resend_count >= UNRESTRICTED_RESEND_COUNT,
-            false => is_cautious && !is_overloaded && resend_count > first_search_count,
+            false => {
+                is_cautious && (!is_overloaded || is_final) && resend_count > first_search_count
+            }
         };
         if is_seed_probe_due {
             view.probe_seeds(&mut prober);
@@ -89,6 +106,7 @@ impl Agent {
             }
             0 => is_gateway_silent,
             1 => is_gateway_silent && (!has_moved || is_large && is_opening),
+            _ if is_peer_slow => resend_count % SLOW_PEER_MOVE_PERIOD == 1,
             _ => true,
         };
         if should_move {
@@ -194,6 +212,7 @@ impl Agent {
             self.schedule_flow(index);
             return Ok(());
         }
+        self.flows[index].liveness.delivered_count = 0;
         self.note_flow_reached_gateway(arrival, index);
         let flow = &self.flows[index];
         if flow.gateway != arrival.key || self.config.anycast.is_some() {

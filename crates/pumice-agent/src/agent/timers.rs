@@ -40,6 +40,7 @@ impl Agent {
             self.discovery.deadline,
             self.reseal.scan.deadline,
             self.keepalive.deadline,
+            self.monitor.get_repetition().map(|(time, _)| time),
             self.move_queue.front().map(|_| self.next_move_time),
         ];
         cluster_deadlines
@@ -88,6 +89,13 @@ impl Agent {
         }
         if !self.move_queue.is_empty() && self.next_move_time <= now {
             self.move_queued_flows(now);
+        }
+        if let Some((_, address)) = self
+            .monitor
+            .get_repetition()
+            .filter(|(time, _)| *time <= now)
+        {
+            self.send_queue_probe(now, address);
         }
         if is_due(self.discovery.deadline) {
             self.discover_gateways(now);

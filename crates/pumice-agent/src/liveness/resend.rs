@@ -35,10 +35,10 @@ impl Liveness {
 
     pub fn restart_wait(&mut self, now: Instant) {
         self.waiting_since = now;
-        self.resend_count = 0;
+        (self.resend_count, self.delivered_count) = (0, 0);
         (self.follow_up_count, self.pending_follow_up_count) = (0, 0);
         self.flags.remove(Flags::DEFERRED);
-        self.is_sample_valid = false;
+        self.flags.remove(Flags::SAMPLE_VALID);
         self.postpone_resend(now, self.get_silence_timeout());
     }
 
@@ -61,7 +61,7 @@ impl Liveness {
             },
         };
         self.set_exclusive(backoff.is_exclusive);
-        self.is_sample_valid = false;
+        self.flags.remove(Flags::SAMPLE_VALID);
         let silence_timeout = self.get_silence_timeout();
         let factor = 1 << self.resend_count.min(4);
         let interval = (silence_timeout.max(MIN_REPEAT_INTERVAL) * factor)
@@ -143,6 +143,11 @@ impl Liveness {
         } else {
             return;
         }
+        self.expedite_resend(now);
+    }
+
+    /// Brings a backed-off resend forward to the usual interval.
+    pub fn expedite_resend(&mut self, now: Instant) {
         let interval = self
             .get_silence_timeout()
             .clamp(MAX_REPEAT_INTERVAL, SLOW_REPEAT_INTERVAL);

@@ -70,7 +70,7 @@ impl Prober<'_> {
         self.seeds.find(key).is_some()
     }
 
-    pub(super) fn send_probe(&mut self, address: SocketAddr) {
+    pub fn send_probe(&mut self, address: SocketAddr) {
         self.send_request(RequestKind::Probe, address, |token| Frame::Probe {
             token,
             padding: PROBE_PADDING,

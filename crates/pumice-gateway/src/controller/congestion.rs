@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
+use crate::overload::Deferral;
+
 /// A heartbeat is late if it took this much longer than the fastest recent one. A new connection
 /// resends and moves from about 200 ms on, which multiplies its datagrams.
 const MAX_QUEUE_DELAY_MICROS: i64 = 150_000;
@@ -31,9 +33,6 @@ const PAUSE_RECOVERY_TIME: Duration = Duration::from_millis(100);
 /// The score that means congestion is the heartbeats of a tenth of a period, and at least this.
 const MIN_THRESHOLD: i32 = 8;
 const THRESHOLD_DIVISOR: u32 = 10;
-/// A storm passes within this time, so new connections only wait for it. Later they are refused, because
-/// an opener that is deferred several times sends as many datagrams as its connection would.
-const DEFERRAL_TIME: Duration = Duration::from_secs(3);
 
 /// The path of one incarnation's heartbeats to this gateway.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +64,10 @@ impl HeartbeatPath {
         nonce_issued_at: Instant::ZERO,
     };
 
+    pub fn is_newest(&self, uptime_millis: u64) -> bool {
+        uptime_millis > self.uptime_millis
+    }
+
     /// Returns `None` for the first heartbeat, for one after an outage, and for a replayed or reordered one.
     pub fn take_sample(
         &mut self,
@@ -72,7 +75,7 @@ impl HeartbeatPath {
         uptime_millis: u64,
         sequence: u8,
     ) -> Option<Sample> {
-        if uptime_millis <= self.uptime_millis {
+        if !self.is_newest(uptime_millis) {
             return None;
         }
         let is_first = std::mem::replace(&mut self.uptime_millis, uptime_millis) == 0;
@@ -126,9 +129,7 @@ pub(super) struct CongestionDetector {
     last_sample_at: Instant,
     /// Those in lease or recently lapsed. It does not fall under congestion.
     endpoint_count: u32,
-    last_congested_at: Option<Instant>,
-    /// [`DEFERRAL_TIME`] after the start of the congestion, whose shorter pauses do not count.
-    pub deferral_end: Instant,
+    pub deferral: Deferral,
 }
 
 impl CongestionDetector {
@@ -163,10 +164,7 @@ impl CongestionDetector {
         self.score = (self.score + weight).clamp(0, threshold);
         self.is_congested = self.score == threshold || self.is_congested && self.score > 0;
         if self.is_congested {
-            let previous = self.last_congested_at.replace(now);
-            if previous.is_none_or(|instant| now - instant >= DEFERRAL_TIME) {
-                self.deferral_end = now + DEFERRAL_TIME;
-            }
+            self.deferral.record_congestion(now, now);
         }
     }
 }
@@ -239,7 +237,7 @@ mod tests {
                 detector.add_sample(get_instant(millis), sample);
             }
             assert!(!detector.is_congested);
-            assert_eq!(detector.deferral_end, get_instant(expected_end_millis));
+            assert_eq!(detector.deferral.end, get_instant(expected_end_millis));
         }
     }
 }

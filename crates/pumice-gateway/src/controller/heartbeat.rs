@@ -93,6 +93,10 @@ impl Controller {
             return;
         };
         let path = &mut entry.heartbeat_path;
+        // A queue at the endpoint makes its nonce stale, and that is when the share matters most.
+        if path.is_newest(heartbeat.uptime_millis) {
+            entry.endpoint.set_shed_share(now, heartbeat.shed_share);
+        }
         let sample = path.take_sample(now, heartbeat.uptime_millis, heartbeat.sequence);
         let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);
         let period = entry.report.period.max(self.heartbeat_period);

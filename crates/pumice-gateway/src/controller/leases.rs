@@ -63,7 +63,10 @@ impl Controller {
                 } else {
                     Verdict::Challenge
                 };
-                reminders.push((Arc::clone(&entry.endpoint), verdict));
+                // A challenge would only join the queue that has made the endpoint late.
+                if must_raise || !entry.endpoint.is_shedding() {
+                    reminders.push((Arc::clone(&entry.endpoint), verdict));
+                }
             }
         }
         for (endpoint, verdict) in reminders {

@@ -21,6 +21,8 @@ pub struct ControllerStatus {
     pub leased_endpoint_count: usize,
     /// Those that have departed.
     pub departed_endpoint_count: usize,
+    /// Those in lease that ask to be spared some new flows.
+    pub shedding_endpoint_count: usize,
     /// The live gateways, this one included.
     pub gateway_count: usize,
     /// The period that endpoints are told. A lease is three periods.
@@ -76,6 +78,9 @@ impl Controller {
             endpoint_count: entries.len(),
             leased_endpoint_count: count_state(EndpointState::Leased),
             departed_endpoint_count: count_state(EndpointState::Departed),
+            shedding_endpoint_count: (entries.clone())
+                .filter(|entry| entry.endpoint.is_leased(now) && entry.endpoint.is_shedding())
+                .count(),
             gateway_count: self.gateway_list.gateways.len(),
             heartbeat_period: self.heartbeat_period,
         }

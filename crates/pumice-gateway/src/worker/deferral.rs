@@ -8,7 +8,7 @@ use super::Turn;
 use crate::backlog::Content;
 use crate::record::PacketKey;
 use crate::recovery::Source;
-use crate::{DropReason, Event};
+use crate::{Admission, DropReason, Event};
 
 impl Turn<'_> {
     /// Whether a packet that has missed must wait in the backlog. One that joins a recovery costs
@@ -38,7 +38,7 @@ impl Turn<'_> {
     #[inline]
     pub(super) fn try_defer_request(&mut self, address: SocketAddr, datagram: &[u8]) -> bool {
         let state = &mut *self.state;
-        let is_shedding = state.is_deferring_opens || state.is_overloaded;
+        let is_shedding = state.overload.admission != Admission::Accept;
         let is_deferred = state.backlog.len() > 0
             && match find_single_outside_frame(datagram) {
                 Some(Frame::Open { .. }) => !is_shedding,

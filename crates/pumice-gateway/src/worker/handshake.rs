@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    Backup, EndpointId, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet,
-    PacketBuilder, RefuseReason, ResetCause, Route, SegmentHeader, SessionId, SessionOption,
-    TcpFlags, Tuple, get_max_segment_size,
+    Backup, DatagramFlags, EndpointId, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce,
+    Origin, Packet, PacketBuilder, RefuseReason, ResetCause, Route, SegmentHeader, SessionId,
+    SessionOption, TcpFlags, Tuple, get_max_segment_size,
 };
 
 use super::Turn;
@@ -14,7 +14,7 @@ use super::dispatch::{Input, Sender};
 use super::placement::Failure;
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
-use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
+use crate::{Admission, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
 /// From this retransmission on, a SYN gets an independent choice of backend.
 const REPICK_RETRANSMISSION_COUNT: u8 = 2;
@@ -40,7 +40,7 @@ impl<'a> Turn<'a> {
         padding: Padding,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
-        if self.state.is_deferring_opens {
+        if self.state.overload.admission == Admission::Defer {
             return Err(DropReason::OpenDeferred);
         }
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
@@ -67,7 +67,7 @@ impl<'a> Turn<'a> {
             count => count.into(),
         };
         let result = self
-            .check_congestion(retransmission_count)
+            .check_congestion()
             .and_then(|()| self.admit_opener(input, packet.tuple, option))
             .and_then(|opener| {
                 let placement = self.place_flow(packet.tuple, opener, salt, None)?;
@@ -110,21 +110,17 @@ impl<'a> Turn<'a> {
                 })
             });
         if let Err(failure) = result {
+            let failure = failure.escalate(self.now, retransmission_count);
             self.report_failure(input, &opener_route, nonce, failure);
         }
         Ok(())
     }
 
-    /// Sheds a SYN under congestion. An opener that got no answer would take the gateway for dead, so it
-    /// gets `Unreachable`, waits and tries another gateway. Only then may it be refused, because the
-    /// congestion may be this gateway's alone.
-    pub(super) fn check_congestion(&self, retransmission_count: u8) -> Result<(), Failure> {
-        if !self.snapshot.is_congested() {
-            Ok(())
-        } else if retransmission_count == 0 || self.now < self.snapshot.deferral_end {
-            Err(Failure::Unreachable)
-        } else {
-            Err(Failure::Refused(RefuseReason::Overloaded))
+    pub(super) fn check_congestion(&self) -> Result<(), Failure> {
+        let deferral_end = self.snapshot.deferral_end;
+        match self.snapshot.is_congested() {
+            true => Err(Failure::Congested { deferral_end }),
+            false => Ok(()),
         }
     }
 
@@ -165,7 +161,9 @@ impl<'a> Turn<'a> {
         if !is_permitted {
             return Err(Failure::Refused(RefuseReason::Forbidden));
         }
-        if self.state.is_overloaded || self.state.recoveries.is_nearly_full() {
+        if self.state.overload.admission == Admission::Refuse
+            || self.state.recoveries.is_nearly_full()
+        {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         Ok(())
@@ -302,22 +300,25 @@ impl<'a> Turn<'a> {
         nonce: Nonce,
         failure: Failure,
     ) {
+        let unreachable = Frame::Unreachable {
+            session_id: SessionId(nonce.0),
+        };
         match failure {
             Failure::Refused(reason) => self.send_refusal(route, nonce, reason),
             Failure::Unreachable if self.find_relay(&input.source).is_some() => {
                 input.needs_relay = true
             }
             Failure::Unreachable => {
-                match self.is_congested() {
-                    true => self.state.counters.count_drop(DropReason::OpenDeferred),
-                    false => self.count_event(Event::OpenRedirected),
-                }
-                self.send_frame(
-                    route,
-                    &Frame::Unreachable {
-                        session_id: SessionId(nonce.0),
-                    },
-                );
+                self.count_event(Event::OpenRedirected);
+                self.send_frame(route, &unreachable);
+            }
+            Failure::Congested { .. } => {
+                self.state.counters.count_drop(DropReason::OpenDeferred);
+                let mut route = *route;
+                // A bundle has the flags of its first frame.
+                route.is_bundled &= self.is_congested();
+                route.header.flags |= DatagramFlags::CONGESTED;
+                self.send_frame(&route, &unreachable);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use pumice_wire::{EndpointId, GatewayState, InnerAddress, Nonce, RefuseReason, Tuple};
+use pumice_wire::{EndpointId, GatewayState, InnerAddress, Instant, Nonce, RefuseReason, Tuple};
 
 use super::Turn;
 use crate::balancer::Backend;
@@ -25,6 +25,21 @@ pub(super) enum Failure {
     Refused(RefuseReason),
     /// Another gateway may know more.
     Unreachable,
+    /// The network or the backend has a queue, which until `deferral_end` may be a passing one.
+    Congested { deferral_end: Instant },
+}
+
+impl Failure {
+    /// Turns a lasting congestion into a refusal. A first SYN is only deferred, so that its opener tries
+    /// another gateway: the congestion may be this one's alone.
+    pub fn escalate(self, now: Instant, retransmission_count: u8) -> Self {
+        match self {
+            Self::Congested { deferral_end } if retransmission_count > 0 && now >= deferral_end => {
+                Self::Refused(RefuseReason::Overloaded)
+            }
+            _ => self,
+        }
+    }
 }
 
 impl<'a> Turn<'a> {
@@ -73,12 +88,13 @@ impl<'a> Turn<'a> {
             },
             _ => hasher.hash(&(opener_tuple, salt)),
         };
-        let pick_backend = |allows_overdue: bool| {
+        let pick_backend = |allows_overdue: bool, congested_id: Option<EndpointId>| {
             balancer.pick(flow_hash, |backend: &Backend| {
                 let endpoint = snapshot
                     .directory
                     .get_leased(self.now, backend.endpoint_id)?;
                 let is_usable = excluded_id != Some(backend.endpoint_id)
+                    && congested_id != Some(backend.endpoint_id)
                     && opener_id != backend.endpoint_id
                     && (allows_overdue || self.now < endpoint.overdue_at.load());
                 let ip = endpoint.credential.claims.get_address_for(destination.ip)?;
@@ -92,9 +108,25 @@ impl<'a> Turn<'a> {
                 })
             })
         };
-        pick_backend(false)
-            .or_else(|| pick_backend(true))
-            .ok_or(Failure::Unreachable)
+        // A new draw for each backend or retransmission would admit nearly every connection.
+        let is_shed = |backend: &&Endpoint| {
+            let share = backend.get_shed_share();
+            share > 0 && (hasher.hash(&opener_tuple) as u8) < share
+        };
+        let first = (pick_backend(false, None).or_else(|| pick_backend(true, None)))
+            .ok_or(Failure::Unreachable)?;
+        let Some(congested) = first.backend.filter(is_shed) else {
+            return Ok(first);
+        };
+        // With more than one further choice, the least loaded backend would get all that others shed.
+        pick_backend(false, Some(congested.get_id()))
+            .filter(|second| {
+                second.backend.filter(is_shed).is_none()
+                    && balancer.algorithm != Algorithm::SourceAffinity
+            })
+            .ok_or(Failure::Congested {
+                deferral_end: congested.deferral_end.load(),
+            })
     }
 
     /// The public address of a flow's first offer.

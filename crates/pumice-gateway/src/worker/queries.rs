@@ -97,17 +97,25 @@ impl<'a> Turn<'a> {
         let first_interval = window.get_timeout();
         let silence = now - window.last_answer_at.max(recovery.started_at);
         let is_overdue = silence >= SILENCE_TIMEOUT || now - recovery.started_at >= MAX_WAIT;
-        if is_overdue && (is_queued || is_asking && recovery.query_count >= MIN_QUERY_COUNT) {
+        // A holder that sheds connections has a queue, in which a repeated query would only wait.
+        let is_shedding = holder.is_shedding();
+        let has_asked_enough =
+            is_asking && (is_shedding || recovery.query_count >= MIN_QUERY_COUNT);
+        if is_overdue && (is_queued || has_asked_enough) {
             return self.fail_recovery(id, Event::QueryTimedOut);
         }
         if is_asking || !is_queued && recoveries.can_query(holder_id) {
             let route = self.get_inside_route(holder);
-            return self.send_query(
+            self.send_query(
                 id,
                 Phase::AskingHolder(holder_id),
                 Some(&route),
                 first_interval,
             );
+            if is_shedding {
+                self.state.recoveries.set_timer(id, now + MAX_WAIT);
+            }
+            return;
         }
         // A flood can repeat the ids of ended sessions, so those get only a window that is idle.
         if recoveries.was_denied(holder_id, recovery.purpose.get_session_id()) {

@@ -291,7 +291,7 @@ fn hit_overtakes_the_backlog_of_misses_which_keeps_its_order() {
         );
     }
     assert_eq!(gateway.get_event(Event::CacheMiss), 4000);
-    assert_eq!(gateway.worker.get_backlog_age(gateway.now), None);
+    assert!(!gateway.worker.record_turn(gateway.now, false, || false));
 }
 
 #[test]

@@ -10,3 +10,4 @@ mod limits;
 mod outcomes;
 mod peers;
 mod rotation;
+mod shedding;

@@ -159,6 +159,11 @@ fn sample_control(control: &ControlLoop) -> Samples {
                 "departed_endpoints",
                 status.departed_endpoint_count as u64,
             ),
+            (
+                "directory",
+                "shedding_endpoints",
+                status.shedding_endpoint_count as u64,
+            ),
             ("directory", "lapsed_endpoints", lapsed_count as u64),
             ("control_socket", "queued_bytes", sockets.queued_bytes),
             (

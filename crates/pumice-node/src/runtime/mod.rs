@@ -3,7 +3,6 @@
 mod control_loop;
 mod event_loop;
 mod moderation;
-mod overload;
 mod socket_io;
 mod worker_loop;
 #[cfg_attr(not(feature = "xdp"), path = "xdp_absent.rs")]

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use pumice_gateway::{DropReason, Event, Worker};
+use pumice_gateway::{Admission, DropReason, Event, Worker};
 use pumice_io::{
     BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable,
 };
@@ -13,7 +13,6 @@ use pumice_wire::Instant;
 use super::RawPaths;
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
-use super::overload::{Admission, OverloadDetector};
 use super::socket_io::{SocketCounters, SocketIo};
 use super::xdp::HandshakeRing;
 use crate::config::NodeConfig;
@@ -28,9 +27,6 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 /// The handshakes of one turn from the XDP program's ring, which is read after the sockets.
 const HANDSHAKE_BUDGET: usize = 512;
 
-/// Misses that have waited this long in the worker count like a half-full receive queue.
-const DEEP_BACKLOG_AGE: Duration = Duration::from_millis(500);
-
 /// Those of the data address and of the anycast address.
 const SOCKET_COUNT: usize = 6;
 
@@ -40,7 +36,6 @@ pub(crate) struct WorkerLoop {
     sockets: Sockets,
     io: SocketIo,
     handshake_ring: Option<HandshakeRing>,
-    overload: OverloadDetector,
     moderator: Moderator,
     busy_poll: BusyPoll,
 }
@@ -91,7 +86,6 @@ impl WorkerLoop {
             sockets: Sockets { data, anycast },
             io: SocketIo::new(raw_paths.sender),
             handshake_ring: raw_paths.handshake_ring,
-            overload: OverloadDetector::default(),
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: BusyPoll::new(config.busy_poll.0),
         }
@@ -102,7 +96,7 @@ impl WorkerLoop {
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.overload.admission != Admission::Accept
+        self.worker.get_admission() != Admission::Accept
     }
 
     pub(crate) fn is_flow_log_blocked(&self) -> bool {
@@ -168,15 +162,15 @@ impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
         let turn_start = read_clock();
-        let mut has_backlog = false;
+        let mut has_input = false;
         for (entry, is_readable) in self.sockets.get_service_order().into_iter().zip(readable) {
             if let ((Some(socket), work_budget), true) = (entry, is_readable) {
-                has_backlog |= self.io.receive(socket, work_budget, |now, batch| {
+                has_input |= self.io.receive(socket, work_budget, |now, batch| {
                     handle_batch(&mut self.worker, now, batch)
                 })?;
             }
         }
-        has_backlog |= self.receive_handshakes();
+        has_input |= self.receive_handshakes();
         let now = read_clock();
         if readable.contains(&true) {
             self.busy_poll.record_activity(now);
@@ -200,16 +194,8 @@ impl EventLoop for WorkerLoop {
                 self.moderator.record_bundle(destination)
             });
         let min_turn_time = self.moderator.finish_turn(now);
-        let backlog_age = self.worker.get_backlog_age(now);
-        has_backlog |= backlog_age.is_some();
-        self.overload.record_turn(now, has_backlog, || {
-            backlog_age >= Some(DEEP_BACKLOG_AGE) || self.sockets.is_queue_half_full()
-        });
-        let admission = self.overload.admission;
-        self.worker
-            .set_deferring_opens(admission == Admission::Defer);
-        self.worker.set_overloaded(admission == Admission::Refuse);
-        self.worker.set_backlogged(now < self.overload.backoff_end);
+        let has_backlog =
+            (self.worker).record_turn(now, has_input, || self.sockets.is_queue_half_full());
         if !has_backlog && !min_turn_time.is_zero() {
             std::thread::sleep((turn_start + min_turn_time) - read_clock());
         }

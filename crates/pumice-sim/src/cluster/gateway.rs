@@ -7,7 +7,7 @@ use pumice_gateway::{
 };
 use pumice_wire::{Instant, Outbox, SessionId};
 
-use crate::{Datagram, Process};
+use crate::{Backlog, Datagram, Process};
 
 /// The real controller and workers of one gateway. Membership comes from
 /// [`Controller::set_peers`], which the caller drives in place of SWIM.
@@ -126,6 +126,12 @@ impl Process for Gateway {
     fn get_deadline(&self) -> Option<Instant> {
         let deadlines = self.workers.iter().filter_map(Worker::get_deadline);
         deadlines.chain([self.controller.get_deadline()]).min()
+    }
+
+    fn record_backlog(&mut self, now: Instant, backlog: Backlog) {
+        for worker in &mut self.workers {
+            worker.record_turn(now, backlog.has_input, || backlog.is_half_full);
+        }
     }
 }
 

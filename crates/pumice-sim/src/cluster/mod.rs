@@ -1,6 +1,7 @@
 //! Gateways and endpoints on a virtual clock, connected by a [`Network`].
 
 mod gateway;
+mod processor;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -12,6 +13,7 @@ use pumice_wire::Instant;
 use slab::Slab;
 
 pub use gateway::Gateway;
+pub use processor::{Backlog, Processor};
 
 use crate::trace::describe_datagram;
 
@@ -58,6 +60,9 @@ pub trait Process {
 
     /// When the next turn is due without input.
     fn get_deadline(&self) -> Option<Instant>;
+
+    /// Learns what the turn has left unread, if the process has a [`Processor`].
+    fn record_backlog(&mut self, _now: Instant, _backlog: Backlog) {}
 }
 
 /// Names a process for as long as it runs. It is never reused.
@@ -77,6 +82,9 @@ struct Node<E> {
     /// The reading of the process's monotonic clock, less the cluster's time, modulo 2^64.
     clock_offset: u64,
     inbox: Vec<Datagram>,
+    /// Without one, turns take no time. A gateway's controller never uses it.
+    processor: Option<Processor>,
+    control_address: Option<SocketAddr>,
     wake_at: Micros,
     idle_turn_count: u32,
     is_paused: bool,
@@ -139,10 +147,16 @@ impl<E: Process, N: Network> Cluster<E, N> {
         clock: Instant,
     ) -> ProcessId {
         let id = ProcessId(self.nodes.len());
+        let control_address = match &program {
+            Program::Gateway(gateway) => Some(gateway.get_addresses()[1]),
+            Program::Endpoint(_) => None,
+        };
         self.nodes.push(Node {
             program: Some(program),
             clock_offset: clock.as_micros().wrapping_sub(self.now),
             inbox: Vec::new(),
+            processor: None,
+            control_address,
             wake_at: Micros::MAX,
             idle_turn_count: 0,
             is_paused: false,
@@ -163,6 +177,11 @@ impl<E: Process, N: Network> Cluster<E, N> {
     pub fn set_paused(&mut self, id: ProcessId, is_paused: bool) {
         self.nodes[id.0].is_paused = is_paused;
         self.schedule_turn(id, self.now);
+    }
+
+    /// From now on, the turns of the process take time on `processor`.
+    pub fn set_processor(&mut self, id: ProcessId, processor: Processor) {
+        self.nodes[id.0].processor = Some(processor);
     }
 
     /// Whether the process is stopped by [`Self::set_paused`].
@@ -266,6 +285,8 @@ impl<E: Process, N: Network> Cluster<E, N> {
 
     fn schedule_turn(&mut self, id: ProcessId, time: Micros) {
         let node = &mut self.nodes[id.0];
+        let time =
+            (node.processor.as_ref()).map_or(time, |processor| time.max(processor.busy_until));
         if time < node.wake_at {
             node.wake_at = time;
             self.queue.push(Reverse((time, Occurrence::Wake(id))));
@@ -278,9 +299,13 @@ impl<E: Process, N: Network> Cluster<E, N> {
         let Some(id) = binding.filter(|id| self.nodes[id.0].program.is_some()) else {
             return self.network.handle_unbound(self.now, datagram);
         };
-        let inbox = &mut self.nodes[id.0].inbox;
-        if inbox.len() < INBOX_CAPACITY {
-            inbox.push(datagram);
+        let node = &mut self.nodes[id.0];
+        match &mut node.processor {
+            Some(processor) if Some(datagram.destination) != node.control_address => {
+                processor.enqueue_datagram(datagram)
+            }
+            _ if node.inbox.len() < INBOX_CAPACITY => node.inbox.push(datagram),
+            _ => {}
         }
         self.schedule_turn(id, self.now + self.batch_delay);
     }
@@ -295,10 +320,25 @@ impl<E: Process, N: Network> Cluster<E, N> {
             _ => return,
         };
         let mut outbox = std::mem::take(&mut self.outbox);
+        let backlog =
+            (node.processor.as_mut()).map(|processor| processor.read_batch(&mut node.inbox));
         process.run_turn(now, &node.inbox, &mut outbox);
-        let deadline = process
-            .get_deadline()
-            .filter(|&deadline| deadline != Instant::MAX);
+        if let (Some(processor), Some(backlog)) = (&mut node.processor, backlog) {
+            let is_charged = |datagram: &&Datagram| {
+                ![datagram.source, datagram.destination]
+                    .map(Some)
+                    .contains(&node.control_address)
+            };
+            processor.charge_turn(
+                self.now,
+                node.inbox.iter().chain(&outbox).filter(is_charged),
+            );
+            process.record_backlog(now, backlog);
+        }
+        let deadline = match backlog {
+            Some(backlog) if backlog.has_input => Some(now),
+            _ => (process.get_deadline()).filter(|&deadline| deadline != Instant::MAX),
+        };
         let is_idle = node.inbox.is_empty() && deadline.is_some_and(|deadline| deadline <= now);
         node.idle_turn_count = if is_idle { node.idle_turn_count + 1 } else { 0 };
         assert!(

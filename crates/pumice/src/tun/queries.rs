@@ -68,6 +68,8 @@ pub struct TunStatus {
     pub resends: u64,
     /// Times that a silent flow changed its gateway.
     pub moves: u64,
+    /// The new connections that the agent refused or ignored because of a standing queue.
+    pub shed_connections: u64,
     /// SYNs rejected because their tuple was taken.
     pub conflicts: u64,
     /// The totals of the TUN side.
@@ -193,6 +195,7 @@ fn build_status(bridge: &Bridge) -> TunStatus {
         gateways: bridge.agent.iter_gateways().collect(),
         resends: status.counters.resend_count,
         moves: status.counters.move_count,
+        shed_connections: status.counters.shed_count,
         conflicts: status.counters.conflict_count,
         counters: bridge.counters,
     }

@@ -39,6 +39,9 @@ pub(super) fn find_help(name: &str) -> &'static str {
             "Directory entries whose lease has ended without a goodbye."
         }
         "directory_leased_endpoints" => "Directory entries in lease.",
+        "directory_shedding_endpoints" => {
+            "Inside endpoints that shed new connections because of a standing queue."
+        }
         "drops" => "Datagrams, frames and packets that the gateway dropped.",
         "endpoint_flows" => {
             "Flows that all inside endpoints of the cluster report, idle ones included."

@@ -150,9 +150,14 @@ fn late_heartbeats_defer_and_then_refuse_connections_while_established_flows_con
 fn backlogged_worker_makes_a_backend_back_off() {
     let [usual_count, backed_off_count] = [false, true].map(|is_backlogged| {
         let (mut cluster, [gateway], connection) = create_flow::<1>();
-        cluster.update_gateway(gateway, |gateway, _| {
-            (gateway.workers.iter_mut()).for_each(|worker| worker.set_backlogged(is_backlogged));
-        });
+        for _ in 0..2 {
+            cluster.run_for(SECOND);
+            cluster.update_gateway(gateway, |gateway, now| {
+                for worker in &mut gateway.workers {
+                    worker.record_turn(now, is_backlogged, || true);
+                }
+            });
+        }
         cluster.transfer(connection.opener, connection.acceptor, b"request");
         let [device, backend] =
             [connection.opener, connection.acceptor].map(|end| cluster.get_address(end.process));

@@ -1,19 +1,22 @@
-//! Storms that exceed the capacity of the gateways' links. Times are virtual, so they are exact.
+//! Storms that exceed the capacity of links or processors. Times are virtual, so they are exact.
 
 mod large_cluster;
+mod lasting_overload;
 mod model;
 mod one_gateway;
 
 use pumice_sim::{Micros, SECOND};
 use rayon::prelude::*;
 
-use model::Storm;
+use model::{Bottleneck, Storm};
 
 /// One gateway dies at 40% of the links' capacity, behind queues as deep as a tunnel's.
 const SINGLE_LOSS: Storm = Storm {
     victim_count: 1,
     burst_time: SECOND / 5,
     connection_rate: 2000,
+    exchange_rate: 0,
+    bottleneck: Bottleneck::Links,
     max_queue_delay: 10 * SECOND,
     duration: 20 * SECOND,
     is_routed: false,
@@ -90,7 +93,13 @@ fn print_outcomes() {
             }));
         }
     }
-    let outcomes: Vec<_> = storms.par_iter().map(|storm| storm.run_to_end()).collect();
+    print_storms(&storms);
+}
+
+fn print_storms(storms: &[Storm]) {
+    let outcomes: Vec<_> = (storms.par_iter().with_max_len(1))
+        .map(|storm| storm.run_to_end())
+        .collect();
     for (storm, outcome) in storms.iter().zip(outcomes) {
         println!("{storm:?} {outcome:?}");
     }

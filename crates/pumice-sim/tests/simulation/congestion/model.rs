@@ -6,7 +6,9 @@ use std::rc::Rc;
 
 use pumice_agent::FlowError;
 use pumice_gateway::Event;
-use pumice_sim::{Connection, End, FilterAction, Micros, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{
+    Connection, End, FilterAction, Micros, ProcessId, Processor, SECOND, SERVICE, TestCluster,
+};
 use pumice_wire::Frame;
 
 use crate::fixtures::Router;
@@ -16,16 +18,46 @@ const BACKEND_COUNT: u32 = 30;
 const FLOW_COUNT: usize = 120_000;
 /// A gateway's link passes 750 datagrams a second in each direction.
 const DATAGRAM_TIME: Micros = SECOND / 750;
+/// The outside hosts take new inner addresses after this many flows, before their ports run out.
+const FLOWS_PER_ADDRESS: usize = FLOW_COUNT;
 const TICK: Micros = 1000;
 const WARM_UP_TIME: Micros = 3 * SECOND;
+
+/// A short connection costs about this many datagrams on the [`Processor`] of a gateway, and half of
+/// that on an endpoint's.
+const CONNECTION_COST: u64 = 16;
+
+/// What a backend's heartbeats cost it each second. They are not scaled down, as on a machine with many backends.
+const HEARTBEAT_COST: u64 = 110;
+
+/// The resource that is finite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bottleneck {
+    /// The links of all gateways, which about 5,000 connections a second fill.
+    Links,
+    /// The CPU of this many gateways, counted from the last.
+    Gateways(usize),
+    /// The CPU of this many backends.
+    Backends(usize),
+    /// The CPU of one outside host.
+    Host,
+    /// The link of one outside host.
+    HostLink,
+}
+
+/// The connections a second, over the whole cluster, that fill each [`Bottleneck`] but the links.
+pub const CPU_CAPACITY: u64 = 1000;
 
 /// Gateways die, and each of their flows does one exchange, half of them started by each end.
 #[derive(Clone, Copy, Debug)]
 pub struct Storm {
     pub victim_count: usize,
     pub burst_time: Micros,
-    /// Short connections a second, before, during and after the storm. About 5,000 fill the links.
+    /// Short connections a second, before, during and after the storm.
     pub connection_rate: u64,
+    /// The exchanges a second of the other long flows, for as long as there are short connections.
+    pub exchange_rate: u64,
+    pub bottleneck: Bottleneck,
     pub max_queue_delay: Micros,
     /// From the kill until the last short connection starts.
     pub duration: Micros,
@@ -38,11 +70,15 @@ pub struct Storm {
 /// What the applications saw.
 #[derive(Debug, Default)]
 pub struct Outcome {
-    /// The established flows that failed, and the storm's flows that did not finish their exchange.
+    /// The established flows that failed, and the long flows that did not finish their exchange.
     pub broken_count: usize,
     pub median_stall: Micros,
     pub max_stall: Micros,
     pub refused_count: usize,
+    /// Those of them that got no answer within `user_timeout`.
+    pub timeout_count: usize,
+    /// The short connections that closed cleanly.
+    pub completed_count: usize,
     /// From the kill to the start of the last short connection that failed or took over a second.
     pub disturbed_time: Micros,
     /// The probes sent from the kill until the last short connection starts.
@@ -108,11 +144,59 @@ impl Model {
 
     fn start_connect(&mut self, index: usize) -> End {
         let device = self.devices[index % self.devices.len()];
+        if index >= FLOWS_PER_ADDRESS && index % FLOWS_PER_ADDRESS < self.devices.len() {
+            self.cluster.update_endpoint(device, |endpoint, _| {
+                let address = endpoint.claims.ipv4.as_mut().unwrap();
+                *address = (address.to_bits() + 256).into();
+            });
+        }
         self.cluster.start_connect(device, 0, SERVICE)
     }
 
-    /// Opens the long flows, and returns those of the first `victim_count` gateways.
-    fn open_long_flows(&mut self, victim_count: usize) -> Vec<Connection> {
+    fn limit_capacity(&mut self, storm: Storm) {
+        let cluster = &mut self.cluster;
+        let (processes, share_divisor, cost) = match storm.bottleneck {
+            Bottleneck::Links => {
+                for gateway in self.gateways {
+                    let host = cluster.get_address(gateway).ip();
+                    (cluster.network).limit_links(host, DATAGRAM_TIME, storm.max_queue_delay);
+                }
+                return;
+            }
+            Bottleneck::HostLink => {
+                let host = cluster.get_address(self.devices[0]).ip();
+                let datagram_time = SECOND * self.devices.len() as u64 / CPU_CAPACITY / 4;
+                return (cluster.network).limit_links(host, datagram_time, storm.max_queue_delay);
+            }
+            Bottleneck::Gateways(count) => (
+                &self.gateways[GATEWAY_COUNT - count..],
+                GATEWAY_COUNT,
+                CONNECTION_COST,
+            ),
+            Bottleneck::Backends(count) => (
+                &self.backends[..count],
+                self.backends.len(),
+                CONNECTION_COST / 2,
+            ),
+            Bottleneck::Host => (&self.devices[..1], self.devices.len(), CONNECTION_COST / 2),
+        };
+        let heartbeat_cost = match storm.bottleneck {
+            Bottleneck::Backends(_) => HEARTBEAT_COST,
+            _ => 0,
+        };
+        let datagram_time = SECOND / (CPU_CAPACITY * cost / share_divisor as u64 + heartbeat_cost);
+        // A datagram that is read causes about one that is sent, and each has a frame.
+        let socket_capacity = storm.max_queue_delay * 2 / 5 / datagram_time;
+        for &process in processes {
+            cluster.set_processor(
+                process,
+                Processor::new(datagram_time, socket_capacity as usize),
+            );
+        }
+    }
+
+    /// Opens the long flows, and returns those of the first `victim_count` gateways and the others.
+    fn open_long_flows(&mut self, victim_count: usize) -> (Vec<Connection>, Vec<Connection>) {
         self.cluster.wait_until_ready();
         let mut openers = Vec::new();
         for index in 0..FLOW_COUNT {
@@ -128,19 +212,19 @@ impl Model {
                 (flows.enumerate()).map(|(index, log)| (log.session_id, End { process, index })),
             );
         }
-        openers.retain(|&opener| match self.router {
+        let is_victim = |opener| match self.router {
             Some(_) => {
                 let tuple = cluster.get_flow(opener).tuple.unwrap();
                 usize::from(tuple.source.port ^ SERVICE.port) % GATEWAY_COUNT < victim_count
             }
             None => self.gateways[..victim_count].contains(&cluster.find_gateway(opener).unwrap()),
-        });
+        };
         (openers.into_iter())
             .map(|opener| Connection {
                 opener,
                 acceptor: acceptors[&cluster.get_flow(opener).session_id],
             })
-            .collect()
+            .partition(|connection| is_victim(connection.opener))
     }
 
     /// From `start` until `opener` read its byte.
@@ -173,11 +257,9 @@ impl Storm {
     /// Runs until every flow has its result.
     pub fn run_to_end(self) -> Outcome {
         let mut model = Model::new(self);
-        let connections = model.open_long_flows(self.victim_count);
-        for gateway in model.gateways {
-            let host = model.cluster.get_address(gateway).ip();
-            (model.cluster.network).limit_links(host, DATAGRAM_TIME, self.max_queue_delay);
-        }
+        let (connections, bystanders) = model.open_long_flows(self.victim_count);
+        model.limit_capacity(self);
+        let (mut storm_count, mut bystander_count) = (0, 0);
         let (mut short_flows, mut exchanges) = (Vec::new(), Vec::new());
         let kill_time = model.cluster.now() + WARM_UP_TIME;
         let mut probe_count = Rc::default();
@@ -200,7 +282,12 @@ impl Storm {
             }
             let elapsed = now.saturating_sub(kill_time).min(self.burst_time);
             let due_count = connections.len() * elapsed as usize / self.burst_time as usize;
-            for connection in &connections[exchanges.len()..due_count] {
+            let due_bystander_count = (time * self.exchange_rate / SECOND) as usize;
+            let due = connections[storm_count..due_count]
+                .iter()
+                .chain(&bystanders[bystander_count..due_bystander_count]);
+            (storm_count, bystander_count) = (due_count, due_bystander_count);
+            for connection in due {
                 let initiator = [connection.opener, connection.acceptor][exchanges.len() % 2];
                 model.cluster.send(initiator, b"x");
                 exchanges.push((connection.opener, now));
@@ -222,14 +309,18 @@ impl Storm {
             .filter_map(|&(opener, start)| model.get_stall(opener, start))
             .collect();
         stalls.sort_unstable();
-        outcome.broken_count = connections.len() - stalls.len();
+        outcome.broken_count = exchanges.len() - stalls.len();
         outcome.median_stall = stalls.get(stalls.len() / 2).map_or(0, |&stall| stall);
         outcome.max_stall = stalls.last().map_or(0, |&stall| stall);
         for (opener, start) in short_flows {
             let log = model.cluster.get_flow(opener);
+            outcome.completed_count += usize::from(log.is_closed);
             match log.error {
                 Some(FlowError::Refused(_)) => outcome.refused_count += 1,
-                Some(_) if log.session_id.is_none() => outcome.refused_count += 1,
+                Some(_) if log.session_id.is_none() => {
+                    outcome.refused_count += 1;
+                    outcome.timeout_count += 1
+                }
                 _ => outcome.broken_count += usize::from(!log.is_closed),
             }
             if (model.get_stall(opener, start)).is_none_or(|stall| stall > SECOND) {

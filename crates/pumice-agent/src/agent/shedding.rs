@@ -1,0 +1,84 @@
+//! What a host with a standing queue does about it: it sheds new connections, so that its
+//! established flows keep their answers.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{Instant, RefuseReason, SessionId};
+
+use super::{Agent, Arrival};
+use crate::FlowError;
+use crate::flow::Phase;
+use crate::queue_monitor::STORM_TIME;
+
+impl Agent {
+    /// Passes a valid frame to the queue monitor, and sends the probe that it asks for.
+    #[inline]
+    pub(super) fn monitor_queue(&mut self, arrival: &Arrival) {
+        if self.is_cluster_large() && self.monitor.count_frame(arrival.now) {
+            self.probe_queue(arrival);
+        }
+    }
+
+    #[cold]
+    fn probe_queue(&mut self, arrival: &Arrival) {
+        let lateness = arrival.now - self.timers.get_deadline();
+        if self.monitor.check_timers(arrival.now, lateness) {
+            return;
+        }
+        // A peer could send valid frames from any address, and fake a queue by not answering. Only an
+        // outside host behind routers has no list, and its peers are inside.
+        let has_list = self.endpoint_id.is_inside() || self.config.anycast.is_none();
+        if !has_list || self.view.get_list().find(arrival.key).is_some() {
+            self.send_queue_probe(arrival.now, arrival.sender.address);
+        }
+    }
+
+    pub(super) fn send_queue_probe(&mut self, now: Instant, address: SocketAddr) {
+        self.monitor.start_probe(now, address);
+        self.io.get_prober(now, None).send_probe(address);
+    }
+
+    /// Whether to shed the new connection with the session id or nonce `id`. A new draw for each of its
+    /// SYNs would admit nearly all connections at any share.
+    #[inline]
+    pub(super) fn should_shed_connection(&self, now: Instant, id: SessionId) -> bool {
+        (id.0 as u8) < self.get_shed_share(now)
+    }
+
+    /// The share of new connections that gateways should not send here, in 256ths.
+    pub(super) fn get_shed_share(&self, now: Instant) -> u8 {
+        ((1.0 - self.monitor.get_admitted_share(now)) * 256.0) as u8
+    }
+
+    /// Decides whether to hold back the first SYN of the flow at `index`, which costs no datagram.
+    pub(super) fn try_defer_syn(&mut self, now: Instant, index: u32) -> bool {
+        let Phase::Opening {
+            syn_count: 0,
+            is_deferred: was_deferred,
+            ..
+        } = self.flows[index].phase
+        else {
+            return false;
+        };
+        let should_defer = self.should_shed_connection(now, self.flows[index].session_id);
+        let flow = &mut self.flows[index];
+        if let Phase::Opening { is_deferred, .. } = &mut flow.phase {
+            *is_deferred = should_defer;
+        }
+        if should_defer {
+            self.schedule_flow(index);
+        } else if was_deferred {
+            flow.liveness.restart_wait(now);
+        }
+        should_defer
+    }
+
+    /// Offers the deferred SYN of the flow at `index` again, or refuses the connection.
+    pub(super) fn retry_deferred_syn(&mut self, now: Instant, index: u32) {
+        if self.flows[index].liveness.get_waiting_time(now) < STORM_TIME {
+            return self.resend_segment(now, index);
+        }
+        self.counters.shed_count += 1;
+        self.fail_flow(index, FlowError::Refused(RefuseReason::Overloaded));
+    }
+}

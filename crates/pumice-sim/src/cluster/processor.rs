@@ -1,0 +1,98 @@
+//! A process's finite CPU, and the sockets in which its input waits.
+
+use std::collections::VecDeque;
+
+use pumice_check::Micros;
+use pumice_wire::{DatagramFlags, Frame};
+
+use super::Datagram;
+
+/// The datagrams that one turn reads.
+const BATCH_LENGTH: usize = 8;
+/// The socket for SYNs holds those of a few turns.
+const OPENING_CAPACITY: usize = 2 * BATCH_LENGTH;
+/// A frame costs this fraction of a datagram, since most of the time is in system calls.
+const FRAME_COST_DIVISOR: u64 = 4;
+
+/// What a turn has left unread.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// Whether any datagram is.
+    pub has_input: bool,
+    /// Whether a socket is at least half full.
+    pub is_half_full: bool,
+}
+
+/// One thread. A turn takes time for what it reads and sends, and the next cannot start meanwhile.
+#[derive(Debug)]
+pub struct Processor {
+    datagram_time: Micros,
+    socket_capacity: usize,
+    /// A worker's sockets. An endpoint gets only `outside` datagrams.
+    priority: VecDeque<Datagram>,
+    outside: VecDeque<Datagram>,
+    opening: VecDeque<Datagram>,
+    pub(super) busy_until: Micros,
+}
+
+impl Processor {
+    /// Reading or sending a datagram takes `datagram_time`, and a quarter of that for each frame. A
+    /// socket holds `socket_capacity` datagrams, and drops further ones.
+    pub fn new(datagram_time: Micros, socket_capacity: usize) -> Self {
+        Self {
+            datagram_time,
+            socket_capacity,
+            priority: VecDeque::new(),
+            outside: VecDeque::new(),
+            opening: VecDeque::new(),
+            busy_until: 0,
+        }
+    }
+
+    pub(super) fn enqueue_datagram(&mut self, datagram: Datagram) {
+        let is_priority = pumice_wire::Datagram::parse(&datagram.bytes)
+            .is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::PRIORITY));
+        let is_open = matches!(
+            datagram.iter_frames().collect::<Vec<_>>()[..],
+            [Frame::Open { .. }]
+        );
+        let (socket, capacity) = match (is_priority, is_open) {
+            (true, _) => (&mut self.priority, self.socket_capacity),
+            (_, false) => (&mut self.outside, self.socket_capacity),
+            (_, true) => (&mut self.opening, OPENING_CAPACITY),
+        };
+        if socket.len() < capacity {
+            socket.push_back(datagram);
+        }
+    }
+
+    /// Appends the input of one turn to `inbox`, with the sockets' shares of a real worker.
+    pub(super) fn read_batch(&mut self, inbox: &mut Vec<Datagram>) -> Backlog {
+        let mut read_socket = |socket: &mut VecDeque<Datagram>, limit: usize| {
+            inbox.extend(socket.drain(..limit.min(socket.len())));
+            socket.len()
+        };
+        let longest = read_socket(&mut self.priority, 4 * BATCH_LENGTH)
+            .max(read_socket(&mut self.outside, BATCH_LENGTH));
+        let open_count = read_socket(
+            &mut self.opening,
+            BATCH_LENGTH / 2 * usize::from(longest == 0),
+        );
+        Backlog {
+            has_input: longest + open_count > 0,
+            is_half_full: 2 * longest >= self.socket_capacity || 2 * open_count >= OPENING_CAPACITY,
+        }
+    }
+
+    /// Charges the turn that began at `now` for `datagrams`.
+    pub(super) fn charge_turn<'a>(
+        &mut self,
+        now: Micros,
+        datagrams: impl Iterator<Item = &'a Datagram>,
+    ) {
+        let cost: u64 = datagrams
+            .map(|datagram| FRAME_COST_DIVISOR + datagram.iter_frames().count() as u64)
+            .sum();
+        self.busy_until = now + cost * self.datagram_time / FRAME_COST_DIVISOR;
+    }
+}

@@ -1,0 +1,101 @@
+//! A gateway dies while some resource is near its limit, or has twice the load that it can carry.
+
+use pumice_sim::{Micros, SECOND};
+
+use super::SINGLE_LOSS;
+use super::model::{Bottleneck, CPU_CAPACITY, Storm};
+
+const DEEP_QUEUE_DELAY: Micros = 5 * SECOND;
+const SHALLOW_QUEUE_DELAY: Micros = SECOND / 4;
+
+/// Short connections take `load_percent` of the bottleneck, and the long flows about a tenth more.
+fn create_storm(bottleneck: Bottleneck, load_percent: u64) -> Storm {
+    Storm {
+        bottleneck,
+        connection_rate: CPU_CAPACITY * load_percent / 100,
+        exchange_rate: 200,
+        max_queue_delay: DEEP_QUEUE_DELAY,
+        duration: 50 * SECOND,
+        has_shared_hosts: matches!(bottleneck, Bottleneck::Host | Bottleneck::HostLink),
+        ..SINGLE_LOSS
+    }
+}
+
+/// A stall that ends well before the load does would not grow with a longer overload.
+#[track_caller]
+fn check_overload(storm: Storm, max_stall: Micros, min_completed_count: usize) {
+    let outcome = storm.run_to_end();
+    assert!(
+        outcome.broken_count == 0
+            && outcome.max_stall < max_stall
+            && outcome.completed_count > min_completed_count,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn overloaded_gateways_serve_established_flows_first() {
+    check_overload(
+        create_storm(Bottleneck::Gateways(40), 200),
+        10 * SECOND,
+        25_000,
+    );
+}
+
+#[test]
+fn overloaded_backends_shed_connections() {
+    let storm = Storm {
+        max_queue_delay: SHALLOW_QUEUE_DELAY,
+        ..create_storm(Bottleneck::Backends(30), 200)
+    };
+    check_overload(storm, 45 * SECOND, 15_000);
+}
+
+#[test]
+fn backends_whose_queue_outlasts_their_leases_return() {
+    check_overload(
+        create_storm(Bottleneck::Backends(3), 60),
+        45 * SECOND,
+        31_000,
+    );
+}
+
+#[test]
+fn overloaded_outside_host_sheds_its_own_connections() {
+    check_overload(create_storm(Bottleneck::Host, 200), 25 * SECOND, 80_000);
+}
+
+#[test]
+fn storm_does_not_leave_the_link_of_an_outside_host_saturated() {
+    check_overload(create_storm(Bottleneck::HostLink, 60), 10 * SECOND, 27_000);
+}
+
+#[test]
+#[ignore = "prints the table of journal/endpoint-overload.md, in a few minutes"]
+fn print_overload_outcomes() {
+    let mut storms = Vec::new();
+    for bottleneck in [
+        Bottleneck::Gateways(40),
+        Bottleneck::Gateways(4),
+        Bottleneck::Backends(30),
+        Bottleneck::Backends(3),
+        Bottleneck::Host,
+        Bottleneck::HostLink,
+    ] {
+        for (is_routed, has_shared_hosts) in [(false, false), (true, false), (false, true)] {
+            for max_queue_delay in [SHALLOW_QUEUE_DELAY, DEEP_QUEUE_DELAY] {
+                let bases = [60, 200].map(|percent| create_storm(bottleneck, percent));
+                let bases =
+                    (bases.into_iter()).filter(|base| has_shared_hosts || !base.has_shared_hosts);
+                storms.extend(bases.map(|base| Storm {
+                    is_routed,
+                    has_shared_hosts,
+                    max_queue_delay,
+                    duration: 140 * SECOND,
+                    ..base
+                }));
+            }
+        }
+    }
+    super::print_storms(&storms);
+}
