@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 
 use crate::message::{ControlMessage, EMPTY_HEADER, RawAddress, Scratch};
 use crate::socket::{UdpSocket, check_result};
-use crate::socket_group::STEERING_HEADER_BYTES;
+use crate::socket_group::has_same_socket;
 
 /// Messages in one system call. A longer input takes several calls.
 const MAX_MESSAGE_COUNT: usize = 256;
@@ -65,11 +65,11 @@ impl Run<'_> {
     #[inline]
     fn accepts(&self, next: &Transmit<'_>) -> bool {
         let segment_length = self.first.payload.len();
-        // A local receiver steers a whole run by the header of its first datagram.
+        // A local receiver steers a whole run by its first datagram.
         next.is_coalescible
             && next.destination == self.first.destination
-            && (STEERING_HEADER_BYTES..=segment_length).contains(&next.payload.len())
-            && next.payload[..STEERING_HEADER_BYTES] == self.first.payload[..STEERING_HEADER_BYTES]
+            && next.payload.len() <= segment_length
+            && has_same_socket(self.first.payload, next.payload)
             && self.segment_count < MAX_SEGMENT_COUNT
             && (self.segment_count + 1) * segment_length <= MAX_RUN_BYTES
     }

@@ -1,12 +1,14 @@
-//! One port shared by the sockets of all workers, steered by the datagram header.
+//! One port shared by the sockets of all workers, steered by the start of each datagram.
 
 use std::io;
 use std::net::SocketAddr;
 
 use libc::{
-    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_K, BPF_LD, BPF_MISC, BPF_MOD, BPF_MUL,
-    BPF_RET, BPF_RSH, BPF_TAX, BPF_X,
+    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_JEQ, BPF_JGE, BPF_JMP,
+    BPF_JSET, BPF_K, BPF_LD, BPF_LDX, BPF_LEN, BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_RSH,
+    BPF_SUB, BPF_TAX, BPF_W, BPF_X,
 };
+use pumice_wire::{FRAME_HEADER_LENGTH, HEADER_LENGTH, OPEN_FRAME_TYPE};
 use socket2::Socket;
 
 use crate::socket::{SocketOptions, UdpSocket, set_option};
@@ -14,13 +16,15 @@ use crate::socket::{SocketOptions, UdpSocket, set_option};
 /// The lane is one byte, so further workers would receive nothing.
 pub const MAX_WORKER_COUNT: usize = 255;
 
-/// The leading bytes of a datagram that select its socket: version, flags, lane and lane count.
-pub(crate) const STEERING_HEADER_BYTES: usize = 4;
 const FLAGS_OFFSET: u32 = 1;
 const LANE_OFFSET: u32 = 2;
+const FRAME_TYPE_OFFSET: u32 = HEADER_LENGTH as u32;
+const FRAME_LENGTH_OFFSET: u32 = FRAME_TYPE_OFFSET + 1;
 const PRIORITY_FLAG: u32 = 0x02;
 const UNBUNDLED_FLAG: u32 = 0x04;
-const SOCKETS_PER_WORKER: u32 = 3;
+const SOCKETS_PER_WORKER: u32 = 4;
+/// About 4,000 SYNs. One that waited longer than they take would be repeated by its opener.
+const MAX_OPENING_BUFFER_BYTES: usize = 2 << 20;
 
 /// The sockets of one worker. Any of them can send.
 #[derive(Debug)]
@@ -32,9 +36,22 @@ pub struct WorkerSockets {
     /// Receives datagrams with only the unbundled flag, one a message: their sender stands for
     /// separate devices, whose datagrams no network card would merge.
     pub unbundled: UdpSocket,
+    /// Receives, in place of the others, the datagrams that hold only an outside opener's SYN. Its
+    /// buffer is small, so the kernel drops the SYNs that the worker has no time for.
+    pub opening: UdpSocket,
 }
 
-/// Binds three sockets for each of `worker_count` workers to `address`. The kernel delivers a
+/// Whether a group gives two datagrams to the same socket, if they have only one frame each.
+#[inline]
+pub(crate) fn has_same_socket(first: &[u8], second: &[u8]) -> bool {
+    let get_key = |payload: &[u8]| {
+        let (header, frames) = payload.split_first_chunk::<HEADER_LENGTH>()?;
+        Some((*header, frames.first() == Some(&OPEN_FRAME_TYPE)))
+    };
+    get_key(second).is_some_and(|key| Some(key) == get_key(first))
+}
+
+/// Binds four sockets for each of `worker_count` workers to `address`. The kernel delivers a
 /// datagram to worker `lane % worker_count`, and one too short to have a lane to worker 0.
 ///
 /// Fails with [`io::ErrorKind::AddrInUse`] if any socket or group already has `address`.
@@ -47,7 +64,7 @@ pub fn bind_socket_group(
         let message = format!("worker_count is {worker_count}, expected 1 to {MAX_WORKER_COUNT}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
-    let mut bind_member = |is_first: bool, enable_gro| {
+    let mut bind_member = |is_first: bool, enable_gro, buffer_bytes| {
         let options = SocketOptions {
             buffer_bytes,
             enable_gro,
@@ -68,36 +85,67 @@ pub fn bind_socket_group(
     (0..worker_count)
         .map(|worker_index| {
             Ok(WorkerSockets {
-                outside: bind_member(worker_index == 0, true)?,
-                priority: bind_member(false, true)?,
-                unbundled: bind_member(false, false)?,
+                outside: bind_member(worker_index == 0, true, buffer_bytes)?,
+                priority: bind_member(false, true, buffer_bytes)?,
+                unbundled: bind_member(false, false, buffer_bytes)?,
+                opening: bind_member(false, false, buffer_bytes.min(MAX_OPENING_BUFFER_BYTES))?,
             })
         })
         .collect()
 }
 
-/// Attaches a program that returns `3 * (lane % worker_count)` plus the socket's index in
+/// Attaches a program that returns `4 * (lane % worker_count)` plus the socket's index in
 /// [`WorkerSockets`].
 fn attach_steering_program(socket: &Socket, worker_count: u32) -> io::Result<()> {
-    let mut instructions = [
-        (BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),
-        (BPF_ALU | BPF_AND | BPF_K, PRIORITY_FLAG | UNBUNDLED_FLAG),
-        (BPF_ALU | BPF_RSH | BPF_K, PRIORITY_FLAG.trailing_zeros()),
+    const OPENING: u8 = 10;
+    const BY_FLAGS: u8 = 12;
+    const BY_LANE: u8 = 17;
+    let first_body_offset = (HEADER_LENGTH + FRAME_HEADER_LENGTH) as u32;
+    let step = |code, k| (code, k, None);
+    // The targets if the condition is true and if it is false, as indexes of instructions.
+    let jump = |code, k, targets: [u8; 2]| (BPF_JMP | code, k, Some(targets));
+    let steps = [
+        step(BPF_LD | BPF_W | BPF_LEN, 0),
+        jump(BPF_JGE | BPF_K, first_body_offset, [2, BY_FLAGS]),
+        step(BPF_ALU | BPF_SUB | BPF_K, first_body_offset),
+        step(BPF_MISC | BPF_TAX, 0),
+        step(BPF_LD | BPF_B | BPF_ABS, FRAME_TYPE_OFFSET),
+        jump(BPF_JEQ | BPF_K, OPEN_FRAME_TYPE.into(), [6, BY_FLAGS]),
+        step(BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),
+        // The length is that of a whole run, and an unbundled datagram has one frame anyway.
+        jump(BPF_JSET | BPF_K, UNBUNDLED_FLAG, [OPENING, 8]),
+        // An inside opener's datagram has a trailer, so its length never matches.
+        step(BPF_LD | BPF_H | BPF_ABS, FRAME_LENGTH_OFFSET),
+        jump(BPF_JEQ | BPF_X, 0, [OPENING, BY_FLAGS]),
+        // OPENING
+        step(BPF_LDX | BPF_IMM, SOCKETS_PER_WORKER - 1),
+        jump(BPF_JGE | BPF_K, 0, [BY_LANE; 2]),
+        // BY_FLAGS
+        step(BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),
+        step(BPF_ALU | BPF_AND | BPF_K, PRIORITY_FLAG | UNBUNDLED_FLAG),
+        step(BPF_ALU | BPF_RSH | BPF_K, PRIORITY_FLAG.trailing_zeros()),
         // Only an outside opener is unbundled, so a datagram with both flags counts as outside.
-        (BPF_ALU | BPF_MOD | BPF_K, SOCKETS_PER_WORKER),
-        (BPF_MISC | BPF_TAX, 0),
-        (BPF_LD | BPF_B | BPF_ABS, LANE_OFFSET),
-        (BPF_ALU | BPF_MOD | BPF_K, worker_count),
-        (BPF_ALU | BPF_MUL | BPF_K, SOCKETS_PER_WORKER),
-        (BPF_ALU | BPF_ADD | BPF_X, 0),
-        (BPF_RET | BPF_A, 0),
-    ]
-    .map(|(code, k)| libc::sock_filter {
-        code: code as u16,
-        jt: 0,
-        jf: 0,
-        k,
-    });
+        step(BPF_ALU | BPF_MOD | BPF_K, SOCKETS_PER_WORKER - 1),
+        step(BPF_MISC | BPF_TAX, 0),
+        // BY_LANE
+        step(BPF_LD | BPF_B | BPF_ABS, LANE_OFFSET),
+        step(BPF_ALU | BPF_MOD | BPF_K, worker_count),
+        step(BPF_ALU | BPF_MUL | BPF_K, SOCKETS_PER_WORKER),
+        step(BPF_ALU | BPF_ADD | BPF_X, 0),
+        step(BPF_RET | BPF_A, 0),
+    ];
+    let mut instructions: Vec<_> = (steps.into_iter().zip(1..))
+        .map(|((code, k, targets), next_index)| {
+            let [jt, jf] =
+                targets.map_or([0; 2], |targets| targets.map(|index| index - next_index));
+            libc::sock_filter {
+                code: code as u16,
+                jt,
+                jf,
+                k,
+            }
+        })
+        .collect();
     let program = libc::sock_fprog {
         len: instructions.len() as u16,
         filter: instructions.as_mut_ptr(),

@@ -51,7 +51,7 @@ fn coalesced_datagrams_keep_their_boundaries() {
     let payloads: Vec<Vec<u8>> = (lengths.iter().zip(0u8..))
         .map(|(&length, index)| {
             (0..length)
-                .map(|offset| if offset < 4 { 1 } else { index })
+                .map(|offset| if offset < 5 { 1 } else { index })
                 .collect()
         })
         .collect();
@@ -155,6 +155,30 @@ fn group_steers_by_lane_and_flags() {
             assert_eq!(receive_all(socket, &sender, expected.len()).0, expected);
         }
     }
+}
+
+#[test]
+fn group_separates_the_datagrams_that_hold_only_a_syn() {
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20).unwrap();
+    let (sender, sockets) = (bind_socket(LOOPBACK, false).unwrap(), &group[1]);
+    let (open, packet) = (pumice_wire::OPEN_FRAME_TYPE, pumice_wire::PACKET_FRAME_TYPE);
+    for (flags, frames, socket) in [
+        (0, &[open, 0, 2, 7, 7][..], &sockets.opening),
+        (0, &[open, 0, 1, 7, packet, 0, 1, 7], &sockets.outside),
+        (0, &[packet, 0, 2, 7, 7], &sockets.outside),
+        (0, &[open, 0], &sockets.outside),
+        (2, &[open, 0, 1, 7, 9, 9], &sockets.priority),
+        (4, &[open, 0, 2, 7, 7], &sockets.opening),
+    ] {
+        let payloads = vec![[&[1, flags, 1, 0], frames].concat()];
+        send_all(&sender, socket.local_address(), &payloads);
+        assert_eq!(receive_all(socket, &sender, 1).0, payloads);
+    }
+    // A run is steered as one datagram, so the sender must not mix the two kinds.
+    let payloads = [open, open, packet].map(|frame_type| vec![1, 4, 1, 0, frame_type, 0, 1, 7]);
+    send_all(&sender, sockets.opening.local_address(), &payloads);
+    assert_eq!(receive_all(&sockets.opening, &sender, 2).0, payloads[..2]);
+    assert_eq!(receive_all(&sockets.unbundled, &sender, 1).0, payloads[2..]);
 }
 
 #[test]

@@ -24,11 +24,16 @@ const OUTSIDE_WORK_BUDGET: usize = 3072;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
 const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
+/// An outside SYN is padded to three units, and its connection brings about four more packets. With this
+/// budget they fit that of the next turns.
+const OPENING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 4;
 /// The handshakes of one turn from the XDP program's ring, which is read after the sockets.
 const HANDSHAKE_BUDGET: usize = 512;
 
 /// Those of the data address and of the anycast address.
-const SOCKET_COUNT: usize = 6;
+const SOCKET_COUNT: usize = 8;
+/// The index, in the order of service, from which the sockets hold only SYNs.
+const FIRST_OPENING_INDEX: usize = 6;
 
 pub(crate) struct WorkerLoop {
     pub(crate) worker: Worker,
@@ -57,6 +62,8 @@ impl Sockets {
             (anycast.map(|group| &group.outside), OUTSIDE_WORK_BUDGET),
             (Some(&data.unbundled), OUTSIDE_WORK_BUDGET),
             (anycast.map(|group| &group.unbundled), OUTSIDE_WORK_BUDGET),
+            (Some(&data.opening), OPENING_WORK_BUDGET),
+            (anycast.map(|group| &group.opening), OPENING_WORK_BUDGET),
         ]
     }
 
@@ -163,8 +170,12 @@ impl EventLoop for WorkerLoop {
         let readable = self.wait_for_input(waker)?;
         let turn_start = read_clock();
         let mut has_input = false;
-        for (entry, is_readable) in self.sockets.get_service_order().into_iter().zip(readable) {
-            if let ((Some(socket), work_budget), true) = (entry, is_readable) {
+        for (index, entry) in self.sockets.get_service_order().into_iter().enumerate() {
+            if let ((Some(socket), mut work_budget), true) = (entry, readable[index]) {
+                // While established flows wait, new connections get one batch.
+                if index >= FIRST_OPENING_INDEX && has_input {
+                    work_budget = 1;
+                }
                 has_input |= self.io.receive(socket, work_budget, |now, batch| {
                     handle_batch(&mut self.worker, now, batch)
                 })?;
