@@ -16,8 +16,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 const BASELINE_WINDOW: Duration = Duration::from_secs(30);
 /// A longer round trip is a queue for as long as it lasts.
 const MAX_BASELINE: Duration = Duration::from_secs(1);
-/// An answer that is late by this much more has spent as long in a queue as four late probes show.
-const VERY_LATE_DELAY: Duration = Duration::from_millis(450);
+/// Timers that are this late count as two samples, so two such waits for a core are congestion.
+const LONG_WAIT: Duration = Duration::from_millis(600);
 /// A host probes at most once in this many frames. With less traffic, it causes no queue.
 const FRAMES_PER_PROBE: u8 = 16;
 /// The time between probes while all is well, and until it is again.
@@ -52,8 +52,6 @@ pub(crate) struct QueueMonitor {
     /// The fastest answer, in the previous and in the current window.
     min_round_trips: [Duration; 2],
     window_end: Instant,
-    /// The gateway whose answer was last very late.
-    slow_address: Option<SocketAddr>,
     score: u8,
     last_sample_time: Instant,
     /// From the time that the score reaches its limit until it is 0 again.
@@ -76,7 +74,6 @@ impl QueueMonitor {
             frame_count: 0,
             min_round_trips: [Duration::MAX; 2],
             window_end: Instant::ZERO,
-            slow_address: None,
             score: 0,
             last_sample_time: Instant::ZERO,
             is_congested: false,
@@ -120,7 +117,7 @@ impl QueueMonitor {
         self.min_round_trips[1] = self.min_round_trips[1].min(round_trip);
         let is_awaited = self.probed_address == Some(address) && round_trip <= self.get_timeout();
         let Some(sent_at) = self.pending_since.take_if(|_| is_awaited) else {
-            return self.check_delay(now, address, round_trip);
+            return;
         };
         self.add_sample(now, true);
         let interval = if self.score == 0 {
@@ -129,18 +126,6 @@ impl QueueMonitor {
             ALERT_INTERVAL
         };
         self.next_probe_time = sent_at + interval;
-    }
-
-    /// Counts any very late answer as a sample, once a probe has been late. A process that seldom gets
-    /// a core would otherwise have too few. One gateway's answers count once, since it may have been paused.
-    pub fn check_delay(&mut self, now: Instant, address: SocketAddr, round_trip: Duration) {
-        if self.score > 0
-            && now - self.last_sample_time <= SAMPLE_LIFETIME
-            && round_trip > self.get_timeout() + VERY_LATE_DELAY
-            && self.slow_address.replace(address) != Some(address)
-        {
-            self.add_sample(now, false);
-        }
     }
 
     /// Takes a sample in place of a probe if the host's timers are overdue by `lateness`, and returns
@@ -154,7 +139,7 @@ impl QueueMonitor {
         (self.pending_since, self.frame_count) = (None, 0);
         self.next_probe_time = now + MAX_QUEUE_DELAY;
         self.add_sample(now, false);
-        if lateness > MAX_QUEUE_DELAY + VERY_LATE_DELAY {
+        if lateness > LONG_WAIT {
             self.add_sample(now, false);
         }
         true
@@ -219,10 +204,6 @@ mod tests {
     const LATE: Option<u64> = Some(171);
     const LOST: Option<u64> = None;
 
-    fn get_address(host: u8) -> SocketAddr {
-        ([192, 0, 2, host], 7400).into()
-    }
-
     /// A busy host, whose probes take the given milliseconds.
     struct Host {
         monitor: QueueMonitor,
@@ -240,7 +221,7 @@ mod tests {
         }
 
         fn run_probes(&mut self, round_trips: &[Option<u64>]) {
-            let address = get_address(1);
+            let address = SocketAddr::from(([192, 0, 2, 1], 7400));
             for round_trip in round_trips {
                 while !self.monitor.count_frame(self.now) {
                     self.now += Duration::from_millis(1);
@@ -291,26 +272,6 @@ mod tests {
         host.run_probes(&[LATE; 20]);
         host.run_probes(&[FAST; 8]);
         assert_eq!(host.get_share_after(1000), 1.0);
-    }
-
-    #[test]
-    fn very_late_answers_of_several_gateways_confirm_a_late_probe() {
-        for (probes, hosts, expected) in [
-            (&[LOST; 2][..], [2, 3, 4], true),
-            (&[LOST; 2], [2, 2, 2], false),
-            (&[FAST], [2, 3, 4], false),
-        ] {
-            let mut host = Host::new();
-            host.run_probes(probes);
-            for address in hosts.map(get_address) {
-                (host.monitor).check_delay(host.now, address, Duration::from_secs(1));
-            }
-            assert_eq!(
-                host.monitor.is_congested(host.now),
-                expected,
-                "{probes:?}, {hosts:?}"
-            );
-        }
     }
 
     #[test]

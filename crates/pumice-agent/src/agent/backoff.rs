@@ -140,17 +140,13 @@ impl Agent {
         let unheard_time = waited.min(view.get_unheard_time(now));
         let is_peer_slow = self.is_peer_slow(index);
         let growth = match view.get_overload_age(now) {
-            _ if is_peer_slow => Some((waited, 0.75..1.5)),
             Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
+            None if is_peer_slow => Some((compute_cautious_base(waited, Duration::ZERO), 0.5..1.0)),
             None if !is_cautious => None,
             None if flow.is_opening() => Some((unheard_time, 1.0..2.0)),
             None => {
                 let router_time = ROUTER_DETECTION_TIME * u32::from(self.config.anycast.is_some());
-                let early_base = (unheard_time.saturating_sub(router_time)).min(MAX_EARLY_INTERVAL);
-                Some((
-                    early_base.max(unheard_time.saturating_sub(OUTAGE_TIME)),
-                    0.5..1.0,
-                ))
+                Some((compute_cautious_base(unheard_time, router_time), 0.5..1.0))
             }
         };
         let mut interval = growth.map_or(Duration::ZERO, |(base, factors)| {
@@ -168,4 +164,10 @@ impl Agent {
                 || self.is_network_congested(now, view),
         }
     }
+}
+
+/// The longest wait of a flow that has heard nothing for `silence`, of which routers explain `router_time`.
+fn compute_cautious_base(silence: Duration, router_time: Duration) -> Duration {
+    let early_base = silence.saturating_sub(router_time).min(MAX_EARLY_INTERVAL);
+    early_base.max(silence.saturating_sub(OUTAGE_TIME))
 }

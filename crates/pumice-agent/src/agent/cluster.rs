@@ -147,7 +147,7 @@ impl Agent {
             self.fail_over_flow(now, owner);
             return Ok(());
         }
-        self.monitor.handle_answer(now, arrival.sender.address, age);
+        self.note_probe_answered(arrival, age);
         if has_new_list || was_suspected || self.view.has_search_just_ended(now) {
             self.queue_stranded_flows(now);
         }
@@ -252,7 +252,6 @@ impl Agent {
             .filter(|_| !is_silenced)
             .ok_or(DropReason::Unexpected)?;
         if let Some(round_trip) = registration.get_round_trip_time(now, &ack) {
-            (self.monitor).check_delay(now, ack.gateway.data_address, round_trip);
             self.view
                 .add_round_trip_sample(round_trip.min(URGENT_DISCOVERY_INTERVAL));
         }

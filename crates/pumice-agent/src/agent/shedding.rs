@@ -2,6 +2,7 @@
 //! established flows keep their answers.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use pumice_wire::{Instant, RefuseReason, SessionId};
 
@@ -36,6 +37,15 @@ impl Agent {
     pub(super) fn send_queue_probe(&mut self, now: Instant, address: SocketAddr) {
         self.monitor.start_probe(now, address);
         self.io.get_prober(now, None).send_probe(address);
+    }
+
+    /// Passes the answer to a request of the shared view, which took `age`, to the queue monitor.
+    pub(super) fn note_probe_answered(&mut self, arrival: &Arrival, age: Duration) {
+        let was_congested = self.monitor.is_congested(arrival.now);
+        (self.monitor).handle_answer(arrival.now, arrival.sender.address, age);
+        if was_congested && !self.monitor.is_congested(arrival.now) {
+            self.view.clear_overload();
+        }
     }
 
     /// Whether to shed the new connection with the session id or nonce `id`. A new draw for each of its
