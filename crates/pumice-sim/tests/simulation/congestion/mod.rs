@@ -4,6 +4,7 @@ mod large_cluster;
 mod lasting_overload;
 mod model;
 mod one_gateway;
+mod queue_monitor;
 
 use pumice_sim::{Micros, SECOND};
 use rayon::prelude::*;

@@ -1,0 +1,105 @@
+//! A busy host in a large cluster: its shedding ends, and loss or a router's delay does not start it.
+
+use pumice_agent::FlowError;
+use pumice_sim::{Connection, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::{Frame, RefuseReason};
+use rand::{Rng, SeedableRng};
+
+use crate::fixtures::{Router, count_frames, open_flows, open_inbound_flow};
+
+fn create_cluster() -> (TestCluster, [ProcessId; 2]) {
+    let mut cluster = TestCluster::new();
+    cluster.network.latency = 5000;
+    cluster.network.is_recording = false;
+    cluster.gateway_config.large_cluster_flow_count = 0;
+    let gateways = cluster.add_gateways();
+    (cluster, gateways)
+}
+
+/// Starts 200 connections a second from `device`, for `second_count` seconds.
+fn start_connections(cluster: &mut TestCluster, device: ProcessId, second_count: u64) -> Vec<End> {
+    (0..200 * second_count)
+        .map(|_| {
+            cluster.run_for(SECOND / 200);
+            cluster.start_connect(device, 0, SERVICE)
+        })
+        .collect()
+}
+
+/// Waits until each of `openers` is established or refused as overloaded, and counts the refusals.
+#[track_caller]
+fn count_refusals(cluster: &mut TestCluster, openers: &[End]) -> usize {
+    let is_refused = |&&opener: &&End| {
+        cluster.wait_until(|cluster| {
+            let log = cluster.get_flow(opener);
+            log.session_id.is_some() || log.error.is_some()
+        });
+        let error = cluster.get_flow(opener).error;
+        let refusal = FlowError::Refused(RefuseReason::Overloaded);
+        assert_eq!(error.unwrap_or(refusal), refusal);
+        error.is_some()
+    };
+    openers.iter().filter(is_refused).count()
+}
+
+#[test]
+fn shedding_and_probes_end_after_the_queue_at_either_end() {
+    for is_backend in [false, true] {
+        let (mut cluster, _) = create_cluster();
+        let Connection { opener, acceptor } = open_inbound_flow(&mut cluster);
+        let device = opener.process;
+        let host = cluster.get_address(if is_backend { acceptor } else { opener }.process);
+        start_connections(&mut cluster, device, 1);
+        let rule = (cluster.network).add_filter(FilterAction::Delay(SECOND / 2), move |datagram| {
+            datagram.destination == host
+        });
+        let openers = start_connections(&mut cluster, device, 8);
+        let refusal_count = count_refusals(&mut cluster, &openers);
+        assert!(refusal_count > 0, "is_backend = {is_backend}");
+
+        cluster.network.remove_rule(rule);
+        cluster.run_for(30 * SECOND);
+        cluster.network.is_recording = true;
+        cluster.run_for(10 * SECOND);
+        let probe_count = count_frames(&cluster, |datagram, frame| {
+            datagram.source == host && matches!(frame, Frame::Probe { .. })
+        });
+        // Discovery still probes the seeds.
+        assert!(probe_count < 8, "probe_count = {probe_count}");
+        let openers = start_connections(&mut cluster, device, 1);
+        assert_eq!(count_refusals(&mut cluster, &openers), 0);
+    }
+}
+
+#[test]
+fn loss_of_five_percent_refuses_no_connection() {
+    let (mut cluster, _) = create_cluster();
+    let device = open_inbound_flow(&mut cluster).opener.process;
+    let host = cluster.get_address(device);
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        [datagram.source, datagram.destination].contains(&host) && rng.random_bool(0.05)
+    });
+    let openers = start_connections(&mut cluster, device, 30);
+    assert_eq!(count_refusals(&mut cluster, &openers), 0);
+}
+
+#[test]
+fn routers_that_keep_a_dead_gateway_for_a_second_cause_no_refusal_or_late_recovery() {
+    let (mut cluster, [victim, survivor]) = create_cluster();
+    let router = Router::install(&mut cluster, victim);
+    let device = open_inbound_flow(&mut cluster).opener.process;
+    let connections = open_flows(&mut cluster, device, SERVICE, 100);
+    let mut openers = start_connections(&mut cluster, device, 1);
+    cluster.kill(victim);
+    for connection in &connections {
+        cluster.send(connection.opener, b"x");
+    }
+    openers.extend(start_connections(&mut cluster, device, 1));
+    router.route_all(cluster.get_address(survivor));
+    openers.extend(start_connections(&mut cluster, device, 1));
+    for connection in &connections {
+        assert_eq!(cluster.get_flow(connection.acceptor).received, b"x");
+    }
+    assert_eq!(count_refusals(&mut cluster, &openers), 0);
+}
