@@ -189,7 +189,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: 'pumice', instance: 'a', severity: warning}
             exp_annotations:
-              summary: "The kernel drops datagrams at a. Raise net.core.rmem_max, or add workers."
+              summary: "The kernel drops datagrams at a. Add workers, or raise net.core.rmem_max if it is below 64 MiB."
   - interval: 1m
     input_series:
       - series: 'pumice_data_socket_receive_overflows_total{job="pumice", instance="a"}'

@@ -59,7 +59,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The kernel drops datagrams at {{ $labels.instance }}. Raise net.core.rmem_max, or add workers."
+          summary: "The kernel drops datagrams at {{ $labels.instance }}. Add workers, or raise net.core.rmem_max if it is below 64 MiB."
       - alert: PumiceCacheFull
         expr: pumice_cache_flows / pumice_cache_capacity_flows > 0.95
         for: 10m

@@ -128,6 +128,8 @@ pub struct Agent {
     io: Io,
     view: View,
     monitor: QueueMonitor,
+    /// Each deferred connection moves this later, up to a limit ahead of the present.
+    deferral_budget_end: Instant,
     /// The worker count behind the anycast address, as last seen.
     anycast_lane_count: u8,
     /// When any flow last had an answer, which shows that the routers' gateway for this host works.
@@ -245,6 +247,7 @@ impl Agent {
                 handshake_packet: Vec::new(),
             },
             monitor: QueueMonitor::new(),
+            deferral_budget_end: now,
             anycast_lane_count: 0,
             last_progress_time: None,
             move_queue: VecDeque::new(),

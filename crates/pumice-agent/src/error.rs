@@ -38,6 +38,8 @@ pub enum ConnectError {
     PortsExhausted(InnerAddress),
     #[error("the endpoint has reached max_flow_count")]
     TooManyFlows,
+    #[error("the endpoint sheds new connections, because its traffic meets a standing queue")]
+    Overloaded,
     #[error(transparent)]
     Stopped(FlowError),
 }

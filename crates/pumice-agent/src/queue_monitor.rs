@@ -2,18 +2,24 @@
 //! gateways, and decides how many new connections to shed. `journal/endpoint-overload.md` has the
 //! measurements.
 
+mod baselines;
+mod floor;
+#[cfg(test)]
+mod tests;
+
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use pumice_wire::Instant;
 
+use self::baselines::Baselines;
+use self::floor::Floor;
+use crate::steering::Evidence;
+
 /// A probe is late if it takes this much longer than the fastest recent one. A new connection resends
 /// from about 200 ms on.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
-/// The fastest round trip is that of the last one or two windows, so a longer route counts as a queue
-/// for a bounded time.
-const BASELINE_WINDOW: Duration = Duration::from_secs(30);
 /// A longer round trip is a queue for as long as it lasts.
 const MAX_BASELINE: Duration = Duration::from_secs(1);
 /// Timers that are this late count as two samples, so two such waits for a core are congestion.
@@ -33,6 +39,10 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
 pub(crate) const STORM_TIME: Duration = Duration::from_secs(3);
 /// Each late probe at the highest score multiplies the admitted share by this.
 const DECREASE_FACTOR: f32 = 0.7;
+/// Below its floor it adds this instead, so that a queue of another cause does not refuse for ever.
+const FLOOR_STEP: f32 = 0.002;
+/// Behind such a queue each segment is sent many times, so a host that sheds at all has no floor.
+const DEEP_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// After a congestion, the admitted share rises from 0 to 1 within a time in this range. A single one
 /// is a storm, and has passed. Each relapse shows a lack of capacity, and multiplies the time.
 const RECOVERY_TIMES: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(27);
@@ -49,14 +59,16 @@ pub(crate) struct QueueMonitor {
     pending_since: Option<Instant>,
     next_probe_time: Instant,
     frame_count: u8,
-    /// The fastest answer, in the previous and in the current window.
-    min_round_trips: [Duration; 2],
-    window_end: Instant,
+    baselines: Baselines,
+    floor: Floor,
+    /// Whether the last answer to a probe was late by [`DEEP_QUEUE_DELAY`].
+    is_queue_deep: bool,
     score: u8,
     last_sample_time: Instant,
     /// From the time that the score reaches its limit until it is 0 again.
     is_congested: bool,
-    congestion_start: Instant,
+    /// [`STORM_TIME`] after the start of the last congestion that was no relapse.
+    pub storm_end: Instant,
     /// Whether the gateways shed connections for this host, as the last datagram said.
     pub is_shed_by_gateways: bool,
     /// The admitted share at `last_sample_time`.
@@ -72,12 +84,13 @@ impl QueueMonitor {
             pending_since: None,
             next_probe_time: Instant::ZERO,
             frame_count: 0,
-            min_round_trips: [Duration::MAX; 2],
-            window_end: Instant::ZERO,
+            baselines: Baselines::default(),
+            floor: Floor::default(),
+            is_queue_deep: false,
             score: 0,
             last_sample_time: Instant::ZERO,
             is_congested: false,
-            congestion_start: Instant::ZERO,
+            storm_end: Instant::ZERO,
             is_shed_by_gateways: false,
             admitted_share: 1.0,
             recovery_time: RECOVERY_TIMES.start,
@@ -87,8 +100,10 @@ impl QueueMonitor {
 
     /// Records a valid frame, and returns whether it is time to probe the gateway that sent it.
     #[inline]
-    pub fn count_frame(&mut self, now: Instant) -> bool {
+    pub fn count_frame(&mut self, now: Instant, evidence: Evidence) -> bool {
         self.frame_count = self.frame_count.saturating_add(1);
+        self.floor.segment_count =
+            (self.floor.segment_count).saturating_add((evidence == Evidence::Fresh).into());
         now >= self.next_probe_time && (self.score > 0 || self.frame_count >= FRAMES_PER_PROBE)
     }
 
@@ -98,24 +113,35 @@ impl QueueMonitor {
         (self.probed_address.filter(|_| is_due)).map(|address| (self.next_probe_time, address))
     }
 
-    /// Records a probe of the gateway at `address`. The previous one is late if it is still pending.
+    /// Records a new connection that the host takes on.
+    #[inline]
+    pub fn count_connection(&mut self) {
+        self.floor.connection_count = self.floor.connection_count.saturating_add(1);
+    }
+
+    /// Records a probe of the gateway at `address`. The previous one is late if it is still pending. The
+    /// first probe of a gateway only measures its baseline.
     pub fn start_probe(&mut self, now: Instant, address: SocketAddr) {
-        if self.pending_since.replace(now).is_some() {
+        let timeout = self.get_timeout(address);
+        if std::mem::replace(&mut self.pending_since, timeout.map(|_| now)).is_some() {
             self.add_sample(now, false);
         }
-        self.probed_address = Some(address);
+        self.probed_address = timeout.map(|_| address);
         self.frame_count = 0;
-        self.next_probe_time = now + self.get_timeout();
+        self.next_probe_time = now + timeout.unwrap_or(MAX_QUEUE_DELAY);
+    }
+
+    /// Records the round trip of any request to the gateway at `address`.
+    pub fn add_round_trip(&mut self, now: Instant, address: SocketAddr, round_trip: Duration) {
+        self.baselines.add_round_trip(now, address, round_trip);
     }
 
     /// Records the answer of the gateway at `address` to any probe, which took `round_trip`.
     pub fn handle_answer(&mut self, now: Instant, address: SocketAddr, round_trip: Duration) {
-        if now >= self.window_end {
-            self.window_end = now + BASELINE_WINDOW;
-            self.min_round_trips = [self.min_round_trips[1], Duration::MAX];
-        }
-        self.min_round_trips[1] = self.min_round_trips[1].min(round_trip);
-        let is_awaited = self.probed_address == Some(address) && round_trip <= self.get_timeout();
+        self.add_round_trip(now, address, round_trip);
+        let lateness = round_trip.saturating_sub(self.get_timeout(address).unwrap_or_default());
+        self.is_queue_deep = lateness >= DEEP_QUEUE_DELAY;
+        let is_awaited = self.probed_address == Some(address) && lateness.is_zero();
         let Some(sent_at) = self.pending_since.take_if(|_| is_awaited) else {
             return;
         };
@@ -145,13 +171,13 @@ impl QueueMonitor {
         true
     }
 
-    fn get_timeout(&self) -> Duration {
-        let [previous, current] = self.min_round_trips;
-        previous.min(current).min(MAX_BASELINE) + MAX_QUEUE_DELAY
+    fn get_timeout(&self, address: SocketAddr) -> Option<Duration> {
+        Some(self.baselines.get(address)?.min(MAX_BASELINE) + MAX_QUEUE_DELAY)
     }
 
     fn add_sample(&mut self, now: Instant, is_timely: bool) {
         self.admitted_share = self.get_admitted_share(now);
+        self.floor.update(now, self.admitted_share);
         if now - std::mem::replace(&mut self.last_sample_time, now) > SAMPLE_LIFETIME {
             (self.score, self.is_congested) = (0, false);
         }
@@ -163,20 +189,25 @@ impl QueueMonitor {
         self.score = MAX_SCORE.min(self.score + LATE_WEIGHT);
         if self.score == MAX_SCORE {
             if !std::mem::replace(&mut self.is_congested, true) {
-                self.congestion_start = now;
-                self.recovery_time = match now < self.relapse_deadline {
-                    true => RECOVERY_TIMES.end.min(self.recovery_time * RELAPSE_FACTOR),
-                    false => RECOVERY_TIMES.start,
-                };
+                if now < self.relapse_deadline {
+                    self.recovery_time =
+                        RECOVERY_TIMES.end.min(self.recovery_time * RELAPSE_FACTOR);
+                } else {
+                    (self.recovery_time, self.storm_end) = (RECOVERY_TIMES.start, now + STORM_TIME);
+                }
             }
             self.relapse_deadline = now + self.recovery_time + RELAPSE_TIME;
         }
         // Near the limit that a relapse has shown, a queue grows too fast to wait for the score. In a
         // storm, shedding after the gateways have done so would only prolong the refusals.
         let has_relapsed = self.recovery_time > RECOVERY_TIMES.start && now < self.relapse_deadline;
-        let is_storm = self.is_shed_by_gateways && now - self.congestion_start < STORM_TIME;
+        let is_storm = self.is_shed_by_gateways && now < self.storm_end;
         if has_relapsed || self.score == MAX_SCORE && !is_storm {
-            self.admitted_share *= DECREASE_FACTOR;
+            let min_share = match self.is_queue_deep && self.admitted_share < 1.0 {
+                true => 0.0,
+                false => self.floor.min_share.min(self.admitted_share + FLOOR_STEP),
+            };
+            self.admitted_share = min_share.clamp(self.admitted_share * DECREASE_FACTOR, 1.0);
         }
     }
 
@@ -193,115 +224,5 @@ impl QueueMonitor {
         }
         let recovery_start = self.last_sample_time + SAMPLE_LIFETIME * u32::from(self.is_congested);
         (self.admitted_share + (now - recovery_start).div_duration_f32(self.recovery_time)).min(1.0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const FAST: Option<u64> = Some(20);
-    const LATE: Option<u64> = Some(171);
-    const LOST: Option<u64> = None;
-
-    /// A busy host, whose probes take the given milliseconds.
-    struct Host {
-        monitor: QueueMonitor,
-        now: Instant,
-    }
-
-    impl Host {
-        fn new() -> Self {
-            let mut host = Self {
-                monitor: QueueMonitor::new(),
-                now: Instant::from_micros(10_000_000),
-            };
-            host.run_probes(&[FAST]);
-            host
-        }
-
-        fn run_probes(&mut self, round_trips: &[Option<u64>]) {
-            let address = SocketAddr::from(([192, 0, 2, 1], 7400));
-            for round_trip in round_trips {
-                while !self.monitor.count_frame(self.now) {
-                    self.now += Duration::from_millis(1);
-                }
-                self.monitor.start_probe(self.now, address);
-                if let Some(round_trip) = round_trip.map(Duration::from_millis) {
-                    self.now += round_trip;
-                    self.monitor.handle_answer(self.now, address, round_trip);
-                }
-            }
-        }
-
-        fn get_share_after(&self, millis: u64) -> f32 {
-            (self.monitor).get_admitted_share(self.now + Duration::from_millis(millis))
-        }
-    }
-
-    #[test]
-    fn congestion_needs_over_a_third_of_the_probes_late_or_lost() {
-        for (pattern, expected) in [
-            (&[Some(170)][..], false),
-            (&[LATE], true),
-            (&[LOST, FAST, FAST], false),
-            (&[LOST, FAST], true),
-            (
-                &[LATE, LATE, LATE, FAST, FAST, FAST, FAST, FAST, FAST],
-                false,
-            ),
-        ] {
-            let mut host = Host::new();
-            host.run_probes(&pattern.repeat(10));
-            assert_eq!(host.monitor.is_congested(host.now), expected, "{pattern:?}");
-            assert_eq!(host.get_share_after(0) < 1.0, expected, "{pattern:?}");
-        }
-    }
-
-    #[test]
-    fn admission_recovers_at_once_from_one_congestion_and_slowly_from_a_relapse() {
-        let mut host = Host::new();
-        for recovery_millis in [1000, 3000, 9000, 27_000, 27_000] {
-            host.run_probes(&[LATE; 20]);
-            host.run_probes(&[FAST; 8]);
-            assert!(!host.monitor.is_congested(host.now));
-            assert!((0.45..0.55).contains(&host.get_share_after(recovery_millis / 2)));
-            assert_eq!(host.get_share_after(recovery_millis), 1.0);
-        }
-        host.run_probes(&[FAST; 100]);
-        host.run_probes(&[LATE; 20]);
-        host.run_probes(&[FAST; 8]);
-        assert_eq!(host.get_share_after(1000), 1.0);
-    }
-
-    #[test]
-    fn repeated_waits_for_a_core_are_congestion_and_one_pause_is_not() {
-        for (millis, count, expected) in [
-            (150, 9, false),
-            (151, 4, true),
-            (9000, 1, false),
-            (9000, 2, true),
-        ] {
-            let (mut host, lateness) = (Host::new(), Duration::from_millis(millis));
-            for _ in 0..count {
-                host.now += lateness;
-                host.monitor.check_timers(host.now, lateness);
-            }
-            assert_eq!(
-                host.monitor.is_congested(host.now),
-                expected,
-                "{count} of {millis} ms"
-            );
-        }
-    }
-
-    #[test]
-    fn congestion_ends_without_samples_and_on_a_longer_route() {
-        let mut host = Host::new();
-        host.run_probes(&[LATE; 20]);
-        assert!(host.get_share_after(1500) < 0.01);
-        assert_eq!(host.get_share_after(3000), 1.0);
-        host.run_probes(&[LATE; 400]);
-        assert!(!host.monitor.is_congested(host.now));
     }
 }

@@ -3,8 +3,9 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-use pumice_agent::FlowError;
+use pumice_agent::{ConnectError, FlowError};
 use pumice_config::ConfigError;
+use pumice_wire::RefuseReason;
 
 use crate::HostAddress;
 
@@ -40,6 +41,15 @@ pub enum StartError {
 /// [`Stream`](crate::Stream).
 pub fn get_flow_error(error: &io::Error) -> Option<FlowError> {
     error.get_ref()?.downcast_ref().copied()
+}
+
+pub(crate) fn convert_connect_error(error: ConnectError) -> io::Error {
+    match error {
+        ConnectError::Overloaded => {
+            convert_flow_error(FlowError::Refused(RefuseReason::Overloaded))
+        }
+        _ => io::Error::new(ErrorKind::AddrNotAvailable, error),
+    }
 }
 
 pub(crate) fn convert_flow_error(error: FlowError) -> io::Error {

@@ -11,7 +11,7 @@ use pumice_io::read_clock;
 use pumice_wire::Origin;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::error::convert_flow_error;
+use crate::error::{convert_connect_error, convert_flow_error};
 use crate::state::{AcceptedFlow, FlowPhase, SharedState, State};
 
 /// A TCP connection through the cluster. Gateway failures only delay it.
@@ -42,7 +42,7 @@ impl Stream {
             state.check_open()?;
             let id = (state.stack)
                 .connect(read_clock(), source.into(), destination.into(), 0)
-                .map_err(|error| io::Error::new(io::ErrorKind::AddrNotAvailable, error))?;
+                .map_err(convert_connect_error)?;
             state.wake_driver();
             (
                 state.insert_flow(id, FlowPhase::Connecting),

@@ -135,6 +135,7 @@ impl Agent {
             return Ok(());
         }
 
+        self.monitor.count_connection();
         let phase = Phase::Accepting {
             is_validated,
             attempt,

@@ -28,6 +28,9 @@ const MIN_OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
 const WORKING_GATEWAY_AGE: Duration = Duration::from_secs(2);
 /// The second copy makes a peer leave its own dead gateway, so a third shows that it is slow.
 const SLOW_PEER_RESEND_COUNT: u8 = 3;
+/// The backoff from a slow peer stops at the depth of a deep queue. Beyond it, a flow that is cut off
+/// from its peer would try too few gateways.
+const MAX_SLOW_PEER_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_RESENDS_PER_USER_TIMEOUT: u32 = 8;
 /// The backoff ends this long before `user_timeout`, so a path that returns by then is found.
 const FINAL_SEARCH_TIME: Duration = Duration::from_secs(3);
@@ -109,7 +112,7 @@ impl Agent {
     }
 
     /// Whether the flow at `index` has resent in vain through gateways that work. The cause is then
-    /// probably a queue before the peer, which a move or a quick resend would lengthen.
+    /// probably a queue before the peer, which a quick resend would lengthen.
     pub(super) fn is_peer_slow(&self, index: u32) -> bool {
         self.is_cluster_large()
             && self.flows[index].liveness.delivered_count >= SLOW_PEER_RESEND_COUNT
@@ -141,7 +144,10 @@ impl Agent {
         let is_peer_slow = self.is_peer_slow(index);
         let growth = match view.get_overload_age(now) {
             Some(age) => Some((age.min(waited).max(MIN_OVERLOAD_INTERVAL), 0.5..1.5)),
-            None if is_peer_slow => Some((compute_cautious_base(waited, Duration::ZERO), 0.5..1.0)),
+            None if is_peer_slow => Some((
+                compute_cautious_base(waited, Duration::ZERO).min(MAX_SLOW_PEER_INTERVAL),
+                0.5..1.0,
+            )),
             None if !is_cautious => None,
             None if flow.is_opening() => Some((unheard_time, 1.0..2.0)),
             None => {

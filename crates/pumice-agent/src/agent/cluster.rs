@@ -123,10 +123,11 @@ impl Agent {
     ) -> Result<(), DropReason> {
         let now = arrival.now;
         // The gateway that routers chose for the anycast address answers from its own.
-        let (owner, age) = (std::iter::once(arrival.sender.address).chain(self.config.anycast))
-            .filter_map(|address| self.io.codec.decode(now, kind, address, token))
-            .find(|(owner, _)| *owner == SHARED_VIEW || self.config.is_device_per_flow)
-            .ok_or(DropReason::Unauthenticated)?;
+        let (address, (owner, age)) = (std::iter::once(arrival.sender.address)
+            .chain(self.config.anycast))
+        .filter_map(|address| Some((address, self.io.codec.decode(now, kind, address, token)?)))
+        .find(|(_, (owner, _))| *owner == SHARED_VIEW || self.config.is_device_per_flow)
+        .ok_or(DropReason::Unauthenticated)?;
         let (view, mut prober) = if owner == SHARED_VIEW {
             (&mut self.view, self.io.get_prober(now, None))
         } else {
@@ -147,7 +148,7 @@ impl Agent {
             self.fail_over_flow(now, owner);
             return Ok(());
         }
-        self.note_probe_answered(arrival, age);
+        self.note_probe_answered(now, address, age);
         if has_new_list || was_suspected || self.view.has_search_just_ended(now) {
             self.queue_stranded_flows(now);
         }
@@ -252,6 +253,7 @@ impl Agent {
             .filter(|_| !is_silenced)
             .ok_or(DropReason::Unexpected)?;
         if let Some(round_trip) = registration.get_round_trip_time(now, &ack) {
+            (self.monitor).add_round_trip(now, ack.gateway.data_address, round_trip);
             self.view
                 .add_round_trip_sample(round_trip.min(URGENT_DISCOVERY_INTERVAL));
         }

@@ -51,12 +51,16 @@ impl Agent {
             // The session id keeps the old flow's segments out of the new one.
             self.flows.free_tuple(index);
         }
+        let nonce = SessionId(self.rng.random());
+        if self.try_refuse_connection(now, nonce) {
+            return Err(ConnectError::Overloaded);
+        }
         let phase = Phase::Opening {
             cookie: 0,
             syn_count: 0,
             is_deferred: false,
         };
-        let mut flow = Flow::new(now, phase, tuple, SessionId(self.rng.random()));
+        let mut flow = Flow::new(now, phase, tuple, nonce);
         flow.token = token;
         if self.config.is_device_per_flow {
             flow.view = Some(View::new_device(self.io.seeds.clone()));

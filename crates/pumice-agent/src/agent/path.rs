@@ -84,7 +84,7 @@ impl Agent {
         } else {
             self.note_cluster_size(&arrival);
             if !self.config.is_device_per_flow {
-                self.monitor_queue(&arrival);
+                self.monitor_queue(&arrival, evidence);
             }
         }
         let own_view = index.and_then(|index| self.flows[index].view.as_mut());

@@ -10,12 +10,17 @@ use super::{Agent, Arrival};
 use crate::FlowError;
 use crate::flow::Phase;
 use crate::queue_monitor::STORM_TIME;
+use crate::steering::Evidence;
+
+/// Outside a storm, a host defers 500 connections a second, in bursts of up to 50, and refuses the rest.
+const DEFERRAL_INTERVAL: Duration = Duration::from_millis(2);
+const DEFERRAL_BURST_TIME: Duration = Duration::from_millis(100);
 
 impl Agent {
     /// Passes a valid frame to the queue monitor, and sends the probe that it asks for.
     #[inline]
-    pub(super) fn monitor_queue(&mut self, arrival: &Arrival) {
-        if self.is_cluster_large() && self.monitor.count_frame(arrival.now) {
+    pub(super) fn monitor_queue(&mut self, arrival: &Arrival, evidence: Evidence) {
+        if self.is_cluster_large() && self.monitor.count_frame(arrival.now, evidence) {
             self.probe_queue(arrival);
         }
     }
@@ -29,8 +34,13 @@ impl Agent {
         // A peer could send valid frames from any address, and fake a queue by not answering. Only an
         // outside host behind routers has no list, and its peers are inside.
         let has_list = self.endpoint_id.is_inside() || self.config.anycast.is_none();
-        if !has_list || self.view.get_list().find(arrival.key).is_some() {
-            self.send_queue_probe(arrival.now, arrival.sender.address);
+        let listed = self
+            .view
+            .get_list()
+            .find(arrival.key)
+            .map(|gateway| gateway.address);
+        if let Some(address) = listed.or((!has_list).then_some(arrival.sender.address)) {
+            self.send_queue_probe(arrival.now, address);
         }
     }
 
@@ -39,11 +49,11 @@ impl Agent {
         self.io.get_prober(now, None).send_probe(address);
     }
 
-    /// Passes the answer to a request of the shared view, which took `age`, to the queue monitor.
-    pub(super) fn note_probe_answered(&mut self, arrival: &Arrival, age: Duration) {
-        let was_congested = self.monitor.is_congested(arrival.now);
-        (self.monitor).handle_answer(arrival.now, arrival.sender.address, age);
-        if was_congested && !self.monitor.is_congested(arrival.now) {
+    /// Passes the answer to a request that the shared view sent to `address` to the queue monitor.
+    pub(super) fn note_probe_answered(&mut self, now: Instant, address: SocketAddr, age: Duration) {
+        let was_congested = self.monitor.is_congested(now);
+        self.monitor.handle_answer(now, address, age);
+        if was_congested && !self.monitor.is_congested(now) {
             self.view.clear_overload();
         }
     }
@@ -58,6 +68,21 @@ impl Agent {
     /// The share of new connections that gateways should not send here, in 256ths.
     pub(super) fn get_shed_share(&self, now: Instant) -> u8 {
         ((1.0 - self.monitor.get_admitted_share(now)) * 256.0) as u8
+    }
+
+    /// Decides whether to refuse the connection with `nonce` before it has a flow. Deferring one costs
+    /// the host about as much as opening it, so after a storm that is limited.
+    pub(super) fn try_refuse_connection(&mut self, now: Instant, nonce: SessionId) -> bool {
+        if !self.should_shed_connection(now, nonce) || now < self.monitor.storm_end {
+            return false;
+        }
+        let is_refused = self.deferral_budget_end > now + DEFERRAL_BURST_TIME;
+        if is_refused {
+            self.counters.shed_count += 1;
+        } else {
+            self.deferral_budget_end = self.deferral_budget_end.max(now) + DEFERRAL_INTERVAL;
+        }
+        is_refused
     }
 
     /// Decides whether to hold back the first SYN of the flow at `index`, which costs no datagram.
@@ -77,10 +102,13 @@ impl Agent {
         }
         if should_defer {
             self.schedule_flow(index);
-        } else if was_deferred {
+            return true;
+        }
+        if was_deferred {
             flow.liveness.restart_wait(now);
         }
-        should_defer
+        self.monitor.count_connection();
+        false
     }
 
     /// Offers the deferred SYN of the flow at `index` again, or refuses the connection.

@@ -11,6 +11,8 @@ use crate::steering::{Candidates, Evidence};
 
 /// From this resend on, every second one may try a suspected or draining gateway.
 const UNRESTRICTED_RESEND_COUNT: u8 = 5;
+/// A peer that seems slow may be cut off from most gateways, so its few resends seldom repeat one.
+const SLOW_PEER_UNRESTRICTED_PERIOD: u8 = 8;
 /// In a large cluster a SYN, which any gateway answers, takes the place of probes until this resend.
 /// A device with one flow never searches for it.
 const OPENING_SEARCH_RESEND_COUNT: u8 = 4;
@@ -21,8 +23,6 @@ pub(super) const BACKOFF_SILENCE_TIME: Duration = Duration::from_millis(500);
 const OVERLOAD_MOVE_PERIOD: u8 = 7;
 /// The same in a large cluster, whose flows have fewer resends.
 const CONGESTED_MOVE_PERIOD: u8 = 5;
-/// The same for a flow whose peer seems slow.
-const SLOW_PEER_MOVE_PERIOD: u8 = 3;
 /// After this many resends, `Unreachable` no longer expedites the next one.
 const MAX_EXPEDITED_RESEND_COUNT: u8 = 8;
 
@@ -52,7 +52,6 @@ impl Agent {
         let (scope, is_final) = (self.get_search_scope(waited), self.is_final_search(waited));
         let (is_large, is_cautious) = (scope.is_some(), self.is_cautious());
         self.count_delivery(now, index);
-        let is_peer_slow = self.is_peer_slow(index);
         let flow = &mut self.flows[index];
         let (key, has_moved, flow_key) = (flow.gateway, flow.has_moved, flow.flow_key);
         let resend_count = flow.liveness.resend_count;
@@ -106,7 +105,6 @@ impl Agent {
             }
             0 => is_gateway_silent,
             1 => is_gateway_silent && (!has_moved || is_large && is_opening),
-            _ if is_peer_slow => resend_count % SLOW_PEER_MOVE_PERIOD == 1,
             _ => true,
         };
         if should_move {
@@ -139,16 +137,18 @@ impl Agent {
     }
 
     fn move_flow(&mut self, now: Instant, index: u32) {
+        let period = if self.is_peer_slow(index) {
+            SLOW_PEER_UNRESTRICTED_PERIOD
+        } else {
+            2
+        };
         let flow = &mut self.flows[index];
         let view = flow.view.as_ref().unwrap_or(&self.view);
         let resend_count = flow.liveness.resend_count;
         let (rank, candidates) = match resend_count.checked_sub(UNRESTRICTED_RESEND_COUNT) {
             None => (resend_count, Candidates::Preferred),
-            Some(excess) if excess.is_multiple_of(2) => (excess / 2, Candidates::All),
-            Some(excess) => (
-                UNRESTRICTED_RESEND_COUNT + excess / 2,
-                Candidates::Preferred,
-            ),
+            Some(excess) if excess.is_multiple_of(period) => (excess / period, Candidates::All),
+            Some(excess) => (resend_count - excess / period - 1, Candidates::Preferred),
         };
         // Later resends go through every gateway in turn, since one that answers probes may still
         // be cut off from the peer.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pumice_agent::{FlowError, FlowId, Stack};
+use pumice_agent::{ConnectError, FlowError, FlowId, Stack};
 use pumice_wire::{InnerAddress, Instant};
 
 use crate::{FlowLog, ProcessId, TestCluster};
@@ -33,6 +33,17 @@ impl TestCluster {
         source_port: u16,
         destination: InnerAddress,
     ) -> End {
+        (self.try_start_connect(opener, source_port, destination))
+            .expect("the opener takes the flow")
+    }
+
+    /// Like [`Self::start_connect`], for an opener that may refuse at once.
+    pub fn try_start_connect(
+        &mut self,
+        opener: ProcessId,
+        source_port: u16,
+        destination: InnerAddress,
+    ) -> Result<End, ConnectError> {
         let index = self.update_endpoint(opener, |endpoint, now| {
             let ip = endpoint
                 .claims
@@ -42,16 +53,13 @@ impl TestCluster {
                 ip,
                 port: source_port,
             };
-            let flow = endpoint
-                .stack
-                .connect(now, source, destination, 0)
-                .expect("the port is free");
-            endpoint.add_flow(flow)
+            let flow = endpoint.stack.connect(now, source, destination, 0);
+            flow.map(|flow| endpoint.add_flow(flow))
         });
-        End {
+        Ok(End {
             process: opener,
-            index: index.expect("the opener runs"),
-        }
+            index: index.expect("the opener runs")?,
+        })
     }
 
     /// Runs until an application has accepted the connection of `opener`. Panics if it fails.

@@ -48,7 +48,7 @@ fn overloaded_backends_shed_connections() {
         max_queue_delay: SHALLOW_QUEUE_DELAY,
         ..create_storm(Bottleneck::Backends(30), 200)
     };
-    check_overload(storm, 45 * SECOND, 15_000);
+    check_overload(storm, 20 * SECOND, 15_000);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use pumice_agent::FlowError;
+use pumice_agent::{ConnectError, FlowError};
 use pumice_gateway::Event;
 use pumice_sim::{
     Connection, End, FilterAction, Micros, ProcessId, Processor, SECOND, SERVICE, TestCluster,
@@ -142,7 +142,8 @@ impl Model {
         });
     }
 
-    fn start_connect(&mut self, index: usize) -> End {
+    /// Returns `None` if the host refuses the connection itself.
+    fn start_connect(&mut self, index: usize) -> Option<End> {
         let device = self.devices[index % self.devices.len()];
         if index >= FLOWS_PER_ADDRESS && index % FLOWS_PER_ADDRESS < self.devices.len() {
             self.cluster.update_endpoint(device, |endpoint, _| {
@@ -150,7 +151,10 @@ impl Model {
                 *address = (address.to_bits() + 256).into();
             });
         }
-        self.cluster.start_connect(device, 0, SERVICE)
+        let result = self.cluster.try_start_connect(device, 0, SERVICE);
+        result
+            .map_err(|error| assert_eq!(error, ConnectError::Overloaded))
+            .ok()
     }
 
     fn limit_capacity(&mut self, storm: Storm) {
@@ -200,7 +204,7 @@ impl Model {
         self.cluster.wait_until_ready();
         let mut openers = Vec::new();
         for index in 0..FLOW_COUNT {
-            openers.push(self.start_connect(index));
+            openers.push(self.start_connect(index).unwrap());
             self.cluster.run_for(20);
         }
         self.cluster.run_for(2 * SECOND);
@@ -262,7 +266,7 @@ impl Storm {
         let (mut storm_count, mut bystander_count) = (0, 0);
         let (mut short_flows, mut exchanges) = (Vec::new(), Vec::new());
         let kill_time = model.cluster.now() + WARM_UP_TIME;
-        let mut probe_count = Rc::default();
+        let (mut outcome, mut probe_count) = (Outcome::default(), Rc::default());
         for time in (0..WARM_UP_TIME + self.duration).step_by(TICK as usize) {
             let now = model.cluster.now();
             if now == kill_time {
@@ -274,8 +278,15 @@ impl Storm {
             } else if now == kill_time + 2 * SECOND {
                 model.cluster.update_membership();
             }
-            while (short_flows.len() as u64) < time * self.connection_rate / SECOND {
-                let opener = model.start_connect(short_flows.len());
+            while ((short_flows.len() + outcome.refused_count) as u64)
+                < time * self.connection_rate / SECOND
+            {
+                let Some(opener) = model.start_connect(short_flows.len() + outcome.refused_count)
+                else {
+                    outcome.refused_count += 1;
+                    outcome.disturbed_time = now.saturating_sub(kill_time);
+                    continue;
+                };
                 model.cluster.send(opener, b"x");
                 model.cluster.shutdown(opener);
                 short_flows.push((opener, now));
@@ -294,10 +305,7 @@ impl Storm {
             }
             model.cluster.run_for(TICK);
         }
-        let mut outcome = Outcome {
-            probe_count: probe_count.get(),
-            ..Outcome::default()
-        };
+        outcome.probe_count = probe_count.get();
         let end = model.cluster.now() + 250 * SECOND;
         while model.cluster.now() < end && !model.is_finished(&exchanges, &short_flows) {
             model.cluster.run_for(SECOND);
@@ -324,7 +332,8 @@ impl Storm {
                 _ => outcome.broken_count += usize::from(!log.is_closed),
             }
             if (model.get_stall(opener, start)).is_none_or(|stall| stall > SECOND) {
-                outcome.disturbed_time = start.saturating_sub(kill_time);
+                outcome.disturbed_time =
+                    outcome.disturbed_time.max(start.saturating_sub(kill_time));
             }
         }
         outcome

@@ -1,11 +1,11 @@
-//! A busy host in a large cluster: its shedding ends, and loss or a router's delay does not start it.
+//! A busy host in a large cluster: its shedding ends, and queues of other causes do not start it.
 
 use pumice_agent::FlowError;
 use pumice_sim::{Connection, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{Frame, RefuseReason};
 use rand::{Rng, SeedableRng};
 
-use crate::fixtures::{Router, count_frames, open_flows, open_inbound_flow};
+use crate::fixtures::{Router, count_frames, open_flows, open_inbound_flow, transfer_all};
 
 fn create_cluster() -> (TestCluster, [ProcessId; 2]) {
     let mut cluster = TestCluster::new();
@@ -102,4 +102,60 @@ fn routers_that_keep_a_dead_gateway_for_a_second_cause_no_refusal_or_late_recove
         assert_eq!(cluster.get_flow(connection.acceptor).received, b"x");
     }
     assert_eq!(count_refusals(&mut cluster, &openers), 0);
+}
+
+#[test]
+fn distant_gateway_is_no_queue_at_either_end() {
+    for is_backend in [false, true] {
+        let (mut cluster, [distant, _]) = create_cluster();
+        let distant = cluster.get_address(distant).ip();
+        // The first endpoint is the backend, and only it has an address in 10.1.0.0/16.
+        (cluster.network).add_filter(FilterAction::Delay(SECOND / 10), move |datagram| {
+            let ips = [datagram.source.ip(), datagram.destination.ip()];
+            ips.contains(&distant) && ips.contains(&[10, 1, 0, 1].into()) == is_backend
+        });
+        let device = open_inbound_flow(&mut cluster).opener.process;
+        let openers = start_connections(&mut cluster, device, 30);
+        assert_eq!(
+            count_refusals(&mut cluster, &openers),
+            0,
+            "is_backend = {is_backend}"
+        );
+    }
+}
+
+#[test]
+fn download_that_fills_the_link_refuses_no_connection() {
+    let (mut cluster, _) = create_cluster();
+    let Connection { opener, acceptor } = open_inbound_flow(&mut cluster);
+    let host = cluster.get_address(opener.process).ip();
+    cluster.network.limit_links(host, 4000, SECOND / 2);
+    cluster.send(acceptor, &vec![0; 30 << 20]);
+    let openers = Vec::from_iter((0..90).map(|_| {
+        cluster.run_for(SECOND);
+        cluster.start_connect(opener.process, 0, SERVICE)
+    }));
+    assert_eq!(count_refusals(&mut cluster, &openers), 0);
+}
+
+/// The backend hears every gateway, so the device looks slow.
+#[test]
+fn backend_finds_the_gateways_that_reach_its_device() {
+    for (cut_count, max_stall) in [(14, 4 * SECOND), (30, 120 * SECOND)] {
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        cluster.gateway_config.large_cluster_flow_count = 0;
+        let gateways = cluster.add_gateways::<40>();
+        let device = open_inbound_flow(&mut cluster).opener.process;
+        let connections = open_flows(&mut cluster, device, SERVICE, 400);
+        for &gateway in &gateways[..cut_count] {
+            cluster.cut_link(gateway, device);
+        }
+        let pairs = connections.iter().map(|flow| (flow.acceptor, flow.opener));
+        let stall = transfer_all(&mut cluster, pairs.collect());
+        assert!(
+            stall < max_stall,
+            "cut_count = {cut_count}, stall = {stall} µs"
+        );
+    }
 }
