@@ -1,20 +1,20 @@
 //! Detects a queue that all traffic of a busy host shares, in its socket, on its link or at most
-//! gateways, and decides how many new connections to shed. `journal/endpoint-overload.md` has the
-//! measurements.
+//! gateways. `journal/endpoint-overload.md` has the measurements.
 
+mod admission;
 mod baselines;
 mod floor;
 #[cfg(test)]
 mod tests;
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use pumice_wire::Instant;
 
+use self::admission::Admission;
+pub(crate) use self::admission::STORM_TIME;
 use self::baselines::Baselines;
-use self::floor::Floor;
 use crate::steering::Evidence;
 
 /// A probe is late if it takes this much longer than the fastest recent one. A new connection resends
@@ -35,20 +35,8 @@ const LATE_WEIGHT: u8 = 2;
 const MAX_SCORE: u8 = 8;
 /// A host without samples for this long is idle or cut off, and not congested.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
-/// A storm passes within this time, for which new connections are deferred and not refused.
-pub(crate) const STORM_TIME: Duration = Duration::from_secs(3);
-/// Each late probe at the highest score multiplies the admitted share by this.
-const DECREASE_FACTOR: f32 = 0.7;
-/// Below its floor it adds this instead, so that a queue of another cause does not refuse for ever.
-const FLOOR_STEP: f32 = 0.002;
 /// Behind such a queue each segment is sent many times, so a host that sheds at all has no floor.
 const DEEP_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// After a congestion, the admitted share rises from 0 to 1 within a time in this range. A single one
-/// is a storm, and has passed. Each relapse shows a lack of capacity, and multiplies the time.
-const RECOVERY_TIMES: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(27);
-const RELAPSE_FACTOR: u32 = 3;
-/// A congestion is a relapse if it begins within this time after the recovery from the last.
-const RELAPSE_TIME: Duration = Duration::from_secs(5);
 
 /// Keeps one probe in flight, always to a gateway that has just been heard. A dead gateway and an
 /// outage therefore give no samples.
@@ -60,21 +48,11 @@ pub(crate) struct QueueMonitor {
     next_probe_time: Instant,
     frame_count: u8,
     baselines: Baselines,
-    floor: Floor,
-    /// Whether the last answer to a probe was late by [`DEEP_QUEUE_DELAY`].
-    is_queue_deep: bool,
     score: u8,
     last_sample_time: Instant,
     /// From the time that the score reaches its limit until it is 0 again.
     is_congested: bool,
-    /// [`STORM_TIME`] after the start of the last congestion that was no relapse.
-    pub storm_end: Instant,
-    /// Whether the gateways shed connections for this host, as the last datagram said.
-    pub is_shed_by_gateways: bool,
-    /// The admitted share at `last_sample_time`.
-    admitted_share: f32,
-    recovery_time: Duration,
-    relapse_deadline: Instant,
+    pub admission: Admission,
 }
 
 impl QueueMonitor {
@@ -85,16 +63,10 @@ impl QueueMonitor {
             next_probe_time: Instant::ZERO,
             frame_count: 0,
             baselines: Baselines::default(),
-            floor: Floor::default(),
-            is_queue_deep: false,
             score: 0,
             last_sample_time: Instant::ZERO,
             is_congested: false,
-            storm_end: Instant::ZERO,
-            is_shed_by_gateways: false,
-            admitted_share: 1.0,
-            recovery_time: RECOVERY_TIMES.start,
-            relapse_deadline: Instant::ZERO,
+            admission: Admission::new(),
         }
     }
 
@@ -102,8 +74,8 @@ impl QueueMonitor {
     #[inline]
     pub fn count_frame(&mut self, now: Instant, evidence: Evidence) -> bool {
         self.frame_count = self.frame_count.saturating_add(1);
-        self.floor.segment_count =
-            (self.floor.segment_count).saturating_add((evidence == Evidence::Fresh).into());
+        let count = &mut self.admission.floor.segment_count;
+        *count = count.saturating_add((evidence == Evidence::Fresh).into());
         now >= self.next_probe_time && (self.score > 0 || self.frame_count >= FRAMES_PER_PROBE)
     }
 
@@ -111,12 +83,6 @@ impl QueueMonitor {
     pub fn get_repetition(&self) -> Option<(Instant, SocketAddr)> {
         let is_due = self.is_congested && self.pending_since.is_none();
         (self.probed_address.filter(|_| is_due)).map(|address| (self.next_probe_time, address))
-    }
-
-    /// Records a new connection that the host takes on.
-    #[inline]
-    pub fn count_connection(&mut self) {
-        self.floor.connection_count = self.floor.connection_count.saturating_add(1);
     }
 
     /// Records a probe of the gateway at `address`. The previous one is late if it is still pending. The
@@ -140,7 +106,7 @@ impl QueueMonitor {
     pub fn handle_answer(&mut self, now: Instant, address: SocketAddr, round_trip: Duration) {
         self.add_round_trip(now, address, round_trip);
         let lateness = round_trip.saturating_sub(self.get_timeout(address).unwrap_or_default());
-        self.is_queue_deep = lateness >= DEEP_QUEUE_DELAY;
+        self.admission.is_queue_deep = lateness >= DEEP_QUEUE_DELAY;
         let is_awaited = self.probed_address == Some(address) && lateness.is_zero();
         let Some(sent_at) = self.pending_since.take_if(|_| is_awaited) else {
             return;
@@ -176,8 +142,7 @@ impl QueueMonitor {
     }
 
     fn add_sample(&mut self, now: Instant, is_timely: bool) {
-        self.admitted_share = self.get_admitted_share(now);
-        self.floor.update(now, self.admitted_share);
+        self.admission.advance(now, self.get_quiet_time(now));
         if now - std::mem::replace(&mut self.last_sample_time, now) > SAMPLE_LIFETIME {
             (self.score, self.is_congested) = (0, false);
         }
@@ -187,28 +152,17 @@ impl QueueMonitor {
             return;
         }
         self.score = MAX_SCORE.min(self.score + LATE_WEIGHT);
-        if self.score == MAX_SCORE {
-            if !std::mem::replace(&mut self.is_congested, true) {
-                if now < self.relapse_deadline {
-                    self.recovery_time =
-                        RECOVERY_TIMES.end.min(self.recovery_time * RELAPSE_FACTOR);
-                } else {
-                    (self.recovery_time, self.storm_end) = (RECOVERY_TIMES.start, now + STORM_TIME);
-                }
-            }
-            self.relapse_deadline = now + self.recovery_time + RELAPSE_TIME;
+        let is_confirmed = self.score == MAX_SCORE;
+        if is_confirmed && !std::mem::replace(&mut self.is_congested, true) {
+            self.admission.start_congestion(now);
         }
-        // Near the limit that a relapse has shown, a queue grows too fast to wait for the score. In a
-        // storm, shedding after the gateways have done so would only prolong the refusals.
-        let has_relapsed = self.recovery_time > RECOVERY_TIMES.start && now < self.relapse_deadline;
-        let is_storm = self.is_shed_by_gateways && now < self.storm_end;
-        if has_relapsed || self.score == MAX_SCORE && !is_storm {
-            let min_share = match self.is_queue_deep && self.admitted_share < 1.0 {
-                true => 0.0,
-                false => self.floor.min_share.min(self.admitted_share + FLOOR_STEP),
-            };
-            self.admitted_share = min_share.clamp(self.admitted_share * DECREASE_FACTOR, 1.0);
-        }
+        self.admission.decrease_share(now, is_confirmed);
+    }
+
+    /// The time without congestion since the last sample.
+    #[inline]
+    fn get_quiet_time(&self, now: Instant) -> Duration {
+        now - (self.last_sample_time + SAMPLE_LIFETIME * u32::from(self.is_congested))
     }
 
     #[inline]
@@ -219,10 +173,6 @@ impl QueueMonitor {
     /// The share of new connections, from 0 to 1, that the host takes on.
     #[inline]
     pub fn get_admitted_share(&self, now: Instant) -> f32 {
-        if self.admitted_share == 1.0 {
-            return 1.0;
-        }
-        let recovery_start = self.last_sample_time + SAMPLE_LIFETIME * u32::from(self.is_congested);
-        (self.admitted_share + (now - recovery_start).div_duration_f32(self.recovery_time)).min(1.0)
+        self.admission.get_share(self.get_quiet_time(now))
     }
 }

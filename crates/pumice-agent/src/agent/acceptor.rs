@@ -135,7 +135,7 @@ impl Agent {
             return Ok(());
         }
 
-        self.monitor.count_connection();
+        self.monitor.admission.count_connection();
         let phase = Phase::Accepting {
             is_validated,
             attempt,

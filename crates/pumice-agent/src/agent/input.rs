@@ -95,7 +95,7 @@ impl Agent {
         // Only data addresses set the flags of the cluster.
         let flags = datagram.header.flags;
         if trust == Trust::Full && flags.contains(DatagramFlags::LARGE_CLUSTER) {
-            self.monitor.is_shed_by_gateways =
+            self.monitor.admission.is_shed_by_gateways =
                 flags.contains(DatagramFlags::CONGESTED) && self.endpoint_id.is_inside();
         }
         for frame in datagram.iter_frames() {

@@ -73,7 +73,7 @@ impl Agent {
     /// Decides whether to refuse the connection with `nonce` before it has a flow. Deferring one costs
     /// the host about as much as opening it, so after a storm that is limited.
     pub(super) fn try_refuse_connection(&mut self, now: Instant, nonce: SessionId) -> bool {
-        if !self.should_shed_connection(now, nonce) || now < self.monitor.storm_end {
+        if !self.should_shed_connection(now, nonce) || now < self.monitor.admission.storm_end {
             return false;
         }
         let is_refused = self.deferral_budget_end > now + DEFERRAL_BURST_TIME;
@@ -107,7 +107,7 @@ impl Agent {
         if was_deferred {
             flow.liveness.restart_wait(now);
         }
-        self.monitor.count_connection();
+        self.monitor.admission.count_connection();
         false
     }
 

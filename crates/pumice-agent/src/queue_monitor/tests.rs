@@ -1,3 +1,4 @@
+use super::floor::Floor;
 use super::*;
 
 const FAST: Option<u64> = Some(20);
@@ -26,7 +27,7 @@ impl Host {
             while !self.monitor.count_frame(self.now, Evidence::Fresh) {
                 self.now += Duration::from_millis(1);
             }
-            (0..1000).for_each(|_| self.monitor.count_connection());
+            (0..1000).for_each(|_| self.monitor.admission.count_connection());
             self.monitor.start_probe(self.now, address);
             if let Some(round_trip) = round_trip.map(Duration::from_millis) {
                 self.now += round_trip;
