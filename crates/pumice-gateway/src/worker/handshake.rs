@@ -175,6 +175,10 @@ impl<'a> Turn<'a> {
         backup: Backup<'_>,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
+        // Routers send the acceptor's later packets here too, whichever gateway has admitted the SYN.
+        if input.source.is_relayable && self.state.overload.admission == Admission::Refuse {
+            return Err(DropReason::OpenDeferred);
+        }
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN | TcpFlags::ACK)?;
         let (record, opener_route) = self
             .verify_answer(input, backup, packet.tuple.reverse())

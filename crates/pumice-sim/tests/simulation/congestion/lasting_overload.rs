@@ -43,6 +43,15 @@ fn overloaded_gateways_serve_established_flows_first() {
 }
 
 #[test]
+fn slow_gateways_behind_routers_shed_the_connections_that_others_admit() {
+    let storm = Storm {
+        is_routed: true,
+        ..create_storm(Bottleneck::Gateways(4), 60)
+    };
+    check_overload(storm, 20 * SECOND, 28_000);
+}
+
+#[test]
 fn overloaded_backends_shed_connections() {
     let storm = Storm {
         max_queue_delay: SHALLOW_QUEUE_DELAY,
