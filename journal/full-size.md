@@ -80,6 +80,34 @@ The fixed cost is the heartbeats, gateways times endpoints.
 - **A burst lost the share of any backend that restarted during it.** That was the 28 missing flows, most likely, and it would have made every run of `full-size` invalid, since a restart coincides with its storm. A test reproduces it.
   Such an endpoint now publishes no matches.
 
+## With overload control at endpoints: every run
+
+Two scenarios ran once more at `53fe5e2`, where endpoints shed connections and outside SYNs have their own socket. The VMs had the same sizes and roles as before, but were other machines, so **neither pair separates the code from the machines**.
+With [the run of `real-faults`](real-machines.md#with-overload-control-at-endpoints) they cost 6.7 core-hours. P1, P2, P3 and P6 held in all.
+
+| `tenth-size` | before | `53fe5e2` |
+|---|---|---|
+| verdict | **failed** P4 for 95,587 flows and P5 for 624; invalid | **failed** P4 for 568 flows; invalid |
+| connections refused after the kill | 1,073,798, or 89% | 136,069, or 11% |
+| last refusal, after the kill | 37 s | 10 s, when the fourth gateway joined |
+| recovery p50 / max | 1.2 / 36 s | 0.18 / 5.0 s |
+| connect p99 / max | 1.7 / 89 s | 2.4 / 46 s |
+| datagrams a second into each survivor, 2 to 9 s after the kill | 68,000, 70,000 and 74,000 | 69,000, 72,000 and 102,000 |
+
+Before, the refusals outlasted their cause. Now the full rate returned with the fourth gateway, and held through the drain of another. One survivor passed far more than any did before, which may be part of the gain.
+
+| `zone-loss-small`, with real power loss | `8a788f8` | `53fe5e2` |
+|---|---|---|
+| verdict | **failed** P4 for 401,634 flows; valid | **failed** P4 for 414,582 flows; valid |
+| 95% of the burst is done after | 11.6 s | 15.5 s |
+| stall p50 / p99 / max | 3.6 / 15 / 41 s | 5.0 / 21 / 50 s |
+| connections refused; the last, after the loss | 30,221; 12 s | 50,886; 32 s |
+| packets that met a lapsed lease | 1.1 million | 1.6 million |
+| datagrams a second into the median survivor, during the drain | about 140,000 | about 120,000 |
+
+**This run is worse in every row.** The lower datagram rate accounts for about half of the longer drain, if it is the machines' and not the code's; I ran no bare UDP test on them. The refusals have a thin tail: 514 came more than 19 s after the loss, when the links were no longer full.
+I suspect endpoints that were still shedding, but did not check.
+
 ## What is still wrong
 
 - **An overload that lasts can still break P1.** In run 1 the gateways recovered 67 million sessions for 13 million flows, so flows kept moving between gateways that were only slow. I suspect the shared hosts, which move all

@@ -16,11 +16,39 @@ I declared none, and kept the faults on the gateways' side, where the promises a
 375,000 flows, none broken, recovery at most 906 ms.
 
 With [congestion control](congestion-control.md) its 75,000 flows make a large cluster, where devices search and resend more cautiously. Two more runs passed, on VMs with 2 cores. The p99 of recovery fell from 754 to about 500 ms,
-but its maximum rose to 1,427 and 1,969 ms. I did not find out which fault gave the maximum. The first of them found [five needless refusals](bugs/refusal-after-a-partition.md). The table is in `docs/performance.md`.
+but its maximum rose to 1,427 and 1,969 ms. I did not find out which fault gave the maximum. The first of them found [five needless refusals](bugs/refusal-after-a-partition.md).
 
 A connection's p99 was 967 ms. I did not attribute that to a fault. A new device has no round-trip sample, so each dead gateway that it tries costs it 250 ms or more.
 
 Endpoint machines were not paused or cut off from all gateways, since an undeclared outage of an endpoint would be a false violation. The lab's own `pause` and `isolate` cover that, on real processes.
+
+## With overload control at endpoints
+
+One more run, on the same kind of VMs, after endpoints began to shed connections and outside SYNs got their own socket. It passed, and the new shedding refused nothing under loss and delay.
+
+| commit | flows established / broken / refused | recovery p50 / p99 / max | stall max | connect p99 |
+|---|---|---|---|---|
+| `f511174` | 374,995 / 0 / 5 | 11 / 506 / 1,427 ms | 1,581 ms | 750 ms |
+| `8a788f8` | 375,000 / 0 / 0 | 9 / 481 / 1,969 ms | 2,033 ms | 750 ms |
+| `53fe5e2` | 375,000 / 0 / 0 | 15 / 506 / 1,680 ms | 1,680 ms | 770 ms |
+
+The earlier schedule had not been kept, so I rebuilt it from the gateways' logs and the machines' datagram counters of the run at `8a788f8`. Those give the order, the times and the targets of the partitions, the pause and the power losses.
+The direction of the fourth partition and the times of the two periods of loss are inferred. The delay, reordering and duplication, and the loss at the backends, are my choice, so the last row is not an exact repeat.
+
+| seconds | fault |
+|---|---|
+| 15 to 23 | Gateway 0 is cut off. |
+| 27 to 33 | All that gateway 1 sends is lost. |
+| 37 to 43 | All that is sent to gateway 2 is lost. |
+| 47 to 53 | What gateway 3 sends to the backends is lost. |
+| 57 to 65 | Gateway 1 is paused. |
+| 69 to 79 | All gateways send with 5% loss, 20 to 30 ms of delay, 5% reordering and 2% duplication. |
+| 83 to 89 | Gateway 3 loses power. |
+| 97 to 107 | Gateways 0, 1 and 2 lose power. |
+| 117 to 125 | No gateway reaches another. |
+| 127 to 137 | The backends send with 5% loss and 20 ms of delay. |
+
+Of the eight 100 ms intervals with the longest stalls, seven are in the loss at the gateways and one in the loss at the backends. The slowest connection, a device's, took 8.6 s to open, against 2.3 s at `8a788f8`, while the p99.9 stayed at 1.9 s. I did not find its cause.
 
 ## The soak
 
