@@ -105,7 +105,7 @@ Before, the refusals outlasted their cause. Now the full rate returned with the 
 | packets that met a lapsed lease | 1.1 million | 1.6 million |
 | datagrams a second into the median survivor, during the drain | about 140,000 | about 120,000 |
 
-**This run is worse in every row.** The lower datagram rate accounts for about half of the longer drain, if it is the machines' and not the code's; I ran no bare UDP test on them. The refusals have a thin tail: 514 came more than 19 s after the loss, when the links were no longer full.
+**This run is worse in every row.** The lower datagram rate accounts for about half of the longer drain, if it is the machines' and not the code's; I ran no bare UDP test on them. The refusals have a thin tail: 515 came more than 19 s after the loss, when the links were no longer full.
 I suspect endpoints that were still shedding, but did not check.
 
 ## What is still wrong
