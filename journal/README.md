@@ -12,6 +12,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
 | [steering](steering.md) | When does a flow leave its gateway? |
 | [congestion-control](congestion-control.md) | How does a storm drain when the network, not the gateway, is full? |
+| [endpoint-overload](endpoint-overload.md) | How do established flows survive an overload that lasts, wherever it is? |
 | [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
 | [connection-cost](connection-cost.md) | What does a short connection cost a gateway? |
 | [worker-scaling](worker-scaling.md) | How do workers and large caches scale? |

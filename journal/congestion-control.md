@@ -102,4 +102,4 @@ Both millions then passed. The changes were made together. They cost margin wher
 No case of the model breaks a flow. They have not run on real machines.
 
 Shared outside hosts were suspected of the [collapse at full size](full-size.md), with five recoveries for each flow. The model does not reproduce it: with shared hosts its twelve cases break no flow, and losing 14 gateways
-costs at most 85,000 recoveries for 42,000 flows. Its hosts and gateways have unlimited CPU, which is the next thing to model.
+costs at most 85,000 recoveries for 42,000 flows. Its hosts and gateways have unlimited CPU, which [was the difference](endpoint-overload.md).
