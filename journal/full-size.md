@@ -73,6 +73,14 @@ All have 40 gateways and 3,000 backends on 16 cores, while other work ran on the
 I chose the last rate to fit the time that I had, from the VMs' CPU figures, and not from a rate that this machine had sustained. In the profiles nothing grows faster than the load: over half is the kernel, and no function of ours has more than 6% of its role.
 The fixed cost is the heartbeats, gateways times endpoints.
 
+With all 32 cores idle and 50,000 flows a second, 12.6 million open without trouble. Each ran once:
+
+| run | build | result |
+|---|---|---|
+| `one-machine` | `62f9475` | Failed P4 for 24,040 flows and P5 for 16; recovery max 3,420 ms; 737,000 recoveries |
+| the same | with shedding at endpoints | Failed P4 for 3,371 and P5 for 2; 2,609 ms; 595,000 recoveries |
+| `one-machine-zone-loss` | `53fe5e2` | Collapsed; stopped 220 s after the loss, when the devices' process had 52 GB. Each of its 13 threads may queue 1 GiB of input, which is minutes of work, and a separate device cannot know that. I also compiled beside it, at low priority. |
+
 ### Changes to the lab
 
 - **Shared hosts did not bundle.** A thread woke every millisecond, and at once if a flow had become due meanwhile, so a turn had about one packet for each of 80 workers. It now sleeps 50 µs a worker. With one worker a gateway and 18 hosts, a host
@@ -110,9 +118,7 @@ I suspect endpoints that were still shedding, but did not check.
 
 ## What is still wrong
 
-- **An overload that lasts can still break P1.** In run 1 the gateways recovered 67 million sessions for 13 million flows, so flows kept moving between gateways that were only slow. I suspect the shared hosts, which move all
-  flows of a suspected gateway at once: the last run on one machine had 28 million recoveries for 1.7 million flows, and shed nothing. In run 2 nothing slowed the peers of the one overloaded host, since a gateway sees only its own queues and its inside endpoints'.
-- **Slow backends attract more work.** A gateway challenges a late endpoint four times a period, up to eight times, and every gateway does so. Lapsed leases then turn each packet into a failed recovery.
+- **Runs 1 and 2 have not been repeated.** Their collapses are [reproduced and fixed](endpoint-overload.md) at a small size. I had suspected the shared hosts of run 1's 67 million recoveries; any flow with a slow peer caused them.
 - **Refusal is not cheap**, so a cluster at its limit refuses far more than its excess.
 - `full-size-modulo.toml` changed from 80 gateways and a 30 s burst to 40 and 70 s, which is 14% less for each gateway. It is a new workload; neither version has run.
 - Not run at full size: separate devices, the loss of 14 gateways with the 2 s burst, `ecmp-modulo`, and the capacity steps with congestion control.
