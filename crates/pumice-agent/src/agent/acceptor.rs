@@ -92,19 +92,19 @@ impl Agent {
         }
 
         let tuple = segment.packet.tuple.reverse();
-        let is_shed = self.should_shed_connection(arrival.now, session_id);
-        let reason = match (is_shed, self.endpoint_id.is_inside()) {
-            (true, false) => {
-                self.counters.shed_count += 1;
-                Some(RejectReason::Overloaded)
-            }
-            // Gateways shed for a backend once its next heartbeat has told them to. A rejection
-            // would send the SYN on to other backends, which may be as busy.
-            (true, true) if self.monitor.is_congested(arrival.now) => {
-                self.counters.shed_count += 1;
-                return Ok(());
-            }
-            _ => self.check_admission(&segment, is_validated),
+        let is_inside = self.endpoint_id.is_inside();
+        // Gateways shed for a backend once its next heartbeat has told them to.
+        let is_shed = self.should_shed_connection(arrival.now, session_id)
+            && (!is_inside || self.monitor.is_congested(arrival.now));
+        self.counters.shed_count += u64::from(is_shed);
+        // A rejection would send a backend's SYN on to others, which may be as busy. It would refuse a
+        // server's connection, which only needs to wait for the end of a storm.
+        if is_shed && (is_inside || arrival.now < self.monitor.admission.storm_end) {
+            return Ok(());
+        }
+        let reason = match is_shed {
+            true => Some(RejectReason::Overloaded),
+            false => self.check_admission(&segment, is_validated),
         };
         if let Some(reason) = reason {
             let mut free_port = None;

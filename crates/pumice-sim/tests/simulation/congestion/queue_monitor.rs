@@ -1,7 +1,7 @@
 //! A busy host in a large cluster: its shedding ends, and queues of other causes do not start it.
 
 use pumice_agent::FlowError;
-use pumice_sim::{Connection, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{Connection, End, FilterAction, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
 use pumice_wire::{Frame, RefuseReason};
 use rand::{Rng, SeedableRng};
 
@@ -68,6 +68,34 @@ fn shedding_and_probes_end_after_the_queue_at_either_end() {
         assert!(probe_count < 8, "probe_count = {probe_count}");
         let openers = start_connections(&mut cluster, device, 1);
         assert_eq!(count_refusals(&mut cluster, &openers), 0);
+    }
+}
+
+#[test]
+fn outside_server_refuses_connections_only_if_its_queue_outlasts_a_storm() {
+    for (queue_seconds, expected) in [(2, false), (8, true)] {
+        let (mut cluster, _) = create_cluster();
+        let (client, server) = (cluster.add_client(1), cluster.add_server());
+        cluster.wait_until_ready();
+        let start_outbound = |cluster: &mut TestCluster, second_count| {
+            Vec::from_iter((0..200 * second_count).map(|_| {
+                cluster.run_for(SECOND / 200);
+                cluster.start_connect(client, 0, SERVER)
+            }))
+        };
+        start_outbound(&mut cluster, 2);
+        let host = cluster.get_address(server);
+        let rule = (cluster.network).add_filter(FilterAction::Delay(SECOND / 5), move |datagram| {
+            datagram.destination == host
+        });
+        let openers = start_outbound(&mut cluster, queue_seconds);
+        cluster.network.remove_rule(rule);
+        let refusal_count = count_refusals(&mut cluster, &openers);
+        assert_eq!(
+            refusal_count > 0,
+            expected,
+            "refusal_count = {refusal_count}"
+        );
     }
 }
 
