@@ -15,6 +15,9 @@ It reproduced every failure at once, **also at 60% load**, where the storm is on
 |---|---|---|---|
 TABLE
 
+The same three overloads [on real processes](../docs/performance.md#a-lasting-overload) lost up to 340,000 flows before, and none in nine runs afterwards.
+The old build also counted 1 to 429 violations of P2 there, like the 18 of the full-size run. With the corrected [checker](checker.md), one more run of that build lost 29,526 flows and counted none.
+
 ## What sustained it
 
 Counting the frames at the slow process, by type and second:
@@ -77,6 +80,7 @@ The new socket alone would have been worse than nothing: it drops SYNs silently,
 - **A worker that emptied its SYN socket by dropping never reached its 3 s**, and so never refused. On real processes it then served 22,000 connections a second of 30,000, but 1% waited two minutes.
   Refusing gives every opener an answer within seconds, and serves about half as many. I chose the answer.
 - **Behind routers, refusing SYNs does not relieve a gateway.** Half of its load is the return direction of connections admitted elsewhere. Four slow gateways broke 75 flows at 60% load, until they also dropped SYN-ACKs.
+- **An outside server rejected its share at once,** and so refused outbound connections in storms that had refused none. The storm benchmarks found it. It now ignores them for the first 3 s.
 - I took one real run for a regression, because the old build had carried the same load. Side by side both collapsed: the machine's speed had changed.
 
 An independent review then proved four faults, all now tests:
@@ -94,5 +98,6 @@ The first floor counted duplicates as traffic, and so kept alive the very queue 
 
 - Behind routers, a gateway that is offered twice its capacity in SYN-ACKs alone cannot shed them. REMAIN
 - Goodput under overload is a third to two thirds of capacity, and less for a host that spends its core on being refused.
+- A storm that outlasts a few seconds now costs more connections. On VMs `zone-loss-small` refused 50,886 until 32 s after the loss, against 30,221 until 12 s, though on slower machines. I suspect the slow recovery after relapses.
 - A small cluster has none of the endpoints' rules.
 - The lab's separate devices share a process but no knowledge, so nothing protects that process when it is the bottleneck.
