@@ -76,7 +76,10 @@ impl QueueMonitor {
         self.frame_count = self.frame_count.saturating_add(1);
         let count = &mut self.admission.floor.segment_count;
         *count = count.saturating_add((evidence == Evidence::Fresh).into());
-        now >= self.next_probe_time && (self.score > 0 || self.frame_count >= FRAMES_PER_PROBE)
+        // A late duplicate may come from a dead gateway. But a queue that outlasts the leases leaves only such frames.
+        now >= self.next_probe_time
+            && (self.score > 0 || self.frame_count >= FRAMES_PER_PROBE)
+            && (evidence == Evidence::Fresh || self.is_congested(now))
     }
 
     /// When to probe the last gateway again without a frame, since shedding may have left none.

@@ -118,14 +118,17 @@ impl Agent {
             && self.flows[index].liveness.delivered_count >= SLOW_PEER_RESEND_COUNT
     }
 
-    /// Counts the segment that the flow at `index` last sent as delivered, if its gateway works.
+    /// Counts the segment that the flow at `index` last sent as delivered, if its gateway works. A failed
+    /// gateway starts the count again, since the peer may have lost its own too.
     pub(super) fn count_delivery(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
         let view = flow.view.as_ref().unwrap_or(&self.view);
-        let is_delivered = view.is_usable(flow.gateway)
-            && view.was_heard_within(now, flow.gateway, WORKING_GATEWAY_AGE);
+        let is_heard = view.was_heard_within(now, flow.gateway, WORKING_GATEWAY_AGE);
         let count = &mut flow.liveness.delivered_count;
-        *count = count.saturating_add(is_delivered.into());
+        *count = match view.is_usable(flow.gateway) {
+            true => count.saturating_add(is_heard.into()),
+            false => 0,
+        };
     }
 
     /// Every waiting flow has a timer within this time.

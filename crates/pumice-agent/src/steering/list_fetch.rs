@@ -10,6 +10,8 @@ use super::{Gateway, GatewayKey, Prober, RequestKind, View};
 
 /// Gateways disagree on the list while gossip spreads, so each disagreement must not cost a fetch.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// An unlisted gateway shows that the list is stale, and the last request may have gone to a dead one.
+const UNLISTED_FETCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while no gateway is usable.
 const URGENT_FETCH_INTERVAL: Duration = Duration::from_millis(50);
 /// A version is only its sender's claim, so a seed's list is fetched again at this age.
@@ -74,10 +76,11 @@ impl View {
         let now = prober.now;
         let is_seed = prober.is_seed(GatewayKey::from_address(address));
         let has_omitted_gateway = (self.list.iter()).any(|gateway| gateway.omitted_since.is_some());
-        let interval = if self.has_usable_gateway() {
-            FETCH_INTERVAL
-        } else {
-            URGENT_FETCH_INTERVAL
+        let is_listed = self.list.find(GatewayKey::from_address(address)).is_some();
+        let interval = match (self.has_usable_gateway(), is_listed) {
+            (true, true) => FETCH_INTERVAL,
+            (true, false) => UNLISTED_FETCH_INTERVAL,
+            (false, _) => URGENT_FETCH_INTERVAL,
         };
         let fetch = &mut self.observations.get_or_insert_default().fetch;
         let is_check_due = is_seed && (has_omitted_gateway || fetch.is_seed_check_due(now));
