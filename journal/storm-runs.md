@@ -1,6 +1,6 @@
 # The storm's timed runs
 
-[The runs at `8a788f8`](#runs-at-8a788f8) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
+[The runs at `53fe5e2` and `7324650`](#runs-with-overload-control-at-endpoints) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
 One 32-vCPU AMD EPYC VM alternated `de7367b` with `4717812`, and another `9a80884` with `4fec398`.
 
 A line has the commit, the seconds that the vCPUs together waited for the host during that round (all of the commit's scenarios, once each), the scenario and its exit code.
@@ -145,3 +145,82 @@ Alternately on one VM. All six runs passed and broke no flow. The lists are p50,
 | `d2dc595` | yes | 0 | 225 | 233, 350, 369, 383 | 137, 248, 264, 272 | 24, 31, 59, 76 | 0.2 |
 
 Three runs on a development VM looked for the tail of `8a788f8`. Their longest recoveries were 238, 383 and 306 ms, each within 12 ms of its p99.9, and no query was repeated. Their longest stalls were 410, 555 and 478 ms; the last ran under `perf`.
+
+## Runs with overload control at endpoints
+
+After `62f9475`, endpoints shed new connections under overload, and each worker has a socket for outside SYNs. Three series checked what that costs, each on a new VM that first wrote and deleted 24 GB in `/dev/shm`.
+The fields are those of [the runs at `8a788f8`](#runs-at-8a788f8). `t` is the bystanders' p99.9 in the class `telemetry`, and `st` the seconds that the vCPUs waited for the host in that run
+(by the host's count in the first series, and by `/proc/stat`, rounded down, in the others). `pay` and `tel` are the refusals of the outbound class `payment` and of `telemetry`. Scenario names lack the prefix `storm-`.
+
+### `storm` at `62f9475` and `53fe5e2`, alternately
+
+```text
+62f9475 storm rc0 True True br 0 ref 0 arr 226 cpu 131 183 s249/397/412/417 r154/297/305/309 b24.6/45.8/68.1/90.3 n 300878 c 387 t 76.3 st 0.4
+53fe5e2 storm rc0 True True br 0 ref 0 arr 223 cpu 133 187 s258/446/461/467 r161/350/362/365 b24.6/37.6/68.1/92.8 n 301715 c 444 t 77.8 st 1.2
+62f9475 storm rc0 True True br 0 ref 0 arr 219 cpu 130 181 s248/408/424/432 r153/309/322/326 b24.6/40.2/71.7/115 n 301293 c 408 t 109.1 st 8.6
+53fe5e2 storm rc0 True True br 0 ref 0 arr 241 cpu 136 192 s240/375/397/420 r141/270/287/293 b24.6/33.5/59.9/79.3 n 300684 c 354 t 67.1 st 31
+62f9475 storm rc0 True True br 0 ref 0 arr 295 cpu 151 209 s424/881/913/1738 r315/721/741/753 b25.6/48.4/129/298 n 304700 c 3621 t 173.1 st 211
+53fe5e2 storm rc0 True True br 0 ref 8 arr 249 cpu 150 208 s305/541/561/728 r200/422/434/633 b26.9/43.0/84.0/171 n 307068 c 598 t 103.9 st 205 pay=8
+```
+
+The commits' ranges overlap, so these runs show no difference in stall or recovery. The eight refusals came 0.9 to 1.6 s after the kill.
+
+### All scenarios at `53fe5e2`
+
+```text
+storm rc1 False False br 204 ref 64218 arr 412 cpu 147 198 s1270/2048/2179/2630 r1130/1851/1925/2610 b29.4/94.7/270/599 n 302870 c 13828 t 201.7 st 334 pay=18124 tel=46094
+ecmp rc1 True False br 0 ref 1523 arr 309 cpu 151 201 s664/1376/1450/1479 r465/1106/1163/1209 b26.8/77.8/610/981 n 300630 c 2015 t 639.0 st 120 pay=1523
+one-survivor rc1 True False br 0 ref 1334 arr 229 cpu 90 126 s631/1098/1122/1134 r537/995/1012/1016 b24.3/27.5/91.6/253 n 300855 c 33030 t 79.4 st 23 pay=1334
+acceptor-first rc0 True True br 0 ref 0 arr 201 cpu 132 183 s326/602/635/666 r299/573/590/597 b24.7/39.9/91.1/252 n 305241 c 598 t 126.5 st 18
+outbound rc0 True True br 0 ref 0 arr 240 cpu 106 156 s103/214/250/451 r63.5/168/195/232 b24.4/28.0/55.6/173 n 300356 c 279 t 64.5 st 3
+one-holder rc0 True True br 0 ref 0 arr 217 cpu 129 178 s238/338/354/363 r140/238/250/256 b24.6/30.5/59.9/86.3 n 300460 c 346 t 68.1 st 3
+loss rc0 True True br 0 ref 0 arr 554 cpu 129 181 s232/440/647/1874 r135/328/432/1380 b24.4/31.4/66.6/1210 n 331038 c 463 t 71.2 st 1
+no-fault rc0 True True br 0 ref 0 arr 370 cpu 136 178 s124/264/293/323 r79.9/177/216/246 b24.6/209/244/322 n 22639 c 99 t 116.7 st 1
+drain-and-scale rc0 True True br 0 ref 0 arr 0 cpu 39 57 s25.3/27.8/28.8/29.8 r4.5/6.9/7.9/8.8 b25.0/26.6/27.4/28.8 n 21255 c 27 st 0 seg 3621928 3621928
+storm rc0 True True br 0 ref 0 arr 213 cpu 125 173 s194/272/281/404 r97.8/175/183/313 b24.4/28.2/52.7/74.4 n 300333 c 283 t 59.6 st 0
+ecmp rc0 True True br 0 ref 0 arr 251 cpu 140 188 s381/659/713/742 r145/365/414/587 b25.6/47.9/210/351 n 300619 c 457 t 249.9 st 7
+one-survivor rc0 True True br 0 ref 32 arr 206 cpu 84 107 s365/541/549/551 r270/446/455/457 b24.3/30.0/62.2/87.3 n 302283 c 643 t 68.1 st 0 pay=32
+acceptor-first rc0 True True br 0 ref 0 arr 175 cpu 129 180 s232/399/416/428 r205/375/391/401 b24.4/32.0/66.0/93.2 n 304056 c 412 t 73.7 st 2
+outbound rc0 True True br 0 ref 0 arr 211 cpu 108 161 s99.3/206/226/456 r66.0/172/187/208 b24.4/28.0/54.3/158 n 300358 c 279 t 58.9 st 2
+one-holder rc0 True True br 0 ref 0 arr 207 cpu 128 178 s218/295/311/318 r122/200/214/218 b24.4/28.8/54.5/82.8 n 300366 c 299 t 59.9 st 0
+loss rc0 True True br 0 ref 0 arr 584 cpu 131 183 s249/471/631/1349 r150/358/461/1143 b24.6/43.8/75.8/916 n 331365 c 487 t 79.9 st 3
+no-fault rc0 True True br 0 ref 0 arr 492 cpu 138 181 s176/391/412/442 r113/238/299/361 b24.7/338/383/441 n 46317 c 189 t 201.7 st 5
+drain-and-scale rc0 True True br 0 ref 0 arr 0 cpu 39 57 s25.3/27.6/28.7/29.2 r4.4/6.8/7.8/8.3 b24.8/26.6/27.4/29.4 n 20990 c 27 st 0 seg 3621946 3621946
+storm rc0 True True br 0 ref 0 arr 231 cpu 131 182 s246/348/362/376 r148/245/258/272 b24.6/33.0/60.4/89.7 n 300607 c 354 t 67.1 st 3
+ecmp rc0 True True br 0 ref 0 arr 214 cpu 137 184 s352/590/614/627 r142/301/340/448 b25.6/45.8/186/251 n 300598 c 436 t 215.0 st 1
+one-survivor rc0 True True br 0 ref 66 arr 205 cpu 86 111 s387/561/573/578 r293/467/479/482 b24.3/30.0/62.7/95.7 n 302391 c 664 t 68.6 st 0 pay=66
+acceptor-first rc0 True True br 0 ref 0 arr 176 cpu 131 182 s230/406/422/432 r206/383/397/408 b24.4/33.5/68.6/102 n 304097 c 424 t 78.8 st 2
+outbound rc0 True True br 0 ref 0 arr 271 cpu 104 153 s100/225/246/469 r60.4/159/180/206 b24.4/28.2/57.6/154 n 300344 c 279 t 63.7 st 2
+one-holder rc0 True True br 0 ref 0 arr 213 cpu 109 147 s219/319/332/343 r123/222/233/238 b24.3/28.5/55.0/79.6 n 300381 c 303 t 60.2 st 0
+loss rc0 True True br 0 ref 0 arr 577 cpu 120 165 s225/426/647/1469 r123/307/430/933 b24.4/30.5/60.9/903 n 331447 c 430 t 63.5 st 0
+no-fault rc0 True True br 0 ref 0 arr 361 cpu 130 169 s122/246/287/308 r84.5/175/204/250 b24.6/147/224/290 n 41166 c 93 t 111.6 st 0
+drain-and-scale rc0 True True br 0 ref 0 arr 0 cpu 35 50 s25.2/27.8/28.7/29.8 r4.4/7.0/7.9/9.0 b24.8/27.0/27.6/29.1 n 21226 c 27 st 0 seg 3621963 3621963
+```
+
+- **The first `storm` failed.** Its longest recovery exceeds P4's 2 s. The run printed no counts by promise and its report was not kept, so other violations are not excluded.
+  The three invalid runs established under 99% of `payment`, and the first also of `telemetry`.
+- **`one-survivor` refused outbound connections without a starved VM,** which no run at `8a788f8` did. Its connect p99.9 of 33 s in the first round was not traced.
+- In the second `storm` the longest recovery is 130 ms above the p99.9, like the untraced tail at `8a788f8`.
+
+### Three scenarios at `7324650`
+
+That commit lets an outside server defer connections during a storm. These three scenarios were repeated because they had refused connections. None did now, but this VM was never starved.
+
+```text
+one-survivor rc0 True True br 0 ref 0 arr 208 cpu 78 99 s317/537/557/562 r223/440/463/468 b24.2/28.9/59.6/82.6 n 301764 c 606 t 65.5 st 0
+ecmp rc0 True True br 0 ref 0 arr 213 cpu 138 186 s356/614/672/690 r140/330/379/539 b25.6/45.3/190/292 n 300596 c 434 t 233.5 st 0
+storm rc0 True True br 0 ref 0 arr 213 cpu 123 169 s236/408/424/443 r139/311/326/329 b24.4/32.3/59.1/82.1 n 300830 c 352 t 68.1 st 0
+one-survivor rc0 True True br 0 ref 0 arr 205 cpu 85 109 s399/602/623/625 r307/510/528/531 b24.2/30.2/64.0/106 n 302446 c 696 t 70.7 st 0
+ecmp rc0 True True br 0 ref 0 arr 209 cpu 138 184 s360/614/643/669 r150/330/367/489 b25.6/46.3/204/288 n 300607 c 449 t 235.5 st 0
+storm rc0 True True br 0 ref 0 arr 228 cpu 129 180 s248/381/399/419 r152/281/291/296 b24.4/37.9/63.7/84.9 n 301022 c 369 t 69.6 st 0
+one-survivor rc0 True True br 0 ref 0 arr 206 cpu 81 104 s377/565/586/594 r285/471/494/500 b24.2/29.8/62.5/103 n 302271 c 655 t 70.1 st 0
+ecmp rc0 True True br 0 ref 0 arr 215 cpu 134 178 s348/582/639/664 r120/295/346/465 b25.5/41.2/177/293 n 300631 c 416 t 216.1 st 0
+storm rc0 True True br 0 ref 0 arr 222 cpu 125 173 s237/362/387/393 r141/268/287/293 b24.4/32.3/59.1/80.2 n 300626 c 358 t 66.0 st 0
+```
+
+The same VM alternated `connections -- sockets --seconds 2 --rounds 1` at two commits, to see whether the socket for SYNs costs CPU. The difference is smaller than the variation between runs.
+
+| gateway CPU for a short connection, µs | round 1 | round 2 | round 3 | median |
+|---|---|---|---|---|
+| `62f9475` | 55.0 | 67.4 | 74.0 | 67.4 |
+| `7324650` | 52.3 | 68.3 | 63.7 | 63.7 |
