@@ -1,6 +1,6 @@
 # The storm's timed runs
 
-[The runs at `53fe5e2` and `7324650`](#runs-with-overload-control-at-endpoints) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
+[The runs from `53fe5e2` to `45812b5`](#runs-with-overload-control-at-endpoints) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
 One 32-vCPU AMD EPYC VM alternated `de7367b` with `4717812`, and another `9a80884` with `4fec398`.
 
 A line has the commit, the seconds that the vCPUs together waited for the host during that round (all of the commit's scenarios, once each), the scenario and its exit code.
@@ -148,7 +148,7 @@ Three runs on a development VM looked for the tail of `8a788f8`. Their longest r
 
 ## Runs with overload control at endpoints
 
-After `62f9475`, endpoints shed new connections under overload, and each worker has a socket for outside SYNs. Three series checked what that costs, each on a new VM that first wrote and deleted 24 GB in `/dev/shm`.
+After `62f9475`, endpoints shed new connections under overload, and each worker has a socket for outside SYNs. Four series checked what that costs, each on a new VM that first wrote and deleted 24 GB in `/dev/shm`.
 The fields are those of [the runs at `8a788f8`](#runs-at-8a788f8). `t` is the bystanders' p99.9 in the class `telemetry`, and `st` the seconds that the vCPUs waited for the host in that run
 (by the host's count in the first series, and by `/proc/stat`, rounded down, in the others). `pay` and `tel` are the refusals of the outbound class `payment` and of `telemetry`. Scenario names lack the prefix `storm-`.
 
@@ -224,3 +224,18 @@ The same VM alternated `connections -- sockets --seconds 2 --rounds 1` at two co
 |---|---|---|---|---|
 | `62f9475` | 55.0 | 67.4 | 74.0 | 67.4 |
 | `7324650` | 52.3 | 68.3 | 63.7 | 63.7 |
+
+### Two scenarios at `45812b5`
+
+That commit changes the endpoints' queue monitor, backoff and list requests, so the headline scenarios were repeated.
+
+```text
+one-survivor rc0 True True br 0 ref 0 arr 206 cpu 83 105 s365/569/594/596 r272/477/500/501 b24.2/30.0/62.7/105 n 302354 c 659 t 70.1 st 0
+storm rc0 True True br 0 ref 0 arr 218 cpu 118 162 s237/414/436/444 r141/319/338/342 b24.4/33.5/58.6/108 n 300761 c 362 t 66.0 st 0
+one-survivor rc0 True True br 0 ref 0 arr 208 cpu 78 98 s279/479/502/506 r185/385/408/411 b24.2/28.5/55.6/79.7 n 301132 c 545 t 60.7 st 0
+storm rc0 True True br 0 ref 0 arr 233 cpu 118 163 s218/418/442/463 r122/322/344/349 b24.4/29.2/56.3/86.9 n 300527 c 317 t 67.1 st 0
+one-survivor rc0 True True br 0 ref 0 arr 207 cpu 78 98 s324/549/561/564 r229/457/469/471 b24.2/28.9/59.9/94.9 n 301926 c 623 t 66.6 st 0
+storm rc0 True True br 0 ref 0 arr 209 cpu 115 157 s222/373/395/405 r125/276/299/302 b24.4/28.7/56.3/77.5 n 300559 c 313 t 63.0 st 0
+```
+
+`storm`'s median p99.9 stall is 436 ms, against 399 at `7324650` and 373 at `d2dc595`. Each ran on its own VM, so code and machine are not separated.
