@@ -13,7 +13,18 @@ It reproduced every failure at once, **also at 60% load**, where the storm is on
 
 | finite, behind 5 s of queue | load | before: flows broken; connections/s | after: flows broken; longest stall; connections/s |
 |---|---|---|---|
-TABLE
+| all gateways | 60% | 1; 15 | 0; 18 s; 269 |
+| | 200% | 13,669; 15 | 0; 6 s; 553 |
+| all backends | 60% | 20,475; 6 | 0; 41 s; 512 |
+| | 200% | 22,132; 8 | 0; 58 s; 468 |
+| 3 of 30 backends | 60% | 2,971; 599 | 0; 40 s; 600 |
+| one of four outside hosts | 60% | 0; 477, and never calm again | 0; 6 s; 571 |
+| | 200% | 2,088; 1,509 | 0; 19 s; 1,574 |
+| that host's link | 60% | 1,166; 595 | 0; 6 s; 574 |
+| | 200% | 2,860; 1,577 | 0; 53 s; 1,541 |
+
+"After" is `45812b5`, at which one of the 56 cases breaks one flow: see [below](#what-remains). In the first runs the backends' capacity did not yet allow for their heartbeats, so their "before" is harsher.
+The fair comparison is the row without the monitor in [the next table](#each-change-by-itself). The 36 cases of the link model still break no flow, and their longest stall is 88 s.
 
 The same three overloads [on real processes](../docs/performance.md#a-lasting-overload) lost up to 340,000 flows before, and none in nine runs afterwards.
 The old build also counted 1 to 429 violations of P2 there, like the 18 of the full-size run. With the corrected [checker](checker.md), one more run of that build lost 29,526 flows and counted none.
@@ -94,10 +105,19 @@ An independent review then proved four faults, all now tests:
 
 The first floor counted duplicates as traffic, and so kept alive the very queue that made them.
 
+The second million seeds then found three late recoveries, by up to 0.7 s:
+
+| seed | cause | fix |
+|---|---|---|
+| 1000548104 | Late duplicates from a dead gateway drew probes, which looked like a queue. | Only a segment with something new starts the probing. |
+| 1000798668 | A flow still took its peer for slow after an outage. | A failed gateway restarts its count. Restarting it at any unheard gateway kept a saturated link saturated for longer. |
+| 1000037490 | A list request to a dead gateway blocked the next one for a second. | An unlisted gateway is asked after 500 ms. |
+
 ## What remains
 
-- Behind routers, a gateway that is offered twice its capacity in SYN-ACKs alone cannot shed them. REMAIN
+- Behind routers, a gateway that is offered twice its capacity in SYN-ACKs alone cannot shed them. With four such gateways and a 5 s queue, 1 of 31,000 active flows breaks. Withdrawing its route would end that, but could cascade, and is not built.
+- At 60% load behind a 5 s queue, slow gateways with separate devices serve every established flow, but go on refusing half of the new connections.
 - Goodput under overload is a third to two thirds of capacity, and less for a host that spends its core on being refused.
 - A storm that outlasts a few seconds now costs more connections. On VMs `zone-loss-small` refused 50,886 until 32 s after the loss, against 30,221 until 12 s, though on slower machines. I suspect the slow recovery after relapses.
-- A small cluster has none of the endpoints' rules.
+- A small cluster has none of the endpoints' rules until an overload has made it large. With 2,000 long flows and a slow outside host none was lost, but the longest stall was 38 s and not 2 s.
 - The lab's separate devices share a process but no knowledge, so nothing protects that process when it is the bottleneck.

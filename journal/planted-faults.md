@@ -33,7 +33,7 @@ The script runs the gateway's tests and the simulation tests, after checking tha
 
 The seeded simulator's quick set caught all seven by itself, so each has at least two independent detectors.
 
-At `8a788f8`, after congestion control and the shared XDP table, the same seven are caught by 85, 10, 7, 6, 5, 8 and 7 tests.
+At `8a788f8`, after congestion control and the shared XDP table, the same seven are caught by 85, 10, 7, 6, 5, 8 and 7 tests. At `7324650` each is still caught, by 6 to 97.
 
 The tests were written knowing the seven faults, so this is no blind trial. That shaped them in two ways:
 
