@@ -155,3 +155,16 @@ By a reader that did not write them. Three limits of new tests were changed befo
 |---|---|
 | the search among dead gateways: 500 to 600 ms; the drain with short queues: 50 to 100 s | Accepted. They were drafts of tuning goals, not promises, and both tests still demand that no flow breaks. |
 | a returning path is found within 500 ms: the outage went from 20 s to 2.5 s | **Weaker, and a real loss.** After a long outage a flow now finds its path only at its next, backed-off resend. That is the price of ending the congestion collapse. No promise bounds it, since P4 starts at a packet that reaches a survivor, and the test of a path that returns 3 s before `user_timeout` is unchanged and passes. |
+
+## After shedding at endpoints
+
+| build | machine | result | longest delay of a seed: median / max | scheduler delay, max |
+|---|---|---|---|---|
+| `45812b5` | ten cores, with simulations on the other 22 | **20 of 40 failed**, all only by slow recovery | about 2 s / 5,797 ms | 299 ms |
+| `45812b5` | ten cores, beside the next row only | 40 of 40 | 256 / 1,322 ms | 45 ms |
+| `62f9475`, as a control | ten other cores, at the same time | **39 of 40** | 352 / 942 ms | 54 ms |
+
+I had shared the machine to save time. The second run was to tell a regression from that, so it had the old build beside it. The old build was not run on the busy machine.
+
+In the control's failure, seed 2, one flow was reset. All three gateways were killed while an identity ran in two processes. Each new gateway registered the old process 140 to 220 ms before the new one, and the flow wrote in
+that time. That matches the documented exception to "one identity runs in one process at a time", which the new build shares. The check is left as strict as it was.
