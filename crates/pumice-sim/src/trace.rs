@@ -9,6 +9,12 @@ use pumice_workload::{iter_frames, iter_sessions};
 use crate::Datagram;
 
 impl Datagram {
+    /// Whether the datagram parses, and its header has `flags`.
+    pub fn has_flags(&self, flags: pumice_wire::DatagramFlags) -> bool {
+        pumice_wire::Datagram::parse(&self.bytes)
+            .is_ok_and(|parsed| parsed.header.flags.contains(flags))
+    }
+
     /// The frames that parse.
     pub fn iter_frames(&self) -> impl Iterator<Item = Frame<'_>> {
         iter_frames(&self.bytes)

@@ -50,8 +50,7 @@ impl Processor {
     }
 
     pub(super) fn enqueue_datagram(&mut self, datagram: Datagram) {
-        let is_priority = pumice_wire::Datagram::parse(&datagram.bytes)
-            .is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::PRIORITY));
+        let is_priority = datagram.has_flags(DatagramFlags::PRIORITY);
         let is_open = matches!(
             datagram.iter_frames().collect::<Vec<_>>()[..],
             [Frame::Open { .. }]
@@ -66,7 +65,8 @@ impl Processor {
         }
     }
 
-    /// Appends the input of one turn to `inbox`, with the sockets' shares of a real worker.
+    /// Appends the input of one turn to `inbox`, with a real worker's shares of the first two sockets.
+    /// SYNs are read only once those are empty, whereas a real worker reads one batch regardless.
     pub(super) fn read_batch(&mut self, inbox: &mut Vec<Datagram>) -> Backlog {
         let mut read_socket = |socket: &mut VecDeque<Datagram>, limit: usize| {
             inbox.extend(socket.drain(..limit.min(socket.len())));

@@ -140,8 +140,7 @@ impl ScriptedNetwork {
             }
         }
         if let Some(processor) = self.processors.get_mut(&datagram.destination) {
-            let is_priority = pumice_wire::Datagram::parse(&datagram.bytes)
-                .is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::PRIORITY));
+            let is_priority = datagram.has_flags(DatagramFlags::PRIORITY);
             let frame_count = datagram.iter_frames().count() as u64;
             delay += processor.enqueue_items(now, frame_count, is_priority)?;
         }

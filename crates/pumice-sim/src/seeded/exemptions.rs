@@ -95,8 +95,7 @@ impl LossLog {
     }
 
     pub fn record_congestion(&mut self, now: Micros, datagram: &Datagram) {
-        let parsed = pumice_wire::Datagram::parse(&datagram.bytes);
-        if parsed.is_ok_and(|parsed| parsed.header.flags.contains(DatagramFlags::CONGESTED)) {
+        if datagram.has_flags(DatagramFlags::CONGESTED) {
             self.congestion_reports.push(CongestionReport {
                 at: now,
                 gateway: datagram.source.ip(),
