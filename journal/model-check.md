@@ -9,7 +9,7 @@ to explore completely, and both could be checked before any gateway code existed
 
 ## Method
 
-`crates/pumice-sim/tests/model_check` holds two `stateright` models, written from
+`testing/pumice-sim/tests/model_check` holds two `stateright` models, written from
 `docs/protocol.md`. The network is a set that only grows, so loss, duplication, reordering, delay
 and partitions need no actions of their own.
 
