@@ -3,7 +3,7 @@
 ## Problem
 
 The agent was written against our own TCP, which matches on the session id, never repeats a SYN-ACK on a timer, acknowledges within 20 ms and resends
-on request. Linux does none of these, and cannot be changed. `crates/pumice/src/tun/` makes up each difference with segments alone.
+on request. Linux does none of these, and cannot be changed. `crates/pumice-tun/src/` makes up each difference with segments alone.
 
 All numbers are from a 32-core VM shared with other builds (load average 25 to 80). That makes throughput vary by 2x between runs, so every
 comparison alternates its paths.

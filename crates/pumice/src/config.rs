@@ -89,7 +89,8 @@ impl EndpointConfig {
         Ok(config)
     }
 
-    pub(crate) fn create_busy_poll(&self) -> BusyPoll {
+    /// Creates the polling policy that [`Self::busy_poll`] configures.
+    pub fn create_busy_poll(&self) -> BusyPoll {
         BusyPoll::new(self.busy_poll.unwrap_or_default().0)
     }
 

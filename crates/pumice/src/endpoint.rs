@@ -1,7 +1,7 @@
 //! The handle that opens streams and listeners.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,14 +13,9 @@ use tokio::sync::watch;
 
 use crate::driver::Driver;
 use crate::state::{SharedState, State};
-use crate::underlay::{Underlay, read_wall_clock_millis};
+use crate::underlay::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6, Underlay, read_wall_clock_millis};
 use crate::{EndpointBuilder, EndpointConfig, Listener, StartError, Stream};
 
-/// The inner sources of an outside endpoint that has none configured: the IPv4 dummy address
-/// (RFC 7600) and an address of the IPv6 discard prefix (RFC 6666). Gateways tell such endpoints
-/// apart by their underlay addresses.
-pub(crate) const DEFAULT_INNER_IPV4: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
-pub(crate) const DEFAULT_INNER_IPV6: Ipv6Addr = Ipv6Addr::new(0x100, 0, 0, 0, 0, 0, 0, 8);
 /// Service listeners take inner ports from here up. Gateways translate to them.
 const FIRST_SERVICE_PORT: u16 = 1;
 

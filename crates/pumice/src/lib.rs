@@ -55,8 +55,7 @@ pub mod proxy;
 mod resolver;
 mod state;
 mod stream;
-pub mod tun;
-mod underlay;
+pub mod underlay;
 
 pub use config::{EndpointBuilder, EndpointConfig};
 pub use endpoint::Endpoint;

@@ -71,13 +71,13 @@ impl fmt::Display for HostAddress {
 pub struct ParseHostAddressError(String);
 
 /// Resolves the configured gateways, and keeps a host's last addresses while its lookups fail.
-pub(crate) struct Resolver {
+pub struct Resolver {
     hosts: Vec<(HostAddress, Vec<SocketAddr>)>,
     interval: Duration,
 }
 
 impl Resolver {
-    pub fn new(hosts: &[HostAddress], interval: Duration) -> Self {
+    pub(crate) fn new(hosts: &[HostAddress], interval: Duration) -> Self {
         let hosts = hosts
             .iter()
             .map(|host| (host.clone(), Vec::new()))

@@ -7,13 +7,21 @@ use pumice_agent::AgentConfig;
 use pumice_config::load_credential;
 use pumice_io::{SocketOptions, UdpSocket};
 
-use crate::resolver::Resolver;
+pub use crate::resolver::Resolver;
 use crate::{EndpointConfig, StartError};
 
+/// The inner sources of an outside endpoint that has none configured: the IPv4 dummy address
+/// (RFC 7600) and an address of the IPv6 discard prefix (RFC 6666). Gateways tell such endpoints
+/// apart by their underlay addresses.
+pub const DEFAULT_INNER_IPV4: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
+/// The IPv6 counterpart of [`DEFAULT_INNER_IPV4`].
+pub const DEFAULT_INNER_IPV6: Ipv6Addr = Ipv6Addr::new(0x100, 0, 0, 0, 0, 0, 0, 8);
+
 /// What every runtime of the agent starts from.
-pub(crate) struct Underlay {
+pub struct Underlay {
     /// Has GRO enabled.
     pub socket: UdpSocket,
+    /// The settings of the sans-I/O agent.
     pub agent_config: AgentConfig,
     /// Yields later values of `agent_config.seeds`.
     pub resolver: Resolver,
@@ -67,7 +75,7 @@ impl Underlay {
 }
 
 /// The wall-clock time, from which an inside endpoint's counter starts.
-pub(crate) fn read_wall_clock_millis() -> u64 {
+pub fn read_wall_clock_millis() -> u64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
         .map_or(0, |time| time.as_millis() as u64)

@@ -3,10 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use pumice::tun::restore_without_device;
 use pumice_agent::AgentConfig;
 use pumice_gateway::{ClusterKeys, issue_credential};
 use pumice_sim::TestCluster;
+use pumice_tun::restore_without_device;
 use tempfile::NamedTempFile;
 
 const SLOT_LENGTH: usize = 512;

@@ -7,9 +7,9 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use pumice::DEFAULT_WEIGHT;
-use pumice::tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
 use pumice_config::ConfigDuration;
 use pumice_node::config::Prefix;
+use pumice_tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_runtime::run_with_stop_count;

@@ -4,12 +4,12 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use pumice::tun::{TunInstance, TunStatus};
 use pumice_io::Signal;
 use pumice_node::admin::Status;
 use pumice_node::config::{NodeConfig, RouteConfig, ServiceConfig};
 use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::{Namespace, Process, TIMEOUT, check_requirements, set_timeouts, wait_until};
+use pumice_tun::{TunInstance, TunStatus};
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pumice");

@@ -4,9 +4,9 @@ use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::process::Command;
 
-use pumice::tun::ClientInfo;
 use pumice_io::Signal;
 use pumice_testbed::{Namespace, wait_until};
+use pumice_tun::ClientInfo;
 
 use crate::fixture::{
     Agent, CLIENT_IP, Network, PROGRAM, SERVER_PORT, SERVICE_IPV4, SERVICE_IPV6,

@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use pumice::tun::TunStatus;
 use pumice_io::Signal;
 use pumice_testbed::{Namespace, Process, check_requirements, skip_test, wait_until};
+use pumice_tun::TunStatus;
 
 use crate::fixture::{CLIENT_IP, Network, OUTSIDE_SERVER_IP, PROGRAM, SERVER_PORT};
 use crate::streams::build_payload;

@@ -17,7 +17,7 @@ use super::config::find_source;
 use super::records::{IdentityRecord, KernelId};
 use super::state_file::StateFile;
 use super::{TunConfig, TunError, TunInstance};
-use crate::underlay::read_wall_clock_millis;
+use pumice::underlay::read_wall_clock_millis;
 
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
 const CLAIM_INTERVAL: Duration = Duration::from_millis(5);

@@ -253,7 +253,7 @@ mod tests {
             gateways: [get_address()].into_iter().collect(),
         };
         let new_file = create_file(&new_path, 2);
-        let contents = include_bytes!("../../../../golden/v1/agent-state.bin");
+        let contents = include_bytes!("../../../golden/v1/agent-state.bin");
         fs::write(&path, contents).unwrap();
         assert_eq!(read_session_numbers(&path), [0, 1]);
         let file = StateFile::open(&path).unwrap();

@@ -9,9 +9,9 @@ use pumice_io::tun::SocketState;
 use pumice_wire::{Instant, Tuple};
 
 use super::Bridge;
-use crate::tun::coalescer::Coalescer;
-use crate::tun::connection::{Connection, Stage};
-use crate::tun::records::Handshake;
+use crate::coalescer::Coalescer;
+use crate::connection::{Connection, Stage};
+use crate::records::Handshake;
 
 /// A SYN cookie is valid for up to 128 s, during which a flow may have no socket yet.
 const HANDSHAKE_WINDOW: Duration = Duration::from_secs(130);

@@ -8,9 +8,9 @@ use ipnet::IpNet;
 use pumice_agent::AgentConfig;
 
 use super::TunError;
-use crate::EndpointConfig;
-use crate::endpoint::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6};
-use crate::health::HealthCheck;
+use pumice::EndpointConfig;
+use pumice::health::HealthCheck;
+use pumice::underlay::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6};
 
 /// The device's name and the files that belong to it.
 #[derive(Clone, Debug)]
@@ -82,7 +82,7 @@ impl TunConfig {
     pub fn get_inner_addresses(&self) -> Result<Vec<IpAddr>, TunError> {
         if let Some(path) = &self.endpoint.credential {
             let credential =
-                pumice_config::load_credential(path).map_err(crate::StartError::from)?;
+                pumice_config::load_credential(path).map_err(pumice::StartError::from)?;
             return Ok(credential.claims.iter_addresses().collect());
         }
         let mut addresses = self.endpoint.inner_addresses.clone();

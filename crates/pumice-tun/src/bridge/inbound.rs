@@ -6,9 +6,9 @@ use pumice_agent::FlowId;
 use pumice_wire::{Instant, Origin, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;
-use crate::tun::coalescer::Coalescer;
-use crate::tun::connection::{Connection, Stage};
-use crate::tun::records::{Handshake, SynFields};
+use crate::coalescer::Coalescer;
+use crate::connection::{Connection, Stage};
+use crate::records::{Handshake, SynFields};
 
 #[derive(Debug)]
 pub(super) struct DeferredSegment {

@@ -8,8 +8,8 @@ use pumice_agent::FlowId;
 use pumice_wire::{Instant, SequenceNumber};
 
 use super::Bridge;
-use crate::tun::coalescer::Coalescer;
-use crate::tun::connection::{Connection, Stage};
+use crate::coalescer::Coalescer;
+use crate::connection::{Connection, Stage};
 
 /// Data waits for one to two of these before the kernel is prompted.
 const PROMPT_INTERVAL: Duration = Duration::from_millis(10);

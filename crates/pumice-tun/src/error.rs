@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::StartError;
+use pumice::StartError;
 
 /// Why a TUN agent cannot start or continue.
 #[derive(Debug, thiserror::Error)]

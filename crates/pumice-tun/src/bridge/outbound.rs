@@ -4,9 +4,9 @@ use pumice_agent::FlowId;
 use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;
-use crate::tun::coalescer::Coalescer;
-use crate::tun::connection::{Connection, Stage, build_reset_reply};
-use crate::tun::records::{Handshake, SynFields};
+use crate::coalescer::Coalescer;
+use crate::connection::{Connection, Stage, build_reset_reply};
+use crate::records::{Handshake, SynFields};
 
 /// With `tcp_synack_retries` at 0, Linux forgets a SYN after 1 s.
 const SYN_LIFETIME: std::time::Duration = std::time::Duration::from_millis(900);

@@ -36,8 +36,7 @@ pub use self::error::TunError;
 pub use self::queries::{ClientInfo, TunStatus};
 use self::records::{ClusterRecord, MAX_SAVED_GATEWAYS};
 pub use self::setup::remove_instance;
-use crate::resolver::Resolver;
-use crate::underlay::Underlay;
+use pumice::underlay::{Resolver, Underlay};
 
 /// The period of socket checks, health updates and saving the gateway list.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
