@@ -1,9 +1,9 @@
--- A Wireshark dissector for version 1 of the Pumice protocol, which docs/protocol.md specifies.
+-- A Wireshark dissector for version 2 of the Pumice protocol, which docs/protocol.md specifies.
 
 local protocol = Proto("pumice", "Pumice")
 protocol.prefs.ports = Pref.range("UDP ports", "7400-7401", "The data and control ports", 65535)
 
-local VERSION = 1
+local VERSION = 2
 local HEADER_LENGTH = 4
 local FRAME_HEADER_LENGTH = 3
 local TRAILER_LENGTH = 24
@@ -257,6 +257,7 @@ local frames = {
         define_repetition(define_group("hint", { read_claims, read_incarnation, define_address("underlay") })),
     } },
     [26] = { "PeerSummary", { define_address("data address"), define_rest("summary", "string") } },
+    [28] = { "Queued", { read_session_id, define_integer("wait_millis", 2) } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
         define_list(define_group("key", { read_key_id, define_hex("fingerprint", 8) })),

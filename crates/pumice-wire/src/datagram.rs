@@ -5,7 +5,7 @@ use crate::packet::get_base_header_length;
 use crate::{EndpointId, Frame, Incarnation, ParseError, wire_struct};
 
 /// The first byte of every datagram.
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
 /// The length of a [`DatagramHeader`].
 pub const HEADER_LENGTH: usize = 4;
 /// A frame's type byte and its 16-bit body length.

@@ -253,6 +253,9 @@ frames! {
     PeerSummary = 26 { data_address: SocketAddr, summary: &'a [u8] }
     /// Between control addresses: an encoded [`KeyReport`](crate::KeyReport).
     KeyReport = 27 { body: &'a [u8] }
+    /// Gateway to endpoint: the packet is held, and is expected to wait this much longer. For a
+    /// SYN, `session_id` is the nonce.
+    Queued = 28 { session_id: SessionId, wait_millis: u16 }
 }
 
 impl<'a> Frame<'a> {
@@ -275,6 +278,7 @@ impl<'a> Frame<'a> {
             Self::Query { session_id }
             | Self::Deny { session_id, .. }
             | Self::Reset { session_id, .. }
+            | Self::Queued { session_id, .. }
             | Self::Unreachable { session_id } => Some(session_id),
             Self::Backup { backup } | Self::Repair { backup } => backup.peek_session_id(),
             _ => {
@@ -292,6 +296,7 @@ impl<'a> Frame<'a> {
             self,
             Self::Packet { .. }
                 | Self::Unreachable { .. }
+                | Self::Queued { .. }
                 | Self::Probe { .. }
                 | Self::ProbeReply { .. }
                 | Self::ListRequest { .. }

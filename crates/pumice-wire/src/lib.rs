@@ -13,6 +13,7 @@ mod control;
 mod datagram;
 mod error;
 mod frame;
+mod horizon;
 mod identifiers;
 #[cfg(feature = "std")]
 pub mod inline_queue;
@@ -43,6 +44,7 @@ pub use frame::{
     ACCEPT_FRAME_TYPE, DenyReason, Frame, LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH,
     OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, RefuseReason, RejectReason, ResetCause,
 };
+pub use horizon::Horizon;
 pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,
 };

@@ -148,7 +148,7 @@ fn tshark_finds_frames_inner_packets_and_checksums_valid() {
         1, 2, 3, 4, 5, 6, 8, 9, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26, 27,
     ]);
     assert_eq!(&expected_types - &found_types, [].into());
-    assert_eq!(versions, vec!["1"; datagrams.len()]);
+    assert_eq!(versions, vec!["2"; datagrams.len()]);
     assert_eq!(tcp_checksums, vec![CHECKSUM_GOOD; packet_count]);
     assert_eq!(
         ip_checksums,

@@ -1,4 +1,4 @@
-//! The bytes of version 1. Each line of a golden file is a name and a value in hexadecimal.
+//! The bytes of each format. Each line of a golden file is a name and a value in hexadecimal.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -8,7 +8,9 @@ use pumice_wire::*;
 
 use crate::fixture::*;
 
-const FRAMES: &str = include_str!("../../../../golden/v1/frames.txt");
+const FRAMES: &str = include_str!("../../../../golden/v2/frames.txt");
+const VERSION_1_FRAMES: &str = include_str!("../../../../golden/v1/frames.txt");
+const PEER_DATAGRAM: &str = include_str!("../../../../golden/v2/peer-datagram.txt");
 const BACKUPS: &str = include_str!("../../../../golden/v1/backups.txt");
 
 /// Returns the value that `file` has for `name`, which must equal `actual`.
@@ -109,21 +111,39 @@ fn every_frame_type_has_its_bytes() {
         Frame::DirectoryPage { token, first_id: endpoint_id, next_id: EndpointId(9), is_continued: true, entries: hints },
         Frame::PeerSummary { data_address: address, summary: b"{}" },
         Frame::KeyReport { body: key_report },
+        Frame::Queued { session_id, wait_millis: 300 },
     ];
+    let mut text = String::new();
     for frame in &frames {
         let name = format!("type-{}", frame.get_type());
-        let bytes = read_golden(FRAMES, &name, &peer.encode(std::slice::from_ref(frame)));
+        let bytes = peer.encode(std::slice::from_ref(frame));
+        text += &format!("{name} {}\n", hex::encode(&bytes));
         let datagram = Datagram::parse(&bytes).unwrap();
         assert!(datagram.iter_frames().eq([Ok(frame.clone())]), "{name}");
         let key = peer.credential.as_ref().unwrap().endpoint_key;
         assert!(key.verify(&datagram) || !frame.requires_authentication());
     }
+    assert!(text == FRAMES, "frames.txt differs from:\n{text}");
     let is_known =
         |&frame_type: &u8| Frame::parse(frame_type, &[]) != Err(ParseError::UnknownFrame);
     assert_eq!(
         BTreeSet::from_iter(frames.iter().map(Frame::get_type)),
         BTreeSet::from_iter((0..=u8::MAX).filter(is_known)),
         "each frame type needs a golden datagram"
+    );
+}
+
+#[test]
+fn version_1_datagrams_are_counted_and_not_answered() {
+    let (mut gateway, _) = Gateway::with_backend(|_| {});
+    for line in VERSION_1_FRAMES.lines() {
+        let datagram = hex::decode(line.split_once(' ').unwrap().1).unwrap();
+        (gateway.worker).handle_datagram(gateway.now, get_underlay(7), &datagram);
+    }
+    assert!(Output::take(gateway.worker.flush(gateway.now)).0.is_empty());
+    assert_eq!(
+        gateway.get_drop(pumice_gateway::DropReason::UnsupportedVersion),
+        VERSION_1_FRAMES.lines().count() as u64
     );
 }
 
@@ -168,7 +188,7 @@ fn gateways_derive_the_same_peer_key_and_fingerprints() {
     let (mut sender, mut receiver) = (Gateway::new(10, |_| {}), Gateway::new(20, |_| {}));
     sender.controller.send_gossip(get_underlay(21), b"swim");
     let (_, datagram) = &Output::take(sender.controller.flush(sender.now)).0[0];
-    let datagram = read_golden(BACKUPS, "peer-datagram", datagram);
+    let datagram = read_golden(PEER_DATAGRAM, "peer-datagram", datagram);
     receiver.send_control(get_underlay(11), &datagram);
     assert_eq!(receiver.controller.poll_gossip().unwrap().1, b"swim");
     let fingerprint = create_settings().keys.iter_fingerprints().next().unwrap();
