@@ -87,5 +87,6 @@ The [manual](../README.md#documentation) has the current ones.
 - [A slow search when most gateways are dead](bugs/slow-search.md)
 - [Spoofed sources gained bytes, slots and memory](bugs/spoofed-sources.md)
 - [A late answer under a retired key reset a healthy flow](bugs/stale-answer-under-a-retired-key.md)
+- [Three faults in the placement of a new flow](bugs/placement-policy.md)
 - [A storm that never drained](bugs/storm-collapse.md)
 - [Tail probes kept a gap from ever being repaired](bugs/tail-probe-livelock.md)

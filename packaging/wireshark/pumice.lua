@@ -217,6 +217,7 @@ local frames = {
     [6] = { "Refuse", { read_nonce, define_enum("refuse_reason", {
         "missing option", "no route", "no backend", "ports exhausted", "not listening", "overloaded", "forbidden",
         "own service",
+        "access denied",
     }) } },
     [7] = { "Cookie", { read_nonce, read_cookie } },
     [8] = { "Query", { read_session_id } },

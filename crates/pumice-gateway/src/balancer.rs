@@ -70,7 +70,7 @@ impl Balancer {
     /// The first backend, in an order that depends on `flow_hash`, that `select` accepts.
     pub fn pick<T>(&self, flow_hash: u64, select: impl FnMut(&Backend) -> Option<T>) -> Option<T> {
         if self.algorithm == Algorithm::SourceAffinity {
-            return self.pick_by_rendezvous(flow_hash, select);
+            return self.pick_by_rendezvous(flow_hash, f64::MIN, select);
         }
         let picks = (0..PICK_COUNT).filter_map(|index| self.descend(mix_bits(flow_hash ^ index)));
         let scan_start = (flow_hash as usize).checked_rem(self.backends.len())?;
@@ -80,28 +80,49 @@ impl Balancer {
             .find_map(select)
     }
 
+    /// The first backend after `previous_id`, in the weighted rendezvous order of `flow_hash`, that
+    /// `select` accepts. Repeated calls visit each backend once, with no state but the last result.
+    pub fn pick_next<T>(
+        &self,
+        flow_hash: u64,
+        previous_id: Option<EndpointId>,
+        select: impl FnMut(&Backend) -> Option<T>,
+    ) -> Option<T> {
+        let previous_score = (self.backends.iter())
+            .find(|backend| Some(backend.endpoint_id) == previous_id)
+            .map_or(f64::MIN, |backend| {
+                compute_score(draw_uniform(flow_hash, backend), backend)
+            });
+        self.pick_by_rendezvous(flow_hash, previous_score, select)
+    }
+
+    pub fn len(&self) -> usize {
+        self.backends.len()
+    }
+
     /// Whether there is no backend but `endpoint_id`.
     pub fn has_only(&self, endpoint_id: EndpointId) -> bool {
         matches!(self.backends[..], [backend] if backend.endpoint_id == endpoint_id)
     }
 
-    /// Each backend draws an exponential variable with its weight as the rate, and the least wins.
+    /// The backend with the least score above `previous_score` that `select` accepts.
     fn pick_by_rendezvous<T>(
         &self,
         flow_hash: u64,
+        previous_score: f64,
         mut select: impl FnMut(&Backend) -> Option<T>,
     ) -> Option<T> {
         let (mut best_score, mut best) = (f64::MAX, None);
         for backend in &self.backends {
-            let bits = mix_bits(flow_hash ^ u64::from(get_trie_key(backend)));
-            let draw = (bits >> 11) as f64 / (1u64 << 53) as f64;
+            let draw = draw_uniform(flow_hash, backend);
             let weight = f64::from(backend.weight);
             // -ln(1 - draw) is at least draw, so most backends lose without a logarithm.
             if draw >= best_score * weight {
                 continue;
             }
-            let score = -(-draw).ln_1p() / weight;
-            if score < best_score
+            let score = compute_score(draw, backend);
+            if previous_score < score
+                && score < best_score
                 && let Some(selected) = select(backend)
             {
                 (best_score, best) = (score, Some(selected));
@@ -123,6 +144,17 @@ impl Balancer {
             }
         }
     }
+}
+
+/// A number in `0.0..1.0`.
+fn draw_uniform(flow_hash: u64, backend: &Backend) -> f64 {
+    let bits = mix_bits(flow_hash ^ u64::from(get_trie_key(backend)));
+    (bits >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// An exponential variable with the weight as its rate, so the least of them follows the weights.
+fn compute_score(draw: f64, backend: &Backend) -> f64 {
+    -(-draw).ln_1p() / f64::from(backend.weight)
 }
 
 /// Builds the subtree of `backends`, which start at `offset`, and returns it with its weight.

@@ -196,7 +196,7 @@ impl From<ParseError> for DropReason {
 /// Indexed by [`ResetCause`].
 const RESET_LABELS: [&str; 4] = ["denied", "closed", "peer_departed", "backup_lost"];
 /// Indexed by [`RefuseReason`].
-const REFUSAL_LABELS: [&str; 8] = [
+const REFUSAL_LABELS: [&str; 9] = [
     "missing_option",
     "no_route",
     "no_backend",
@@ -205,6 +205,7 @@ const REFUSAL_LABELS: [&str; 8] = [
     "overloaded",
     "forbidden",
     "own_service",
+    "access_denied",
 ];
 const DROP_OFFSET: usize = Event::ALL.len();
 const RESET_OFFSET: usize = DROP_OFFSET + DropReason::ALL.len();

@@ -17,6 +17,7 @@ mod offload;
 mod overload;
 mod policy;
 mod pool_use;
+mod prefix_map;
 mod record;
 mod recovery;
 mod rotation;
@@ -24,6 +25,7 @@ mod sealer;
 mod session_cache;
 mod settings;
 mod snapshot;
+mod token_bucket;
 mod worker;
 
 pub use controller::{
@@ -40,6 +42,6 @@ pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, RotationBlocker};
 pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
-    Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,
+    Access, Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,
 };
 pub use worker::{Prediction, Worker, WorkerGauges};

@@ -1,15 +1,14 @@
 //! [`Settings`] in the form that packet handling reads.
 
-use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::HashMap;
-use ipnet::IpNet;
 use pumice_wire::{EndpointId, Incarnation, InnerAddress, MacKey, ServiceId, Signer};
 
 use crate::keys::KeyedHasher;
+use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
-use crate::{Settings, SettingsError};
+use crate::{Access, Service, Settings, SettingsError};
 
 /// Validated settings, with their lookup tables and expanded keys.
 pub(crate) struct Policy {
@@ -20,11 +19,36 @@ pub(crate) struct Policy {
     pub cookie_hasher: KeyedHasher,
     /// Authenticates datagrams between gateways.
     pub peer_signer: Signer,
-    services: HashMap<InnerAddress, ServiceId>,
-    routes: HashMap<IpNet, SocketAddr>,
-    prefix_lengths: BTreeSet<u8>,
+    services: HashMap<InnerAddress, ServicePolicy>,
+    routes: PrefixMap<SocketAddr>,
     /// Sorted, so IPv4 addresses come first.
     public_addresses: Vec<IpAddr>,
+}
+
+/// A [`Service`] with its source prefixes indexed.
+pub(crate) struct ServicePolicy {
+    pub service_id: ServiceId,
+    access: Access,
+    allowed_sources: Option<PrefixMap<()>>,
+}
+
+impl ServicePolicy {
+    fn new(service: &Service) -> Self {
+        Self {
+            service_id: service.service_id,
+            access: service.access,
+            allowed_sources: (service.allowed_sources.as_ref())
+                .map(|prefixes| prefixes.iter().map(|&prefix| (prefix, ())).collect()),
+        }
+    }
+
+    /// Whether an opener may connect. `source_ip` must be an address that it cannot choose freely:
+    /// the inner address of its credential, or else the one to which the SYN-ACK is sent.
+    pub fn allows_opener(&self, is_inside: bool, source_ip: IpAddr) -> bool {
+        (is_inside || self.access == Access::Public)
+            && (self.allowed_sources.as_ref())
+                .is_none_or(|prefixes| prefixes.find_longest_match(source_ip).is_some())
+    }
 }
 
 impl Policy {
@@ -44,29 +68,21 @@ impl Policy {
                 key: MacKey(secret.derive_key("pumice v1 peer")),
             },
             services: services
-                .map(|service| (service.address, service.service_id))
+                .map(|service| (service.address, ServicePolicy::new(service)))
                 .collect(),
-            prefix_lengths: routes
-                .clone()
-                .map(|route| route.prefix.prefix_len())
-                .collect(),
-            routes: routes
-                .map(|route| (route.prefix.trunc(), route.underlay))
-                .collect(),
+            routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
             public_addresses,
             settings,
         })
     }
 
-    pub fn find_service(&self, address: InnerAddress) -> Option<ServiceId> {
-        self.services.get(&address).copied()
+    pub fn find_service(&self, address: InnerAddress) -> Option<&ServicePolicy> {
+        self.services.get(&address)
     }
 
     /// The underlay address of the longest prefix that contains `ip`.
     pub fn find_route(&self, ip: IpAddr) -> Option<SocketAddr> {
-        (self.prefix_lengths.iter().rev())
-            .find_map(|&length| self.routes.get(&IpNet::new(ip, length).ok()?.trunc()))
-            .copied()
+        self.routes.find_longest_match(ip).copied()
     }
 
     /// The public addresses with the IP version of `ip`, sorted.
@@ -76,13 +92,18 @@ impl Policy {
         if ip.is_ipv4() { ipv4 } else { ipv6 }
     }
 
-    /// The public address and port that `hash` selects, with the IP version of `ip`.
-    pub fn pick_public_address(&self, ip: IpAddr, hash: u64) -> Option<InnerAddress> {
+    /// The public address and port that the hashes select, with the IP version of `ip`.
+    pub fn pick_public_address(
+        &self,
+        ip: IpAddr,
+        ip_hash: u32,
+        port_hash: u32,
+    ) -> Option<InnerAddress> {
         let addresses = self.get_public_addresses(ip);
         let ports = &self.settings.public_ports;
         Some(InnerAddress {
-            ip: addresses[((hash >> 32) as usize).checked_rem(addresses.len())?],
-            port: ports.start() + (hash as u32 as usize % ports.len()) as u16,
+            ip: addresses[(ip_hash as usize).checked_rem(addresses.len())?],
+            port: ports.start() + (port_hash as usize % ports.len()) as u16,
         })
     }
 

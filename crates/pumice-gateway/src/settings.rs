@@ -56,12 +56,40 @@ pub enum Algorithm {
 }
 
 /// An address whose flows are balanced over the backends of a service.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Service {
     /// The service.
     pub service_id: ServiceId,
     /// What openers connect to.
     pub address: InnerAddress,
+    /// The kinds of opener that may connect.
+    pub access: Access,
+    /// If present, an opener's address must be in one of these prefixes.
+    pub allowed_sources: Option<Vec<IpNet>>,
+}
+
+/// The kinds of opener that may connect to a service address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[cfg_attr(feature = "serde", serde(rename_all = "kebab-case"))]
+pub enum Access {
+    /// Only endpoints with a credential.
+    #[default]
+    Inside,
+    /// Anyone who reaches a gateway.
+    Public,
+}
+
+impl Service {
+    /// A service address that every opener may connect to.
+    pub fn new_public(service_id: ServiceId, address: InnerAddress) -> Self {
+        Self {
+            service_id,
+            address,
+            access: Access::Public,
+            allowed_sources: None,
+        }
+    }
 }
 
 /// The outside endpoint that serves a range of inner addresses.

@@ -5,6 +5,7 @@ mod deferral;
 mod dispatch;
 mod forwarding;
 mod handshake;
+mod input;
 mod inspection;
 mod outcomes;
 mod output;
@@ -28,6 +29,7 @@ use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
 use crate::session_cache::SessionCache;
 use crate::snapshot::{Snapshot, Subscriber};
+use crate::token_bucket::TokenBucket;
 use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, SessionStore};
 
 /// The most recovery timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
@@ -78,6 +80,8 @@ struct WorkerState {
     recovery_latency: Histogram<u64>,
     flow_events: FlowEvents,
     pool_use: PoolUse,
+    /// Limits the retries of SYNs that many backends have rejected.
+    backend_retry_budget: TokenBucket,
     overload: OverloadDetector,
 }
 
@@ -112,6 +116,7 @@ impl Worker {
                 .expect("the bounds are valid constants"),
             flow_events: FlowEvents::default(),
             pool_use: PoolUse::new(seed),
+            backend_retry_budget: TokenBucket::default(),
             overload: OverloadDetector::default(),
         };
         Self { subscriber, state }

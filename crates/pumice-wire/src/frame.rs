@@ -54,6 +54,8 @@ wire_enum! {
         Forbidden = 6,
         #[error("the opener is the only backend of the service, and cannot connect to itself")]
         OwnService = 7,
+        #[error("the service's `access` or `allowed_sources` excludes the opener")]
+        AccessDenied = 8,
     }
 }
 

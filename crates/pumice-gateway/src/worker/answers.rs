@@ -5,7 +5,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
-use super::dispatch::{Input, Sender};
+use super::input::{Input, Sender};
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
 use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};

@@ -5,45 +5,10 @@ use std::net::SocketAddr;
 use pumice_wire::{Datagram, DatagramFlags, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH};
 
 use super::Turn;
+use super::input::{Input, Sender};
 use super::rejection::Rejection;
-use crate::directory::Endpoint;
+use crate::DropReason;
 use crate::recovery::Source;
-use crate::{DropReason, Locator};
-
-/// What a datagram's trailer proves.
-#[derive(Clone, Copy)]
-pub(super) enum Sender<'a> {
-    /// There is no trailer: an outside endpoint, or an inside one that sends only packets.
-    Anonymous,
-    /// A registered incarnation, at its registered address.
-    Inside(&'a Endpoint),
-    Gateway,
-    /// The trailer is forged, or names an incarnation that is not in the directory.
-    Unverified,
-}
-
-/// The datagram that is being handled.
-pub(super) struct Input<'a> {
-    pub source: Source,
-    pub sender: Sender<'a>,
-    /// The bytes of the probes and list requests so far, less those of their answers.
-    pub reply_budget: isize,
-    /// Set by a handler that another gateway could serve better, if the source is relayable.
-    pub needs_relay: bool,
-    /// Whether a peer has relayed the datagram.
-    pub is_relayed: bool,
-}
-
-impl Input<'_> {
-    /// The sender as a record would name it.
-    pub fn get_locator(&self) -> Result<Locator, DropReason> {
-        match self.sender {
-            Sender::Anonymous => Ok(Locator::Outside(self.source.address)),
-            Sender::Inside(endpoint) => Ok(endpoint.get_locator()),
-            Sender::Gateway | Sender::Unverified => Err(DropReason::Unauthenticated),
-        }
-    }
-}
 
 impl<'a> Turn<'a> {
     pub(super) fn handle_datagram(&mut self, address: SocketAddr, bytes: &[u8], is_relayed: bool) {

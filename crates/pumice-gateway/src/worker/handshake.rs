@@ -10,7 +10,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
-use super::dispatch::{Input, Sender};
+use super::input::{Input, Sender};
 use super::placement::Failure;
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};

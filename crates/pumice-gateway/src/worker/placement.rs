@@ -43,16 +43,17 @@ impl Failure {
 }
 
 impl<'a> Turn<'a> {
-    /// Picks the acceptor for `opener_tuple`. Another `salt` gives an independent choice.
+    /// Picks the acceptor for `opener_tuple`. Another `salt` gives an independent choice. With
+    /// `rejecter_id`, it picks that backend's successor in a cycle through all usable backends.
     pub(super) fn place_flow(
         &self,
         opener_tuple: Tuple,
         opener: Locator,
         salt: u16,
-        excluded_id: Option<EndpointId>,
+        rejecter_id: Option<EndpointId>,
     ) -> Result<Placement<'a>, Failure> {
         let (snapshot, destination) = (self.snapshot, opener_tuple.destination);
-        let Some(service_id) = snapshot.policy.find_service(destination) else {
+        let Some(service) = snapshot.policy.find_service(destination) else {
             let underlay = (snapshot.policy.find_route(destination.ip))
                 .filter(|_| opener.get_endpoint_id().is_inside())
                 .ok_or(Failure::Refused(RefuseReason::NoRoute))?;
@@ -65,8 +66,15 @@ impl<'a> Turn<'a> {
         let is_ipv4 = destination.ip.is_ipv4();
         // One endpoint cannot hold both ends of a session, which have the same session id.
         let opener_id = opener.get_endpoint_id();
+        let source_ip = match opener {
+            Locator::Outside(underlay) => underlay.ip(),
+            Locator::Inside { .. } => opener_tuple.source.ip,
+        };
+        if !service.allows_opener(opener_id.is_inside(), source_ip) {
+            return Err(Failure::Refused(RefuseReason::AccessDenied));
+        }
         let balancer = snapshot.balancers.get(&BalancerKey {
-            service_id,
+            service_id: service.service_id,
             is_ipv4,
         });
         let Some(balancer) = balancer.filter(|balancer| !balancer.has_only(opener_id)) else {
@@ -88,24 +96,24 @@ impl<'a> Turn<'a> {
             },
             _ => hasher.hash(&(opener_tuple, salt)),
         };
-        let pick_backend = |allows_overdue: bool, congested_id: Option<EndpointId>| {
-            balancer.pick(flow_hash, |backend: &Backend| {
-                let endpoint = snapshot
-                    .directory
-                    .get_leased(self.now, backend.endpoint_id)?;
-                let is_usable = excluded_id != Some(backend.endpoint_id)
-                    && congested_id != Some(backend.endpoint_id)
-                    && opener_id != backend.endpoint_id
-                    && (allows_overdue || self.now < endpoint.overdue_at.load());
-                let ip = endpoint.credential.claims.get_address_for(destination.ip)?;
-                is_usable.then_some(Placement {
-                    locator: endpoint.get_locator(),
-                    address: InnerAddress {
-                        ip,
-                        port: backend.port,
-                    },
-                    backend: Some(endpoint),
-                })
+        let select_backend = |backend: &Backend, allows_overdue: bool, excluded_id| {
+            let endpoint = (snapshot.directory).get_leased(self.now, backend.endpoint_id)?;
+            let is_usable = excluded_id != Some(backend.endpoint_id)
+                && opener_id != backend.endpoint_id
+                && (allows_overdue || self.now < endpoint.overdue_at.load());
+            let ip = endpoint.credential.claims.get_address_for(destination.ip)?;
+            is_usable.then_some(Placement {
+                locator: endpoint.get_locator(),
+                address: InnerAddress {
+                    ip,
+                    port: backend.port,
+                },
+                backend: Some(endpoint),
+            })
+        };
+        let pick_backend = |allows_overdue, excluded_id| {
+            balancer.pick(flow_hash, |backend| {
+                select_backend(backend, allows_overdue, excluded_id)
             })
         };
         // A new draw for each backend or retransmission would admit nearly every connection.
@@ -115,6 +123,15 @@ impl<'a> Turn<'a> {
         };
         let first = (pick_backend(false, None).or_else(|| pick_backend(true, None)))
             .ok_or(Failure::Unreachable)?;
+        if rejecter_id.is_some() {
+            let first_id = Some(first.locator.get_endpoint_id());
+            let previous_id = rejecter_id.filter(|_| rejecter_id != first_id);
+            let select_other = |backend: &Backend| select_backend(backend, false, first_id);
+            // The cycle closes because a retransmitted SYN enters it at any backend.
+            return (balancer.pick_next(flow_hash, previous_id, select_other))
+                .or(previous_id.and(Some(first)))
+                .ok_or(Failure::Unreachable);
+        }
         let Some(congested) = first.backend.filter(is_shed) else {
             return Ok(first);
         };
@@ -129,7 +146,17 @@ impl<'a> Turn<'a> {
             })
     }
 
-    /// The public address of a flow's first offer.
+    /// The number of backends that take flows for the service at `address`.
+    pub(super) fn count_backends(&self, address: InnerAddress) -> usize {
+        let key = (self.snapshot.policy.find_service(address)).map(|service| BalancerKey {
+            service_id: service.service_id,
+            is_ipv4: address.ip.is_ipv4(),
+        });
+        (key.and_then(|key| self.snapshot.balancers.get(&key))).map_or(0, |balancer| balancer.len())
+    }
+
+    /// The public address of a flow's first offer. All outbound flows of one inner address get the
+    /// same IP address ("paired" pooling, RFC 6888 REQ-2), since servers tie sessions to it.
     pub(super) fn pick_public_address(
         &self,
         opener_tuple: Tuple,
@@ -137,7 +164,11 @@ impl<'a> Turn<'a> {
     ) -> Result<InnerAddress, Failure> {
         let policy = &self.snapshot.policy;
         let hash = policy.placement_hasher.hash(&(opener_tuple, nonce));
-        (policy.pick_public_address(opener_tuple.source.ip, hash))
+        let ip_hash = match policy.find_service(opener_tuple.destination) {
+            Some(_) => hash,
+            None => policy.placement_hasher.hash(&opener_tuple.source.ip),
+        };
+        (policy.pick_public_address(opener_tuple.source.ip, (ip_hash >> 32) as u32, hash as u32))
             .ok_or(Failure::Refused(RefuseReason::PortsExhausted))
     }
 

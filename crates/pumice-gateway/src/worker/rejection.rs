@@ -2,19 +2,22 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Backup, RefuseReason, RejectReason, TcpFlags};
+use pumice_wire::{Backup, InnerAddress, RefuseReason, RejectReason, TcpFlags};
 
 use super::Turn;
-use super::dispatch::{Input, Sender};
 use super::handshake::Offer;
+use super::input::{Input, Sender};
 use super::placement::Failure;
 use crate::record::{Record, Side};
 use crate::{DropReason, Event, Locator};
 
 /// The retries after conflicts, beside one for each public address.
 const MAX_CONFLICT_RETRIES: usize = 16;
-/// No other backend is tried after this many rejections.
-const MAX_BACKEND_RETRIES: u8 = 8;
+/// Every SYN gets this many retries with other backends.
+const MIN_BACKEND_RETRIES: usize = 8;
+/// A worker's rate of further retries, in search of a backend that listens. Without a limit, a
+/// service with thousands of stopped servers would multiply each of its SYNs by 255.
+const EXTRA_RETRIES_PER_SECOND: u32 = 20_000;
 /// How long a backend's request for cookies holds without being repeated.
 const COOKIE_DURATION: Duration = Duration::from_secs(1);
 
@@ -86,18 +89,27 @@ impl<'a> Turn<'a> {
             RejectReason::NotListening => RefuseReason::NotListening,
             _ => RefuseReason::Overloaded,
         });
-        // Distinct from the salts of retransmissions.
-        let salt = 0x100 + u16::from(rejection.attempt);
+        if !self.admit_backend_retry(rejection, session.opener_tuple.destination) {
+            return Err(refusal);
+        }
         let rejecting_id = Some(session.acceptor.get_endpoint_id());
-        let placement = (self
-            .place_flow(session.opener_tuple, session.opener, salt, rejecting_id)
-            .ok())
-        .filter(|_| rejection.attempt < MAX_BACKEND_RETRIES)
-        .ok_or(refusal)?;
+        let placement = (self.place_flow(session.opener_tuple, session.opener, 0, rejecting_id))
+            .or(Err(refusal))?;
         record.counters[Side::Acceptor as usize] = placement.backend.ok_or(refusal)?.counter;
         session.acceptor = placement.locator;
         session.public_tuple.destination = placement.address;
         self.count_event(Event::BackendRetried);
         Ok(())
+    }
+
+    /// An overloaded service gets few retries, since they add to its load. A SYN that found no
+    /// listener may visit every backend, with slack for the attempts that conflicts have used.
+    fn admit_backend_retry(&mut self, rejection: &Rejection, service: InnerAddress) -> bool {
+        let attempt = usize::from(rejection.attempt);
+        attempt < MIN_BACKEND_RETRIES
+            || rejection.reason == RejectReason::NotListening
+                && rejection.attempt < u8::MAX
+                && attempt < self.count_backends(service) + MIN_BACKEND_RETRIES
+                && (self.state.backend_retry_budget).try_acquire(self.now, EXTRA_RETRIES_PER_SECOND)
     }
 }

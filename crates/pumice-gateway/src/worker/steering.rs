@@ -6,7 +6,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
-use super::dispatch::Input;
+use super::input::Input;
 use crate::recovery::Source;
 use crate::{DropReason, Event};
 

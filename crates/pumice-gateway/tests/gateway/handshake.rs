@@ -1,6 +1,8 @@
 //! Opening flows: placement, conflicts, cookies and refusals.
 
-use pumice_gateway::Event;
+use std::collections::BTreeSet;
+
+use pumice_gateway::{Access, Algorithm, Balancing, Event};
 use pumice_wire::*;
 
 use crate::fixture::*;
@@ -282,5 +284,117 @@ fn only_an_unbundled_opener_gets_one_packet_a_datagram() {
                 .len(),
             expected_count
         );
+    }
+}
+
+#[test]
+fn access_and_allowed_sources_decide_who_may_connect() {
+    let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    let mut client = Peer {
+        weight: 0,
+        ..Peer::create_inside(2)
+    };
+    gateway.register(&mut client);
+    // Both send from 127.0.0.1. The device's inner address is 192.0.2.1 and the client's 10.0.0.2.
+    for (access, prefix, expected) in [
+        (Access::Inside, None, [false, true]),
+        (Access::Public, None, [true, true]),
+        (Access::Inside, Some("127.0.0.0/8"), [false, false]),
+        (Access::Public, Some("127.0.0.0/8"), [true, false]),
+        (Access::Public, Some("10.0.0.2/32"), [false, true]),
+        (Access::Public, Some("192.0.2.0/24"), [false, false]),
+    ] {
+        gateway.replace_settings(|settings| {
+            settings.services[0].access = access;
+            settings.services[0].allowed_sources = prefix.map(|text| vec![text.parse().unwrap()]);
+        });
+        for (opener, is_allowed) in [&device, &client].into_iter().zip(expected) {
+            let output = gateway.send_open(opener, 1, SERVICE);
+            if is_allowed {
+                Offer::parse(output.get_only_frame(&backend));
+            } else {
+                assert_eq!(
+                    output.get_only_frame(opener),
+                    create_refusal(RefuseReason::AccessDenied)
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn outbound_flows_of_one_host_share_a_public_address_until_it_is_full() {
+    let (mut gateway, server) = (Gateway::new(10, |_| {}), Peer::create_server());
+    gateway.replace_settings(|settings| {
+        let addresses = (2..=8).map(|index| std::net::IpAddr::from([198, 51, 100, index]));
+        settings.public_addresses.extend(addresses);
+    });
+    let mut used_ips = BTreeSet::new();
+    for mut client in (1..=20).map(Peer::create_inside) {
+        gateway.register(&mut client);
+        let offers = Vec::from_iter((1..=40).map(|port| {
+            let output = gateway.send_open(&client, port, &format!("203.0.113.{port}:443"));
+            Offer::parse(output.get_only_frame(&server))
+        }));
+        let paired_ip = offers[0].tuple.source.ip;
+        assert!(
+            offers
+                .iter()
+                .all(|offer| offer.tuple.source.ip == paired_ip)
+        );
+        used_ips.insert(paired_ip);
+
+        let rejection = offers[0].encode_reject(&server, RejectReason::Conflict, 0);
+        let output = gateway.send_datagram(&server, &rejection);
+        assert_ne!(
+            Offer::parse(output.get_only_frame(&server)).tuple.source.ip,
+            paired_ip
+        );
+    }
+    assert!(used_ips.len() >= 6, "{used_ips:?}");
+}
+
+#[test]
+fn syn_reaches_the_only_listening_backend_of_forty_and_visits_none_twice() {
+    for algorithm in [Algorithm::ConsistentHash, Algorithm::SourceAffinity] {
+        let (mut gateway, device) = (Gateway::new(10, |_| {}), Peer::create_device());
+        let balancing = Balancing {
+            algorithm,
+            ..Balancing::default()
+        };
+        gateway.replace_settings(|settings| settings.balancing = [(SERVICE_ID, balancing)].into());
+        let mut backends = Vec::from_iter((1..=40).map(Peer::create_inside));
+        for backend in &mut backends {
+            gateway.register(backend);
+        }
+        gateway.advance(MILLISECOND * 100);
+        // No backend has index 40, so the last SYN is refused.
+        for listener_index in 0..=40 {
+            let mut output = gateway.send_open(&device, 1, SERVICE);
+            let mut visited = Vec::new();
+            while let Some(index) = backends
+                .iter()
+                .position(|peer| peer.address == output.0[0].0)
+            {
+                visited.push(index);
+                if index == listener_index {
+                    break;
+                }
+                let backend = &backends[index];
+                let offer = Offer::parse(output.get_only_frame(backend));
+                let rejection = offer.encode_reject(backend, RejectReason::NotListening, 0);
+                output = gateway.send_datagram(backend, &rejection);
+            }
+            if listener_index < 40 {
+                assert_eq!(visited.last(), Some(&listener_index));
+                assert_eq!(BTreeSet::from_iter(&visited).len(), visited.len());
+            } else {
+                assert_eq!(
+                    output.get_only_frame(&device),
+                    create_refusal(RefuseReason::NotListening)
+                );
+                assert!(visited.len() <= 49);
+            }
+        }
     }
 }

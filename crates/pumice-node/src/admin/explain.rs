@@ -112,7 +112,7 @@ pub(super) async fn get_explanation(
                 &cluster,
             ));
             reasons.push(format!(
-                "The public source is one of {} with this IP version, drawn with the SYN's random nonce. The acceptor names another if it is in use.",
+                "The public source is one of {} with this IP version, drawn with the SYN's random nonce. The outbound flows of one host share their IP address. The acceptor names another if it is in use.",
                 config.public.count_tuples(query.source.ip()),
             ));
             Outcome::Forward {

@@ -15,7 +15,7 @@ use pumice_config::{
     ConfigDuration, ConfigError, ConfigSize, PortRange, deserialize_option_ignoring_case,
     load_toml, resolve_path,
 };
-use pumice_gateway::Algorithm;
+use pumice_gateway::{Access, Algorithm};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::AdminToken;
@@ -147,6 +147,12 @@ pub struct ServiceConfig {
     pub name: String,
     /// The inner address (VIP) and port that clients connect to.
     pub address: SocketAddr,
+    /// Who may connect to `address`. Without it, only inside endpoints may, and loading warns.
+    #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
+    pub access: Option<Access>,
+    /// If present, only these may connect: outside clients by the address that their packets come
+    /// from, and inside endpoints by their inner address.
+    pub allowed_sources: Option<Vec<Prefix>>,
     /// How backends are picked. It applies to every entry with this name.
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
     pub algorithm: Option<Algorithm>,
@@ -155,11 +161,13 @@ pub struct ServiceConfig {
 }
 
 impl ServiceConfig {
-    /// A service with consistent hashing and no slow start.
+    /// A public service with consistent hashing and no slow start.
     pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
         Self {
             name: name.into(),
             address,
+            access: Some(Access::Public),
+            allowed_sources: None,
             algorithm: None,
             slow_start: None,
         }

@@ -18,6 +18,9 @@ impl NodeConfig {
         let services = self.services.iter().map(|service| Service {
             service_id: ServiceId::from_name(&service.name),
             address: service.address.into(),
+            access: service.access.unwrap_or_default(),
+            allowed_sources: (service.allowed_sources.as_ref())
+                .map(|prefixes| prefixes.iter().map(|prefix| prefix.0).collect()),
         });
         let routes = self.routes.iter().map(|route| OutsideRoute {
             prefix: route.prefix.0,
@@ -42,6 +45,18 @@ impl NodeConfig {
         settings
             .validate()
             .map_err(|error| convert_settings_error(path, error))?;
+        for service in self
+            .services
+            .iter()
+            .filter(|service| service.access.is_none())
+        {
+            tracing::warn!(
+                "{}: the service `{}` at {} has no `access` key, so it refuses clients without a credential; add `access = \"public\"` to admit them, or `access = \"inside\"`",
+                path.display(),
+                service.name,
+                service.address,
+            );
+        }
         Ok(settings)
     }
 

@@ -28,6 +28,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
     let template = parse_config(CONFIG_TEMPLATE).unwrap();
     let expected = NodeConfig {
         services: vec![ServiceConfig {
+            allowed_sources: uncommented.services[0].allowed_sources.clone(),
             algorithm: Some(Algorithm::default()),
             slow_start: Some(Duration::ZERO.into()),
             ..template.services[0].clone()

@@ -115,10 +115,7 @@ impl TestCluster {
         let mut settings = Settings::new(ClusterKeys::from_seed([1; 32]));
         let service_id = ServiceId::from_name(SERVICE_NAME);
         settings.services = [SERVICE, SERVICE_V6]
-            .map(|address| Service {
-                service_id,
-                address,
-            })
+            .map(|address| Service::new_public(service_id, address))
             .into();
         settings.public_addresses = vec![
             [203, 0, 113, 1].into(),

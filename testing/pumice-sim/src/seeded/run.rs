@@ -103,10 +103,9 @@ pub fn create_plan(script: &Script) -> Plan {
 }
 
 fn create_settings(script: &Script, plan: &Plan, keys: ClusterKeys) -> Settings {
-    let services = plan.iter_services().map(|(name, address)| Service {
-        service_id: ServiceId::from_name(&name),
-        address,
-    });
+    let services = plan
+        .iter_services()
+        .map(|(name, address)| Service::new_public(ServiceId::from_name(&name), address));
     let routes = plan
         .iter_server_routes()
         .map(|(address, socket)| OutsideRoute {

@@ -104,10 +104,10 @@ fn relayed_datagram_is_not_answered_twice() {
         port: 81,
         ..SERVICE
     };
-    cluster.settings.services.push(Service {
-        service_id: ServiceId::from_name("vacant"),
-        address: vacant,
-    });
+    cluster
+        .settings
+        .services
+        .push(Service::new_public(ServiceId::from_name("vacant"), vacant));
     let [first, _] = cluster.add_gateways();
     cluster.add_backend(1);
     // In its first lease, a gateway relays a SYN for a service without backends.
