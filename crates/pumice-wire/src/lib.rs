@@ -55,5 +55,8 @@ pub use packet::{
     Packet, PacketBuilder, SessionOption, get_base_header_length, sum_valid_packet,
     translate_packet,
 };
-pub use segment::{MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TcpFlags};
+pub use segment::{
+    MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
+    Timestamps,
+};
 pub use time::Instant;

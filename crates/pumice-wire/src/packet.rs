@@ -174,6 +174,9 @@ impl<'a> Packet<'a> {
             window: u16::read(&mut &self.tcp_header[14..])?,
             ..SegmentHeader::default()
         };
+        if header.flags.contains(TcpFlags::URG) {
+            header.urgent_pointer = u16::read(&mut &self.tcp_header[18..])?;
+        }
         read_options(self.options, &mut header)?;
         Ok(header)
     }
@@ -250,7 +253,7 @@ impl PacketBuilder<'_> {
     fn get_tcp_header_length(&self) -> usize {
         TCP_HEADER_LENGTH
             + self.session.map_or(0, |_| SESSION_OPTION_LENGTH)
-            + get_options_length(self.header)
+            + get_options_length(self.header, self.session.is_some())
     }
 
     /// The length of the packet.
@@ -298,11 +301,11 @@ impl PacketBuilder<'_> {
         (self.header.sequence.0, self.header.acknowledgment.0).write(output);
         let data_offset = ((self.get_tcp_header_length() / 4) << 4) as u8;
         ([data_offset, self.header.flags.bits()], self.header.window).write(output);
-        [0; 4].write(output);
+        (0u16, self.header.urgent_pointer).write(output);
         if let Some(session) = self.session {
             (SESSION_OPTION_PREFIX, session).write(output);
         }
-        write_options(self.header, output);
+        write_options(self.header, self.session.is_some(), output);
     }
 }
 

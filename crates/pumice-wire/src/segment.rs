@@ -4,8 +4,11 @@ use core::ops::{Add, AddAssign, Sub};
 
 use arrayvec::ArrayVec;
 
-/// The session option takes 16 of TCP's 40 option bytes, which leaves room for two blocks.
+/// The blocks that a header holds. A packet with both the session option and timestamps has room
+/// for only the first in TCP's 40 option bytes.
 pub const MAX_SACK_BLOCKS: usize = 2;
+/// The length of the timestamps option, padding included.
+pub const TIMESTAMPS_OPTION_LENGTH: usize = 12;
 
 /// A TCP sequence number. Arithmetic wraps, and comparisons are modulo 2^32 (RFC 9293, 3.4).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -74,6 +77,8 @@ bitflags::bitflags! {
         const PSH = 0x08;
         /// The acknowledgment field is significant.
         const ACK = 0x10;
+        /// The urgent pointer is significant.
+        const URG = 0x20;
     }
 }
 
@@ -84,6 +89,15 @@ pub struct SackBlock {
     pub start: SequenceNumber,
     /// The sequence number after the last one of the range.
     pub end: SequenceNumber,
+}
+
+/// The timestamps option (RFC 7323, 3.2).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timestamps {
+    /// `TSval`: the sender's timestamp.
+    pub value: u32,
+    /// `TSecr`: a recent `value` of the peer. Significant with [`TcpFlags::ACK`].
+    pub echo: u32,
 }
 
 /// The fields of a TCP header that a TCP state machine reads and writes.
@@ -97,6 +111,10 @@ pub struct SegmentHeader {
     pub flags: TcpFlags,
     /// The receive window, before scaling.
     pub window: u16,
+    /// The offset from `sequence` of the byte after the urgent data. Zero without [`TcpFlags::URG`].
+    pub urgent_pointer: u16,
+    /// The timestamps option.
+    pub timestamps: Option<Timestamps>,
     /// The MSS option of a SYN: the largest payload beside the session option and no other.
     pub max_segment_size: Option<u16>,
     /// The window scale option of a SYN.
@@ -115,6 +133,12 @@ impl SegmentHeader {
             .bits()
             .count_ones();
         self.sequence + (payload_length as u32 + control_count)
+    }
+
+    /// The bytes that the timestamps and SACK options take from the MSS, padding included.
+    #[inline]
+    pub fn get_option_length(&self) -> usize {
+        self.timestamps.map_or(0, |_| TIMESTAMPS_OPTION_LENGTH) + self.get_sack_option_length()
     }
 
     /// The bytes that the SACK option takes from the MSS, padding included.

@@ -48,6 +48,7 @@ fn draw_header(random: &mut ChaCha8Rng, sent_headers: &[SegmentHeader]) -> Segme
                 end: draw_local(random),
             })
             .collect(),
+        ..SegmentHeader::default()
     }
 }
 

@@ -7,7 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use pumice_wire::{
     EndpointId, InnerAddress, Packet, PacketBuilder, ParseError, SackBlock, SegmentHeader,
-    SequenceNumber, SessionId, SessionOption, TcpFlags, Tuple, get_datagram_limit,
+    SequenceNumber, SessionId, SessionOption, TcpFlags, Timestamps, Tuple, get_datagram_limit,
     get_max_segment_size, translate_packet,
 };
 
@@ -40,7 +40,9 @@ fn generate_session() -> impl Strategy<Value = SessionOption> {
 
 fn generate_header() -> impl Strategy<Value = SegmentHeader> {
     let fields = any::<(u32, u32, u8, u16, Option<u16>, Option<u8>, bool)>();
-    (fields, vec(any::<(u32, u32)>(), 0..=2)).prop_map(|(fields, blocks)| {
+    let blocks = vec(any::<(u32, u32)>(), 0..=2);
+    let extras = any::<(u16, Option<(u32, u32)>)>();
+    (fields, blocks, extras).prop_map(|(fields, blocks, (urgent_pointer, timestamps))| {
         let (sequence, acknowledgment, flags, window, segment_size, scale, sack_permitted) = fields;
         let flags = TcpFlags::from_bits_truncate(flags);
         let is_syn = flags.contains(TcpFlags::SYN);
@@ -49,6 +51,8 @@ fn generate_header() -> impl Strategy<Value = SegmentHeader> {
             acknowledgment: SequenceNumber(acknowledgment),
             flags,
             window,
+            urgent_pointer: urgent_pointer * u16::from(flags.contains(TcpFlags::URG)),
+            timestamps: timestamps.map(|(value, echo)| Timestamps { value, echo }),
             max_segment_size: segment_size.filter(|_| is_syn),
             window_scale: scale.filter(|_| is_syn),
             sack_permitted: sack_permitted && is_syn,
@@ -129,7 +133,11 @@ proptest! {
         let packet = Packet::parse(&bytes).unwrap();
         prop_assert_eq!(packet.verify_checksums(), Ok(()));
         prop_assert_eq!((packet.tuple, packet.payload), (tuple, payload.as_slice()));
-        prop_assert_eq!(packet.parse_header(), Ok(header));
+        let mut expected_header = header;
+        if session.is_some() && expected_header.timestamps.is_some() {
+            expected_header.sack_blocks.truncate(1);
+        }
+        prop_assert_eq!(packet.parse_header(), Ok(expected_header));
         prop_assert_eq!(packet.get_session_option(), session.ok_or(ParseError::MissingSessionOption));
     }
 
