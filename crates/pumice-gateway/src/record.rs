@@ -1,9 +1,11 @@
-//! The immutable description of a flow.
+//! The description of a flow. Only a device's underlay address and its counter ever change.
 
 use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
-use pumice_wire::{EndpointId, Incarnation, Nonce, ParseError, SessionId, Tuple};
+use pumice_wire::{
+    AddressCounter, EndpointId, Incarnation, Nonce, ParseError, SessionFlags, SessionId, Tuple,
+};
 
 /// How to reach one end of a flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +17,7 @@ pub enum Locator {
         /// The incarnation that has the connection.
         incarnation: Incarnation,
     },
-    /// At a fixed underlay address.
+    /// At an underlay address.
     Outside(SocketAddr),
 }
 
@@ -32,7 +34,7 @@ impl Locator {
 /// The part of a session record that forwarding needs, and that the cache keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Session {
-    /// The keyed hash of the record.
+    /// The keyed hash of the record as the SYN made it.
     pub session_id: SessionId,
     /// The opener's address and the one it connected to.
     pub opener_tuple: Tuple,
@@ -42,8 +44,10 @@ pub struct Session {
     pub opener: Locator,
     /// The end that answered it.
     pub acceptor: Locator,
-    /// Whether the opener gets one packet a datagram.
-    pub is_unbundled: bool,
+    /// The version of an outside opener's address.
+    pub address_counter: AddressCounter,
+    /// How the flow is carried.
+    pub flags: SessionFlags,
 }
 
 /// One of the two ends of a flow.
@@ -69,6 +73,8 @@ pub(crate) struct PacketKey {
     pub tuple: Tuple,
     /// The receiver, as the session option names it.
     pub peer_id: EndpointId,
+    /// The counter of the sender's backup.
+    pub address_counter: AddressCounter,
 }
 
 impl Session {
@@ -96,6 +102,25 @@ impl Session {
         })
     }
 
+    /// Whether the sender of a packet with `key` holds a later version of this session.
+    #[inline]
+    pub(crate) fn is_outdated_by(&self, key: &PacketKey) -> bool {
+        key.address_counter.is_after(self.address_counter)
+    }
+
+    /// Whether `other` is this session, at any address of its opener.
+    pub(crate) fn is_same_flow(&self, other: &Self) -> bool {
+        let other_here = Self {
+            opener: match (self.opener, other.opener) {
+                (Locator::Outside(_), Locator::Outside(_)) => self.opener,
+                _ => other.opener,
+            },
+            address_counter: self.address_counter,
+            ..*other
+        };
+        *self == other_here
+    }
+
     /// The end that `locator` names.
     pub(crate) fn find_side(&self, locator: Locator) -> Option<Side> {
         [Side::Opener, Side::Acceptor]
@@ -104,7 +129,7 @@ impl Session {
     }
 }
 
-/// The plaintext of a backup. The session id is not encoded, since it is a hash of the rest.
+/// The plaintext of a backup. The session id and the address counter are in the envelope instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Record {
     pub session: Session,
@@ -147,7 +172,7 @@ impl Field<'_> for End {
     }
 }
 
-type RecordFields = ((Nonce, bool), ((Tuple, Tuple), (End, End)));
+type RecordFields = ((Nonce, u8), ((Tuple, Tuple), (End, End)));
 
 impl Record {
     fn get_fields(&self) -> RecordFields {
@@ -156,7 +181,7 @@ impl Record {
         let acceptor = End(session.acceptor, self.counters[1]);
         let tuples = (session.opener_tuple, session.public_tuple);
         (
-            (self.nonce, session.is_unbundled),
+            (self.nonce, session.flags.bits()),
             (tuples, (opener, acceptor)),
         )
     }
@@ -172,7 +197,7 @@ impl Field<'_> for Record {
     }
 
     fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
-        let ((nonce, is_unbundled), ((opener_tuple, public_tuple), (opener, acceptor))) =
+        let ((nonce, flags), ((opener_tuple, public_tuple), (opener, acceptor))) =
             RecordFields::read(input)?;
         // Translation relies on one IP version.
         let is_ipv4 = opener_tuple.source.ip.is_ipv4();
@@ -189,7 +214,8 @@ impl Field<'_> for Record {
                 public_tuple,
                 opener: opener.0,
                 acceptor: acceptor.0,
-                is_unbundled,
+                address_counter: AddressCounter::INITIAL,
+                flags: SessionFlags::from_bits_retain(flags),
             },
             nonce,
             counters: [opener.1, acceptor.1],

@@ -80,6 +80,7 @@ impl Sealer {
             version: BACKUP_VERSION,
             key_id: self.sealing_key_id,
             session_id: record.session.session_id,
+            address_counter: record.session.address_counter,
             sealed_record: &[],
         };
         let (nonce, associated_data) = get_cipher_inputs(&contents);
@@ -119,6 +120,7 @@ impl Sealer {
             .ok()?;
         let mut record = Record::read(&mut &*text).ok()?;
         record.session.session_id = contents.session_id;
+        record.session.address_counter = contents.address_counter;
         Some(record)
     }
 }
@@ -126,7 +128,7 @@ impl Sealer {
 /// The nonce and the associated data.
 fn get_cipher_inputs(contents: &BackupContents<'_>) -> ([u8; 12], [u8; 3]) {
     let (mut nonce, mut associated_data) = ([0; 12], [0; 3]);
-    contents.session_id.write(&mut nonce.as_mut_slice());
+    (contents.session_id, contents.address_counter).write(&mut nonce.as_mut_slice());
     (contents.version, contents.key_id).write(&mut associated_data.as_mut_slice());
     (nonce, associated_data)
 }

@@ -172,11 +172,15 @@ impl SessionCache {
         })
     }
 
-    /// Adds `session` unless it is cached. Returns whether another one was evicted for it.
+    /// Adds `session` in place of an earlier version, unless it or a later one is cached. Returns
+    /// whether another session was evicted for it.
     pub fn insert(&mut self, now: Instant, session: &Session) -> bool {
-        let select_equal = |cached| (cached == *session).then_some(());
-        if (self.touch(now, session.session_id, Usage::Open, select_equal)).is_some() {
-            return false;
+        let select = |cached: Session| cached.is_same_flow(session).then_some(cached);
+        if let Some(cached) = self.touch(now, session.session_id, Usage::Open, select) {
+            if !session.address_counter.is_after(cached.address_counter) {
+                return false;
+            }
+            self.remove(session);
         }
         let is_full = self.len() >= self.capacity;
         if is_full && let Some(table) = self.iter_tables_mut().max_by_key(|table| table.len()) {
@@ -185,6 +189,16 @@ impl SessionCache {
         // The last table accepts every session.
         (self.iter_tables_mut()).any(|table| table.store.insert(session, now.as_millis() as u32));
         is_full
+    }
+
+    /// Removes the cached version of `session`, if there is one.
+    pub fn remove(&mut self, session: &Session) {
+        let select = |cached: Session| cached.is_same_flow(session).then_some(());
+        for table in self.iter_tables_mut() {
+            if let Some((position, ())) = table.find(session.session_id, &select) {
+                table.store.remove(position);
+            }
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

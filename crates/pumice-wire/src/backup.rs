@@ -1,20 +1,30 @@
 //! The envelope of a backup: the part that an endpoint can check without a key.
 
 use crate::codec::{Field, read_bytes, write_bytes};
-use crate::{KeyId, ParseError, SessionId};
+use crate::{AddressCounter, KeyId, ParseError, SessionId};
 
 /// The format version that this release writes.
-pub const BACKUP_VERSION: u8 = 1;
-/// The envelope's bytes: version, key id, session id and CRC-32.
-pub const BACKUP_OVERHEAD: usize = 1 + 2 + 8 + 4;
+pub const BACKUP_VERSION: u8 = 2;
+/// The envelope's bytes: version, key id, session id, address counter and CRC-32.
+pub const BACKUP_OVERHEAD: usize = 1 + 2 + 8 + 2 + 4;
 /// The longest backup of any version. Endpoints reserve this much for each flow.
 pub const MAX_BACKUP_LENGTH: usize = 159;
+
+bitflags::bitflags! {
+    /// The flags byte of a sealed record.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    #[repr(transparent)]
+    pub struct SessionFlags: u8 {
+        /// The opener gets one packet a datagram.
+        const UNBUNDLED = 0x01;
+    }
+}
 
 /// The bytes of a backup, not yet checked. In a frame, a length byte precedes them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Backup<'a>(pub &'a [u8]);
 
-/// The fields of a backup's envelope, which are the same in every version.
+/// The fields of a backup's envelope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BackupContents<'a> {
     /// The format version of `sealed_record`.
@@ -23,6 +33,8 @@ pub struct BackupContents<'a> {
     pub key_id: KeyId,
     /// The session that the record describes.
     pub session_id: SessionId,
+    /// The version of the record's return address. Version 1 has no such field, and reads as 0.
+    pub address_counter: AddressCounter,
     /// The ciphertext and its authentication tag.
     pub sealed_record: &'a [u8],
 }
@@ -44,10 +56,15 @@ impl<'a> Backup<'a> {
         if crc32fast::hash(input) != u32::from_be_bytes(*checksum) {
             return Err(ParseError::BadChecksum);
         }
+        let version = u8::read(&mut input)?;
         Ok(BackupContents {
-            version: Field::read(&mut input)?,
+            version,
             key_id: Field::read(&mut input)?,
             session_id: Field::read(&mut input)?,
+            address_counter: match version {
+                1 => AddressCounter::INITIAL,
+                _ => Field::read(&mut input)?,
+            },
             sealed_record: input,
         })
     }
@@ -57,13 +74,15 @@ impl<'a> Backup<'a> {
 impl BackupContents<'_> {
     /// Writes the envelope to `buffer`. Panics if `sealed_record` does not fit.
     pub fn write<'b>(&self, buffer: &'b mut [u8; MAX_BACKUP_LENGTH]) -> Backup<'b> {
-        let backup = &mut buffer[..BACKUP_OVERHEAD + self.sealed_record.len()];
-        let (body, checksum) = backup.split_at_mut(backup.len() - size_of::<u32>());
-        (
-            (self.version, self.key_id),
-            (self.session_id, self.sealed_record),
-        )
-            .write(&mut &mut *body);
+        let output = &mut buffer.as_mut_slice();
+        ((self.version, self.key_id), self.session_id).write(output);
+        if self.version != 1 {
+            self.address_counter.write(output);
+        }
+        write_bytes(output, self.sealed_record);
+        let body_length = MAX_BACKUP_LENGTH - output.len();
+        let backup = &mut buffer[..body_length + size_of::<u32>()];
+        let (body, checksum) = backup.split_at_mut(body_length);
         checksum.copy_from_slice(&crc32fast::hash(body).to_be_bytes());
         Backup(backup)
     }

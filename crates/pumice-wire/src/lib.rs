@@ -4,6 +4,7 @@
 //! real IP and TCP. Parsers return a [`ParseError`] for any input and never panic.
 #![cfg_attr(not(feature = "std"), no_std)]
 
+mod address_counter;
 #[cfg(feature = "std")]
 mod authentication;
 mod backup;
@@ -27,9 +28,12 @@ mod segment;
 mod tcp_options;
 mod time;
 
+pub use address_counter::AddressCounter;
 #[cfg(feature = "std")]
 pub use authentication::{Credential, MacKey, Signer};
-pub use backup::{BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH};
+pub use backup::{
+    BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,
+};
 pub use control::{
     Claims, EndpointHint, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce,
     MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_SERVICES, ServiceOffer, Verdict,

@@ -3,7 +3,7 @@
 //! One array has the heads of all chains. The slots are in chunks, each an array of its own, which
 //! workers allocate and free as their caches change.
 
-use pumice_wire::{EndpointId, InnerAddress, Tuple};
+use pumice_wire::{AddressCounter, EndpointId, InnerAddress, SessionFlags, Tuple};
 
 use crate::{IPV4_WORD_COUNT, IPV6_WORD_COUNT, PackedIp, Slot, SlotValue, get_first_index};
 
@@ -13,6 +13,7 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 pub const MAX_LOAD_FACTOR: u32 = 4;
 /// The program passes a packet whose entry is further down its chain. New entries come first.
 pub const MAX_CHAIN_LENGTH: u32 = 8;
+const IPV4_BIT: u8 = 2;
 
 const _: () = assert!(size_of::<Slot<Ipv4FlowEntry>>() == 64);
 const _: () = assert!(size_of::<Slot<WideFlowEntry>>() == 128);
@@ -77,8 +78,8 @@ impl Link {
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]
 pub struct FlowEnd {
-    /// The end's identifier, which is 0 outside.
-    pub endpoint_id: u32,
+    /// The identifier of an inside end, or the underlay port of an outside one.
+    pub id_or_port: u32,
     /// The incarnation that has the connection. Outside, [`FlowValue`] may use the field.
     pub incarnation: u32,
 }
@@ -89,12 +90,44 @@ pub struct FlowEnd {
 pub struct FlowHeader {
     /// The next slot of the chain.
     pub next: Link,
-    /// The underlay port of the outside end, if there is one. No flow has two.
-    pub outside_port: u16,
-    /// 1 if the inner addresses are IPv4, and otherwise 0.
-    pub is_ipv4: u8,
-    /// 1 if the opener gets one packet a datagram, and otherwise 0.
-    pub is_unbundled: u8,
+    /// The version of the outside end's address.
+    pub address_counter: AddressCounter,
+    /// The record's flags.
+    pub flags: SessionFlags,
+    /// Bit 0 or 1 is set if that end is outside, and [`IPV4_BIT`] if the inner addresses are IPv4.
+    layout_bits: u8,
+}
+
+impl FlowHeader {
+    /// The header of an entry that is in no chain yet. No flow has two outside ends.
+    #[inline(always)]
+    pub const fn new(
+        address_counter: AddressCounter,
+        flags: SessionFlags,
+        is_outside: [bool; 2],
+        is_ipv4: bool,
+    ) -> Self {
+        Self {
+            next: Link::END,
+            address_counter,
+            flags,
+            layout_bits: is_outside[0] as u8
+                | (is_outside[1] as u8) << 1
+                | (is_ipv4 as u8) << IPV4_BIT,
+        }
+    }
+
+    /// Whether end `index` is outside.
+    #[inline(always)]
+    pub const fn is_outside(&self, index: usize) -> bool {
+        self.layout_bits >> index & 1 != 0
+    }
+
+    /// Whether the inner addresses are IPv4.
+    #[inline(always)]
+    pub const fn is_ipv4(&self) -> bool {
+        self.layout_bits >> IPV4_BIT & 1 != 0
+    }
 }
 
 /// A cached session, keyed by its id. Each array has the opener's item, then the acceptor's.
@@ -126,11 +159,20 @@ impl<const N: usize> FlowEntry<N> {
         }
     }
 
+    /// The identifier of end `index`, which is 0 outside.
+    #[inline(always)]
+    pub fn get_endpoint_id(&self, index: usize) -> EndpointId {
+        match self.header.is_outside(index) {
+            true => EndpointId::OUTSIDE,
+            false => EndpointId(self.ends[index].id_or_port),
+        }
+    }
+
     /// Whether end `index` sends packets with `tuple` whose session option names `peer_id`.
     #[inline(always)]
     pub fn is_sender(&self, index: usize, tuple: &Tuple, peer_id: EndpointId) -> bool {
-        self.header.is_ipv4 == u8::from(tuple.source.ip.is_ipv4())
-            && self.ends[1 - index].endpoint_id == peer_id.0
+        self.header.is_ipv4() == tuple.source.ip.is_ipv4()
+            && self.get_endpoint_id(1 - index) == peer_id
             && self.ports[index][0] == tuple.source.port
             && self.ports[index][1] == tuple.destination.port
             && self.ips[index][0] == PackedIp::pack(tuple.source.ip)
@@ -201,8 +243,10 @@ unsafe impl FlowValue for Ipv4FlowEntry {}
 /// An outside end has no incarnation, so that field holds its IP address.
 impl FlowContainer<IPV4_WORD_COUNT> for Ipv4FlowEntry {
     fn new(mut flow: FlowEntry<IPV4_WORD_COUNT>, outside_ip: PackedIp<IPV6_WORD_COUNT>) -> Self {
-        for end in flow.ends.iter_mut().filter(|end| end.endpoint_id == 0) {
-            end.incarnation = outside_ip.0[0];
+        for (index, end) in flow.ends.iter_mut().enumerate() {
+            if flow.header.is_outside(index) {
+                end.incarnation = outside_ip.0[0];
+            }
         }
         Self(flow)
     }

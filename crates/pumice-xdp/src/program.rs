@@ -13,14 +13,14 @@ use aya_ebpf::macros::xdp;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, EndpointId, FRAME_HEADER_LENGTH, HEADER_LENGTH,
+    AddressCounter, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, HEADER_LENGTH,
     PACKET_FRAME_TYPE, Packet, SessionOption, TcpFlags, get_base_header_length, translate_packet,
 };
 
 pub(crate) use self::maps::{AtomicU32, AtomicU64};
 use self::maps::{FlowTable, get_parameters};
 use self::underlay::Underlay;
-use crate::{FlowContainer, FlowEnd, Outcome, UnderlayAddress};
+use crate::{FlowContainer, Outcome, UnderlayAddress};
 
 /// The offset of the inner packet in a datagram of one frame.
 const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;
@@ -95,14 +95,17 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
     } else {
         return Err(Outcome::FlowMiss);
     };
-    let (sender, receiver) = (&flow.ends[sender_index], &flow.ends[1 - sender_index]);
+    let address_counter = AddressCounter::read_from_packet(packet.as_bytes(), is_inner_ipv4);
+    if address_counter.is_after(flow.header.address_counter) {
+        return Err(Outcome::FlowMiss);
+    }
 
     // SAFETY: the helper has no precondition.
     let now_nanos = unsafe { bpf_ktime_get_ns() };
-    if !underlay.has_source(&find_address(&value, sender, now_nanos)?) {
+    if !underlay.has_source(&find_address(&value, sender_index, now_nanos)?) {
         return Err(Outcome::FlowMiss);
     }
-    let destination = find_address(&value, receiver, now_nanos)?;
+    let destination = find_address(&value, 1 - sender_index, now_nanos)?;
     let next_hop = maps::find_next_hop(&destination.ip)
         .filter(|_| u32::from(underlay.get_ip_length()) <= get_parameters().path_mtu)
         .ok_or(Outcome::NoNextHop)?;
@@ -120,7 +123,7 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
     }
     .to_bytes();
     let option = SessionOption {
-        endpoint_id: EndpointId(sender.endpoint_id),
+        endpoint_id: flow.get_endpoint_id(sender_index),
         session_id,
     };
     let tuple = flow
@@ -155,20 +158,22 @@ fn parse_datagram(mut datagram: &[u8], is_ipv4: bool) -> Option<(u8, Packet<'_>,
     Some((header.lane, packet, packet.get_session_option().ok()?))
 }
 
-/// The underlay address of `end`. An inside end needs the flow's incarnation and a lease.
+/// The underlay address of end `index`. An inside end needs the flow's incarnation and a lease.
 #[inline(always)]
 fn find_address<const N: usize>(
     value: &impl FlowContainer<N>,
-    end: &FlowEnd,
+    index: usize,
     now_nanos: u64,
 ) -> Result<UnderlayAddress, Outcome> {
-    if !EndpointId(end.endpoint_id).is_inside() {
+    let flow = value.get_flow();
+    let end = &flow.ends[index];
+    if flow.header.is_outside(index) {
         return Ok(UnderlayAddress {
             ip: value.get_outside_ip(end),
-            port: value.get_flow().header.outside_port,
+            port: end.id_or_port as u16,
         });
     }
-    match maps::find_endpoint(end.endpoint_id) {
+    match maps::find_endpoint(end.id_or_port) {
         Some(entry)
             if entry.incarnation == end.incarnation && now_nanos < entry.lease_end_nanos =>
         {

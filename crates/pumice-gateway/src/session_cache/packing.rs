@@ -2,7 +2,9 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use pumice_wire::{EndpointId, Incarnation, InnerAddress, SessionId, Tuple};
+use pumice_wire::{
+    AddressCounter, EndpointId, Incarnation, InnerAddress, SessionFlags, SessionId, Tuple,
+};
 
 use crate::{Locator, Session};
 
@@ -33,8 +35,10 @@ pub(super) struct Ipv4Session {
     ports: [u16; 4],
     /// For each end, identifier and incarnation, or underlay IP address and port.
     ends: [[u32; 2]; 2],
-    is_inside: [bool; 2],
-    is_unbundled: bool,
+    address_counter: AddressCounter,
+    /// Bit `index` is set if `ends[index]` is inside.
+    inside_mask: u8,
+    flags: SessionFlags,
 }
 
 impl Layout for Ipv4Session {
@@ -61,13 +65,14 @@ impl Layout for Ipv4Session {
             }
             Locator::Outside(SocketAddr::V6(_)) => None,
         };
+        let get_inside_bit = |locator: Locator| u8::from(locator.get_endpoint_id().is_inside());
         Some(Self {
             ips: [a, b, c, d],
             ports: addresses.map(|address| address.port),
             ends: [pack_end(session.opener)?, pack_end(session.acceptor)?],
-            is_inside: [session.opener, session.acceptor]
-                .map(|locator| locator.get_endpoint_id().is_inside()),
-            is_unbundled: session.is_unbundled,
+            address_counter: session.address_counter,
+            inside_mask: get_inside_bit(session.opener) | get_inside_bit(session.acceptor) << 1,
+            flags: session.flags,
         })
     }
 
@@ -81,7 +86,8 @@ impl Layout for Ipv4Session {
             source: unpack_address(index),
             destination: unpack_address(index + 1),
         };
-        let unpack_end = |index: usize| match (self.is_inside[index], self.ends[index]) {
+        let unpack_end = |index: usize| match (self.inside_mask >> index & 1 != 0, self.ends[index])
+        {
             (true, [id, incarnation]) => Locator::Inside {
                 endpoint_id: EndpointId(id),
                 incarnation: Incarnation(incarnation),
@@ -94,7 +100,8 @@ impl Layout for Ipv4Session {
             public_tuple: unpack_tuple(2),
             opener: unpack_end(0),
             acceptor: unpack_end(1),
-            is_unbundled: self.is_unbundled,
+            address_counter: self.address_counter,
+            flags: self.flags,
         }
     }
 }

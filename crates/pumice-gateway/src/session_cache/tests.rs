@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use pumice_wire::{EndpointId, Incarnation, Tuple};
+use pumice_wire::{AddressCounter, EndpointId, Incarnation, SessionFlags, Tuple};
 
 use super::*;
 use crate::Locator;
@@ -26,7 +26,8 @@ fn create_session(session_id: u64, port: u16, is_ipv4: bool) -> Session {
             endpoint_id: EndpointId(7),
             incarnation: Incarnation(8),
         },
-        is_unbundled: port.is_multiple_of(2),
+        address_counter: AddressCounter(port),
+        flags: SessionFlags::from_bits_retain(port as u8),
     }
 }
 
@@ -59,6 +60,21 @@ fn assert_memory_bound(cache: &SessionCache) {
         bytes <= 96 * length + 100_000,
         "{bytes} bytes for {length} flows"
     );
+}
+
+#[test]
+fn only_a_later_address_counter_replaces_an_entry() {
+    let mut cache = SessionCache::new(10, IDLE_TIMEOUT, 1);
+    let first = create_session(1, u16::MAX, true);
+    let second = Session {
+        opener: Locator::Outside("[fd00::9]:9".parse().unwrap()),
+        address_counter: AddressCounter(0),
+        ..first
+    };
+    for (inserted, expected) in [(first, first), (second, second), (first, second)] {
+        cache.insert(Instant::ZERO, &inserted);
+        assert_eq!(Vec::from_iter(cache.iter()), [expected]);
+    }
 }
 
 #[test]

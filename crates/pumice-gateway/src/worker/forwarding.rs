@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{Instant, Packet, Route, SessionOption, TcpFlags, Tuple, translate_packet};
+use pumice_wire::{
+    AddressCounter, Instant, Packet, Route, SessionOption, TcpFlags, Tuple, translate_packet,
+};
 
 use super::Turn;
 use crate::record::{PacketKey, Side};
@@ -50,6 +52,10 @@ impl<'a> Turn<'a> {
             session_id: option.session_id,
             tuple: packet.tuple,
             peer_id: option.endpoint_id,
+            address_counter: AddressCounter::read_from_packet(
+                bytes,
+                packet.tuple.source.ip.is_ipv4(),
+            ),
         };
         match self.touch_session(&key, get_usage(flags)) {
             Some((session, sender)) => {
@@ -88,7 +94,10 @@ impl<'a> Turn<'a> {
         key: &PacketKey,
         usage: Usage,
     ) -> Option<(Session, Side)> {
-        let select = |session: Session| Some((session, session.find_sender(key)?));
+        let select = |session: Session| {
+            let sender = session.find_sender(key)?;
+            (!session.is_outdated_by(key)).then_some((session, sender))
+        };
         self.state
             .cache
             .touch(self.now, key.session_id, usage, select)

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    Backup, DatagramFlags, EndpointId, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce,
-    Origin, Packet, PacketBuilder, RefuseReason, ResetCause, Route, SegmentHeader, SessionId,
-    SessionOption, TcpFlags, Tuple, get_max_segment_size,
+    AddressCounter, Backup, DatagramFlags, EndpointId, Frame, MAX_BACKUP_LENGTH,
+    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet, PacketBuilder, RefuseReason, ResetCause, Route,
+    SegmentHeader, SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
 };
 
 use super::Turn;
@@ -90,7 +90,11 @@ impl<'a> Turn<'a> {
                     },
                     opener,
                     acceptor: placement.locator,
-                    is_unbundled: !opener_route.is_bundled,
+                    address_counter: AddressCounter::INITIAL,
+                    flags: match opener_route.is_bundled {
+                        true => SessionFlags::empty(),
+                        false => SessionFlags::UNBUNDLED,
+                    },
                 };
                 let counters = [
                     opener_counter,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{DatagramHeader, Frame, ResetCause, Route, SessionId};
+use pumice_wire::{DatagramHeader, Frame, ResetCause, Route, SessionFlags, SessionId};
 
 use super::Turn;
 use crate::directory::Endpoint;
@@ -51,7 +51,8 @@ impl<'a> Turn<'a> {
     pub(super) fn find_route(&self, session: &Session, side: Side) -> Option<Route<'a>> {
         match session.get_locator(side) {
             Locator::Outside(address) => {
-                Some(self.get_outside_route(address, session.is_unbundled && side == Side::Opener))
+                let is_unbundled = session.flags.contains(SessionFlags::UNBUNDLED);
+                Some(self.get_outside_route(address, is_unbundled && side == Side::Opener))
             }
             Locator::Inside {
                 endpoint_id,

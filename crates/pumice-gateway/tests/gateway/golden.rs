@@ -11,14 +11,22 @@ use crate::fixture::*;
 const FRAMES: &str = include_str!("../../../../golden/v2/frames.txt");
 const VERSION_1_FRAMES: &str = include_str!("../../../../golden/v1/frames.txt");
 const PEER_DATAGRAM: &str = include_str!("../../../../golden/v2/peer-datagram.txt");
-const BACKUPS: &str = include_str!("../../../../golden/v1/backups.txt");
+const VERSION_1_BACKUPS: &str = include_str!("../../../../golden/v1/backups.txt");
+const BACKUPS: &str = include_str!("../../../../golden/v2/backups.txt");
+
+fn find_golden<'a>(file: &'a str, name: &str) -> Option<&'a str> {
+    (file.lines()).find_map(|line| line.strip_prefix(name)?.strip_prefix(' '))
+}
 
 /// Returns the value that `file` has for `name`, which must equal `actual`.
 #[track_caller]
 fn read_golden(file: &str, name: &str, actual: &[u8]) -> Vec<u8> {
-    let expected = (file.lines()).find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-    assert_eq!(Some(hex::encode(actual).as_str()), expected, "{name}");
-    hex::decode(expected.unwrap()).unwrap()
+    assert_eq!(
+        Some(hex::encode(actual).as_str()),
+        find_golden(file, name),
+        "{name}"
+    );
+    actual.to_vec()
 }
 
 /// Encodes `value`, which must also decode.
@@ -159,6 +167,7 @@ fn cold_gateway_recovers_each_kind_of_flow_from_its_backup() {
         });
         gateway
     };
+    let mut text = String::new();
     for (name, opener, destination, acceptor, holder) in [
         ("inbound", &device, SERVICE, &backend, &backend),
         ("inbound-ipv6", &device, SERVICE_IPV6, &backend, &backend),
@@ -166,21 +175,22 @@ fn cold_gateway_recovers_each_kind_of_flow_from_its_backup() {
         ("internal", &client, SERVICE, &backend, &backend),
     ] {
         let flow = start_gateway().open_flow(opener, 40_000, destination, acceptor);
-        let [backup, sent, forwarded] = [
-            ("backup", &flow.backup),
-            ("sent", &flow.request[0]),
-            ("forwarded", &flow.request[1]),
-        ]
-        .map(|(part, actual)| read_golden(BACKUPS, &format!("{name}-{part}"), actual));
-        let mut gateway = start_gateway();
-        gateway.send_packet(opener, &sent);
-        assert_eq!(
-            gateway
-                .send_backup(holder, &backup)
-                .get_only_frame(acceptor),
-            Frame::Packet { packet: &forwarded }
-        );
+        let [sent, forwarded] =
+            [("sent", &flow.request[0]), ("forwarded", &flow.request[1])].map(|(part, actual)| {
+                read_golden(VERSION_1_BACKUPS, &format!("{name}-{part}"), actual)
+            });
+        let old_backup = find_golden(VERSION_1_BACKUPS, &format!("{name}-backup")).unwrap();
+        text += &format!("{name}-backup {}\n", hex::encode(&flow.backup));
+        for backup in [hex::decode(old_backup).unwrap(), flow.backup] {
+            let mut gateway = start_gateway();
+            gateway.send_packet(opener, &sent);
+            assert_eq!(
+                (gateway.send_backup(holder, &backup)).get_only_frame(acceptor),
+                Frame::Packet { packet: &forwarded }
+            );
+        }
     }
+    assert!(text == BACKUPS, "backups.txt differs from:\n{text}");
 }
 
 #[test]
@@ -192,5 +202,5 @@ fn gateways_derive_the_same_peer_key_and_fingerprints() {
     receiver.send_control(get_underlay(11), &datagram);
     assert_eq!(receiver.controller.poll_gossip().unwrap().1, b"swim");
     let fingerprint = create_settings().keys.iter_fingerprints().next().unwrap();
-    read_golden(BACKUPS, "fingerprint", &encode(&fingerprint));
+    read_golden(VERSION_1_BACKUPS, "fingerprint", &encode(&fingerprint));
 }

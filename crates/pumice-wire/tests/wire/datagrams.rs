@@ -3,8 +3,9 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use pumice_wire::{
-    BACKUP_VERSION, Backup, BackupContents, Datagram, DatagramHeader, EndpointId, Frame,
-    Incarnation, KeyId, MAX_BACKUP_LENGTH, MacKey, Outbox, ParseError, Route, SessionId, Signer,
+    AddressCounter, BACKUP_VERSION, Backup, BackupContents, Datagram, DatagramHeader, EndpointId,
+    Frame, Incarnation, KeyId, MAX_BACKUP_LENGTH, MacKey, Outbox, ParseError, Route, SessionId,
+    Signer,
 };
 
 const DATAGRAM_LIMIT: usize = 300;
@@ -92,6 +93,7 @@ fn any_changed_bit_fails_the_backup_checksum() {
         version: BACKUP_VERSION,
         key_id: KeyId(2),
         session_id: SessionId(5),
+        address_counter: AddressCounter(3),
         sealed_record: &[8; 60],
     };
     let mut buffer = [0; MAX_BACKUP_LENGTH];

@@ -19,50 +19,58 @@ impl<const N: usize, V: FlowContainer<N>> FlowStore<N, V> {
     fn pack_session(&self, session: &Session) -> Option<V> {
         let locators = [session.opener, session.acceptor];
         let mut outside_address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
-        let ends = locators.map(|locator| FlowEnd {
-            endpoint_id: locator.get_endpoint_id().0,
-            incarnation: match locator {
-                Locator::Inside { incarnation, .. } => incarnation.0,
-                Locator::Outside(address) => {
-                    outside_address = address;
-                    0
-                }
+        let ends = locators.map(|locator| match locator {
+            Locator::Inside {
+                endpoint_id,
+                incarnation,
+            } => FlowEnd {
+                id_or_port: endpoint_id.0,
+                incarnation: incarnation.0,
             },
+            Locator::Outside(address) => {
+                outside_address = address;
+                FlowEnd {
+                    id_or_port: address.port().into(),
+                    incarnation: 0,
+                }
+            }
         });
-        let header = FlowHeader {
-            next: Link::END,
-            outside_port: outside_address.port(),
-            is_ipv4: session.opener_tuple.source.ip.is_ipv4().into(),
-            is_unbundled: session.is_unbundled.into(),
-        };
+        let header = FlowHeader::new(
+            session.address_counter,
+            session.flags,
+            locators.map(|locator| matches!(locator, Locator::Outside(_))),
+            session.opener_tuple.source.ip.is_ipv4(),
+        );
         let tuples = [session.opener_tuple, session.public_tuple.reverse()];
         let flow = FlowEntry::new(header, ends, tuples);
         let value = V::new(flow, PackedIp::pack(outside_address.ip()));
-        let has_width = N > 1 || header.is_ipv4 != 0 && self.is_underlay_ipv4;
+        let has_width = N > 1 || header.is_ipv4() && self.is_underlay_ipv4;
         (has_width && self.unpack_session(session.session_id, &value) == *session).then_some(value)
     }
 
     #[inline]
     fn unpack_session(&self, session_id: SessionId, value: &V) -> Session {
         let flow = value.get_flow();
-        let [opener, acceptor] = flow.ends.map(|end| match EndpointId(end.endpoint_id) {
-            EndpointId::OUTSIDE => {
+        let [opener, acceptor] = [0, 1].map(|index| {
+            let end = flow.ends[index];
+            if flow.header.is_outside(index) {
                 let ip = value.get_outside_ip(&end).unpack(self.is_underlay_ipv4);
-                Locator::Outside(SocketAddr::new(ip, flow.header.outside_port))
+                return Locator::Outside(SocketAddr::new(ip, end.id_or_port as u16));
             }
-            endpoint_id => Locator::Inside {
-                endpoint_id,
+            Locator::Inside {
+                endpoint_id: EndpointId(end.id_or_port),
                 incarnation: Incarnation(end.incarnation),
-            },
+            }
         });
-        let is_ipv4 = flow.header.is_ipv4 != 0;
+        let is_ipv4 = flow.header.is_ipv4();
         Session {
             session_id,
             opener_tuple: flow.get_sent_tuple(0, is_ipv4),
             public_tuple: flow.get_sent_tuple(1, is_ipv4).reverse(),
             opener,
             acceptor,
-            is_unbundled: flow.header.is_unbundled != 0,
+            address_counter: flow.header.address_counter,
+            flags: flow.header.flags,
         }
     }
 }

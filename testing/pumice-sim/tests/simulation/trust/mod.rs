@@ -77,6 +77,7 @@ fn forge_syn(
         version: 1,
         key_id: KeyId(1),
         session_id: syn.option.session_id,
+        address_counter: Default::default(),
         sealed_record: &vec![0; sealed_length],
     };
     let mut buffer = [0; MAX_BACKUP_LENGTH];

@@ -1,0 +1,113 @@
+//! The version of a session's return address, and its position in inner packets.
+
+use core::ops::Range;
+
+use crate::ParseError;
+use crate::checksum::{sum_bytes, update_checksum};
+use crate::codec::Field;
+
+/// The identification field, which has no meaning in an unfragmented packet (RFC 6864).
+const IPV4_POSITION: Range<usize> = 4..6;
+const IPV4_CHECKSUM: Range<usize> = 10..12;
+/// The low 16 bits of the flow label.
+const IPV6_POSITION: Range<usize> = 2..4;
+
+/// Counts the changes of a device's underlay address in one session, modulo 2^16.
+///
+/// A backup has the counter of its record, and a segment that of its sender's backup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[repr(transparent)]
+pub struct AddressCounter(pub u16);
+
+impl AddressCounter {
+    /// The counter of the address from which the SYN came.
+    pub const INITIAL: Self = Self(0);
+
+    /// Whether `self` is less than 2^15 ahead of `other` (RFC 1982).
+    #[inline(always)]
+    pub const fn is_after(self, other: Self) -> bool {
+        self.0.wrapping_sub(other.0).cast_signed() > 0
+    }
+
+    /// The counter of the inner `packet`, which has at least its IP header.
+    #[inline(always)]
+    pub fn read_from_packet(packet: &[u8], is_ipv4: bool) -> Self {
+        let offset = if is_ipv4 {
+            IPV4_POSITION
+        } else {
+            IPV6_POSITION
+        }
+        .start;
+        Self(u16::from_be_bytes([packet[offset], packet[offset + 1]]))
+    }
+
+    /// Stores the counter in the inner `packet`, and updates the checksum that covers it.
+    #[inline]
+    pub fn write_to_packet(self, packet: &mut [u8], is_ipv4: bool) {
+        let bytes = self.0.to_be_bytes();
+        if is_ipv4 {
+            let old_sum = sum_bytes(&packet[IPV4_POSITION]);
+            packet[IPV4_POSITION].copy_from_slice(&bytes);
+            update_checksum(&mut packet[IPV4_CHECKSUM], old_sum, sum_bytes(&bytes));
+        } else {
+            packet[IPV6_POSITION].copy_from_slice(&bytes);
+        }
+    }
+}
+
+impl Field<'_> for AddressCounter {
+    #[inline]
+    fn get_length(&self) -> usize {
+        size_of::<u16>()
+    }
+
+    #[inline]
+    fn write(&self, output: &mut &mut [u8]) {
+        self.0.write(output);
+    }
+
+    #[inline]
+    fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
+        Field::read(input).map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use core::net::SocketAddr;
+
+    use super::*;
+    use crate::{Packet, PacketBuilder, SegmentHeader, Tuple};
+
+    #[test]
+    fn order_continues_across_the_wrap() {
+        let (last, first) = (AddressCounter(u16::MAX), AddressCounter::INITIAL);
+        assert!(first.is_after(last) && !last.is_after(first) && !first.is_after(first));
+    }
+
+    #[test]
+    fn packet_keeps_valid_checksums() {
+        for address in ["10.0.0.1:80", "[fd00::1]:80"] {
+            let address: SocketAddr = address.parse().unwrap();
+            let builder = PacketBuilder {
+                tuple: Tuple {
+                    source: address.into(),
+                    destination: address.into(),
+                },
+                session: None,
+                header: &SegmentHeader::default(),
+                payload: [b"data", &[]],
+            };
+            let mut packet = vec![0; builder.get_length()];
+            builder.write(&mut packet);
+            let read_counter =
+                |packet: &[u8]| AddressCounter::read_from_packet(packet, address.is_ipv4());
+            assert_eq!(read_counter(&packet), AddressCounter::INITIAL);
+            for counter in [1, 0xffff, 0x1234, 0].map(AddressCounter) {
+                counter.write_to_packet(&mut packet, address.is_ipv4());
+                assert_eq!(read_counter(&packet), counter);
+                assert_eq!(Packet::parse(&packet).unwrap().verify_checksums(), Ok(()));
+            }
+        }
+    }
+}
