@@ -17,6 +17,7 @@ mod random;
 mod report;
 mod scenario;
 mod schedule;
+mod storm;
 mod summary;
 
 pub use checker::{check_history, summarize_history};
@@ -26,6 +27,7 @@ pub use payload::Payload;
 pub use report::*;
 pub use scenario::*;
 pub use schedule::*;
+pub use storm::StormReport;
 pub use summary::{Promise, Summary, Violation};
 
 /// Microseconds: a span, or a time since the start of the load.

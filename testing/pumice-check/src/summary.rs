@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checker::anonymous::AnonymousEvidence;
 use crate::histogram::to_millis;
+use crate::storm::Sample;
 use crate::{FlowCounts, FlowId, Histogram, Micros, RunLog, Side};
 
 /// The width of a timeline bin.
@@ -121,28 +122,34 @@ pub(crate) struct ClassSummary {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(from = "[u64; 5]", into = "[u64; 5]")]
+#[serde(from = "[u64; 7]", into = "[u64; 7]")]
 pub(crate) struct Bin {
     pub exchanges: u64,
     pub established: u64,
     pub refused: u64,
     pub stalls: u64,
     pub longest_stall: Micros,
+    /// Connections whose SYN was scheduled in this bin.
+    pub attempted: u64,
+    /// Those of them that were established within `ADMISSION_BOUND`.
+    pub admitted: u64,
 }
 
-impl From<[u64; 5]> for Bin {
-    fn from([exchanges, established, refused, stalls, longest_stall]: [u64; 5]) -> Self {
+impl From<[u64; 7]> for Bin {
+    fn from(values: [u64; 7]) -> Self {
         Self {
-            exchanges,
-            established,
-            refused,
-            stalls,
-            longest_stall,
+            exchanges: values[0],
+            established: values[1],
+            refused: values[2],
+            stalls: values[3],
+            longest_stall: values[4],
+            attempted: values[5],
+            admitted: values[6],
         }
     }
 }
 
-impl From<Bin> for [u64; 5] {
+impl From<Bin> for [u64; 7] {
     fn from(bin: Bin) -> Self {
         [
             bin.exchanges,
@@ -150,6 +157,8 @@ impl From<Bin> for [u64; 5] {
             bin.refused,
             bin.stalls,
             bin.longest_stall,
+            bin.attempted,
+            bin.admitted,
         ]
     }
 }
@@ -159,11 +168,17 @@ pub(crate) struct BurstSummary {
     pub flow_count: u64,
     /// The earliest and the latest first transmission to a live gateway.
     pub arrivals: Option<(Micros, Micros)>,
+    /// When the last exchange completed.
+    pub finished_at: Micros,
+    /// The longest time from an exchange's scheduled time to its first transmission.
+    pub max_lateness: Micros,
 }
 
 impl BurstSummary {
     pub(crate) fn merge(&mut self, other: Self) {
         self.flow_count += other.flow_count;
+        self.finished_at = self.finished_at.max(other.finished_at);
+        self.max_lateness = self.max_lateness.max(other.max_lateness);
         let spans = self.arrivals.into_iter().chain(other.arrivals);
         self.arrivals = spans.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
     }
@@ -192,6 +207,8 @@ pub struct Summary {
     pub(crate) timeline: BTreeMap<u64, Bin>,
     /// By index into the schedule's events.
     pub(crate) bursts: BTreeMap<u32, BurstSummary>,
+    /// By sample time.
+    pub(crate) samples: BTreeMap<Micros, Sample>,
     pub(crate) broken_flows: BTreeMap<FlowId, PromiseSet>,
     /// For each promise, the violations that `broken_flows` does not list.
     pub(crate) unlisted_violations: [u64; 6],
@@ -210,6 +227,7 @@ impl Summary {
             log,
             timeline: BTreeMap::new(),
             bursts: BTreeMap::new(),
+            samples: BTreeMap::new(),
             broken_flows: BTreeMap::new(),
             unlisted_violations: [0; 6],
             examples: Vec::new(),
@@ -302,10 +320,15 @@ impl Summary {
             bin.established += other.established;
             bin.refused += other.refused;
             bin.stalls += other.stalls;
+            bin.attempted += other.attempted;
+            bin.admitted += other.admitted;
             bin.longest_stall = bin.longest_stall.max(other.longest_stall);
         }
         for (index, burst) in other.bursts {
             self.bursts.entry(index).or_default().merge(burst);
+        }
+        for (at, sample) in other.samples {
+            self.samples.entry(at).or_default().merge(sample);
         }
         for (flow, promises) in other.broken_flows {
             self.broken_flows.entry(flow).or_default().0 |= promises.0;

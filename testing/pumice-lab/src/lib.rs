@@ -9,6 +9,7 @@ mod endpoint;
 mod host_list;
 mod message;
 mod placement;
+mod sampler;
 mod spec;
 mod supervisor;
 mod tally;

@@ -12,6 +12,7 @@
 //! ```
 
 mod cores;
+pub mod cpu;
 mod filter;
 mod namespace;
 mod process;

@@ -33,7 +33,9 @@ pub struct Notice {
 pub struct Traffic {
     /// Inner packets.
     pub packet_count: u64,
-    /// Those of them that are neither a SYN nor a SYN-ACK.
+    /// Probes of gateways.
+    pub probe_count: u64,
+    /// The inner packets that are neither a SYN nor a SYN-ACK.
     pub sent_segment_count: u64,
     /// Such packets that the link delivered to the host.
     pub received_segment_count: u64,
@@ -46,6 +48,7 @@ pub struct Traffic {
 impl std::ops::AddAssign for Traffic {
     fn add_assign(&mut self, other: Self) {
         self.packet_count += other.packet_count;
+        self.probe_count += other.probe_count;
         self.sent_segment_count += other.sent_segment_count;
         self.received_segment_count += other.received_segment_count;
         self.overhead_bytes += other.overhead_bytes;
@@ -297,6 +300,11 @@ impl<'a> Host<'a> {
         self.application.get_progress()
     }
 
+    /// Returns the number of segments and probes that the host has sent.
+    pub fn get_sent_count(&self) -> u64 {
+        self.traffic.packet_count + self.traffic.probe_count
+    }
+
     /// Returns what the host has sent and received.
     pub fn get_traffic(&self) -> Traffic {
         Traffic {
@@ -323,6 +331,7 @@ impl Traffic {
         let (mut packet_count, mut packet_bytes) = (0, 0);
         for frame in iter_frames(datagram) {
             self.sent_segment_count += u64::from(matches!(frame, Frame::Packet { .. }));
+            self.probe_count += u64::from(matches!(frame, Frame::Probe { .. }));
             if let Some(packet) = frame.get_packet() {
                 packet_count += 1;
                 packet_bytes += packet.len();

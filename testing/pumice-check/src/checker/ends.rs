@@ -3,6 +3,7 @@
 use super::Checker;
 use super::losses::{JudgedEnd, Loss, LossKind};
 use crate::histogram::to_millis;
+use crate::storm::ADMISSION_BOUND;
 use crate::summary::BIN_WIDTH;
 use crate::{Action, EndRecord, NEVER, Operation, Outcome, Promise, Side, Sweep};
 
@@ -141,10 +142,16 @@ impl Checker<'_> {
     fn count_opener(&mut self, end: &JudgedEnd) {
         let record = end.record;
         self.count_offered_flow(end);
+        let scheduled_at = self.schedule.get_open_time(end.flow).min(record.opened_at);
+        if record.established_at.is_some() || end.own_stop.is_none() {
+            let is_timely = |at| at <= scheduled_at + ADMISSION_BOUND;
+            let bin = self.summary.get_bin(scheduled_at);
+            bin.attempted += 1;
+            bin.admitted += u64::from(record.established_at.is_some_and(is_timely));
+        }
         let class = &mut self.summary.classes[end.flow.class()];
         class.last_opened_at = class.last_opened_at.max(record.opened_at);
         if let Some(established_at) = record.established_at {
-            let scheduled_at = self.schedule.get_open_time(end.flow).min(record.opened_at);
             class.flows.established += 1;
             class
                 .latencies

@@ -17,6 +17,9 @@ impl Checker<'_> {
                 let burst = BurstSummary {
                     flow_count: 1,
                     arrivals,
+                    finished_at: exchange.completed_at.unwrap_or(0),
+                    max_lateness: (exchange.first_sent_at)
+                        .map_or(0, |at| at.saturating_sub(exchange.scheduled_at)),
                 };
                 self.summary.bursts.entry(index).or_default().merge(burst);
             }

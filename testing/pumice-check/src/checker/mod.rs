@@ -82,6 +82,9 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
     checker.check_tuples();
     checker.check_strays(&history.strays);
     checker.check_identities(&history.identities);
+    for record in &history.samples {
+        (checker.summary.samples.entry(record.at).or_default()).add_record(record);
+    }
     checker.summary.compact();
     Ok(checker.summary)
 }

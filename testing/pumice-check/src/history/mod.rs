@@ -38,6 +38,8 @@ pub struct History {
     pub strays: Vec<StrayRecord>,
     /// Identifiers of inside endpoints.
     pub identities: Vec<IdentityRecord>,
+    /// Samples of counters.
+    pub samples: Vec<SampleRecord>,
 }
 
 impl History {
@@ -50,6 +52,7 @@ impl History {
             drops: Vec::new(),
             strays: Vec::new(),
             identities: Vec::new(),
+            samples: Vec::new(),
         }
     }
 
@@ -61,6 +64,7 @@ impl History {
             Record::Drop(drop) => self.drops.push(drop),
             Record::Stray(stray) => self.strays.push(stray),
             Record::Identity(identity) => self.identities.push(identity),
+            Record::Sample(sample) => self.samples.push(sample),
         }
     }
 

@@ -19,6 +19,8 @@ pub enum Record {
     Stray(StrayRecord),
     /// See [`IdentityRecord`].
     Identity(IdentityRecord),
+    /// See [`SampleRecord`].
+    Sample(SampleRecord),
 }
 
 /// One life of an endpoint.
@@ -223,6 +225,8 @@ pub struct ExchangeRecord {
     pub path_before: GatewayPath,
     /// The path at `completed_at`, or when the record is written.
     pub path_after: GatewayPath,
+    /// The request's first transmission to any gateway.
+    pub first_sent_at: Option<Micros>,
     /// The request's first transmission to a gateway that was not killed, paused or isolated.
     pub first_live_at: Option<Micros>,
     /// When the request's first byte was acknowledged.
@@ -264,4 +268,24 @@ pub struct IdentityRecord {
     pub endpoint: Endpoint,
     /// Its `endpoint_id`.
     pub endpoint_id: u32,
+}
+
+/// The increase of a counter since the writer's previous sample. Never evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SampleRecord {
+    /// One of the times of [`Schedule::get_next_sample_time`](crate::Schedule::get_next_sample_time).
+    pub at: Micros,
+    /// What was counted.
+    pub counter: Counter,
+    /// The increase.
+    pub increase: u64,
+}
+
+/// A quantity that is sampled around each burst.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Counter {
+    /// Segments and probes that endpoints sent.
+    SentPackets,
+    /// CPU time of the gateway with this index, its receive processing included.
+    GatewayCpuMicros(u32),
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Record;
 
-const HEADER: &[u8] = b"pumice-history 1\n";
+const HEADER: &[u8] = b"pumice-history 2\n";
 const FLUSH_THRESHOLD_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]

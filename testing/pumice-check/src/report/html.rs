@@ -113,9 +113,11 @@ fn render_tables(report: &Report) -> String {
                 .map(|(_, count)| group_digits(count)),
         )
     });
-    let figures = report
+    let figures: Vec<_> = report
         .list_figures()
-        .map(|(label, value)| render_row("td", label, [value]));
+        .into_iter()
+        .map(|(label, value)| render_row("td", label, [value]))
+        .collect();
     let events = (1..).zip(&report.events).map(|(number, event)| {
         render_row(
             "td",

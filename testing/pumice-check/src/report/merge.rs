@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::checker::faults::join_spans;
 use crate::checker::load::list_shortfalls;
 use crate::histogram::to_millis;
+use crate::storm::build_storm_report;
 use crate::summary::{BIN_WIDTH, ClassSummary, Latencies, MAX_EXAMPLES};
 use crate::{
     ClassReport, EndpointUsage, FlowCounts, GatewayUsage, Operation, Promise, Report,
@@ -102,6 +103,7 @@ fn build_report(schedule: &Schedule, summary: Summary) -> Report {
                 .max()
                 .unwrap_or(0),
         ),
+        storm: build_storm_report(schedule, &summary),
         connections_per_s: compute_connection_rate(schedule, &summary.classes),
         gateways: GatewayUsage {
             cpu_s: resources.gateway_cpu_s,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use html::render_html;
 pub use merge::merge_summaries;
 
-use crate::{Percentiles, Promise, Violation};
+use crate::{Percentiles, Promise, StormReport, Violation};
 
 /// The verdict and the measurements. Serializes to the JSON report, and displays as a summary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Report {
     pub total: ClassReport,
     /// The longest span of a burst's first transmissions to live gateways.
     pub storm_arrival_ms: f64,
+    /// The cost of the longest storm.
+    pub storm: StormReport,
     /// Flows of `rate` classes established a second.
     pub connections_per_s: f64,
     /// Resource use of the gateways.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Percentiles, Promise, Report, Violation};
+use crate::{Percentiles, Promise, Report, StormReport, Violation};
 
 impl Report {
     /// The verdict in a few words.
@@ -24,7 +24,7 @@ impl Report {
     }
 
     /// Returns the rates and the resource use, as labels and values.
-    pub(super) fn list_figures(&self) -> [(&'static str, String); 4] {
+    pub(super) fn list_figures(&self) -> Vec<(&'static str, String)> {
         let (gateways, endpoints) = (self.gateways, self.endpoints);
         let describe_usage = |cpu_s: f64, peak_rss_bytes: u64| {
             format!(
@@ -34,7 +34,7 @@ impl Report {
         };
         let gateway_usage = describe_usage(gateways.cpu_s, gateways.peak_rss_bytes);
         let endpoint_usage = describe_usage(endpoints.cpu_s, endpoints.peak_rss_bytes);
-        [
+        let mut figures = vec![
             (
                 "connections/s",
                 group_digits(self.connections_per_s.round() as u64),
@@ -54,7 +54,19 @@ impl Report {
                     endpoints.overhead_bytes_per_packet, endpoints.overflow_drops
                 ),
             ),
-        ]
+        ];
+        if let storm @ StormReport { flows: 1.., .. } = self.storm {
+            let text = format!(
+                "{:.1} µs of gateway CPU and {:.1} packets a flow, generator {:.0} ms late, \
+                 admission back after {:.0} ms",
+                storm.gateway_cpu_us_per_flow,
+                storm.packets_per_flow,
+                storm.generator_lateness_ms,
+                storm.admission_recovery_ms
+            );
+            figures.push(("storm", text));
+        }
+        figures
     }
 }
 

@@ -46,6 +46,7 @@ pub fn create_exchange(flow: FlowId, side: Side, kind: ExchangeKind, at: Micros)
         previous_at: at,
         path_before: GatewayPath::default(),
         path_after: GatewayPath::default(),
+        first_sent_at: Some(at),
         first_live_at: Some(at),
         acknowledged_at: Some(at + ROUND_TRIP),
         completed_at: Some(at + ROUND_TRIP),

@@ -114,3 +114,47 @@ fn class_names_stay_text_in_the_terminal_and_in_html() {
     assert_eq!(html.matches("<svg").count(), 3);
     assert!(!html.contains("NaN"));
 }
+
+#[test]
+fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() {
+    let events = "[[events]]\nat = '5s'\naction = 'kill'\ntargets = ['gateway:0']\n\
+        [[events]]\nat = '5s'\naction = 'burst'\nflows = 'device'\ncount = 1";
+    let mut run = Run::from_scenario(&format!("{SCENARIO}{events}"));
+    let stall = run.add_stall(30 * MILLISECOND);
+    (stall.kind, stall.first_sent_at) = (ExchangeKind::Burst(1), Some(5007 * MILLISECOND));
+    let schedule = Schedule::new(run.0.log.scenario.clone()).unwrap();
+    let mut previous_time = 0;
+    while previous_time < 10 * SECOND {
+        let at = schedule.get_next_sample_time(previous_time);
+        let is_during_storm = at == 5100 * MILLISECOND;
+        for (counter, excess) in [
+            (Counter::SentPackets, 4),
+            (Counter::GatewayCpuMicros(0), 1000),
+            (Counter::GatewayCpuMicros(1), 15),
+        ] {
+            // Each counter rises by one a microsecond, and twice as fast from 6 s on.
+            let steady_increase = (at - previous_time) * (1 + u64::from(at > 6 * SECOND));
+            let increase = steady_increase + excess * u64::from(is_during_storm);
+            (run.0.samples).push(SampleRecord {
+                at,
+                counter,
+                increase,
+            });
+        }
+        previous_time = at;
+    }
+    let (refused_at, refused_flow) = (schedule.iter_opens(1, 0, 1))
+        .find(|&(at, _)| at > 7 * SECOND)
+        .unwrap();
+    let end = run.get_end(refused_flow, Side::Opener);
+    (end.established_at, end.outcome) = (None, Outcome::Refused);
+    let admitted_from_ms = (refused_at / MILLISECOND / 100 + 1) * 100;
+    let expected = StormReport {
+        flows: 1,
+        gateway_cpu_us_per_flow: 15.0,
+        packets_per_flow: 4.0,
+        generator_lateness_ms: 7.0,
+        admission_recovery_ms: (admitted_from_ms - 5250) as f64,
+    };
+    assert_eq!(run.check_alone().storm, expected);
+}

@@ -150,7 +150,7 @@ fn every_prefix_of_a_stream_yields_a_prefix_of_its_records() {
     }
     assert_eq!(decode_stream(&bytes, drop), StreamEnd::Complete);
     assert_eq!(
-        decode_stream(b"pumice-history 2\n", drop),
+        decode_stream(b"pumice-history 1\n", drop),
         StreamEnd::Corrupt
     );
     let mut wrong_count = bytes;

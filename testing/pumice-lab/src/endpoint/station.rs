@@ -165,6 +165,14 @@ impl<'a> Station<'a> {
         progress
     }
 
+    /// Returns the number of segments and probes that all hosts here have sent.
+    pub fn get_sent_count(&self) -> u64 {
+        let occupant = self.occupant.as_ref();
+        occupant.map_or(0, |occupant| occupant.host.get_sent_count())
+            + self.traffic.packet_count
+            + self.traffic.probe_count
+    }
+
     /// Records the flows that are still open, and returns the traffic of all lives.
     pub fn finish(mut self, recorder: &mut Recorder) -> anyhow::Result<Traffic> {
         if let Some(Occupant { host, .. }) = &mut self.occupant {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use pumice_check::{Record, Role};
+use pumice_check::{Counter, Record, Role, to_micros};
 use pumice_io::{Poller, ReceiveBatch, SendBatch, Waker, read_clock, wait_readable};
 use pumice_wire::Instant;
 use pumice_workload::Traffic;
@@ -13,6 +13,7 @@ use pumice_workload::Traffic;
 use super::station::{Buffers, Station};
 use super::{Process, send_update};
 use crate::message::{Update, WorkerStatus};
+use crate::sampler::Sampler;
 
 /// The least time between two wake-ups, like a network card's interrupt moderation. A busy thread
 /// then handles batches, and a gateway on the same machine does not pay for waking it per datagram.
@@ -68,6 +69,7 @@ pub(super) struct Worker<'a> {
     poller: Option<Poller>,
     buffers: Buffers,
     last_status: Option<WorkerStatus>,
+    sampler: Sampler,
 }
 
 impl<'a> Worker<'a> {
@@ -122,6 +124,7 @@ impl<'a> Worker<'a> {
                 },
             },
             last_status: None,
+            sampler: Sampler::new(Counter::SentPackets),
         })
     }
 
@@ -144,6 +147,7 @@ impl<'a> Worker<'a> {
                     .for_each(|state| state.deadline = Instant::ZERO);
             }
             let turn_start = read_clock();
+            self.sample_sent_count(turn_start);
             let (has_input, deadline) = self.run_stations()?;
             if is_own_process
                 && !self.stations.is_empty()
@@ -173,6 +177,19 @@ impl<'a> Worker<'a> {
         }
         self.buffers.recorder.flush();
         Ok(traffic)
+    }
+
+    /// Nothing is sent between turns, so a sample at the start of the next turn is exact.
+    fn sample_sent_count(&mut self, now: Instant) {
+        let Some(&load_start) = self.process.control.load_start.get() else {
+            return;
+        };
+        let schedule = &self.process.placement.plan.schedule;
+        let read_total = || self.stations.iter().map(Station::get_sent_count).sum();
+        let time = to_micros(now - load_start);
+        if let Some(record) = self.sampler.poll_sample(schedule, time, read_total) {
+            self.buffers.recorder.write_record(record);
+        }
     }
 
     /// Returns the least time between two wake-ups of this thread.

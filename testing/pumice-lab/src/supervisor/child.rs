@@ -44,6 +44,10 @@ impl ChildProcess {
         })
     }
 
+    pub fn get_id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn send_signal(&mut self, signal: Signal) -> io::Result<()> {
         send_signal(&mut self.child, signal)
     }

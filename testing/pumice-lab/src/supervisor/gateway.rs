@@ -6,16 +6,18 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use pumice_check::{Action, Role, Target};
+use pumice_check::{Action, Counter, Micros, Record, Role, Schedule, Target, to_micros};
 use pumice_io::{Signal, SocketOptions, UdpSocket, read_clock};
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::{AdminAddress, NodeConfig};
+use pumice_testbed::cpu::CpuMeter;
 use pumice_wire::GatewayState;
 use pumice_workload::{Life, Notice};
 
 use super::child::ChildProcess;
 use super::gateway_config::{get_admin_address, write_gateway_config};
 use super::{Context, Input};
+use crate::sampler::Sampler;
 use crate::spec::get_process_name;
 
 /// A killed gateway's resource use is that of its last status, at most this old.
@@ -26,6 +28,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 struct Running {
     process: ChildProcess,
     life: Life,
+    /// Empty until the process is ready, and so has all of its threads.
+    cpu_meter: CpuMeter,
     /// Dropping it ends the thread that polls the status.
     _monitor: Sender<()>,
 }
@@ -40,6 +44,7 @@ pub(super) struct GatewaySlot {
     next_generation: usize,
     /// Bound and never read while no process runs, so that senders get no ICMP error.
     black_holes: Vec<UdpSocket>,
+    pub cpu_sampler: Sampler,
 }
 
 impl GatewaySlot {
@@ -61,6 +66,7 @@ impl GatewaySlot {
             running: None,
             next_generation: 0,
             black_holes: Vec::new(),
+            cpu_sampler: Sampler::new(Counter::GatewayCpuMicros(index)),
         })
     }
 
@@ -117,6 +123,20 @@ impl GatewaySlot {
         Ok(false)
     }
 
+    /// Starts to measure the CPU time of the process, which has become ready.
+    pub fn start_cpu_meter(&mut self) {
+        if let Some(running) = &mut self.running {
+            running.cpu_meter = CpuMeter::start_for_processes([running.process.get_id()]);
+        }
+    }
+
+    /// Returns a sample of the CPU time if one is due at `time`.
+    pub fn poll_cpu_sample(&mut self, schedule: &Schedule, time: Micros) -> Option<Record> {
+        let meters = self.running.iter().map(|running| &running.cpu_meter);
+        let read_total = || meters.map(|meter| to_micros(meter.read_time())).sum();
+        self.cpu_sampler.poll_sample(schedule, time, read_total)
+    }
+
     /// Returns the generation and the present status, if a process runs and answers.
     pub fn fetch_final_status(&self, context: &Context) -> Option<(u32, Status)> {
         let timeline = &context.placement.plan.timeline;
@@ -157,6 +177,7 @@ impl GatewaySlot {
         self.running = Some(Running {
             process,
             life,
+            cpu_meter: CpuMeter::default(),
             _monitor: monitor,
         });
         Ok(())

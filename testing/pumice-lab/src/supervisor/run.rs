@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, bail};
 use pumice_check::{
-    Action, Endpoint, Micros, Operation, Record, Role, StreamEntry, StreamWriter, Target, to_micros,
+    Action, Endpoint, Micros, NEVER, Operation, Record, Role, StreamEntry, StreamWriter, Target,
+    to_micros,
 };
 use pumice_io::read_clock;
 use pumice_node::admin::Status;
@@ -45,7 +46,7 @@ pub(super) struct Supervisor<'a> {
     /// The group of each local endpoint that has a process of its own.
     own_groups: BTreeMap<Target, usize>,
     gateway_statuses: BTreeMap<Endpoint, Status>,
-    strays: StreamWriter,
+    records: StreamWriter,
     tally: FileTally,
     usage_count: usize,
     is_awaiting_exit: bool,
@@ -64,7 +65,7 @@ impl<'a> Supervisor<'a> {
             .collect::<anyhow::Result<_>>()?;
         let file_name = get_stream_file_name("supervisor");
         let path = context.spec.history_directory.join(&file_name);
-        let strays = StreamWriter::create(&path)
+        let records = StreamWriter::create(&path)
             .with_context(|| format!("cannot create {}", path.display()))?;
         context.log.streams.push(StreamEntry {
             file_name,
@@ -80,7 +81,7 @@ impl<'a> Supervisor<'a> {
             endpoints: BTreeMap::new(),
             own_groups: BTreeMap::new(),
             gateway_statuses: BTreeMap::new(),
-            strays,
+            records,
             usage_count: 0,
             is_awaiting_exit: false,
             next_poll: Instant::ZERO,
@@ -155,7 +156,7 @@ impl<'a> Supervisor<'a> {
                 serde_json::to_vec_pretty(status)?,
             )?;
         }
-        self.strays.finish()?;
+        self.records.finish()?;
         Ok(log.save(&spec.history_directory)?)
     }
 
@@ -236,11 +237,13 @@ impl<'a> Supervisor<'a> {
         if self.is_interrupted.load(Ordering::Relaxed) {
             bail!("interrupted");
         }
+        let next_sample = self.sample_gateways()?;
         let next_send = (self.context.peers.as_ref()).map_or(Instant::MAX, |peers| peers.next_send);
         let mut timeout = self
             .get_next_event_instant()
             .min(self.next_poll)
             .min(next_send)
+            .min(next_sample)
             - read_clock();
         if self.is_awaiting_exit {
             timeout = timeout.min(EXIT_POLL_INTERVAL);
@@ -263,6 +266,25 @@ impl<'a> Supervisor<'a> {
             (self.show_progress)(&progress);
         }
         Ok(())
+    }
+
+    /// Records the due samples of the gateways' CPU time, and returns when the next is due.
+    fn sample_gateways(&mut self) -> anyhow::Result<Instant> {
+        let Some(load_start) = self.context.load_start else {
+            return Ok(Instant::MAX);
+        };
+        let (schedule, time) = (
+            &self.context.placement.plan.schedule,
+            self.context.get_time(),
+        );
+        let mut next_time = NEVER;
+        for slot in self.gateways.values_mut() {
+            if let Some(record) = slot.poll_cpu_sample(schedule, time) {
+                self.records.append(&record)?;
+            }
+            next_time = next_time.min(slot.cpu_sampler.get_next_time());
+        }
+        Ok(load_start + Duration::from_micros(next_time))
     }
 
     /// Tells the other supervisors of faults, of the candidates of an imminent burst, and after
@@ -363,7 +385,7 @@ impl<'a> Supervisor<'a> {
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
         let context = &mut self.context;
         match input {
-            Input::Stray(stray) => self.strays.append(&Record::Stray(stray))?,
+            Input::Stray(stray) => self.records.append(&Record::Stray(stray))?,
             Input::Peer(machine, observations) => (observations.into_iter())
                 .for_each(|observation| self.handle_observation(machine, observation)),
             Input::GatewayStatus(life, status, read_at) => {
@@ -371,6 +393,10 @@ impl<'a> Supervisor<'a> {
                 let previous = self.gateway_statuses.insert(life.endpoint, *status);
                 let was_starting =
                     previous.is_none_or(|status| status.state == GatewayState::Starting);
+                let slot = self.gateways.get_mut(&life.endpoint.target.index);
+                if let Some(slot) = slot.filter(|_| was_starting && is_ready) {
+                    slot.start_cpu_meter();
+                }
                 if let Some(event) = life.start_event.filter(|_| was_starting && is_ready) {
                     let at = context.convert_instant(read_at);
                     context.fault_log.note_applied(Notice { event, at });

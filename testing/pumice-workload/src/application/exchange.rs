@@ -27,6 +27,7 @@ impl Application<'_> {
             kind,
             scheduled_at,
             request_offset: 0,
+            first_sent_at: None,
             first_live: None,
             acknowledged_at: None,
         });

@@ -42,6 +42,7 @@ pub(super) struct Exchange {
     pub scheduled_at: Micros,
     /// The stream offset of the request's first byte, once the request is started.
     pub request_offset: u64,
+    pub first_sent_at: Option<Micros>,
     pub first_live: Option<LiveTransmission>,
     pub acknowledged_at: Option<Micros>,
 }
@@ -216,6 +217,7 @@ impl Flow {
             previous_at: self.previous_at,
             path_before: self.previous_path,
             path_after: self.path,
+            first_sent_at: exchange.first_sent_at,
             first_live_at: exchange.first_live.map(|transmission| transmission.at),
             acknowledged_at: exchange.acknowledged_at,
             completed_at,

@@ -281,6 +281,9 @@ impl<'a> Application<'a> {
             flow.update_acknowledged(length, time);
         }
         flow.last_sent_at = time;
+        for exchange in flow.iter_unacknowledged() {
+            exchange.first_sent_at.get_or_insert(time);
+        }
         if routes.is_live(gateway, time + delay) {
             let transmission = LiveTransmission { at: time, gateway };
             transmission.update_first(&mut flow.first_unanswered, routes, delay);

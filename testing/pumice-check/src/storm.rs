@@ -1,0 +1,135 @@
+//! The cost of a storm: when counters are sampled, and the `storm` keys of the report.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+
+use serde::{Deserialize, Serialize};
+
+use crate::checker::faults::{FaultIndex, Span};
+use crate::histogram::to_millis;
+use crate::summary::BIN_WIDTH;
+use crate::{
+    Counter, Micros, NEVER, Operation, Role, SECOND, SampleRecord, Schedule, Summary, Target,
+};
+
+/// The span before a storm's fault whose rates are subtracted from the storm's.
+const BASELINE_LENGTH: Micros = 2 * SECOND;
+/// After a burst starts, the time between samples is the burst's age over this divisor, and at
+/// least [`MIN_SAMPLE_INTERVAL`]. That gives about 400 samples for a storm of ten minutes.
+const SAMPLE_INTERVAL_DIVISOR: u64 = 50;
+const MIN_SAMPLE_INTERVAL: Micros = 10_000;
+/// A connection counts as admitted if it is established this soon after its scheduled SYN.
+pub(crate) const ADMISSION_BOUND: Micros = SECOND;
+
+/// The figures of the burst that took longest, from its scheduled start to its last response.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StormReport {
+    /// The flows of the burst, or 0 if the run has none.
+    pub flows: u64,
+    /// CPU time of the surviving gateways above their rate before the fault.
+    pub gateway_cpu_us_per_flow: f64,
+    /// Segments and probes that endpoints sent above their rate before the fault.
+    pub packets_per_flow: f64,
+    /// The longest time from an exchange's scheduled time to its first transmission.
+    pub generator_lateness_ms: f64,
+    /// From the storm's end to the end of the last 100 ms in which over 1% of the scheduled
+    /// connections were not established within 1 s.
+    pub admission_recovery_ms: f64,
+}
+
+/// The increases of all counters between two sample times.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    sent_packets: u64,
+    /// By gateway index.
+    gateway_cpu_micros: BTreeMap<u32, u64>,
+}
+
+impl Sample {
+    pub(crate) fn add_record(&mut self, record: &SampleRecord) {
+        *match record.counter {
+            Counter::SentPackets => &mut self.sent_packets,
+            Counter::GatewayCpuMicros(index) => self.gateway_cpu_micros.entry(index).or_default(),
+        } += record.increase;
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.sent_packets += other.sent_packets;
+        self.gateway_cpu_micros.extend(other.gateway_cpu_micros);
+    }
+}
+
+impl Schedule {
+    /// Returns the first time after `after` at which counters must be sampled, or [`NEVER`].
+    pub fn get_next_sample_time(&self, after: Micros) -> Micros {
+        let mut next_time = NEVER;
+        for (index, event) in self.events().iter().enumerate() {
+            if !matches!(event.operation, Operation::Burst(_)) {
+                continue;
+            }
+            let mut age = 0;
+            while event.at + age <= after {
+                age += (age / SAMPLE_INTERVAL_DIVISOR).max(MIN_SAMPLE_INTERVAL);
+            }
+            let baseline = self.get_baseline_span(index);
+            let times = [baseline.start, baseline.end, event.at + age].into_iter();
+            next_time = (times.filter(|&time| time > after)).fold(next_time, Micros::min);
+        }
+        next_time
+    }
+
+    /// Returns the span that ends with the last gateway event up to the time of the burst
+    /// `event_index`, or with that burst if there is none.
+    fn get_baseline_span(&self, event_index: usize) -> Span {
+        let burst_time = self.events()[event_index].at;
+        let fault = self.events().iter().rfind(|event| {
+            event.at <= burst_time
+                && matches!(event.operation, Operation::Process { target, .. } if target.role == Role::Gateway)
+        });
+        let end = fault.map_or(burst_time, |event| event.at);
+        end.saturating_sub(BASELINE_LENGTH)..end
+    }
+}
+
+/// Computes the figures from the merged `summary`.
+pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> StormReport {
+    let storms = summary.bursts.iter().filter_map(|(&index, burst)| {
+        let start = schedule.events().get(index as usize)?.at;
+        Some((index as usize, burst, start..burst.finished_at.max(start)))
+    });
+    let Some((index, burst, span)) = storms.max_by_key(|(.., span)| span.end - span.start) else {
+        return StormReport::default();
+    };
+    let baseline = schedule.get_baseline_span(index);
+    let last_sample_time = summary.samples.last_key_value().map_or(0, |(&at, _)| at);
+    let sampled_end = (schedule.get_next_sample_time(span.end)).min(last_sample_time);
+    let sampled_span = span.start..sampled_end.max(span.start);
+    let compute_excess = |get_increase: &dyn Fn(&Sample) -> u64| {
+        let [(total, length), (baseline_total, baseline_length)] =
+            [&sampled_span, &baseline].map(|span| {
+                let samples = (summary.samples).range((Excluded(span.start), Included(span.end)));
+                let total: u64 = samples.map(|(_, sample)| get_increase(sample)).sum();
+                (total as f64, (span.end - span.start) as f64)
+            });
+        (total - baseline_total * length / baseline_length.max(1.0)) / burst.flow_count as f64
+    };
+    let faults = FaultIndex::new(&summary.log);
+    let sum_survivors = |sample: &Sample| {
+        (sample.gateway_cpu_micros.iter())
+            .filter(|&(&index, _)| {
+                !faults.was_unavailable(Target::new(Role::Gateway, index), &span)
+            })
+            .map(|(_, micros)| micros)
+            .sum()
+    };
+    let last_unadmitted_bin =
+        (summary.timeline.iter()).rfind(|(_, bin)| bin.admitted * 100 < bin.attempted * 99);
+    let admitted_from = last_unadmitted_bin.map_or(0, |(index, _)| (index + 1) * BIN_WIDTH);
+    StormReport {
+        flows: burst.flow_count,
+        gateway_cpu_us_per_flow: compute_excess(&sum_survivors),
+        packets_per_flow: compute_excess(&|sample| sample.sent_packets),
+        generator_lateness_ms: to_millis(burst.max_lateness),
+        admission_recovery_ms: to_millis(admitted_from.saturating_sub(span.end)),
+    }
+}
