@@ -295,3 +295,18 @@ tests:
             exp_annotations:
               summary: "Gateway a has refused its configuration file, and runs on the earlier one."
       - {alertname: PumiceReloadFailed, eval_time: 20m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - series: 'pumice_gateway_state{job="pumice", instance="a", state="ready"}'
+        values: '1x5 stale'
+      - series: 'pumice_gateway_state{job="pumice", instance="b", state="ready"}'
+        values: '1x15 stale'
+    alert_rule_test:
+      - {alertname: PumiceNoGatewayReady, eval_time: 14m, exp_alerts: []}
+      - alertname: PumiceNoGatewayReady
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No gateway answers as ready. Established flows end when their user_timeout passes."

@@ -8,6 +8,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateway {{ $labels.instance }} does not answer. Its flows move to the other gateways."
+      - alert: PumiceNoGatewayReady
+        expr: absent(pumice_gateway_state{job="pumice", state="ready"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway answers as ready. Established flows end when their user_timeout passes."
       - alert: PumiceNoRedundancy
         expr: max by (job) (pumice_members{state="ready"}) < 2
         for: 2m

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::IsTerminal;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use tracing::callsite::Identifier;
@@ -20,6 +20,8 @@ const MAX_LINE_COUNT: u64 = 50;
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The lines that wait for a slow reader. Further ones are dropped, so that no lease depends on it.
 const MAX_QUEUE_LENGTH: usize = 4096;
+/// How long an exiting process waits for the reader of standard error.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum LogFormat {
@@ -29,7 +31,7 @@ pub enum LogFormat {
     Json,
 }
 
-/// Dropping the result writes the queued lines.
+/// The result is for [`finish_logging`].
 pub fn init_logging(format: LogFormat) -> WorkerGuard {
     let filter = (EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()))
         .with_env_var("PUMICE_LOG")
@@ -66,6 +68,29 @@ pub fn init_logging(format: LogFormat) -> WorkerGuard {
         }
     });
     guard
+}
+
+/// Writes the queued lines and then `error`, unless that takes longer than [`EXIT_TIMEOUT`].
+pub fn finish_logging(guard: WorkerGuard, format: LogFormat, error: Option<&anyhow::Error>) {
+    let last_line = error.map(|error| match format {
+        LogFormat::Text => format!("error: {error:#}"),
+        LogFormat::Json => serde_json::json!({
+            "timestamp": jiff::Timestamp::now(),
+            "level": "ERROR",
+            "message": format!("{error:#}"),
+        })
+        .to_string(),
+    });
+    let (sender, receiver) = mpsc::channel();
+    // The guard reports a full queue on standard output, which may be the same stalled pipe.
+    std::thread::spawn(move || {
+        drop(guard);
+        if let Some(line) = last_line {
+            eprintln!("{line}");
+        }
+        sender.send(())
+    });
+    let _ = receiver.recv_timeout(EXIT_TIMEOUT);
 }
 
 /// The lines of each call site in the current interval.

@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use pumice_config::ConfigError;
 
-use crate::logging::{LogFormat, init_logging};
+use crate::logging::{LogFormat, finish_logging, init_logging};
 
 /// The status that clap uses for bad arguments.
 const EXIT_BAD_INPUT: u8 = 2;
@@ -51,13 +51,12 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let log_guard = init_logging(arguments.log_format);
     let result = arguments.command.run();
-    drop(log_guard);
+    let error = result
+        .as_ref()
+        .err()
+        .inspect(|error| closed_stdout::handle_error(error));
+    finish_logging(log_guard, arguments.log_format, error);
     result.unwrap_or_else(|error| {
-        closed_stdout::handle_error(&error);
-        match arguments.log_format {
-            LogFormat::Text => eprintln!("error: {error:#}"),
-            LogFormat::Json => eprintln!("{}", serde_json::json!({"timestamp": jiff::Timestamp::now(), "level": "ERROR", "message": format!("{error:#}")})),
-        }
         if error.chain().any(|cause| cause.is::<ConfigError>()) {
             ExitCode::from(EXIT_BAD_INPUT)
         } else {

@@ -16,9 +16,10 @@ use tokio::time::{sleep, timeout};
 use crate::NodeError;
 use crate::admin::AdminServer;
 use crate::config::NodeConfig;
+use crate::flow_log::FlowLogWriter;
 use crate::monitor::run_monitor;
 use crate::reload::reload_files;
-use crate::runtime::{ControlLoop, Node, RequestError};
+use crate::runtime::{ControlLoop, Node, RequestError, WorkerLoop};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,7 +33,8 @@ const TRAFFIC_EVENTS: [Event; 4] = [
 
 /// Runs the gateway that the file at `config_path` describes.
 ///
-/// SIGHUP reloads the file. SIGTERM or SIGINT starts a drain. The function returns `Ok` when traffic
+/// SIGHUP closes the flow log's files and reloads the configuration.
+/// SIGTERM or SIGINT starts a drain. The function returns `Ok` when traffic
 /// has moved away, when `drain_timeout` has passed, or at a second signal.
 pub fn run_gateway(config_path: &Path) -> Result<(), NodeError> {
     let config = NodeConfig::load(config_path)?;
@@ -88,6 +90,10 @@ impl StopSignals {
 
 async fn reload_on_signal(node: Arc<Node>, mut hangups: Signal) {
     while hangups.recv().await.is_some() {
+        let close_flow_log =
+            |state: &mut WorkerLoop| state.flow_log.as_mut().map(FlowLogWriter::close_file);
+        // A worker that has ended stops the gateway.
+        let _ = node.call_workers(close_flow_log).await;
         // The result is logged and counted.
         let _ = reload_files(node.clone()).await;
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use pumice::{Endpoint, EndpointConfig, Listener};
 use pumice_config::{ConfigSize, PortRange};
-use pumice_io::PortReservation;
+use pumice_io::{PortReservation, Signal};
 use pumice_node::FlowEnd;
 use pumice_node::config::{FlowLogConfig, RouteConfig};
 use pumice_node::flow_log::{Relation, TupleHistory};
@@ -330,4 +330,48 @@ fn gateway_that_cannot_write_opens_no_flow_and_keeps_old_ones() {
     );
     wait_for_metric(&setup.fixture, 0, "pumice_flow_log_blocked_workers", 0.0);
     setup.assert_complete();
+}
+
+#[test]
+fn records_go_to_new_files_after_a_rotation() {
+    let mut setup = Setup::start(1);
+    let directory = setup.get_directory();
+    let list_files = || {
+        Vec::from_iter(
+            directory
+                .read_dir()
+                .unwrap()
+                .map(|entry| entry.unwrap().path()),
+        )
+    };
+    let mut streams = Vec::new();
+    let mut check_new_flows = |setup: &Setup| {
+        setup.observations.lock().unwrap().clear();
+        streams
+            .extend((0..20).map(|_| run(&setup.runtime, open_flow(&setup.clients[0], 1)).unwrap()));
+        setup.assert_complete();
+    };
+    check_new_flows(&setup);
+    list_files()
+        .into_iter()
+        .for_each(|path| std::fs::remove_file(path).unwrap());
+    check_new_flows(&setup);
+    for path in list_files() {
+        std::fs::rename(&path, path.with_extension("jsonl.1")).unwrap();
+        std::fs::File::create(path).unwrap();
+    }
+    check_new_flows(&setup);
+
+    setup
+        .fixture
+        .cluster
+        .signal_gateway(0, Signal::HUP)
+        .unwrap();
+    wait_for_log(&setup.fixture, 0, "configuration reloaded");
+    let old_files = list_files();
+    let read_lengths =
+        || Vec::from_iter(old_files.iter().map(|path| path.metadata().unwrap().len()));
+    let expected_lengths = read_lengths();
+    check_new_flows(&setup);
+    assert_eq!(read_lengths(), expected_lengths);
 }

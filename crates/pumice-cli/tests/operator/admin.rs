@@ -3,10 +3,11 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use pumice_config::{ExistingFile, write_secret_file};
-use pumice_testbed::{Process, TIMEOUT};
+use pumice_testbed::{Process, TIMEOUT, wait_for_value};
 use serde_json::Value;
 
 use crate::{build_command, create_cluster_directory, expect_exit};
@@ -162,4 +163,32 @@ fn path_with_control_characters_stays_one_log_line() {
     let mut command = build_command(directory.path(), "gateway --config gateway.toml");
     Process::spawn(command.env("PUMICE_LOG", "info"))
         .wait_for_output(r"a\nb\u{1b} is_authenticated=false");
+}
+
+#[test]
+fn clients_that_never_read_do_not_block_a_probe() {
+    let directory = create_cluster_directory();
+    let config = "listen = '127.0.0.1:0'\nadmin = 'unix:admin.sock'\nworkers = 1";
+    std::fs::write(directory.path().join("gateway.toml"), config).unwrap();
+    let _gateway = Process::spawn(&mut build_command(
+        directory.path(),
+        "gateway --config gateway.toml",
+    ));
+    let connect = || {
+        wait_for_value("the admin API listens", || {
+            UnixStream::connect(directory.path().join("admin.sock")).ok()
+        })
+    };
+    // The responses to these requests exceed a socket's buffer.
+    let requests = "GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(40);
+    let _stalled_streams = [(); 300].map(|()| {
+        let mut stream = connect();
+        stream.write_all(requests.as_bytes()).unwrap();
+        stream
+    });
+    let (mut probe, mut response) = (connect(), String::new());
+    probe.set_read_timeout(Some(TIMEOUT)).unwrap();
+    probe.write_all(b"GET /live HTTP/1.0\r\n\r\n").unwrap();
+    probe.read_to_string(&mut response).unwrap();
+    assert!(response.ends_with("live\n"), "{response}");
 }

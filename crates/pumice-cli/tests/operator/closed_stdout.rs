@@ -1,7 +1,7 @@
-//! Commands whose reader has closed their standard output, as `head` does.
+//! Commands whose reader has closed their standard output, as `head` does, or has stalled.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -9,7 +9,8 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Stdio;
 
-use pumice_io::Signal;
+use pumice_io::{Signal, send_signal};
+use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::{build_command, create_cluster_directory};
 
@@ -66,4 +67,33 @@ fn local_cluster_removes_its_files() {
     let directory = tempfile::tempdir().unwrap();
     expect_quiet_exit(directory.path(), "up");
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn stalled_log_reader_does_not_prevent_an_exit() {
+    let directory = create_cluster_directory();
+    let config = "listen = '127.0.0.1:0'\nadmin = 'unix:admin.sock'\ndrain_timeout = '1s'";
+    fs::write(directory.path().join("gateway.toml"), config).unwrap();
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 1024]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    for (file_name, expected_code) in [("gateway.toml", 0), ("missing.toml", 2)] {
+        let mut command = build_command(directory.path(), &format!("gateway --config {file_name}"));
+        let [stdout, stderr] = [(); 2].map(|()| OwnedFd::from(writer.try_clone().unwrap()));
+        let mut child = (command
+            .env("PUMICE_LOG", "info")
+            .stdout(stdout)
+            .stderr(stderr)
+            .spawn())
+        .unwrap();
+        if expected_code == 0 {
+            wait_until("the gateway runs", || {
+                directory.path().join("admin.sock").exists()
+            });
+            send_signal(&mut child, Signal::TERM).unwrap();
+        }
+        let status = wait_for_value("the gateway exits", || child.try_wait().unwrap());
+        assert_eq!(status.code(), Some(expected_code));
+    }
 }

@@ -1,5 +1,6 @@
 //! The listener of the admin API.
 
+use std::collections::VecDeque;
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
@@ -13,14 +14,15 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, UnixListener};
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
 use super::access::{AdminToken, check_access};
 use super::routes::build_router;
 use crate::config::AdminAddress;
 use crate::runtime::Node;
 
-/// Far above a few scrapers, probes and operators. Further connections wait in the listen queue.
+/// Far above a few scrapers, probes and operators. A further connection closes the oldest one, so
+/// that clients that never read their responses cannot keep a probe out.
 const MAX_CONNECTION_COUNT: usize = 256;
 /// A connection that sends no complete request head for this long is closed.
 const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -77,11 +79,19 @@ async fn serve_connections(mut listener: impl Listener, router: Router) {
         .header_read_timeout(REQUEST_HEAD_TIMEOUT)
         .max_buf_size(MAX_REQUEST_HEAD_BYTES);
     let mut connections = JoinSet::new();
+    let mut abort_handles = VecDeque::<AbortHandle>::new();
     loop {
         tokio::select! {
-            (stream, _) = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => {
+            (stream, _) = listener.accept() => {
+                abort_handles.retain(|handle| !handle.is_finished());
+                if abort_handles.len() >= MAX_CONNECTION_COUNT
+                    && let Some(oldest) = abort_handles.pop_front()
+                {
+                    oldest.abort();
+                }
                 let service = TowerToHyperService::new(router.clone());
-                connections.spawn(builder.serve_connection(TokioIo::new(stream), service));
+                let connection = builder.serve_connection(TokioIo::new(stream), service);
+                abort_handles.push_back(connections.spawn(connection));
             }
             // A failed connection concerns only its client.
             Some(_) = connections.join_next() => {}

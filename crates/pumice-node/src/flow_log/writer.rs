@@ -2,7 +2,8 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -34,8 +35,17 @@ pub(crate) struct FlowLogWriter {
 /// It is locked, so that retention does not delete it.
 struct OpenFile {
     file: File,
+    path: PathBuf,
+    inode: u64,
     creation_time: Instant,
     length: u64,
+}
+
+impl OpenFile {
+    /// False once another program has moved, deleted or replaced the file.
+    fn is_at_path(&self) -> bool {
+        (self.path.metadata()).is_ok_and(|metadata| metadata.ino() == self.inode)
+    }
 }
 
 impl FlowLogWriter {
@@ -56,6 +66,11 @@ impl FlowLogWriter {
     /// When [`Self::write_events`] next tries to unblock the log.
     pub(crate) fn get_retry_time(&self) -> Option<Instant> {
         self.retry_time
+    }
+
+    /// Closes the open file. The next record starts a new one.
+    pub(crate) fn close_file(&mut self) {
+        self.file = None;
     }
 
     /// Writes the events of `worker`'s turn. Returns whether its outbox may be sent.
@@ -110,6 +125,12 @@ impl FlowLogWriter {
             None => self.create_file(now)?,
         };
         open.file.write_all(&self.buffer)?;
+        // A check before the write would miss a deletion between the two.
+        if !open.is_at_path() {
+            tracing::warn!(path = %open.path.display(), "an open flow log file was moved or deleted");
+            open = self.create_file(now)?;
+            open.file.write_all(&self.buffer)?;
+        }
         if must_sync {
             open.file.sync_data()?;
         }
@@ -121,15 +142,16 @@ impl FlowLogWriter {
 
     fn create_file(&self, now: Instant) -> io::Result<OpenFile> {
         self.retention.request_pass();
-        let name = build_log_name(Timestamp::now());
-        let file = (File::options().append(true).create_new(true).mode(0o640))
-            .open(self.config.directory.join(name))?;
+        let path = self.config.directory.join(build_log_name(Timestamp::now()));
+        let file = (File::options().append(true).create_new(true).mode(0o640)).open(&path)?;
         file.try_lock()?;
         if self.config.sync {
             File::open(&self.config.directory)?.sync_all()?;
         }
         Ok(OpenFile {
+            inode: file.metadata()?.ino(),
             file,
+            path,
             creation_time: now,
             length: 0,
         })
