@@ -124,6 +124,7 @@ impl CommonArguments {
             bundling: Bundling::None,
             seed: rand::random(),
             cores: cores.into(),
+            flows: None,
         }
     }
 

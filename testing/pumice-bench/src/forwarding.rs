@@ -86,7 +86,6 @@ pub fn run(program: &Path) {
 fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 5] {
     let (kind, bundling, _) = case.get_definition();
     let (exchanges, common) = (&arguments.exchanges, &arguments.exchanges.common);
-    let cores: Vec<_> = (common.first_core..).take(CORE_COUNT).collect();
     let topology = Topology::create(!arguments.sk_buffs);
     let contender = Contender::start(
         kind,
@@ -95,11 +94,8 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 5] {
         arguments.size.flows,
         common.backends,
     );
-    for thread_id in [topology.list_gateway_threads(), contender.list_threads()].concat() {
-        pin_thread(thread_id, &cores[..1]);
-    }
-    topology.pin_load_threads([cores[1], cores[2]]);
-    let mut options = exchanges.create_load_options(&cores[3..]);
+    let cores = pin_threads(&topology, &contender, common.first_core);
+    let mut options = exchanges.create_load_options(&cores);
     options.bundling = bundling;
     let cost = Load::run(&topology, &contender, options, |load| {
         exchanges.measure_exchanges(&topology, &contender, load)
@@ -111,4 +107,17 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 5] {
         cost.packet_count / cost.datagram_count,
         100.0 * cost.kernel_count / cost.packet_count,
     ]
+}
+
+/// Gives the contender `first_core`, and returns the generators' cores.
+pub(crate) fn pin_threads(
+    topology: &Topology,
+    contender: &Contender,
+    first_core: usize,
+) -> Vec<usize> {
+    for thread_id in [topology.list_gateway_threads(), contender.list_threads()].concat() {
+        pin_thread(thread_id, &[first_core]);
+    }
+    topology.pin_load_threads([first_core + 1, first_core + 2]);
+    (first_core + 3..first_core + CORE_COUNT).collect()
 }

@@ -13,10 +13,11 @@ mod cpu;
 pub mod forwarding;
 mod load;
 pub mod memory;
+pub mod recovery;
 pub mod scaling;
 mod topology;
 
 pub use contenders::{Contender, ContenderKind, Replication};
 pub use cpu::{CpuMeter, list_threads, pin_thread};
-pub use load::{Bundling, Load, LoadOptions, Totals, Workload};
+pub use load::{Bundling, Flows, Load, LoadOptions, Totals, Workload};
 pub use topology::{Link, Topology};

@@ -6,10 +6,11 @@
 mod connections;
 mod frames;
 mod generator;
+mod storm;
 
 use std::net::SocketAddrV4;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ use pumice_wire::{LeaseNonce, SessionId, Tuple};
 
 use self::frames::convert_to_v4;
 use self::generator::Generator;
+pub use self::storm::Flows;
 use crate::cpu::pin_thread;
 use crate::topology::GATEWAY_ADDRESS;
 use crate::{Contender, ContenderKind, Link, Topology};
@@ -50,6 +52,17 @@ pub enum Workload {
     ShortConnections,
     /// A handshake and one exchange, after which the connection stays open.
     IdleConnections,
+    /// An exchange and its acknowledgment, on each of [`LoadOptions::flows`] in turn.
+    Storm {
+        /// Whether a flow's first request carries its backup.
+        attach_backup: bool,
+    },
+}
+
+impl Workload {
+    fn opens_connections(self) -> bool {
+        matches!(self, Self::ShortConnections | Self::IdleConnections)
+    }
 }
 
 /// The shape of a load.
@@ -72,6 +85,8 @@ pub struct LoadOptions {
     pub seed: u64,
     /// One generator thread runs on each.
     pub cores: Vec<usize>,
+    /// The flows of an earlier load to continue.
+    pub flows: Option<Flows>,
 }
 
 /// What a load has sent and verified so far.
@@ -105,8 +120,8 @@ struct Lane {
     datagram_count: AtomicU64,
     /// The sum of the indexes of the requests that got their reply.
     reply_index_sum: AtomicU64,
-    /// The connections whose close has ended at the backend.
-    closed_count: AtomicU64,
+    /// The requests whose last acknowledgment has reached the backend.
+    finished_count: AtomicU64,
 }
 
 /// The state that generator threads share.
@@ -116,7 +131,7 @@ pub struct Load {
     /// Absent unless the contender is Pumice.
     control_address: Option<SocketAddrV4>,
     backends: Vec<(ScriptedBackend, Mutex<LeaseNonce>)>,
-    bindings: Vec<OnceLock<Binding>>,
+    flows: Flows,
     lanes: Vec<Lane>,
     /// Whether the contender terminates TCP, and so leaves checksums to the device.
     is_proxied: bool,
@@ -167,10 +182,7 @@ impl Load {
                 load.wait_for_backends(cluster);
             }
             if load.options.workload == Workload::Exchanges {
-                for _ in 0..2 {
-                    load.add_requests((load.bindings.len() / load.lanes.len()) as u64);
-                    load.wait_for_replies();
-                }
+                (0..2).for_each(|_| load.send_on_every_flow());
             }
             let result = measure(load);
             load.wait_for_replies();
@@ -186,9 +198,12 @@ impl Load {
                     count * (count - 1) / 2,
                     "a reply replaced another"
                 );
-                if load.options.workload == Workload::ShortConnections {
-                    pumice_testbed::wait_until("every backend has seen its closes end", || {
-                        lane.closed_count.load(Relaxed) == count
+                if matches!(
+                    load.options.workload,
+                    Workload::ShortConnections | Workload::Storm { .. }
+                ) {
+                    pumice_testbed::wait_until("every last acknowledgment has arrived", || {
+                        lane.finished_count.load(Relaxed) == count
                     });
                 }
             }
@@ -196,7 +211,7 @@ impl Load {
         })
     }
 
-    fn new(contender: &Contender, options: LoadOptions) -> Self {
+    fn new(contender: &Contender, mut options: LoadOptions) -> Self {
         let config = (contender.cluster.as_ref()).map(|cluster| &cluster.gateways()[0].config);
         let create_backends = |cluster: &LocalCluster| {
             let keys = cluster.get_keys();
@@ -217,16 +232,26 @@ impl Load {
                 .as_ref()
                 .map(create_backends)
                 .unwrap_or_default(),
-            bindings: vec![
-                OnceLock::new();
-                (contender.flow_count as usize).next_multiple_of(options.lane_count)
-            ],
+            flows: options.flows.take().unwrap_or_else(|| {
+                Flows::new((contender.flow_count as usize).next_multiple_of(options.lane_count))
+            }),
             lanes: (0..options.lane_count).map(|_| Lane::default()).collect(),
             is_proxied: contender.kind == ContenderKind::Haproxy,
             open_heartbeat_count: AtomicU64::new(0),
             is_stopped: AtomicBool::new(false),
             options,
         }
+    }
+
+    /// The flows that the load has opened.
+    pub fn copy_flows(&self) -> Flows {
+        self.flows.to_indexed()
+    }
+
+    /// Sends as many requests as there are flows, and waits for their replies.
+    pub fn send_on_every_flow(&self) {
+        self.add_requests((self.flows.bindings.len() / self.lanes.len()) as u64);
+        self.wait_for_replies();
     }
 
     /// Sends requests for `duration`, waits for their replies, and returns the totals of that time.

@@ -204,7 +204,7 @@ impl Endpoints<'_> {
             (TcpFlags::FIN, 0, STREAM_LENGTH) => TcpFlags::FIN,
             (flags, 0, _) if flags.is_empty() && offset == STREAM_LENGTH + 1 => {
                 self.load.lanes[self.lane_index]
-                    .closed_count
+                    .finished_count
                     .fetch_add(1, Relaxed);
                 return;
             }

@@ -30,6 +30,8 @@ const MAX_BURST_LENGTH: u64 = 64;
 /// With the requests, these must fit a ring even if a thread stalls. A gateway answers heartbeats
 /// every 8 ms, so this allows 4,000 a second.
 const MAX_OPEN_HEARTBEAT_COUNT: u64 = 32;
+/// A prime, which scatters consecutive ranks over the order of creation.
+const SCATTER_FACTOR: u64 = 2_654_435_761;
 const PROXY_COUNT: u32 = 16;
 const FIRST_CLIENT_IP: Ipv4Addr = Ipv4Addr::new(172, 16, 0, 0);
 
@@ -75,7 +77,7 @@ impl<'a> Generator<'a> {
         let (lane_index, lane_count) = (self.endpoints.lane_index, load.lanes.len() as u64);
         let lane = &load.lanes[lane_index];
         let is_plain_tcp =
-            load.options.workload != Workload::Exchanges && load.control_address.is_none();
+            load.options.workload.opens_connections() && load.control_address.is_none();
         while !load.is_stopped.load(Relaxed) {
             for link in Link::ALL {
                 for frame in self.sockets[link as usize].receive().unwrap() {
@@ -105,9 +107,9 @@ impl<'a> Generator<'a> {
             if self.endpoints.queues[Link::Outside as usize].is_empty() {
                 for index in claim_requests(lane, load.options.window) {
                     let number = index * lane_count + lane_index as u64;
-                    match load.options.workload {
-                        Workload::Exchanges => self.endpoints.push_request(number),
-                        _ => self.endpoints.open_connection(number),
+                    match load.options.workload.opens_connections() {
+                        false => self.endpoints.push_request(number),
+                        true => self.endpoints.open_connection(number),
                     }
                 }
             }
@@ -157,16 +159,17 @@ fn claim_requests(lane: &Lane, window: u64) -> Range<u64> {
 impl Endpoints<'_> {
     /// The flow and the payload of request `number`. The first two rounds take the flows in turn.
     pub fn derive_request(&self, number: u64) -> (u32, [u8; PAYLOAD_LENGTH]) {
-        let (options, flow_count) = (&self.load.options, self.load.bindings.len() as u64);
+        let (options, flow_count) = (&self.load.options, self.load.flows.bindings.len() as u64);
         let lane_count = options.lane_count as u64;
         let mut random = SmallRng::seed_from_u64(options.seed ^ number);
         let index = if number < 2 * flow_count && options.workload == Workload::Exchanges {
             number / lane_count
+        } else if matches!(options.workload, Workload::Storm { .. }) {
+            (number + options.seed % flow_count) * SCATTER_FACTOR
         } else if options.is_uniform {
             random.next_u64()
         } else {
-            // The prime factor scatters the busy flows over the order of creation.
-            ((flow_count / lane_count) as f64 + 1.0).powf(random.random()) as u64 * 2_654_435_761
+            ((flow_count / lane_count) as f64 + 1.0).powf(random.random()) as u64 * SCATTER_FACTOR
         };
         let mut payload = [0; PAYLOAD_LENGTH];
         random.fill_bytes(&mut payload);
@@ -204,7 +207,7 @@ impl Endpoints<'_> {
         let (address, header, tuple) = self.describe_device(flow);
         let option = match (
             self.load.control_address,
-            self.load.bindings[flow as usize].get(),
+            self.load.flows.bindings[flow as usize].get(),
         ) {
             (Some(_), None) => {
                 let open = encode_open(header, tuple, flow);
@@ -220,11 +223,25 @@ impl Endpoints<'_> {
             },
             (None, _) => create_outside_option(SessionId(flow.into())),
         };
+        let (packet, flows) = (create_packet((tuple, option), &payload), &self.load.flows);
+        if self.load.options.workload
+            == (Workload::Storm {
+                attach_backup: true,
+            })
+            && number < flows.bindings.len() as u64
+        {
+            let (route, frame) = (
+                create_route(address, header),
+                flows.create_backup_frame(flow),
+            );
+            let outbox = &mut self.outboxes[Link::Outside as usize];
+            return packet.write(outbox.allocate_packet_after(&route, &frame, packet.get_length()));
+        }
         self.push_packet(
             Link::Outside,
             (address, self.load.data_address),
             header,
-            &create_packet((tuple, option), &payload),
+            &packet,
         );
     }
 
@@ -272,7 +289,7 @@ impl Endpoints<'_> {
                 !matches!(frame, Frame::Unreachable { .. }),
                 "received {frame:?}: a backend's lease ends if the load's heartbeats are 1 s late"
             );
-            if self.load.options.workload != Workload::Exchanges
+            if self.load.options.workload.opens_connections()
                 && !matches!(frame, Frame::HeartbeatAck { .. })
             {
                 packet_count += 1;
@@ -313,10 +330,13 @@ impl Endpoints<'_> {
                     self.load.open_heartbeat_count.fetch_sub(1, Relaxed);
                 }
             }
-            Frame::Syn { packet, .. } => {
+            Frame::Syn { packet, backup, .. } => {
                 let syn = Packet::parse(packet).unwrap();
-                self.verify_binding(syn.parse_header().unwrap().sequence.0, arrival, &syn);
+                let flow = syn.parse_header().unwrap().sequence.0;
+                self.verify_binding(flow, arrival, &syn);
+                self.load.flows.backups[flow as usize].get_or_init(|| backup.0.into());
             }
+            Frame::Query { session_id } => self.answer_query(arrival, backend_number, session_id),
             _ => panic!("a backend received {frame:?}"),
         }
         if let Some(answer) = backend.answer_frame(self.lane_index as u8, frame) {
@@ -324,7 +344,7 @@ impl Endpoints<'_> {
         }
     }
 
-    fn verify_binding(&self, flow: u32, arrival: &Arrival<'_>, packet: &Packet<'_>) -> Binding {
+    pub fn verify_binding(&self, flow: u32, arrival: &Arrival<'_>, packet: &Packet<'_>) -> Binding {
         let actual = Binding {
             session_id: packet.get_session_option().unwrap().session_id,
             backend_number: get_backend_number(arrival.destination).unwrap(),
@@ -333,13 +353,16 @@ impl Endpoints<'_> {
         };
         assert_eq!(
             &actual,
-            self.load.bindings[flow as usize].get_or_init(|| actual),
+            self.load.flows.bindings[flow as usize].get_or_init(|| actual),
             "flow {flow} has moved"
         );
         actual
     }
 
     fn handle_packet(&mut self, link: Link, arrival: &Arrival<'_>, packet: &Packet<'_>) {
+        if link == Link::Inside && packet.payload.is_empty() {
+            return self.handle_acknowledgment(arrival, packet);
+        }
         let number = u64::read(&mut &*packet.payload).unwrap();
         let (flow, payload) = self.derive_request(number);
         assert_eq!(
@@ -355,7 +378,7 @@ impl Endpoints<'_> {
             return self.push_packet(link, addresses, self.create_backend_header(), &reply);
         }
         let (address, _, tuple) = self.describe_device(flow);
-        let binding = self.load.bindings[flow as usize].get().unwrap();
+        let binding = self.load.flows.bindings[flow as usize].get().unwrap();
         let mut expected_option = create_outside_option(binding.session_id);
         if self.load.control_address.is_some() {
             expected_option.endpoint_id = EndpointId(binding.backend_number.into());
@@ -369,6 +392,9 @@ impl Endpoints<'_> {
                 expected_option
             )
         );
+        if matches!(self.load.options.workload, Workload::Storm { .. }) {
+            self.acknowledge_reply(flow, packet);
+        }
         self.count_reply(number);
     }
 
