@@ -90,3 +90,6 @@ The [manual](../README.md#documentation) has the current ones.
 - [Three faults in the placement of a new flow](bugs/placement-policy.md)
 - [A storm that never drained](bugs/storm-collapse.md)
 - [Tail probes kept a gap from ever being repaired](bugs/tail-probe-livelock.md)
+- [Receive offload gave a flow's datagrams to every worker](bugs/gro-mixes-lanes.md)
+- [The XDP path ignored path MTUs and stripped VLAN tags](bugs/xdp-ignores-link-settings.md)
+- [The program forwarded by a removed cache entry](bugs/xdp-stale-entry.md)

@@ -1,9 +1,11 @@
 //! Batched sending with `sendmmsg` and UDP segmentation offload (GSO).
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+
+use pumice_wire::DatagramHeader;
 
 use crate::message::{ControlMessage, EMPTY_HEADER, RawAddress, Scratch};
 use crate::socket::{UdpSocket, check_result};
@@ -15,6 +17,9 @@ const MAX_MESSAGE_COUNT: usize = 256;
 const MAX_SEGMENT_COUNT: usize = 64;
 /// A GSO run must fit in one IP packet, headers included.
 const MAX_RUN_BYTES: usize = 65_000;
+/// Lane `n` is sent with a hop limit `n` above this default. A receiver steers a run that GRO has
+/// merged by its first datagram, and GRO merges only datagrams with equal hop limits.
+const BASE_HOP_LIMIT: libc::c_int = 64;
 
 /// One datagram to send.
 #[derive(Clone, Copy, Debug)]
@@ -49,10 +54,17 @@ pub struct SendBatch {
 
 struct Message {
     destination: RawAddress,
-    segment_length: ControlMessage<u16>,
+    control: ControlMessages,
     datagram_count: usize,
     /// Indices into `SendBatch::vectors`. Each vector holds one or more whole datagrams.
     vector_range: Range<usize>,
+}
+
+/// A message passes either or both to the kernel.
+#[repr(C)]
+struct ControlMessages {
+    hop_limit: ControlMessage<libc::c_int>,
+    segment_length: ControlMessage<u16>,
 }
 
 /// The last message, while further datagrams can join it.
@@ -133,9 +145,26 @@ impl SendBatch {
     fn start_message(&mut self, transmit: &Transmit<'_>) {
         // The length is read only for a run, which `MAX_RUN_BYTES` keeps within 16 bits.
         let segment_length = transmit.payload.len() as u16;
+        let header = transmit
+            .payload
+            .first_chunk()
+            .and_then(|&bytes| DatagramHeader::from_bytes(bytes).ok());
+        let hop_limit =
+            BASE_HOP_LIMIT + header.map_or(0, |header| header.lane.into()) % (256 - BASE_HOP_LIMIT);
+        let (level, kind) = match transmit.destination.ip().to_canonical() {
+            IpAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_TTL),
+            IpAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_HOPLIMIT),
+        };
         self.messages.push(Message {
             destination: RawAddress::encode(transmit.destination),
-            segment_length: ControlMessage::new(libc::SOL_UDP, libc::UDP_SEGMENT, segment_length),
+            control: ControlMessages {
+                hop_limit: ControlMessage::new(level, kind, hop_limit),
+                segment_length: ControlMessage::new(
+                    libc::SOL_UDP,
+                    libc::UDP_SEGMENT,
+                    segment_length,
+                ),
+            },
             datagram_count: 1,
             vector_range: self.vectors.len()..self.vectors.len() + 1,
         });
@@ -192,7 +221,7 @@ impl SendBatch {
             report.last_error = Some(error);
             return;
         }
-        let segment_length = usize::from(message.segment_length.value);
+        let segment_length = usize::from(message.control.segment_length.value);
         let datagrams = vectors.iter().flat_map(|Scratch(vector)| {
             (0..vector.iov_len)
                 .step_by(segment_length)
@@ -228,9 +257,17 @@ fn build_header(
     header.msg_namelen = RawAddress::LENGTH;
     header.msg_iov = vectors.as_ptr().cast_mut().cast();
     header.msg_iovlen = vectors.len() as _;
+    let control = &message.control;
     if is_segmented {
-        header.msg_control = (&raw const message.segment_length).cast_mut().cast();
-        header.msg_controllen = size_of_val(&message.segment_length) as _;
+        header.msg_control = (&raw const control.segment_length).cast_mut().cast();
+        header.msg_controllen = size_of_val(&control.segment_length) as _;
+    }
+    if control.hop_limit.value != BASE_HOP_LIMIT {
+        header.msg_control = std::ptr::from_ref(control).cast_mut().cast();
+        header.msg_controllen = match is_segmented {
+            true => size_of_val(control),
+            false => size_of_val(&control.hop_limit),
+        } as _;
     }
     result
 }

@@ -2,6 +2,7 @@
 
 mod chunks;
 mod endpoint_table;
+mod ethtool;
 mod fin_reports;
 mod flow_table;
 mod handshake_ring;
@@ -28,6 +29,7 @@ use pumice_xdp::{
 
 pub use self::chunks::ChunkDirectory;
 pub use self::endpoint_table::EndpointTable;
+pub use self::ethtool::disable_vlan_stripping;
 pub use self::fin_reports::FinReports;
 pub use self::flow_table::{FlowTable, FlowTableRoot};
 pub use self::handshake_ring::HandshakeRing;
@@ -194,6 +196,7 @@ fn attach_to_interfaces(object: &mut Ebpf, options: &XdpOptions<'_>) -> io::Resu
         false => XdpMode::Driver,
     };
     let mut attach = |interface: &str| -> Result<FdLink, Box<dyn std::error::Error>> {
+        disable_vlan_stripping(interface)?;
         let link_id = program.attach(interface, mode)?;
         // This refuses the fallback to netlink, whose attachment would outlive the process.
         Ok(program.take_link(link_id)?.try_into()?)

@@ -74,6 +74,9 @@ pub struct NextHop {
     pub interface_index: u32,
     /// The first 12 bytes of the Ethernet header: the destination, which may be a router, and the source.
     pub mac_addresses: [u32; 3],
+    /// The lowest of the interface's, the route's and the discovered MTU. A longer IP packet takes
+    /// a socket, which fragments it.
+    pub mtu: u32,
 }
 
 /// The constants of one loaded program. The verifier removes the branches that they decide.

@@ -107,7 +107,7 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
     }
     let destination = find_address(&value, 1 - sender_index, now_nanos)?;
     let next_hop = maps::find_next_hop(&destination.ip)
-        .filter(|_| u32::from(underlay.get_ip_length()) <= get_parameters().path_mtu)
+        .filter(|hop| u32::from(underlay.get_ip_length()) <= hop.mtu.min(get_parameters().path_mtu))
         .ok_or(Outcome::NoNextHop)?;
     let flags = maps::get_datagram_flags().ok_or(Outcome::NoLease)?;
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;

@@ -91,9 +91,11 @@ impl<V: SlotValue> Slot<V> {
         self.key.store(key, Relaxed);
     }
 
-    /// Vacates the slot.
+    /// Vacates the slot. Its value stays unreadable while the same key is written again.
     pub fn clear(&self) {
         self.key.store(0, Relaxed);
+        self.hash
+            .store(self.hash.load(Relaxed).wrapping_add(1), Relaxed);
     }
 
     /// The low 32 bits of `CLOCK_MONOTONIC` in milliseconds at the latest [`Self::record_use`].
@@ -151,7 +153,7 @@ mod tests {
         slot.write(7, &Words([1; 6]));
         assert_eq!((slot.read(7), slot.read(8)), (Some(Words([1; 6])), None));
         slot.clear();
-        assert_eq!(slot.get_key(), 0);
+        assert_eq!((slot.get_key(), slot.read(7)), (0, None));
     }
 
     #[test]

@@ -12,5 +12,6 @@ mod library;
 mod monitoring;
 mod operations;
 mod proxy;
+mod receive_offload;
 mod serve;
 mod up;

@@ -3,6 +3,7 @@
 mod faults;
 mod fixture;
 mod lifetime;
+mod links;
 mod raw_paths;
 mod table;
 mod translation;

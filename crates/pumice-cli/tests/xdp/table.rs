@@ -1,8 +1,13 @@
 //! The flow table as it grows, overflows and shrinks.
 
+use std::collections::BTreeSet;
+
+use pumice_io::xdp::{XdpOptions, attach_program};
 use pumice_testbed::wait_until;
 use pumice_wire::TcpFlags;
-use pumice_xdp::{CHUNK_BYTES, MAX_LOAD_FACTOR};
+use pumice_xdp::{CHUNK_BYTES, Link, MAX_LOAD_FACTOR};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::fixture::{End, Fixture, Flow, Options, select_packet};
 
@@ -90,4 +95,49 @@ fn flows_beyond_the_limit_stay_with_the_worker() {
     assert_eq!(counts, [11, MAX_LOAD_FACTOR.into()]);
     let kernel_count = send_packets(&mut fixture, &flows, TcpFlags::ACK);
     assert_eq!(kernel_count, MAX_LOAD_FACTOR as usize - 1);
+}
+
+/// The program may follow an outdated link to any slot, so no vacant slot may keep an entry.
+#[test]
+fn removed_entry_is_in_no_slot() {
+    const FLOW_COUNT: u32 = 8;
+    if !pumice_testbed::check_requirements(&[]) {
+        return;
+    }
+    let (_program, mut maps) = attach_program(&XdpOptions {
+        interfaces: &[],
+        is_generic: true,
+        data_address: "10.1.1.1:7400".parse().unwrap(),
+        anycast_address: None,
+        worker_count: 1,
+        reports_fins: false,
+        queues_handshakes: false,
+        path_mtu: 1280,
+        ipv4_flow_capacity: FLOW_COUNT / 2,
+        wide_flow_capacity: 1,
+        endpoint_capacity: 1,
+    })
+    .unwrap();
+    let table = &mut maps.ipv4_flows[0];
+    let value = table.get_slot(Link::new(0, 0)).read_unverified();
+    let (mut random, mut expected_keys) = (StdRng::seed_from_u64(1), BTreeSet::new());
+    for _ in 0..10_000 {
+        let key = random.random_range(1..=FLOW_COUNT.into());
+        let link = (table.iter_chain(key)).find(|&link| table.get_slot(link).get_key() == key);
+        match link {
+            None => assert!(table.insert(0, key, value, 0) && expected_keys.insert(key)),
+            Some(link) if link.split().0 == 0 && random.random() => table.move_entry(link, 1),
+            Some(link) => {
+                table.remove(link);
+                expected_keys.remove(&key);
+            }
+        }
+        let slots =
+            (0..2 * FLOW_COUNT).map(|index| table.get_slot(Link::new(index % 2, index / 2)));
+        let mut keys: Vec<_> = (slots.filter(|slot| slot.read(slot.get_key()).is_some()))
+            .map(|slot| slot.get_key())
+            .collect();
+        keys.sort_unstable();
+        assert_eq!(keys, Vec::from_iter(expected_keys.iter().copied()));
+    }
 }

@@ -1,7 +1,7 @@
 //! A worker's part of a flow table, which it writes while the program reads it.
 //!
-//! A slot is complete before a link leads to it. A reader that races an update may miss its flow,
-//! and then passes the packet to the worker.
+//! A slot is complete before a link leads to it, and cleared when its entry leaves it. So a reader
+//! that follows an outdated link may miss its flow, but finds no removed entry.
 
 use std::io;
 use std::sync::Arc;
@@ -197,12 +197,12 @@ impl<V: FlowValue> FlowTable<V> {
         self.redirect_link(link, slot.get_next());
         let last_link = Link::new(region, self.get_length(region) - 1);
         if last_link != link {
-            // The last slot stays intact, for a reader that has already loaded its link.
             let last_slot = self.get_slot(last_link);
             slot.record_use(last_slot.get_last_use());
             slot.write(last_slot.get_key(), &last_slot.read_unverified());
             self.redirect_link(last_link, link);
         }
+        self.get_slot(last_link).clear();
         self.regions[region as usize].length -= 1;
     }
 

@@ -124,31 +124,34 @@ impl NextHopTable {
 /// An entry for each route, and for each neighbour whose best route is on-link. A route that the
 /// program cannot use gets the default value, so that it still hides shorter prefixes.
 fn resolve_next_hops(table: &RoutingTable) -> HashMap<IpNet, NextHop> {
-    let resolve = |interface_index: u32, ip: IpAddr| {
+    let resolve = |interface_index: u32, ip: IpAddr, route_mtu: u32| {
         let destination = *table.neighbours.get(&(interface_index, ip))?;
-        let macs = [destination, *table.interfaces.get(&interface_index)?];
+        let (source, interface_mtu) = *table.interfaces.get(&interface_index)?;
+        let macs = [destination, source];
         let (words, _) = macs.as_flattened().as_chunks();
         Some(NextHop {
             interface_index,
             mac_addresses: std::array::from_fn(|index| u32::from_ne_bytes(words[index])),
+            mtu: route_mtu.min(interface_mtu),
         })
     };
     let mut routes: Vec<_> = table.routes.iter().rev().collect();
     routes.sort_by_key(|route| Reverse(route.priority));
     // The last of equal keys stays: the lowest priority, and of those the kernel's first.
-    let best_paths: HashMap<_, _> = (routes.iter())
-        .map(|route| (route.prefix, &route.paths))
-        .collect();
+    let best_routes: HashMap<_, _> = (routes.iter()).map(|route| (route.prefix, route)).collect();
     let mut entries = HashMap::new();
-    for (prefix, paths) in &best_paths {
-        let next_hop = (paths.iter()).find_map(|&(index, router)| resolve(index, router?));
+    for (prefix, route) in &best_routes {
+        let next_hop =
+            (route.paths.iter()).find_map(|&(index, router)| resolve(index, router?, route.mtu));
         entries.insert(*prefix, next_hop.unwrap_or_default());
     }
     for &(interface_index, ip) in table.neighbours.keys() {
-        let paths = std::iter::successors(Some(IpNet::from(ip)), IpNet::supernet)
-            .find_map(|prefix| best_paths.get(&prefix));
-        if paths.is_some_and(|paths| paths.contains(&(interface_index, None))) {
-            entries.extend(resolve(interface_index, ip).map(|next_hop| (ip.into(), next_hop)));
+        let route = std::iter::successors(Some(IpNet::from(ip)), IpNet::supernet)
+            .find_map(|prefix| best_routes.get(&prefix));
+        if let Some(route) = route.filter(|route| route.paths.contains(&(interface_index, None))) {
+            entries.extend(
+                resolve(interface_index, ip, route.mtu).map(|next_hop| (ip.into(), next_hop)),
+            );
         }
     }
     entries
@@ -164,7 +167,8 @@ mod tests {
         let parse_ip = |text: &str| text.parse::<IpAddr>().unwrap();
         let create_route = |prefix: &str, priority, paths: &[(u32, Option<&str>)]| Route {
             prefix: prefix.parse().unwrap(),
-            priority,
+            priority: Some(priority),
+            mtu: u32::MAX,
             paths: (paths.iter().map(|&(index, ip)| (index, ip.map(parse_ip)))).collect(),
         };
         let neighbours = [
@@ -174,7 +178,7 @@ mod tests {
             (3, "10.1.0.1"),
         ];
         let table = RoutingTable {
-            interfaces: [(2, [0xff; 6])].into(),
+            interfaces: [(2, ([0xff; 6], 1500))].into(),
             neighbours: (neighbours.iter().zip(1..))
                 .map(|(&(index, ip), byte)| ((index, parse_ip(ip)), [byte; 6]))
                 .collect(),

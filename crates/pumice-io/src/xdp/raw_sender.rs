@@ -102,8 +102,10 @@ impl RawSender {
         }: &Transmit<'_>,
         report: &mut SendReport,
     ) -> bool {
-        let fits_path = Headers::<IS_IPV4>::IP_OVERHEAD + payload.len() <= self.path_mtu;
-        let Some(hop) = next_hops.find(destination).filter(|_| fits_path) else {
+        let ip_length = Headers::<IS_IPV4>::IP_OVERHEAD + payload.len();
+        let Some(hop) = (next_hops.find(destination))
+            .filter(|hop| ip_length <= self.path_mtu.min(hop.mtu as usize))
+        else {
             return false;
         };
         let mut rings = self.rings.iter_mut();

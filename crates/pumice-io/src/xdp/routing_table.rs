@@ -11,8 +11,8 @@ use netlink_packet_core::{
 use netlink_packet_route::link::{LinkAttribute, LinkMessage};
 use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteNextHopAttribute,
-    RouteNextHopFlags, RouteType,
+    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteMetric,
+    RouteNextHopAttribute, RouteNextHopFlags, RouteType,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
@@ -25,19 +25,21 @@ pub(super) type MacAddress = [u8; 6];
 /// What decides the link-layer header of a datagram of one IP version.
 #[derive(Debug, Default)]
 pub(super) struct RoutingTable {
-    /// The address of each of the program's interfaces, by index.
-    pub interfaces: HashMap<u32, MacAddress>,
+    /// The address and the MTU of each of the program's interfaces, by index.
+    pub interfaces: HashMap<u32, (MacAddress, u32)>,
     /// The resolved neighbours, by interface index and IP address.
     pub neighbours: HashMap<(u32, IpAddr), MacAddress>,
-    /// The routes of the tables `local` and `main`.
+    /// The routes of the tables `local` and `main`, with the exceptions that ICMP has created.
     pub routes: Vec<Route>,
 }
 
 #[derive(Debug)]
 pub(super) struct Route {
     pub prefix: IpNet,
-    /// The lowest wins among the routes of one prefix.
-    pub priority: u32,
+    /// The lowest wins among the routes of one prefix. An exception has `None`.
+    pub priority: Option<u32>,
+    /// The configured or discovered MTU, or `u32::MAX`.
+    pub mtu: u32,
     /// Each is an interface index and a router, which an on-link route lacks. There is no path
     /// if the route is not plain unicast.
     pub paths: Vec<(u32, Option<IpAddr>)>,
@@ -105,16 +107,17 @@ fn dump_table(
     Err(io::Error::other(message))
 }
 
-fn parse_link(link: &LinkMessage, interface_names: &[String]) -> Option<(u32, MacAddress)> {
-    let (mut is_listed, mut mac) = (false, None);
+fn parse_link(link: &LinkMessage, interface_names: &[String]) -> Option<(u32, (MacAddress, u32))> {
+    let (mut is_listed, mut mac, mut mtu) = (false, None, None);
     for attribute in &link.attributes {
         match attribute {
             LinkAttribute::IfName(name) => is_listed = interface_names.contains(name),
+            LinkAttribute::Mtu(value) => mtu = Some(*value),
             LinkAttribute::Address(bytes) => mac = bytes.as_slice().try_into().ok(),
             _ => {}
         }
     }
-    is_listed.then_some((link.header.index, mac?))
+    is_listed.then_some((link.header.index, (mac?, mtu?)))
 }
 
 /// The kernel reports a link-layer address only while it would use it.
@@ -144,8 +147,16 @@ fn parse_route(route: &RouteMessage) -> Option<Route> {
     let mut is_plain =
         header.kind == RouteType::Unicast && header.tos == 0 && header.source_prefix_length == 0;
     let (mut interface_index, mut router, mut priority, mut paths) = (None, None, 0, Vec::new());
+    let mut mtu = u32::MAX;
     for attribute in &route.attributes {
         match attribute {
+            RouteAttribute::Metrics(metrics) => {
+                for metric in metrics {
+                    if let RouteMetric::Mtu(value @ 1..) = metric {
+                        mtu = *value;
+                    }
+                }
+            }
             RouteAttribute::Destination(address) => destination = convert_address(address)?,
             RouteAttribute::Oif(index) => interface_index = Some(*index),
             RouteAttribute::Gateway(address) => router = convert_address(address),
@@ -168,7 +179,8 @@ fn parse_route(route: &RouteMessage) -> Option<Route> {
     paths.retain(|_| is_plain);
     Some(Route {
         prefix: IpNet::new(destination, header.destination_prefix_length).ok()?,
-        priority,
+        priority: (!header.flags.contains(RouteFlags::Cloned)).then_some(priority),
+        mtu,
         paths,
     })
 }

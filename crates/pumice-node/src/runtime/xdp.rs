@@ -12,7 +12,7 @@ use std::time::Duration;
 use pumice_gateway::{Controller, Worker};
 use pumice_io::xdp::{
     EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, XdpOptions, XdpProgram,
-    attach_program,
+    attach_program, disable_vlan_stripping,
 };
 pub(super) use pumice_io::xdp::{HandshakeRing, RawSender};
 use pumice_io::{Waker, read_clock, wait_readable};
@@ -86,6 +86,7 @@ impl XdpPath {
             .map_err(NodeError::Xdp)?;
         let next_hop_loop = NextHopLoop {
             table: maps.next_hops,
+            interfaces: config.xdp.interfaces.clone(),
             has_failed: false,
         };
         let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
@@ -203,12 +204,19 @@ impl EventLoop for ChunkLoop {
 /// A thread of its own, since a large routing table would delay heartbeats.
 struct NextHopLoop {
     table: NextHopTable,
+    interfaces: Vec<String>,
     has_failed: bool,
 }
 
 impl EventLoop for NextHopLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let start = read_clock();
+        for interface in &self.interfaces {
+            // It succeeded at the start, so it fails only for an interface that is gone.
+            if disable_vlan_stripping(interface).unwrap_or(false) {
+                tracing::warn!(interface, "turned `rx-vlan-offload` off again for XDP");
+            }
+        }
         let result = self.table.refresh();
         if let (Err(error), false) = (&result, self.has_failed) {
             tracing::warn!(%error, "cannot copy the routes to the XDP program; workers forward instead");

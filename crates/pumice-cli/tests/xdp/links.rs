@@ -1,0 +1,118 @@
+//! The program and the raw sender treat MTUs and VLANs as the kernel's stack does.
+
+use std::time::Duration;
+
+use pumice_io::{Fanout, PacketSocket};
+use pumice_testbed::{Namespace, wait_until};
+use pumice_wire::TcpFlags;
+use pumice_wire::checksum::sum_bytes;
+use pumice_xdp::{Headers, NextHop, UnderlayAddress};
+
+use crate::fixture::{End, Fixture, Options, select_packet};
+
+/// Its datagram fits a `path_mtu` of 1,500, but no MTU of 1,400.
+const LONG_PAYLOAD: [u8; 1350] = [7; 1350];
+
+/// Starts a fixture whose flow's device is one router further away, on the router's link `far`.
+fn start_with_remote_device(is_underlay_ipv6: bool) -> Option<(Fixture, Namespace)> {
+    let options = Options {
+        is_underlay_ipv6,
+        ..Options::default()
+    };
+    let mut fixture = Fixture::start(options, |config| config.path_mtu = 1500)?;
+    let (router_ip, device_ip, length) = match is_underlay_ipv6 {
+        true => ("fd01:5::1", "fd01:5::2", 64),
+        false => ("10.1.5.1", "10.1.5.2", 24),
+    };
+    let (router, device) = (&fixture.endpoint_namespace, Namespace::create("device"));
+    let [near, far] = [router_ip, device_ip].map(|ip| format!("{ip}/{length}"));
+    router.connect("far", &[&near], &device, "eth0", &[&far]);
+    router.enable_forwarding();
+    device.run(&format!("ip route add default via {router_ip}"));
+    fixture.sockets[End::Device as usize] =
+        device.call(|| std::net::UdpSocket::bind((device_ip, 0)).unwrap());
+    fixture.renew_lease(0);
+    fixture.flow = fixture.open_flow(6000);
+    fixture.wait_for_offload();
+    Some((fixture, device))
+}
+
+/// Long packets must reach the device, in fragments, while short ones stay in the program.
+fn assert_long_packets_arrive(fixture: &Fixture) {
+    let datagram = fixture.encode(End::Backend, TcpFlags::ACK, &LONG_PAYLOAD);
+    wait_until("20 long packets in a row arrive", || {
+        fixture.renew_lease(0);
+        let old_count = fixture.get_metric("xdp.forwarded");
+        (0..20).all(|_| {
+            fixture.send(End::Backend, 0, &datagram);
+            (fixture.try_receive(End::Device, Duration::from_millis(200), select_packet))
+                .is_some_and(|(_, packet)| packet.ends_with(&LONG_PAYLOAD))
+        }) && fixture.get_metric("xdp.forwarded") == old_count
+    });
+    fixture.wait_for_offload();
+}
+
+#[test]
+fn packets_above_a_discovered_path_mtu_arrive() {
+    for is_underlay_ipv6 in [false, true] {
+        let Some((fixture, _device)) = start_with_remote_device(is_underlay_ipv6) else {
+            return;
+        };
+        fixture.endpoint_namespace.run("ip link set far mtu 1400");
+        assert_long_packets_arrive(&fixture);
+    }
+}
+
+#[test]
+fn packets_above_the_mtu_of_a_route_or_an_interface_arrive() {
+    for command in [
+        "ip route replace default via 10.1.2.2 mtu 1400",
+        "ip link set outside mtu 1400",
+    ] {
+        let Some((fixture, _device)) = start_with_remote_device(false) else {
+            return;
+        };
+        fixture.gateway_namespace.run(command);
+        assert_long_packets_arrive(&fixture);
+    }
+}
+
+#[test]
+fn vlan_tags_stay_in_the_frame_and_tagged_frames_are_not_forwarded() {
+    let Some(fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    let gateway = &fixture.gateway_namespace;
+    let is_stripping = || {
+        let features = gateway.run("ethtool --show-features outside");
+        features.contains("rx-vlan-offload: on") || features.contains("rx-vlan-stag-hw-parse: on")
+    };
+    assert!(!is_stripping());
+    // The exit status is 1 if the gateway reverts the change before ethtool reads it back.
+    (gateway.start("ethtool --features outside rxvlan on rx-vlan-stag-hw-parse on"))
+        .wait_for_exit();
+    wait_until("the gateway has turned it off again", || !is_stripping());
+
+    let bind_socket = || PacketSocket::bind("outside", "outside", Fanout::Flow).unwrap();
+    let socket = fixture.endpoint_namespace.call(bind_socket);
+    let source = fixture.sockets[End::Device as usize].local_addr().unwrap();
+    let addresses =
+        [source, fixture.cluster.gateways()[0].config.listen].map(UnderlayAddress::from);
+    fixture.renew_lease(0);
+    for (tag, payload) in [(&[0x81, 0, 0, 7][..], b"vlan 7"), (&[], b"no tag")] {
+        let datagram = fixture.encode(End::Device, TcpFlags::ACK, payload);
+        let mut headers = [0; Headers::<true>::LENGTH];
+        let (length, sum) = (datagram.len() as u16, sum_bytes(&datagram));
+        Headers::<true>::write(
+            &mut headers,
+            &NextHop::default(),
+            addresses.each_ref(),
+            length,
+            sum,
+        );
+        let frame = [&headers[..12], tag, &headers[12..], &datagram].concat();
+        assert_eq!(socket.send([&frame[..]].into_iter()).unwrap(), 1);
+    }
+    let (_, packet) = fixture.receive(End::Backend, select_packet);
+    assert!(packet.ends_with(b"no tag"));
+}
