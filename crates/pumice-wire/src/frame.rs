@@ -15,7 +15,7 @@ pub const OPEN_FRAME_TYPE: u8 = 2;
 /// The type byte of [`Frame::Accept`].
 pub const ACCEPT_FRAME_TYPE: u8 = 4;
 /// The least packet and padding bytes in an outside [`Frame::Open`]: no reply is longer.
-pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 248;
+pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 260;
 /// The padding of a [`Frame::ListRequest`], which bounds the page that answers it.
 pub const LIST_REQUEST_PADDING: Padding = Padding(1100);
 

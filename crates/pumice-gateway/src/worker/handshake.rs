@@ -19,7 +19,7 @@ use crate::{Admission, DropReason, Event, FlowEventKind, FlowLogMode, Locator, S
 /// From this retransmission on, a SYN gets an independent choice of backend.
 const REPICK_RETRANSMISSION_COUNT: u8 = 2;
 /// An IPv6 SYN with every supported option.
-const MAX_SYN_LENGTH: usize = 88;
+const MAX_SYN_LENGTH: usize = 100;
 
 /// A SYN on its way to an acceptor.
 pub(super) struct Offer<'a> {
