@@ -143,6 +143,8 @@ local read_claims = define_group("claims", {
     read_endpoint_id, define_list(read_ipv4), define_list(read_ipv6), define_list(read_service_id),
 })
 local read_key_usage = define_group("key usage", { read_key_id, define_integer("backup_count", 4) })
+local read_key = define_group("key", { read_key_id, define_hex("fingerprint", 8) })
+local read_key_summary = define_group("keys", { define_integer("oldest_key_id", 2), read_key })
 
 local function read_padding(cursor, tree)
     take_bytes(cursor, read_padding_length(cursor, tree):uint())
@@ -239,32 +241,47 @@ local frames = {
     } },
     [19] = { "Heartbeat", {
         read_claims, define_integer("counter", 8), define_integer("uptime_millis", 8),
-        define_integer("sequence", 1), read_lease_nonce,
+        define_integer("sequence", 1), read_lease_nonce, define_integer("nonce_credit_millis", 4),
+        define_list(define_integer("rank", 8)), define_integer("moved_at_millis", 8), define_integer("is_leased", 1),
+        define_list(read_key_summary),
         define_integer("is_goodbye", 1), define_integer("shed_share", 1), define_integer("flow_count", 4),
-        define_list(define_group("offer", { read_service_id, read_port, define_integer("weight", 2) })),
+        define_list(define_group("offer", {
+            read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
+            define_integer("flow_count", 4),
+        })),
         define_list(read_key_usage), define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
         define_enum("verdict", { "accepted", "challenge", "raise counter", "fenced", "revoked" }),
         read_lease_nonce, define_integer("echoed_uptime_millis", 8), define_integer("rival_counter", 8),
-        define_integer("period_millis", 4), define_integer("sealing_key_id", 2), read_list_version, read_gateway,
+        define_integer("period_millis", 4), read_key_summary, define_address("observed address"),
+        define_hex("unknown_service_mask", 2), read_list_version, read_gateway,
     } },
     [21] = { "Gossip", { define_rest("gossip", "bytes") } },
     [22] = { "Relay", { define_address("source"), read_relayed_datagram } },
-    [23] = { "PeerStatus", { read_gateway, define_integer("leased_endpoint_count", 4) } },
+    [23] = { "PeerStatus", {
+        read_gateway, define_integer("leased_endpoint_count", 4),
+        define_repetition(define_group("unserved service", { read_service_id, define_integer("is_ipv4", 1) })),
+    } },
     [24] = { "DirectoryRequest", { read_token, define_address("requester"), read_first_id } },
     [25] = { "DirectoryPage", {
         read_token, read_first_id, define_integer("next_id", 4), define_integer("is_continued", 1),
-        define_repetition(define_group("hint", { read_claims, read_incarnation, define_address("underlay") })),
+        define_repetition(define_group("entry", {
+            read_endpoint_id,
+            define_list(define_group("hint", { read_claims, read_incarnation, define_address("underlay") })),
+            define_list(read_incarnation),
+        })),
     } },
     [26] = { "PeerSummary", { define_address("data address"), define_rest("summary", "string") } },
     [28] = { "Queued", { read_session_id, define_integer("wait_millis", 2) } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
-        define_list(define_group("key", { read_key_id, define_hex("fingerprint", 8) })),
+        define_list(read_key), define_integer("is_confirmed", 1),
         define_integer("is_settled", 1), define_integer("old_backup_count", 8), define_integer("reported_count", 4),
         define_integer("unreported_count", 4), define_list(read_endpoint_id),
     } },
+    [36] = { "SecretCheck", { read_token } },
+    [37] = { "SecretMismatch", { read_token, define_integer("has_endpoints", 1) } },
 }
 
 local frame_names = {}

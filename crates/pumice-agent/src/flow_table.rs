@@ -1,5 +1,6 @@
 //! The flows of an agent, indexed by session id and by tuple.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
@@ -66,6 +67,8 @@ pub(crate) struct FlowTable {
     pub active_count: usize,
     pub handshake_count: usize,
     pub unvalidated_count: usize,
+    /// The active flows that this endpoint has accepted, by local port.
+    accepted_counts: BTreeMap<u16, u32>,
     /// Recent searches that found no free port, by their tuple with the lowest port. Freeing any
     /// tuple clears it, so a full pool costs one scan for each freed tuple, not for each SYN.
     exhausted_searches: Vec<Tuple>,
@@ -85,6 +88,7 @@ impl FlowTable {
             active_count: 0,
             handshake_count: 0,
             unvalidated_count: 0,
+            accepted_counts: BTreeMap::new(),
             exhausted_searches: Vec::new(),
         }
     }
@@ -149,6 +153,7 @@ impl FlowTable {
         self.count_phase(&flow.phase, 1);
         let id = flow.get_id(index);
         self.flows.insert(flow);
+        self.update_accepted_count(index, 1);
         self.by_session.insert(&self.flows, index);
         self.by_tuple.insert(&self.flows, index);
         id
@@ -167,7 +172,9 @@ impl FlowTable {
             self.free_tuple(index);
         }
         self.count_phase(&phase, 1);
+        self.update_accepted_count(index, -1);
         let old_phase = std::mem::replace(&mut self[index].phase, phase);
+        self.update_accepted_count(index, 1);
         self.count_phase(&old_phase, -1);
     }
 
@@ -179,6 +186,21 @@ impl FlowTable {
     /// Removes an expired flow.
     pub fn remove(&mut self, index: u32) {
         self.flows.remove(index as usize);
+    }
+
+    pub fn count_accepted_flows(&self, local_port: u16) -> u32 {
+        self.accepted_counts.get(&local_port).copied().unwrap_or(0)
+    }
+
+    fn update_accepted_count(&mut self, index: u32, change: i32) {
+        let flow = &self.flows[index as usize];
+        if !flow.is_opener && flow.is_active() {
+            let count = self
+                .accepted_counts
+                .entry(flow.tuple.source.port)
+                .or_default();
+            *count = count.saturating_add_signed(change);
+        }
     }
 
     fn count_phase(&mut self, phase: &Phase, change: isize) {

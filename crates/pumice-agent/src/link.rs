@@ -91,6 +91,16 @@ impl Link {
         self.outbox.push_frame(&route, frame);
     }
 
+    /// Sends a heartbeat in a datagram of its own, which the gateway's kernel gives to its controller.
+    pub fn push_heartbeat(&mut self, address: SocketAddr, body: &[u8]) {
+        let route = Route {
+            is_bundled: false,
+            signer: self.signer.as_ref(),
+            ..self.get_route(Target { address, lane: 0 })
+        };
+        self.outbox.push_frame(&route, &Frame::Heartbeat { body });
+    }
+
     #[inline]
     pub fn push_packet(&mut self, target: Target, packet: &PacketBuilder<'_>) {
         let route = self.get_route(target);

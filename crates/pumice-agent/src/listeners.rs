@@ -16,8 +16,18 @@ pub struct Listener {
     pub weight: u16,
 }
 
+#[derive(Debug)]
+struct Entry {
+    listener: Listener,
+    is_healthy: bool,
+}
+
 #[derive(Debug, Default)]
-pub(crate) struct Listeners(Vec<Listener>);
+pub(crate) struct Listeners {
+    entries: Vec<Entry>,
+    /// The service and the port of each removed listener, whose remaining flows are still reported.
+    closed_services: Vec<(ServiceId, u16)>,
+}
 
 impl Listeners {
     pub fn insert(
@@ -25,33 +35,56 @@ impl Listeners {
         listener: Listener,
         claims: Option<&Claims>,
     ) -> Result<(), ListenError> {
-        if self.0.iter().any(|other| other.address == listener.address) {
+        if self.find_entry(listener.address).is_some() {
             return Err(ListenError::AddressInUse(listener.address));
         }
         if let Some(service) = listener.service {
             if !claims.is_some_and(|claims| claims.services.contains(&service)) {
                 return Err(ListenError::ServiceNotAllowed);
             }
-            if self.0.iter().any(|other| other.service == Some(service)) {
+            if self.iter_services().any(|other| other == service) {
                 return Err(ListenError::ServiceInUse);
             }
         }
-        self.0.push(listener);
+        self.closed_services.retain(|&(service, port)| {
+            Some(service) != listener.service && port != listener.address.port
+        });
+        self.entries.push(Entry {
+            listener,
+            is_healthy: true,
+        });
         Ok(())
     }
 
+    fn find_entry(&mut self, address: InnerAddress) -> Option<&mut Entry> {
+        (self.entries.iter_mut()).find(|entry| entry.listener.address == address)
+    }
+
+    fn iter_services(&self) -> impl Iterator<Item = ServiceId> {
+        (self.entries.iter()).filter_map(|entry| entry.listener.service)
+    }
+
     pub fn set_weight(&mut self, address: InnerAddress, weight: u16) {
-        if let Some(listener) = self.0.iter_mut().find(|other| other.address == address) {
-            listener.weight = weight;
+        if let Some(entry) = self.find_entry(address) {
+            entry.listener.weight = weight;
+        }
+    }
+
+    pub fn set_healthy(&mut self, address: InnerAddress, is_healthy: bool) {
+        if let Some(entry) = self.find_entry(address) {
+            entry.is_healthy = is_healthy;
         }
     }
 
     pub fn remove(&mut self, address: InnerAddress) {
-        self.0.retain(|listener| listener.address != address);
+        let removed = (self.entries).extract_if(.., |entry| entry.listener.address == address);
+        (self.closed_services)
+            .extend(removed.filter_map(|entry| Some((entry.listener.service?, address.port))));
     }
 
+    /// Health does not count here: a gateway picks an unhealthy backend only for lack of another.
     pub fn is_accepting(&self, destination: InnerAddress) -> bool {
-        self.0.iter().any(|listener| {
+        self.entries.iter().any(|Entry { listener, .. }| {
             let address = listener.address;
             listener.weight > 0
                 && address.port == destination.port
@@ -59,17 +92,26 @@ impl Listeners {
         })
     }
 
-    /// At most one offer for each service of the credential.
-    pub fn get_offers(&self) -> ArrayVec<ServiceOffer, MAX_SERVICES> {
-        self.0
-            .iter()
-            .filter_map(|listener| {
-                Some(ServiceOffer {
-                    service_id: listener.service?,
-                    port: listener.address.port,
-                    weight: listener.weight,
-                })
+    /// At most one offer for each service of the credential. `count_flows` takes a local port.
+    pub fn get_offers(
+        &self,
+        count_flows: impl Fn(u16) -> u32,
+    ) -> ArrayVec<ServiceOffer, MAX_SERVICES> {
+        let create_offer = |(service_id, port)| ServiceOffer {
+            service_id,
+            port,
+            weight: 0,
+            is_healthy: false,
+            flow_count: count_flows(port),
+        };
+        let open_offers = self.entries.iter().filter_map(|entry| {
+            Some(ServiceOffer {
+                weight: entry.listener.weight,
+                is_healthy: entry.is_healthy,
+                ..create_offer((entry.listener.service?, entry.listener.address.port))
             })
-            .collect()
+        });
+        let closed_offers = self.closed_services.iter().copied().map(create_offer);
+        open_offers.chain(closed_offers).collect()
     }
 }

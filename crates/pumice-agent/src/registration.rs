@@ -1,28 +1,28 @@
 //! An inside endpoint's heartbeats to every gateway.
 
+mod lease;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pumice_wire::codec::encode;
 use pumice_wire::{
-    Claims, Frame, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, LeaseNonce,
-    MAX_HEARTBEAT_ACK_LENGTH, Verdict,
+    Claims, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, Instant, KeySummary,
+    MAX_HEARTBEAT_ACK_LENGTH, Precedence, ServiceId, Verdict,
 };
 use rand::Rng;
 
+use self::lease::Lease;
 use crate::AgentState;
-use crate::link::{Link, Target};
+use crate::link::Link;
 use crate::steering::{Gateway, GatewayKey, GatewayList};
 
-const DEFAULT_PERIOD: Duration = Duration::from_secs(1);
 const MAX_PERIOD: Duration = Duration::from_secs(60);
 const LEASE_PERIOD_COUNT: u32 = 3;
 /// A dead rival that seems younger loses its lease before this many periods of `Fenced` have passed.
 const FENCE_PERIOD_COUNT: u32 = 4;
 /// A silent gateway that no list names is forgotten after this many periods.
 const RETENTION_PERIOD_COUNT: u32 = 10;
-/// The least time between two heartbeats to one gateway, whatever provokes them.
-const MIN_INTERVAL: Duration = Duration::from_millis(2);
 /// The wait for an answer. It doubles up to half a period.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while a gateway is starting, so that flows use it soon after it is ready.
@@ -47,56 +47,6 @@ pub(crate) enum Load {
 }
 
 #[derive(Debug)]
-struct Lease {
-    info: GatewayInfo,
-    is_listed: bool,
-    nonce: LeaseNonce,
-    period: Duration,
-    next_heartbeat: Instant,
-    last_sent: Instant,
-    last_heard: Instant,
-    last_echoed_uptime_millis: u64,
-    /// Of the last heartbeat that was answered.
-    round_trip: Duration,
-    unanswered_count: u8,
-    sequence: u8,
-    accepted_until: Option<Instant>,
-    fenced_since: Option<Instant>,
-}
-
-impl Lease {
-    fn new(now: Instant, info: GatewayInfo) -> Self {
-        Self {
-            info,
-            is_listed: false,
-            nonce: LeaseNonce::default(),
-            period: DEFAULT_PERIOD,
-            next_heartbeat: now,
-            last_sent: Instant::ZERO,
-            last_heard: now,
-            last_echoed_uptime_millis: 0,
-            round_trip: Duration::ZERO,
-            unanswered_count: 0,
-            sequence: 0,
-            accepted_until: None,
-            fenced_since: None,
-        }
-    }
-
-    /// Keeps about one heartbeat in flight. Otherwise each late challenge starts another chain of
-    /// heartbeats, and the chains lengthen the queue that made it late.
-    fn get_min_interval(&self) -> Duration {
-        self.round_trip.clamp(MIN_INTERVAL, self.period / 2)
-    }
-
-    fn expedite_heartbeat(&mut self, now: Instant) {
-        self.next_heartbeat = self
-            .next_heartbeat
-            .min(now.max(self.last_sent + self.get_min_interval()));
-    }
-}
-
-#[derive(Debug)]
 pub(crate) struct Registration {
     claims: Claims,
     pub counter: u64,
@@ -108,6 +58,11 @@ pub(crate) struct Registration {
     pub is_list_stale: bool,
     is_leaving: bool,
     contested_until: Instant,
+    first_accepted_at: Option<Instant>,
+    /// See [`Precedence`].
+    rank: Option<u64>,
+    moved_at_millis: u64,
+    cluster_keys: Option<KeySummary>,
 }
 
 impl Registration {
@@ -121,7 +76,38 @@ impl Registration {
             is_list_stale: false,
             is_leaving: false,
             contested_until: Instant::ZERO,
+            first_accepted_at: None,
+            rank: None,
+            moved_at_millis: 0,
+            cluster_keys: None,
         }
+    }
+
+    /// Records that an earlier process ran as this incarnation. If that one still runs, this one is
+    /// a clone, and if it has had a successor, this one must not pass for a new start.
+    pub fn mark_resumed(&mut self, now: Instant) {
+        self.rank = Some(self.counter);
+        self.moved_at_millis = self.get_uptime_millis(now);
+    }
+
+    /// Records a datagram from the gateway `key`.
+    #[inline]
+    pub fn record_datagram(&mut self, now: Instant, key: GatewayKey) {
+        if let Some(lease) = self.leases.get_mut(&key) {
+            lease.last_heard = now;
+        }
+    }
+
+    /// Whether gateways have accepted this endpoint, and none of them has an address for `service`.
+    pub fn is_service_unknown(&self, service: ServiceId) -> bool {
+        let leases = self
+            .leases
+            .values()
+            .filter(|lease| lease.accepted_until.is_some());
+        let mask =
+            (leases.map(|lease| lease.unknown_service_mask)).reduce(|left, right| left & right);
+        let index = self.claims.services.iter().position(|&id| id == service);
+        (mask.zip(index)).is_some_and(|(mask, index)| mask & 1 << index != 0)
     }
 
     /// Never 0, which marks an unsolicited answer.
@@ -164,10 +150,6 @@ impl Registration {
             let key = GatewayKey::from_address(info.data_address);
             let lease = self.leases.entry(key).or_insert(Lease::new(now, *info));
             lease.is_listed = true;
-            if lease.unanswered_count > 1 {
-                // It may have restarted with another control address.
-                lease.info.control_address = info.control_address;
-            }
         }
         self.deadline = now;
     }
@@ -222,18 +204,22 @@ impl Registration {
             .or_insert(Lease::new(now, ack.gateway));
         if ack.echoed_uptime_millis != 0 {
             // A reordered or replayed answer says nothing about the present.
-            if ack.echoed_uptime_millis <= lease.last_echoed_uptime_millis {
-                return None;
-            }
+            let is_newest = ack.echoed_uptime_millis > lease.last_echoed_uptime_millis;
+            lease.round_trip = round_trip.filter(|_| is_newest)?;
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
+            lease.is_accepted = ack.verdict == Verdict::Accepted;
+            lease.unknown_service_mask = ack.unknown_service_mask;
+            let old_address = lease.observed_address.replace(ack.observed_address);
+            if old_address.is_some_and(|address| address != ack.observed_address) {
+                self.moved_at_millis = ack.echoed_uptime_millis;
+            }
         }
         self.is_list_stale |= lease.info != ack.gateway;
         lease.info = ack.gateway;
         lease.nonce = ack.nonce;
         lease.period =
             Duration::from_millis(ack.period_millis.into()).clamp(STARTING_INTERVAL, MAX_PERIOD);
-        lease.last_heard = now;
-        lease.round_trip = round_trip.unwrap_or(lease.round_trip);
+        lease.last_answered = now;
         if self.is_leaving {
             if ack.verdict == Verdict::Challenge {
                 self.expedite_heartbeat(now, key);
@@ -258,8 +244,15 @@ impl Registration {
         match ack.verdict {
             Verdict::Accepted => {
                 self.is_list_stale |= lease.accepted_until.is_none();
-                lease.accepted_until = Some(now + lease.period * LEASE_PERIOD_COUNT);
+                let duration = lease.period * LEASE_PERIOD_COUNT;
+                lease.accepted_until = Some(now + duration);
                 lease.fenced_since = None;
+                if now - *self.first_accepted_at.get_or_insert(now) >= duration {
+                    self.rank.get_or_insert(self.counter);
+                }
+                if ack.gateway.state == GatewayState::Ready {
+                    self.cluster_keys = Some(ack.keys);
+                }
             }
             Verdict::Challenge => lease.expedite_heartbeat(now),
             Verdict::RaiseCounter => {
@@ -304,16 +297,18 @@ impl Registration {
     /// A heartbeat without a sequence number, a nonce, flows, offers and key usages.
     pub fn build_heartbeat(&self, now: Instant) -> Heartbeat {
         Heartbeat {
-            claims: self.claims.clone(),
-            counter: self.counter,
-            uptime_millis: self.get_uptime_millis(now),
-            sequence: 0,
-            nonce: LeaseNonce::default(),
+            precedence: Precedence {
+                rank: self.rank,
+                moved_at_millis: self.moved_at_millis,
+                is_leased: self.leases.values().any(|lease| lease.is_valid(now)),
+            },
+            cluster_keys: self.cluster_keys,
             is_goodbye: self.is_leaving,
-            shed_share: 0,
-            flow_count: 0,
-            offers: Default::default(),
-            key_usages: Default::default(),
+            ..Heartbeat::new(
+                self.claims.clone(),
+                self.counter,
+                self.get_uptime_millis(now),
+            )
         }
     }
 
@@ -344,10 +339,12 @@ impl Registration {
                 } else {
                     is_silent
                         && !lease.is_listed
-                        && now - lease.last_heard > lease.period * RETENTION_PERIOD_COUNT
+                        && now - lease.last_answered > lease.period * RETENTION_PERIOD_COUNT
                 };
+                let is_unheard =
+                    is_silent && now - lease.last_heard >= lease.period * LEASE_PERIOD_COUNT;
                 let has_lapsed = |until: &mut Instant| {
-                    is_gone || (*until <= now && (is_silent || lease.fenced_since.is_some()))
+                    is_gone || (*until <= now && (is_unheard || lease.fenced_since.is_some()))
                 };
                 self.is_list_stale |= lease.accepted_until.take_if(has_lapsed).is_some();
                 if is_gone {
@@ -355,13 +352,11 @@ impl Registration {
                 }
                 lease.sequence = lease.sequence.wrapping_add(1);
                 (heartbeat.sequence, heartbeat.nonce) = (lease.sequence, lease.nonce);
-                let target = Target {
-                    address: lease.info.control_address,
-                    lane: 0,
-                };
+                heartbeat.nonce_credit_millis =
+                    (lease.get_nonce_credit().as_millis().try_into()).unwrap_or(u32::MAX);
                 let mut body = encode(&heartbeat);
                 body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
-                link.push_frame(target, &Frame::Heartbeat { body: &body });
+                link.push_heartbeat(lease.info.data_address, &body);
                 let mut retry_interval =
                     FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
                 if load != Load::Light && lease.accepted_until.is_some() && !self.is_leaving {

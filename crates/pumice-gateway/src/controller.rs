@@ -1,31 +1,38 @@
-//! The control socket's side of a gateway.
+//! The part of a gateway that handles heartbeats and the messages of other gateways.
 
+mod acks;
 mod backend_pools;
 mod catch_up;
 mod congestion;
 mod heartbeat;
+mod key_conflict;
 mod key_reports;
 mod leases;
 mod peers;
+mod readiness;
 mod registry;
 mod reports;
 mod status;
+mod succession;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
     Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo, GatewayState, Instant, Outbox,
-    get_datagram_limit,
+    ServiceId, get_datagram_limit, is_heartbeat_datagram,
 };
 
 use self::catch_up::CatchUp;
 use self::congestion::CongestionDetector;
+pub use self::key_conflict::KeyConflict;
 use self::key_reports::KeyReports;
 pub use self::leases::compute_min_lease;
 use self::peers::Peers;
+use self::readiness::ConfiguredPeers;
+pub use self::readiness::UnreadyCause;
 use self::registry::Registry;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
@@ -46,12 +53,16 @@ const MAX_GOSSIP_COUNT: usize = 4096;
 ///
 /// In each turn, pass a bounded batch of datagrams to [`Self::handle_datagram`], call
 /// [`Self::handle_timeout`] if [`Self::get_deadline`] is due, empty [`Self::poll_gossip`], and
-/// then send what [`Self::flush`] returns from the control address. `now` never decreases.
+/// then send what [`Self::flush`] returns from the control address, and
+/// [`Self::get_ack_outbox`] from the data address. `now` never decreases.
 pub struct Controller {
     config: GatewayConfig,
     policy: Arc<Policy>,
     registry: Registry,
+    /// The services that have an address in the settings.
+    service_ids: BTreeSet<ServiceId>,
     peers: Peers,
+    configured_peers: ConfiguredPeers,
     catch_up: CatchUp,
     key_reports: KeyReports,
     gateway_list: Arc<GatewayList>,
@@ -73,6 +84,7 @@ pub struct Controller {
     seed_hasher: KeyedHasher,
     gossip: VecDeque<(SocketAddr, Vec<u8>)>,
     outbox: Outbox,
+    ack_outbox: Outbox,
     counters: Counters,
 }
 
@@ -98,18 +110,22 @@ impl Controller {
             publisher: Arc::new(Publisher::new(Snapshot {
                 directory: Default::default(),
                 balancers: Arc::default(),
+                remote_services: BTreeSet::new(),
                 policy: Arc::clone(&policy),
+                key_agreement: Default::default(),
                 gateway_list: Arc::default(),
                 datagram_flags: DatagramFlags::empty(),
                 deferral_end: now,
                 state,
                 first_lease_end,
             })),
+            service_ids: collect_service_ids(&policy.settings),
+            key_reports: KeyReports::new(now, &policy.settings.keys),
             policy,
             registry: Registry::default(),
             peers: Peers::default(),
+            configured_peers: ConfiguredPeers::default(),
             catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
-            key_reports: KeyReports::new(now),
             gateway_list: Arc::default(),
             is_snapshot_stale: false,
             published_flags: DatagramFlags::empty(),
@@ -127,11 +143,12 @@ impl Controller {
             seed_hasher,
             gossip: VecDeque::new(),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
+            ack_outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
             counters: Counters::default(),
             config,
         };
         controller.rebuild_gateway_list();
-        controller.refresh_key_reports(now);
+        controller.refresh_key_report(now);
         controller.flush(now);
         Ok(controller)
     }
@@ -157,12 +174,24 @@ impl Controller {
             .trailer
             .is_some_and(|trailer| !trailer.endpoint_id.is_inside())
             && self.policy.peer_signer.key.verify(&datagram);
+        if is_from_peer {
+            self.configured_peers.clear_rejection(source);
+        }
         for frame in datagram.iter_frames() {
             let result = match frame {
                 Ok(Frame::Heartbeat { body }) => {
                     self.handle_heartbeat(now, source, &datagram, body)
                 }
                 Ok(frame) if is_from_peer => self.handle_peer_frame(now, source, &frame),
+                // The trailer makes the request longer than its answer.
+                Ok(Frame::SecretCheck { token }) if datagram.trailer.is_some() => {
+                    self.reject_secret(source, token);
+                    Err(DropReason::Unauthenticated)
+                }
+                Ok(Frame::SecretMismatch {
+                    token,
+                    has_endpoints,
+                }) => self.handle_secret_mismatch(now, source, token, has_endpoints),
                 Ok(_) => Err(DropReason::Unauthenticated),
                 Err(error) => Err(error.into()),
             };
@@ -172,6 +201,17 @@ impl Controller {
                 if reason == DropReason::Unauthenticated {
                     return;
                 }
+            }
+        }
+    }
+
+    /// Handles one UDP payload from the socket that receives the data address's heartbeats. Receive
+    /// offload may have merged a flow's datagram with one, and that goes on to a worker.
+    pub fn handle_data_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) {
+        match is_heartbeat_datagram(datagram) {
+            true => self.handle_datagram(now, source, datagram),
+            false => {
+                self.send_to_peer(self.config.data_address, &Frame::Relay { source, datagram })
             }
         }
     }
@@ -190,7 +230,12 @@ impl Controller {
             Frame::PeerStatus {
                 gateway,
                 leased_endpoint_count,
-            } => self.handle_peer_status(now, gateway, leased_endpoint_count),
+                unserved_services,
+            } => self.handle_peer_status(now, gateway, leased_endpoint_count, unserved_services),
+            Frame::SecretCheck { .. } => {}
+            Frame::Relay { source, datagram } if is_heartbeat_datagram(datagram) => {
+                self.handle_datagram(now, source, datagram)
+            }
             Frame::PeerSummary {
                 data_address,
                 summary,
@@ -216,8 +261,10 @@ impl Controller {
             self.next_lease_check_at = now + self.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
             if self.peers.expire_reports(now) {
                 self.rebuild_gateway_list();
+                self.is_snapshot_stale = true;
             }
             self.check_leases(now);
+            self.check_keys(now);
             let interval = self.next_lease_check_at - now;
             let period_fraction = interval.div_duration_f64(self.heartbeat_period);
             (self.registry).advance_weights(&self.policy.settings, period_fraction);
@@ -248,10 +295,13 @@ impl Controller {
             | (std::mem::replace(&mut self.published_flags, flags) != flags)
             | std::mem::take(&mut self.is_snapshot_stale)
         {
+            self.update_unserved_services(now);
             self.publisher.publish(Snapshot {
                 directory: self.registry.directory.clone(),
                 balancers: Arc::clone(&self.registry.pools.balancers),
+                remote_services: self.peers.remote_services.clone(),
                 policy: Arc::clone(&self.policy),
+                key_agreement: self.key_reports.agreement.clone(),
                 gateway_list: Arc::clone(&self.gateway_list),
                 datagram_flags: flags,
                 deferral_end: self.congestion.deferral.end,
@@ -260,6 +310,11 @@ impl Controller {
             });
         }
         &mut self.outbox
+    }
+
+    /// The answers to heartbeats. The caller sends them after [`Self::flush`], and clears the outbox.
+    pub fn get_ack_outbox(&mut self) -> &mut Outbox {
+        &mut self.ack_outbox
     }
 
     /// The leases that changed since the last [`Self::flush`], for a copy of the directory. `None`
@@ -313,15 +368,18 @@ impl Controller {
         now: Instant,
         settings: Settings,
     ) -> Result<(), SettingsError> {
-        if settings.keys.cluster_secret != self.policy.settings.keys.cluster_secret {
+        let old_keys = &self.policy.settings.keys;
+        if settings.keys.cluster_secret != old_keys.cluster_secret && !self.has_wrong_key_file() {
             return Err(SettingsError::ChangedClusterSecret);
         }
-        let old_key_id = self.policy.sealer.sealing_key_id;
+        let has_other_keys = settings.keys != *old_keys;
         self.policy = Arc::new(Policy::new(settings)?);
-        if self.policy.sealer.sealing_key_id != old_key_id {
-            self.key_reports.record_disagreement(now);
+        self.service_ids = collect_service_ids(&self.policy.settings);
+        if has_other_keys {
+            (self.key_reports).replace_keys(now, &self.policy.settings.keys);
+            self.check_keys(now);
+            self.rebuild_gateway_list();
         }
-        self.check_sealing_key();
         self.next_status_at = now;
         self.registry.pools.invalidate_balancers();
         for &endpoint_id in &self.policy.settings.revoked_endpoints {
@@ -346,7 +404,7 @@ impl Controller {
         }
     }
 
-    /// Whether the gateway takes flows. One that has lost most of its endpoints is *starting*.
+    /// Whether the gateway takes flows. See [`Self::get_unready_cause`].
     pub fn get_state(&self) -> GatewayState {
         self.state
     }
@@ -369,19 +427,8 @@ impl Controller {
     fn get_lease_duration(&self) -> Duration {
         self.heartbeat_period * LEASE_PERIOD_COUNT
     }
+}
 
-    fn update_state(&mut self, now: Instant) {
-        match self.catch_up.is_waiting() || self.is_isolated || self.is_sealing_key_retired() {
-            true => self.set_state(now, GatewayState::Starting),
-            false => self.set_state(now, GatewayState::Ready),
-        }
-    }
-
-    fn set_state(&mut self, now: Instant, state: GatewayState) {
-        if self.state != state && self.state != GatewayState::Draining {
-            self.state = state;
-            self.rebuild_gateway_list();
-            self.broadcast_status(now);
-        }
-    }
+fn collect_service_ids(settings: &Settings) -> BTreeSet<ServiceId> {
+    (settings.services.iter().map(|service| service.service_id)).collect()
 }

@@ -128,6 +128,7 @@ pub(crate) fn create_signer(credential: &Credential, incarnation: Incarnation) -
 pub(crate) struct Directory {
     endpoints: ShardedMap<EndpointId, Arc<Endpoint>>,
     addresses: ShardedMap<SocketAddr, EndpointId>,
+    former_incarnations: ShardedMap<EndpointId, Arc<[Incarnation]>>,
 }
 
 impl Directory {
@@ -149,6 +150,27 @@ impl Directory {
     pub fn find_leased_by_address(&self, now: Instant, address: SocketAddr) -> Option<&Endpoint> {
         self.find_by_address(address)
             .filter(|endpoint| endpoint.is_leased(now))
+    }
+
+    /// The incarnations of `endpoint_id` that have departed or have had a successor, oldest first.
+    pub fn get_former_incarnations(&self, endpoint_id: EndpointId) -> &[Incarnation] {
+        (self.former_incarnations.get(&endpoint_id)).map_or(&[], Arc::as_ref)
+    }
+
+    /// Whether the flows of `incarnation` have ended: it is a former one, and has not returned.
+    pub fn has_ended(&self, endpoint_id: EndpointId, incarnation: Incarnation) -> bool {
+        self.get_former_incarnations(endpoint_id)
+            .contains(&incarnation)
+            && (self.get(endpoint_id))
+                .is_none_or(|entry| entry.is_departed || entry.get_incarnation() != incarnation)
+    }
+
+    pub fn set_former_incarnations(&mut self, endpoint_id: EndpointId, list: &[Incarnation]) {
+        let shard = self.former_incarnations.get_shard_mut(&endpoint_id);
+        match list {
+            [] => shard.remove(&endpoint_id),
+            _ => shard.insert(endpoint_id, list.into()),
+        };
     }
 
     /// Replaces the entry of `endpoint`'s identifier, and makes it the holder of its address.

@@ -8,7 +8,8 @@ use siphasher::sip::SipHasher24;
 #[derive(Default)]
 pub(crate) struct GatewayList {
     pub gateways: Vec<GatewayInfo>,
-    /// The hash of the encoded list, so gateways that agree on it have the same version.
+    /// The cluster's identifier in the upper 32 bits, then a hash of the encoded list, so gateways
+    /// that agree on the list have the same version.
     pub version: u64,
     encoding: Vec<u8>,
     /// Where each gateway starts in `encoding`, then its length.
@@ -16,7 +17,7 @@ pub(crate) struct GatewayList {
 }
 
 impl GatewayList {
-    pub fn new(mut gateways: Vec<GatewayInfo>) -> Self {
+    pub fn new(cluster_id: u32, mut gateways: Vec<GatewayInfo>) -> Self {
         gateways.sort_by_key(|gateway| gateway.data_address);
         gateways.truncate(u16::MAX.into());
         let mut offsets = vec![0];
@@ -25,7 +26,7 @@ impl GatewayList {
         }
         let encoding: Vec<u8> = gateways.iter().flat_map(encode).collect();
         Self {
-            version: SipHasher24::new().hash(&encoding),
+            version: u64::from(cluster_id) << 32 | SipHasher24::new().hash(&encoding) >> 32,
             gateways,
             encoding,
             offsets,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Claims, Credential, KeyFingerprint, KeyId, MAX_BACKUP_LENGTH, MacKey};
+use pumice_wire::{
+    Claims, Credential, KeyFingerprint, KeyId, KeySummary, MAX_BACKUP_LENGTH, MacKey,
+};
 use siphasher::sip::SipHasher24;
 
 /// 256 random bits.
@@ -50,6 +52,12 @@ impl ClusterKeys {
         }
     }
 
+    /// The public value by which endpoints tell this cluster's gateways from another's.
+    pub(crate) fn get_cluster_id(&self) -> u32 {
+        let hasher = self.cluster_secret.derive_hasher("pumice v2 cluster id");
+        hasher.hash(&0u8) as u32
+    }
+
     /// The fingerprints of the sealing keys, oldest first.
     pub fn iter_fingerprints(&self) -> impl DoubleEndedIterator<Item = KeyFingerprint> {
         (self.sealing_keys.iter()).map(|(&key_id, key)| KeyFingerprint {
@@ -57,6 +65,18 @@ impl ClusterKeys {
             fingerprint: key.derive_hasher("pumice v1 fingerprint").hash(&key_id),
         })
     }
+}
+
+/// The part of `fingerprints`, in any order, that endpoints remember. It is absent if none of them
+/// has `sealing_key_id`.
+pub(crate) fn summarize_keys(
+    fingerprints: &[KeyFingerprint],
+    sealing_key_id: KeyId,
+) -> Option<KeySummary> {
+    Some(KeySummary {
+        oldest_key_id: fingerprints.iter().map(|key| key.key_id).min()?,
+        sealing_key: *(fingerprints.iter()).find(|key| key.key_id == sealing_key_id)?,
+    })
 }
 
 impl Secret {

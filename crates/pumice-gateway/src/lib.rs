@@ -30,7 +30,7 @@ mod worker;
 
 pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,
-    EndpointStatus, PeerSummaries, compute_min_lease,
+    EndpointStatus, KeyConflict, PeerSummaries, UnreadyCause, compute_min_lease,
 };
 pub use counters::{Counters, DropReason, Event};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};

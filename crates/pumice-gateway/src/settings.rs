@@ -39,6 +39,8 @@ pub struct Balancing {
     pub algorithm: Algorithm,
     /// The time in which a backend's weight rises from 0 after it starts to take flows.
     pub slow_start: Duration,
+    /// Whether connections are refused while no backend is healthy, instead of going to any.
+    pub fails_closed: bool,
 }
 
 /// What the choice of a backend depends on.
@@ -178,7 +180,7 @@ fn check_unique<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Result<(),
 pub struct GatewayConfig {
     /// The address of the workers' sockets, as endpoints reach it.
     pub data_address: SocketAddr,
-    /// The address of the controller's socket, as endpoints and peers reach it.
+    /// The address of the controller's socket, as peers reach it.
     pub control_address: SocketAddr,
     /// The number of workers.
     pub worker_count: u8,

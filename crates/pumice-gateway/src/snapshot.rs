@@ -1,22 +1,38 @@
 //! What the controller publishes to the workers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
-use pumice_wire::{DatagramFlags, GatewayState, Instant, ServiceId};
+use pumice_wire::{
+    BackupContents, DatagramFlags, GatewayState, Instant, KeyId, ServiceId, wire_struct,
+};
 
 use crate::balancer::Balancer;
 use crate::directory::Directory;
 use crate::gateway_list::GatewayList;
 use crate::policy::Policy;
+use crate::record::Record;
+use crate::sealer::OpenError;
 
-/// A service and the IP version of its flows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct BalancerKey {
-    pub service_id: ServiceId,
-    pub is_ipv4: bool,
+wire_struct! {
+    /// A service and the IP version of its flows.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub(crate) struct BalancerKey {
+        pub service_id: ServiceId,
+        pub is_ipv4: bool,
+    }
+}
+
+/// How far a gateway's keys agree with the cluster's.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct KeyAgreement {
+    /// The key file is wrong, so the gateway seals nothing and no failed seal is evidence.
+    pub has_conflict: bool,
+    /// The ids under which another gateway has a key that this one lacks.
+    pub foreign_key_ids: BTreeSet<KeyId>,
 }
 
 /// One consistent view of everything that workers read.
@@ -24,7 +40,10 @@ pub(crate) struct Snapshot {
     pub directory: Directory,
     /// Has no entry for a service without backends.
     pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
+    /// The services that have a healthy backend at a ready peer, and none here.
+    pub remote_services: BTreeSet<BalancerKey>,
     pub policy: Arc<Policy>,
+    pub key_agreement: KeyAgreement,
     pub gateway_list: Arc<GatewayList>,
     /// The flags of every datagram that a worker sends.
     pub datagram_flags: DatagramFlags,
@@ -36,6 +55,22 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
+    /// Opens a backup. It is unverifiable only if no other gateway could open it either.
+    pub fn open_backup(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {
+        let agreement = &self.key_agreement;
+        self.policy.sealer.open(contents).map_err(|error| {
+            match agreement.has_conflict || agreement.foreign_key_ids.contains(&contents.key_id) {
+                true => OpenError::NotKnownYet,
+                false => error,
+            }
+        })
+    }
+
+    /// Whether other gateways can open what this one seals.
+    pub fn can_seal(&self) -> bool {
+        !self.key_agreement.has_conflict
+    }
+
     pub fn is_congested(&self) -> bool {
         self.datagram_flags.contains(DatagramFlags::CONGESTED)
     }

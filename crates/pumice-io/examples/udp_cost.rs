@@ -65,7 +65,7 @@ fn measure_case(
     let (loopback, options) = (([127, 0, 0, 1], 0).into(), SocketOptions::default());
     let sender = UdpSocket::bind(loopback, options)?;
     let plain_socket = UdpSocket::bind(loopback, options)?;
-    let group = bind_socket_group(loopback, 4, options.buffer_bytes)?;
+    let group = bind_socket_group(loopback, 4, options.buffer_bytes)?.workers;
     let mut payload = vec![0; payload_bytes];
     let (receiver, mut receive_batch) = match receiver {
         Receiver::Plain => (&plain_socket, ReceiveBatch::new(call_size, 2048)),

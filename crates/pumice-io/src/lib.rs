@@ -54,4 +54,4 @@ pub use readiness::ReadReadiness;
 pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use send::{SendBatch, SendReport, Transmit};
 pub use socket::{ReceiveQueueStatus, SocketOptions, UdpSocket};
-pub use socket_group::{MAX_WORKER_COUNT, WorkerSockets, bind_socket_group};
+pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, WorkerSockets, bind_socket_group};

@@ -8,7 +8,7 @@ use libc::{
     BPF_JSET, BPF_K, BPF_LD, BPF_LDX, BPF_LEN, BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_RSH,
     BPF_SUB, BPF_TAX, BPF_W, BPF_X,
 };
-use pumice_wire::{FRAME_HEADER_LENGTH, HEADER_LENGTH, OPEN_FRAME_TYPE};
+use pumice_wire::{FRAME_HEADER_LENGTH, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, OPEN_FRAME_TYPE};
 use socket2::Socket;
 
 use crate::socket::{SocketOptions, UdpSocket, set_option};
@@ -41,6 +41,16 @@ pub struct WorkerSockets {
     pub opening: UdpSocket,
 }
 
+/// The sockets of one address.
+#[derive(Debug)]
+pub struct SocketGroup {
+    /// In the order of their lanes.
+    pub workers: Vec<WorkerSockets>,
+    /// Receives the datagrams for which [`pumice_wire::is_heartbeat_datagram`] holds, so that they
+    /// wait behind no flow's.
+    pub heartbeats: UdpSocket,
+}
+
 /// Whether a group gives two datagrams to the same socket, if they have only one frame each.
 #[inline]
 pub(crate) fn has_same_socket(first: &[u8], second: &[u8]) -> bool {
@@ -51,15 +61,16 @@ pub(crate) fn has_same_socket(first: &[u8], second: &[u8]) -> bool {
     get_key(second).is_some_and(|key| Some(key) == get_key(first))
 }
 
-/// Binds four sockets for each of `worker_count` workers to `address`. The kernel delivers a
-/// datagram to worker `lane % worker_count`, and one too short to have a lane to worker 0.
+/// Binds four sockets for each of `worker_count` workers, and one for heartbeats, to `address`. The
+/// kernel delivers a datagram to worker `lane % worker_count`, and one too short
+/// to have a lane to worker 0.
 ///
 /// Fails with [`io::ErrorKind::AddrInUse`] if any socket or group already has `address`.
 pub fn bind_socket_group(
     mut address: SocketAddr,
     worker_count: usize,
     buffer_bytes: usize,
-) -> io::Result<Vec<WorkerSockets>> {
+) -> io::Result<SocketGroup> {
     if !(1..=MAX_WORKER_COUNT).contains(&worker_count) {
         let message = format!("worker_count is {worker_count}, expected 1 to {MAX_WORKER_COUNT}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -82,7 +93,7 @@ pub fn bind_socket_group(
         io::Result::Ok(member)
     };
     // The program returns an index in the order of `bind`.
-    (0..worker_count)
+    let workers = (0..worker_count)
         .map(|worker_index| {
             Ok(WorkerSockets {
                 outside: bind_member(worker_index == 0, true, buffer_bytes)?,
@@ -91,15 +102,21 @@ pub fn bind_socket_group(
                 opening: bind_member(false, false, buffer_bytes.min(MAX_OPENING_BUFFER_BYTES))?,
             })
         })
-        .collect()
+        .collect::<io::Result<_>>()?;
+    let heartbeats = bind_member(false, false, SocketOptions::default().buffer_bytes)?;
+    Ok(SocketGroup {
+        workers,
+        heartbeats,
+    })
 }
 
 /// Attaches a program that returns `4 * (lane % worker_count)` plus the socket's index in
-/// [`WorkerSockets`].
+/// [`WorkerSockets`], or `4 * worker_count` for a heartbeat.
 fn attach_steering_program(socket: &Socket, worker_count: u32) -> io::Result<()> {
-    const OPENING: u8 = 10;
-    const BY_FLAGS: u8 = 12;
-    const BY_LANE: u8 = 17;
+    const OTHER_TYPE: u8 = 9;
+    const OPENING: u8 = 14;
+    const BY_FLAGS: u8 = 16;
+    const BY_LANE: u8 = 21;
     let first_body_offset = (HEADER_LENGTH + FRAME_HEADER_LENGTH) as u32;
     let step = |code, k| (code, k, None);
     // The targets if the condition is true and if it is false, as indexes of instructions.
@@ -110,10 +127,19 @@ fn attach_steering_program(socket: &Socket, worker_count: u32) -> io::Result<()>
         step(BPF_ALU | BPF_SUB | BPF_K, first_body_offset),
         step(BPF_MISC | BPF_TAX, 0),
         step(BPF_LD | BPF_B | BPF_ABS, FRAME_TYPE_OFFSET),
-        jump(BPF_JEQ | BPF_K, OPEN_FRAME_TYPE.into(), [6, BY_FLAGS]),
+        jump(
+            BPF_JEQ | BPF_K,
+            HEARTBEAT_FRAME_TYPE.into(),
+            [6, OTHER_TYPE],
+        ),
+        step(BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),
+        jump(BPF_JSET | BPF_K, PRIORITY_FLAG, [8, BY_FLAGS]),
+        step(BPF_RET | BPF_K, SOCKETS_PER_WORKER * worker_count),
+        // OTHER_TYPE
+        jump(BPF_JEQ | BPF_K, OPEN_FRAME_TYPE.into(), [10, BY_FLAGS]),
         step(BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),
         // The length is that of a whole run, and an unbundled datagram has one frame anyway.
-        jump(BPF_JSET | BPF_K, UNBUNDLED_FLAG, [OPENING, 8]),
+        jump(BPF_JSET | BPF_K, UNBUNDLED_FLAG, [OPENING, 12]),
         // An inside opener's datagram has a trailer, so its length never matches.
         step(BPF_LD | BPF_H | BPF_ABS, FRAME_LENGTH_OFFSET),
         jump(BPF_JEQ | BPF_X, 0, [OPENING, BY_FLAGS]),

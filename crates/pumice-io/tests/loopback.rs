@@ -129,8 +129,23 @@ fn full_receive_queue_is_reported() {
 }
 
 #[test]
+fn group_gives_heartbeats_their_own_socket() {
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20).unwrap();
+    let sender = bind_socket(LOOPBACK, false).unwrap();
+    let payloads = [0x01, 0x03].map(|flags| vec![2, flags, 1, 0, 19, 0, 0]);
+    send_all(&sender, group.heartbeats.local_address(), &payloads);
+    let sockets = [&group.workers[1].outside, &group.heartbeats];
+    for (index, (socket, payload)) in sockets.into_iter().zip(payloads).enumerate() {
+        assert_eq!(pumice_wire::is_heartbeat_datagram(&payload), index == 1);
+        assert_eq!(receive_all(socket, &sender, 1).0, [payload]);
+    }
+}
+
+#[test]
 fn group_steers_by_lane_and_flags() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 3, 1 << 20).unwrap();
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 3, 1 << 20)
+        .unwrap()
+        .workers;
     let sender = bind_socket(LOOPBACK, false).unwrap();
     let mut payloads = vec![vec![1]];
     for lane in [0, 1, 2, 3, 4, 254] {
@@ -159,7 +174,9 @@ fn group_steers_by_lane_and_flags() {
 
 #[test]
 fn group_separates_the_datagrams_that_hold_only_a_syn() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20).unwrap();
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20)
+        .unwrap()
+        .workers;
     let (sender, sockets) = (bind_socket(LOOPBACK, false).unwrap(), &group[1]);
     let (open, packet) = (pumice_wire::OPEN_FRAME_TYPE, pumice_wire::PACKET_FRAME_TYPE);
     for (flags, frames, socket) in [
@@ -183,7 +200,9 @@ fn group_separates_the_datagrams_that_hold_only_a_syn() {
 
 #[test]
 fn group_merges_a_run_unless_it_is_unbundled() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 1, 1 << 20).unwrap();
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 1, 1 << 20)
+        .unwrap()
+        .workers;
     let sender = bind_socket(LOOPBACK, false).unwrap();
     for (socket, flags, expected_message_count) in [
         (&group[0].outside, 0, 1),
@@ -201,7 +220,9 @@ fn group_merges_a_run_unless_it_is_unbundled() {
 
 #[test]
 fn second_group_cannot_join_the_first() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20).unwrap();
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20)
+        .unwrap()
+        .workers;
     let error = bind_socket_group(group[0].outside.local_address(), 2, 1 << 20).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::AddrInUse);
 }

@@ -145,7 +145,9 @@ fn list_different_keys(left: &NodeConfig, right: &NodeConfig) -> Vec<String> {
 }
 
 fn replace_settings(controller: &mut Controller, settings: Settings) -> Result<(), String> {
-    if settings.keys.cluster_secret == controller.get_settings().keys.cluster_secret {
+    if settings.keys.cluster_secret == controller.get_settings().keys.cluster_secret
+        && !controller.has_wrong_key_file()
+    {
         check_keys_in_use(controller, &settings.keys)?;
     }
     (controller.replace_settings(read_clock(), settings)).map_err(|error| error.to_string())
@@ -156,7 +158,7 @@ fn check_keys_in_use(controller: &Controller, new_keys: &ClusterKeys) -> Result<
     let (old_keys, backup_counts) = (&controller.get_settings().keys, controller.get_key_usage());
     for (key_id, key) in &old_keys.sealing_keys {
         let backup_count = backup_counts.get(key_id).copied().unwrap_or(0);
-        let is_sealing = *key_id == old_keys.sealing_key_id && !controller.is_sealing_key_retired();
+        let is_sealing = *key_id == old_keys.sealing_key_id;
         let user = match (backup_count, is_sealing) {
             _ if new_keys.sealing_keys.get(key_id) == Some(key) => continue,
             (1.., _) => format!("{backup_count} backups are sealed with it"),

@@ -4,15 +4,27 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use arrayvec::ArrayVec;
 
-use crate::{EndpointId, Incarnation, KeyId, ServiceId, wire_enum, wire_struct};
+use crate::{
+    DatagramFlags, EndpointId, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary, ServiceId,
+    wire_enum, wire_struct,
+};
 
 /// The most services of one credential. It keeps a heartbeat within one datagram.
 pub const MAX_SERVICES: usize = 16;
 /// The most sealing keys that a heartbeat reports. A rotation needs two.
 pub const MAX_KEY_USAGES: usize = 8;
-/// A [`HeartbeatAck`] with two IPv6 addresses. Heartbeats are padded to this length, so that one
+/// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
-pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 87;
+pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 118;
+/// The most [`Heartbeat::nonce_credit_millis`] that a gateway honours.
+pub const MAX_NONCE_CREDIT_MILLIS: u32 = 60_000;
+
+/// Whether `datagram`, which has reached a data address, is for the gateway's controller.
+#[inline]
+pub fn is_heartbeat_datagram(datagram: &[u8]) -> bool {
+    matches!(*datagram, [_, flags, _, _, HEARTBEAT_FRAME_TYPE, _, _, ..]
+        if flags & DatagramFlags::PRIORITY.bits() != 0)
+}
 
 wire_struct! {
     /// What a credential entitles its holder to. Its keys derive from the encoding of this.
@@ -52,8 +64,12 @@ wire_struct! {
         pub service_id: ServiceId,
         /// The inner port that the backend listens on.
         pub port: u16,
-        /// The backend's share of new flows. It is 0 while the backend is unhealthy or draining.
+        /// The backend's share of new flows. It is 0 while the backend is draining.
         pub weight: u16,
+        /// An unhealthy backend gets new flows only while the service has no healthy one.
+        pub is_healthy: bool,
+        /// The flows of this service that the backend holds.
+        pub flow_count: u32,
     }
 }
 
@@ -80,6 +96,20 @@ wire_struct! {
 }
 
 wire_struct! {
+    /// What decides between two running processes that claim one identifier or inner address. The
+    /// process reports it, so every gateway compares the same values.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Precedence {
+        /// The counter as it was one lease after the incarnation was first accepted. Absent until then.
+        pub rank: Option<u64>,
+        /// The `uptime_millis` at which the process last got a new underlay address, or 0.
+        pub moved_at_millis: u64,
+        /// Whether any gateway has accepted the process's latest heartbeat, within a lease.
+        pub is_leased: bool,
+    }
+}
+
+wire_struct! {
     /// An inside endpoint's registration, renewal or goodbye. The trailer has its incarnation.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct Heartbeat {
@@ -93,6 +123,13 @@ wire_struct! {
         pub sequence: u8,
         /// The newest nonce from this gateway, or zeros.
         pub nonce: LeaseNonce,
+        /// How long after the nonce's issue the lease may start, since the path is slow or the
+        /// gateway was heard later.
+        pub nonce_credit_millis: u32,
+        /// Decides between this process and a rival.
+        pub precedence: Precedence,
+        /// The keys of the ready gateway that accepted this process last.
+        pub cluster_keys: Option<KeySummary>,
         /// Whether this incarnation has ended for good.
         pub is_goodbye: bool,
         /// The share of new connections that the endpoint asks to be spared, in 256ths.
@@ -106,6 +143,27 @@ wire_struct! {
     }
 }
 
+impl Heartbeat {
+    /// A heartbeat without a nonce, flows or offers.
+    pub fn new(claims: Claims, counter: u64, uptime_millis: u64) -> Self {
+        Self {
+            claims,
+            counter,
+            uptime_millis,
+            sequence: 0,
+            nonce: LeaseNonce::default(),
+            nonce_credit_millis: 0,
+            precedence: Precedence::default(),
+            cluster_keys: None,
+            is_goodbye: false,
+            shed_share: 0,
+            flow_count: 0,
+            offers: ArrayVec::new(),
+            key_usages: ArrayVec::new(),
+        }
+    }
+}
+
 wire_enum! {
     /// What a gateway made of a heartbeat.
     pub enum Verdict {
@@ -115,7 +173,7 @@ wire_enum! {
         Challenge = 1,
         /// Raise the counter above `rival_counter`, and send a heartbeat now.
         RaiseCounter = 2,
-        /// A younger process holds this identity, or this incarnation has departed.
+        /// Another process holds this identifier or inner address, or this incarnation has departed.
         Fenced = 3,
         /// The credential is revoked.
         Revoked = 4,
@@ -141,9 +199,9 @@ wire_struct! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
     #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
     pub struct GatewayInfo {
-        /// Where flow traffic goes. It is also the gateway's identity.
+        /// Where flow traffic and heartbeats go. It is also the gateway's identity.
         pub data_address: SocketAddr,
-        /// Where heartbeats and gossip go.
+        /// Where other gateways send gossip and reports.
         pub control_address: SocketAddr,
         /// The number of workers.
         pub lane_count: u8,
@@ -166,9 +224,13 @@ wire_struct! {
         pub rival_counter: u64,
         /// The time between heartbeats. A lease is three periods.
         pub period_millis: u32,
-        /// The key that seals new backups on this gateway.
-        pub sealing_key_id: KeyId,
-        /// The hash of the gateway's list of gateways.
+        /// The gateway's keys.
+        pub keys: KeySummary,
+        /// The endpoint's underlay address, as this gateway sees it.
+        pub observed_address: SocketAddr,
+        /// Bit `n` is set if the gateway has no address for service `n` of the claims.
+        pub unknown_service_mask: u16,
+        /// The cluster's identifier in the upper 32 bits, then a hash of the list of gateways.
         pub list_version: u64,
         /// The sender.
         pub gateway: GatewayInfo,
@@ -185,5 +247,22 @@ wire_struct! {
         pub incarnation: Incarnation,
         /// The endpoint's underlay address.
         pub address: SocketAddr,
+    }
+}
+
+/// The former incarnations that a gateway remembers of one identifier. Beyond it the oldest is
+/// forgotten, and its idle flows end by a timeout unless a successor runs.
+pub const MAX_FORMER_INCARNATIONS: usize = 64;
+
+wire_struct! {
+    /// What one gateway tells a starting one about an identifier.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct DirectoryEntry {
+        /// The identifier.
+        pub endpoint_id: EndpointId,
+        /// The incarnation in lease.
+        pub hint: Option<EndpointHint>,
+        /// The incarnations that have departed or have had a successor, oldest first.
+        pub former_incarnations: ArrayVec<Incarnation, MAX_FORMER_INCARNATIONS>,
     }
 }

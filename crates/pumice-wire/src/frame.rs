@@ -14,6 +14,8 @@ pub const PACKET_FRAME_TYPE: u8 = 1;
 pub const OPEN_FRAME_TYPE: u8 = 2;
 /// The type byte of [`Frame::Accept`].
 pub const ACCEPT_FRAME_TYPE: u8 = 4;
+/// The type byte of [`Frame::Heartbeat`].
+pub const HEARTBEAT_FRAME_TYPE: u8 = 19;
 /// The least packet and padding bytes in an outside [`Frame::Open`]: no reply is longer.
 pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 260;
 /// The padding of a [`Frame::ListRequest`], which bounds the page that answers it.
@@ -228,8 +230,8 @@ frames! {
         /// Consecutive [`GatewayInfo`](crate::GatewayInfo) values.
         entries: &'a [u8],
     }
-    /// Inside endpoint to a gateway's control address. The body is a [`Heartbeat`](crate::Heartbeat).
-    Heartbeat = 19 { body: &'a [u8] }
+    /// Inside endpoint to gateway, alone in its datagram. The body is a [`Heartbeat`](crate::Heartbeat).
+    Heartbeat = HEARTBEAT_FRAME_TYPE { body: &'a [u8] }
     /// Gateway to inside endpoint. The body is a [`HeartbeatAck`](crate::HeartbeatAck).
     HeartbeatAck = 20 { body: &'a [u8] }
     /// Between control addresses: a message of the membership protocol.
@@ -237,8 +239,13 @@ frames! {
     /// Between data addresses: handle `datagram` as if it came from `source`, and do not relay it.
     Relay = 22 { source: SocketAddr, datagram: &'a [u8] }
     /// Between control addresses: the sender's state, and how many endpoints hold its lease.
-    PeerStatus = 23 { gateway: GatewayInfo, leased_endpoint_count: u32 }
-    /// Between control addresses: send your leased endpoints from `first_id` on to `requester`.
+    PeerStatus = 23 {
+        gateway: GatewayInfo,
+        leased_endpoint_count: u32,
+        /// The services without a healthy backend there: each a service id and whether it is IPv4.
+        unserved_services: &'a [u8],
+    }
+    /// Between control addresses: send your directory from `first_id` on to `requester`.
     DirectoryRequest = 24 { token: u64, requester: SocketAddr, first_id: EndpointId }
     /// One of the answers to a [`Frame::DirectoryRequest`].
     DirectoryPage = 25 {
@@ -248,7 +255,7 @@ frames! {
         next_id: EndpointId,
         /// Whether the next page follows without another request.
         is_continued: bool,
-        /// Consecutive [`EndpointHint`](crate::EndpointHint) values.
+        /// Consecutive [`DirectoryEntry`](crate::DirectoryEntry) values.
         entries: &'a [u8],
     }
     /// Between control addresses: the sender's figures for the operator, as JSON.
@@ -258,6 +265,10 @@ frames! {
     /// Gateway to endpoint: the packet is held, and is expected to wait this much longer. For a
     /// SYN, `session_id` is the nonce.
     Queued = 28 { session_id: SessionId, wait_millis: u16 }
+    /// To a configured peer's control address: answer if this datagram's tag does not verify.
+    SecretCheck = 36 { token: u64 }
+    /// That answer, which has no tag.
+    SecretMismatch = 37 { token: u64, has_endpoints: bool }
 }
 
 impl<'a> Frame<'a> {

@@ -24,6 +24,17 @@ wire_struct! {
 }
 
 wire_struct! {
+    /// What an inside endpoint remembers of a ready gateway's keys, and repeats to every gateway.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct KeySummary {
+        /// Every lower key id is retired.
+        pub oldest_key_id: KeyId,
+        /// The key that seals new backups.
+        pub sealing_key: KeyFingerprint,
+    }
+}
+
+wire_struct! {
     /// One gateway's keys, and its evidence on whether flows need those below `sealing_key_id`.
     ///
     /// An endpoint has **reported** if it sent a heartbeat at least one lease after every gateway
@@ -39,6 +50,8 @@ wire_struct! {
         pub sealing_key_id: KeyId,
         /// The keys that open backups, newest first.
         pub keys: ArrayVec<KeyFingerprint, MAX_REPORTED_KEYS>,
+        /// Whether the gateway has finished starting, and has found no conflict in its keys.
+        pub is_confirmed: bool,
         /// Whether every gateway has sealed with `sealing_key_id` for one lease.
         pub is_settled: bool,
         /// The backups under older keys, in the latest heartbeats.

@@ -35,8 +35,10 @@ pub use backup::{
     BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,
 };
 pub use control::{
-    Claims, EndpointHint, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck, KeyUsage, LeaseNonce,
-    MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_SERVICES, ServiceOffer, Verdict,
+    Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck,
+    KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES,
+    MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence, ServiceOffer, Verdict,
+    is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frames,
@@ -45,14 +47,17 @@ pub use datagram::{
 };
 pub use error::ParseError;
 pub use frame::{
-    ACCEPT_FRAME_TYPE, DenyReason, Frame, LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH,
-    OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, RefuseReason, RejectReason, ResetCause,
+    ACCEPT_FRAME_TYPE, DenyReason, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_PADDING,
+    MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, RefuseReason,
+    RejectReason, ResetCause,
 };
 pub use horizon::Horizon;
 pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,
 };
-pub use key_report::{KeyFingerprint, KeyReport, MAX_REPORTED_KEYS, MAX_UNREPORTED_IDS};
+pub use key_report::{
+    KeyFingerprint, KeyReport, KeySummary, MAX_REPORTED_KEYS, MAX_UNREPORTED_IDS,
+};
 #[cfg(feature = "std")]
 pub use outbox::{Outbox, Route, Transmit};
 pub use packet::{

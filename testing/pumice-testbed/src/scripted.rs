@@ -139,19 +139,20 @@ impl ScriptedBackend {
             service_id,
             port: 80,
             weight: 100,
+            is_healthy: true,
+            flow_count: 0,
         };
+        // A gateway echoes 0 only in a challenge that no heartbeat asked for.
+        let uptime_millis = self.start.elapsed().as_millis().max(1) as u64;
         let mut body = encode(&Heartbeat {
-            claims: claims.clone(),
-            counter: self.signer.incarnation.0.into(),
-            // A gateway echoes 0 only in a challenge that no heartbeat asked for.
-            uptime_millis: self.start.elapsed().as_millis().max(1) as u64,
-            sequence: 0,
             nonce,
             is_goodbye,
-            shed_share: 0,
-            flow_count: 0,
             offers: claims.services.iter().map(create_offer).collect(),
-            key_usages: Default::default(),
+            ..Heartbeat::new(
+                claims.clone(),
+                self.signer.incarnation.0.into(),
+                uptime_millis,
+            )
         });
         body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
         self.encode_signed(0, Frame::Heartbeat { body: &body })

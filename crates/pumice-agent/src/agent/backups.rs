@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use pumice_wire::{
-    Backup, DenyReason, EndpointId, Frame, GatewayInfo, HeartbeatAck, Instant, KeyId, SessionId,
+    Backup, DenyReason, EndpointId, Frame, GatewayInfo, GatewayState, HeartbeatAck, Instant, KeyId,
+    SessionId,
 };
 
 use super::input::DropReason;
@@ -103,9 +104,13 @@ impl Agent {
     }
 
     pub(super) fn start_reseal(&mut self, now: Instant, ack: &HeartbeatAck) {
-        if self.reseal.scan.deadline.is_none() && self.key_usages.has_key_below(ack.sealing_key_id)
+        let key_id = ack.keys.sealing_key.key_id;
+        // A gateway that is not ready may have the wrong key, and would answer nothing.
+        if ack.gateway.state == GatewayState::Ready
+            && self.reseal.scan.deadline.is_none()
+            && self.key_usages.has_key_below(key_id)
         {
-            self.reseal.sealer = Some((ack.sealing_key_id, ack.gateway));
+            self.reseal.sealer = Some((key_id, ack.gateway));
             self.reseal.scan.deadline = Some(now);
         }
     }

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::codec::Field;
-use pumice_wire::{DatagramFlags, Frame, Heartbeat, HeartbeatAck, Instant, Verdict};
+use pumice_wire::{
+    DatagramFlags, Frame, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, Verdict,
+};
 use rand::Rng;
 
 use super::input::DropReason;
@@ -37,6 +39,20 @@ impl Agent {
             self.io.seeds = list;
             self.restart_discovery(now);
         }
+    }
+
+    /// Reports the result of a listener's health check. Gateways pick an unhealthy backend only
+    /// while its service has no healthy one.
+    pub fn set_healthy(&mut self, now: Instant, address: InnerAddress, is_healthy: bool) {
+        self.listeners.set_healthy(address, is_healthy);
+        if let Some(registration) = &mut self.registration {
+            registration.expedite_all_heartbeats(now);
+        }
+    }
+
+    /// Whether gateways have accepted this endpoint, and none of them has an address for `service`.
+    pub fn is_service_unknown(&self, service: ServiceId) -> bool {
+        (self.registration.as_ref()).is_some_and(|state| state.is_service_unknown(service))
     }
 
     /// Fails every active flow and says goodbye. The transport sends its resets before this call.
@@ -277,7 +293,7 @@ impl Agent {
         let heartbeat = Heartbeat {
             shed_share,
             flow_count: self.flows.active_count as u32,
-            offers: self.listeners.get_offers(),
+            offers: (self.listeners).get_offers(|port| self.flows.count_accepted_flows(port)),
             key_usages: self.key_usages.get_report(),
             ..registration.build_heartbeat(now)
         };

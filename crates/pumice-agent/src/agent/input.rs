@@ -91,6 +91,9 @@ impl Agent {
             key: GatewayKey::from_address(source),
             header,
         };
+        if let Some(registration) = &mut self.registration {
+            registration.record_datagram(now, arrival.key);
+        }
         let trust = self.authenticate_datagram(&datagram);
         // Only data addresses set the flags of the cluster.
         let flags = datagram.header.flags;

@@ -53,14 +53,18 @@ pub enum SavedPhase<'a> {
 }
 
 impl Agent {
-    /// Starts an agent as `identity`. No other process may still run as it.
+    /// Starts an agent as `identity`. If another process still runs as it, this one is fenced.
     pub fn resume(
         config: AgentConfig,
         random_seed: [u8; 32],
         identity: Identity,
         now: Instant,
     ) -> Self {
-        Self::create(config, ChaCha8Rng::from_seed(random_seed), identity, now)
+        let mut agent = Self::create(config, ChaCha8Rng::from_seed(random_seed), identity, now);
+        if let Some(registration) = &mut agent.registration {
+            registration.mark_resumed(now);
+        }
+        agent
     }
 
     /// The counter of an inside endpoint, which gateways may raise.

@@ -64,7 +64,7 @@ fn merged_datagrams_reach_the_worker_of_their_lane() {
             assert_eq!(SendBatch::new().send(&sender, transmits).dropped_count, 0);
         }
 
-        let sockets: [_; LANE_COUNT] = std::array::from_fn(|lane| &group[lane].outside);
+        let sockets: [_; LANE_COUNT] = std::array::from_fn(|lane| &group.workers[lane].outside);
         let (mut batch, mut message_count, mut datagram_count) = (ReceiveBatch::for_gro(8), 0, 0);
         while datagram_count < SENDER_COUNT * payloads.len() {
             assert!(

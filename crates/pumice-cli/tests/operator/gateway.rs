@@ -199,11 +199,19 @@ fn gateway_with_another_cluster_secret_is_not_a_member() {
     let (directory, other_directory) = (create_cluster_directory(), create_cluster_directory());
     let gateway = Gateway::start(directory.path(), "a", |_| ());
     let peers = vec![gateway.wait_for_members(1).control_address];
-    let _outsider = Gateway::start(other_directory.path(), "b", |config| config.peers = peers);
+    let outsider = Gateway::start(other_directory.path(), "b", |config| config.peers = peers);
+    // It would be ready as a cluster of one after 2 s.
+    let status = outsider.wait_for_status(|status| status.uptime_s > 3.0);
+    assert_eq!(
+        (status.members.len(), status.state),
+        (1, GatewayState::Starting)
+    );
+    // The outsider has received nothing but the rejections of its secret.
+    assert_eq!(status.counters["drop.unauthenticated"], 0);
     let status = gateway.wait_for_status(|status| status.counters["control_socket.received"] >= 3);
     assert_eq!(
-        (status.members.len(), status.counters["control_socket.sent"]),
-        (1, 0)
+        (status.members.len(), status.state),
+        (1, GatewayState::Ready)
     );
 }
 

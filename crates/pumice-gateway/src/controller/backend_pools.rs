@@ -1,4 +1,4 @@
-//! The backends of each service, and the weights that slow start, load and drain give them.
+//! The backends of each service, and the weights that slow start, load, health and drain give them.
 //!
 //! Every policy is a change of weights, and the pick stays a hash of the SYN. So a retransmitted
 //! SYN nearly always reaches the same backend, and gateways need no shared state.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, Instant, ServiceOffer};
+use pumice_wire::{EndpointId, Instant, ServiceId, ServiceOffer};
 
 use crate::balancer::{Backend, Balancer};
 use crate::snapshot::BalancerKey;
@@ -32,7 +32,8 @@ struct Member {
     /// When slow start began, in microseconds on this gateway's clock. It may precede the clock.
     ramp_start_micros: i128,
     load_factor: f64,
-    is_drained: bool,
+    /// Whether it was drained, or unhealthy beside a healthy member, at the last rebuild.
+    is_excluded: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +42,8 @@ struct Pool {
     next_rebuild_at: Instant,
     /// Whether a member was in slow start at the last rebuild.
     is_ramping: bool,
+    /// Whether a member was healthy and not drained at the last rebuild.
+    has_healthy_member: bool,
 }
 
 impl Pool {
@@ -54,12 +57,17 @@ impl Pool {
         let ramp_micros = balancing.slow_start.as_micros() as i128;
         let mut backends = Vec::with_capacity(self.members.len());
         self.is_ramping = false;
+        self.has_healthy_member = (self.members.iter())
+            .any(|(id, member)| member.offer.is_healthy && !drained_ids.contains(id));
+        // When every health check fails, the checks or a shared dependency are the likelier cause.
+        let is_failing_open = !balancing.fails_closed && !self.has_healthy_member;
         for (&endpoint_id, member) in &mut self.members {
-            if member.is_drained {
+            if member.is_excluded {
                 member.ramp_start_micros = now_micros;
             }
-            member.is_drained = drained_ids.contains(&endpoint_id);
-            if member.is_drained {
+            member.is_excluded =
+                drained_ids.contains(&endpoint_id) || !(member.offer.is_healthy || is_failing_open);
+            if member.is_excluded {
                 continue;
             }
             let mut factor = match balancing.algorithm {
@@ -83,7 +91,7 @@ impl Pool {
     /// Moves each load factor `step` of the way to the value that the flow counts ask for.
     fn update_load_factors(&mut self, step: f64, get_flow_count: impl Fn(EndpointId) -> u32) {
         let mut members: Vec<_> = (self.members.iter_mut())
-            .filter(|(_, member)| !member.is_drained)
+            .filter(|(_, member)| !member.is_excluded)
             .map(|(&endpoint_id, member)| (f64::from(get_flow_count(endpoint_id)), member))
             .collect();
         let total_flow_count: f64 = members.iter().map(|(flow_count, _)| flow_count).sum();
@@ -122,7 +130,7 @@ impl BackendPools {
             offer,
             ramp_start_micros,
             load_factor: 1.0,
-            is_drained: false,
+            is_excluded: false,
         });
         member.offer = offer;
         self.changed_keys.insert(key);
@@ -133,6 +141,11 @@ impl BackendPools {
             pool.members.remove(&endpoint_id);
             self.changed_keys.insert(key);
         }
+    }
+
+    /// Whether the balancer of `key` has a healthy backend.
+    pub fn has_healthy_backend(&self, key: BalancerKey) -> bool {
+        (self.pools.get(&key)).is_some_and(|pool| pool.has_healthy_member)
     }
 
     /// Makes the next [`Self::rebuild_balancers`] rebuild all of them.
@@ -148,12 +161,12 @@ impl BackendPools {
         &mut self,
         settings: &Settings,
         period_fraction: f64,
-        get_flow_count: impl Fn(EndpointId) -> u32,
+        get_flow_count: impl Fn(EndpointId, ServiceId) -> u32,
     ) {
         let step = period_fraction / f64::from(SMOOTHING_PERIOD_COUNT);
         for (&key, pool) in &mut self.pools {
             if settings.get_balancing(key.service_id).algorithm == Algorithm::LeastConnections {
-                pool.update_load_factors(step, &get_flow_count);
+                pool.update_load_factors(step, |id| get_flow_count(id, key.service_id));
             } else if !pool.is_ramping {
                 continue;
             }

@@ -1,4 +1,5 @@
-//! A cold start: fetches a peer's directory and challenges the endpoints that it names.
+//! A cold start: fetches a peer's directory, challenges the endpoints that it names, and learns
+//! which incarnations have ended.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,11 +7,12 @@ use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    EndpointHint, EndpointId, Frame, GatewayState, HEADER_LENGTH, Instant, Signer, TRAILER_LENGTH,
-    Verdict, get_datagram_limit,
+    DirectoryEntry, EndpointHint, EndpointId, Frame, GatewayState, HEADER_LENGTH, Instant,
+    TRAILER_LENGTH, Verdict, get_datagram_limit,
 };
 
 use super::Controller;
+use super::acks::Receiver;
 use crate::directory::create_signer;
 use crate::{DropReason, issue_credential};
 
@@ -51,7 +53,7 @@ pub(super) struct CatchUp {
     transfer: Option<Transfer>,
     progress: Progress,
     /// The hinted endpoints that have not registered yet.
-    challenged: BTreeMap<EndpointId, (SocketAddr, Signer)>,
+    challenged: BTreeMap<EndpointId, Receiver>,
     challenge_at: Instant,
     last_progress_at: Instant,
     /// Selects the peer, and changes with each retry.
@@ -113,8 +115,8 @@ impl Controller {
             .take_if(|deadline| is_caught_up || *deadline <= now);
         if catch_up.challenge_at <= now {
             catch_up.challenge_at = now + RETRY_INTERVAL;
-            for (address, signer) in Vec::from_iter(catch_up.challenged.values().copied()) {
-                self.send_ack(now, address, &signer, Verdict::Challenge, 0);
+            for receiver in Vec::from_iter(catch_up.challenged.values().copied()) {
+                self.send_ack(now, &receiver, Verdict::Challenge, None);
             }
         }
         self.update_state(now);
@@ -177,22 +179,13 @@ impl Controller {
             - TRAILER_LENGTH;
         for page_number in 1..=PAGES_PER_REQUEST {
             let (mut entries, mut next_id) = (Vec::new(), EndpointId::OUTSIDE);
-            let endpoints = self
-                .registry
-                .entries
-                .range(first_id..)
-                .map(|(_, entry)| &entry.endpoint);
-            for endpoint in endpoints.filter(|endpoint| endpoint.is_leased(now)) {
-                let hint = EndpointHint {
-                    claims: endpoint.credential.claims.clone(),
-                    incarnation: endpoint.get_incarnation(),
-                    address: endpoint.address,
-                };
-                if entries.len() + hint.get_length() > max_length {
-                    next_id = endpoint.get_id();
+            let known_ids = self.registry.known_ids.range(first_id..);
+            for entry in known_ids.filter_map(|&id| self.build_directory_entry(now, id)) {
+                if entries.len() + entry.get_length() > max_length {
+                    next_id = entry.endpoint_id;
                     break;
                 }
-                entries.extend(encode(&hint));
+                entries.extend(encode(&entry));
             }
             let is_continued = next_id.is_inside() && page_number < PAGES_PER_REQUEST;
             self.send_to_peer(
@@ -210,6 +203,29 @@ impl Controller {
             }
             first_id = next_id;
         }
+    }
+
+    fn build_directory_entry(
+        &self,
+        now: Instant,
+        endpoint_id: EndpointId,
+    ) -> Option<DirectoryEntry> {
+        let directory = &self.registry.directory;
+        let entry = DirectoryEntry {
+            endpoint_id,
+            hint: (directory.get_leased(now, endpoint_id)).map(|endpoint| EndpointHint {
+                claims: endpoint.credential.claims.clone(),
+                incarnation: endpoint.get_incarnation(),
+                address: endpoint.address,
+            }),
+            former_incarnations: (directory
+                .get_former_incarnations(endpoint_id)
+                .iter()
+                .copied())
+            .filter(|&incarnation| directory.has_ended(endpoint_id, incarnation))
+            .collect(),
+        };
+        (entry.hint.is_some() || !entry.former_incarnations.is_empty()).then_some(entry)
     }
 
     pub(super) fn handle_directory_page(
@@ -231,7 +247,14 @@ impl Controller {
             .filter(|transfer| token == self.catch_up.token && first_id == transfer.next_id)
             .ok_or(DropReason::StaleAnswer)?;
         while !entries.is_empty() {
-            self.challenge_hint(now, EndpointHint::read(&mut entries)?);
+            let entry = DirectoryEntry::read(&mut entries)?;
+            if self.registry.known_ids.len() < self.config.max_endpoint_count {
+                (self.registry)
+                    .add_former_incarnations(entry.endpoint_id, &entry.former_incarnations);
+            }
+            if let Some(hint) = entry.hint {
+                self.challenge_hint(now, hint);
+            }
         }
         self.catch_up.last_progress_at = now;
         transfer.next_id = next_id;
@@ -267,13 +290,14 @@ impl Controller {
             return;
         }
         let credential = issue_credential(&self.policy.settings.keys.cluster_secret, hint.claims);
-        let signer = create_signer(&credential, hint.incarnation);
+        let receiver = Receiver {
+            address: hint.address,
+            signer: create_signer(&credential, hint.incarnation),
+        };
         if self.catch_up.challenged.is_empty() {
             self.catch_up.challenge_at = now + RETRY_INTERVAL;
         }
-        self.catch_up
-            .challenged
-            .insert(endpoint_id, (hint.address, signer));
-        self.send_ack(now, hint.address, &signer, Verdict::Challenge, 0);
+        self.catch_up.challenged.insert(endpoint_id, receiver);
+        self.send_ack(now, &receiver, Verdict::Challenge, None);
     }
 }

@@ -2,17 +2,23 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Credential, Datagram, DatagramHeader, Frame, Heartbeat, HeartbeatAck, Incarnation, Instant,
-    LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
+    Credential, Datagram, Heartbeat, Incarnation, Instant, MAX_NONCE_CREDIT_MILLIS, Verdict,
 };
 
-use super::registry::{Entry, Report};
+use super::acks::Receiver;
+use super::registry::Report;
+use super::succession::Contender;
 use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::directory::{Endpoint, create_signer};
 use crate::{DropReason, Event, issue_credential};
+
+/// An incarnation in lease moves to a new address after this many challenges to the old one have
+/// had no answer. An answer shows that a clone sends from the new one.
+const MOVE_CHALLENGE_COUNT: u8 = 4;
 
 /// An authenticated heartbeat and where it came from.
 struct Claimant<'a> {
@@ -24,12 +30,21 @@ struct Claimant<'a> {
 }
 
 impl Claimant<'_> {
-    /// Whether the claimant is a younger process than `incumbent`. If their heartbeats' delays
-    /// leave that open, the counters decide.
-    fn is_younger_than(&self, incumbent: &Entry) -> bool {
-        let (own, other) = (&self.report.start_bounds, &incumbent.report.start_bounds);
-        own.start() > other.end()
-            || own.end() >= other.start() && self.heartbeat.counter > incumbent.endpoint.counter
+    fn get_receiver(&self) -> Receiver {
+        Receiver {
+            address: self.address,
+            signer: create_signer(self.credential, self.incarnation),
+        }
+    }
+
+    fn get_contender(&self) -> Contender {
+        Contender {
+            endpoint_id: self.heartbeat.claims.endpoint_id,
+            address: self.address,
+            counter: self.heartbeat.counter,
+            start_bounds: self.report.start_bounds.clone(),
+            precedence: self.report.precedence,
+        }
     }
 }
 
@@ -60,6 +75,13 @@ impl Controller {
         let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);
         let uptime_micros = i128::from(heartbeat.uptime_millis) * 1000;
         let get_start = |instant: Instant| i128::from(instant.as_micros()) - uptime_micros;
+        let mut precedence = heartbeat.precedence;
+        // A former incarnation is not new, even if it was suspended before it had a rank.
+        if (self.registry.directory.get_former_incarnations(endpoint_id))
+            .contains(&trailer.incarnation)
+        {
+            precedence.rank.get_or_insert(heartbeat.counter);
+        }
         let claimant = Claimant {
             heartbeat: &heartbeat,
             credential: &credential,
@@ -70,18 +92,18 @@ impl Controller {
                 start_bounds: get_start(issued_at) - 1000..=get_start(now),
                 uptime_millis: heartbeat.uptime_millis,
                 period: self.heartbeat_period,
+                precedence,
+                cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
+                service_flow_counts: (heartbeat.offers.iter())
+                    .map(|offer| (offer.service_id, offer.flow_count))
+                    .collect(),
                 key_usages: heartbeat.key_usages.to_vec(),
             },
         };
-        let signer = create_signer(&credential, trailer.incarnation);
-        let verdict = self.judge_heartbeat(now, claimant, &signer)?;
-        match verdict {
-            Verdict::Fenced => self.report_claimant(DirectoryEventKind::Fenced, &signer, address),
-            Verdict::Revoked => self.report_claimant(DirectoryEventKind::Revoked, &signer, address),
-            _ => {}
+        if let Some(verdict) = self.judge_heartbeat(now, &claimant)? {
+            self.send_ack(now, &claimant.get_receiver(), verdict, Some(&heartbeat));
         }
-        self.send_ack(now, address, &signer, verdict, heartbeat.uptime_millis);
         Ok(())
     }
 
@@ -106,89 +128,190 @@ impl Controller {
         }
     }
 
-    fn report_claimant(&mut self, kind: DirectoryEventKind, signer: &Signer, address: SocketAddr) {
+    fn report_claimant(&mut self, kind: DirectoryEventKind, claimant: &Claimant<'_>) {
         self.registry.events.push(DirectoryEvent {
             kind,
-            endpoint_id: signer.endpoint_id,
-            incarnation: signer.incarnation,
-            address,
+            endpoint_id: claimant.heartbeat.claims.endpoint_id,
+            incarnation: claimant.incarnation,
+            address: claimant.address,
         });
     }
 
+    /// Applies a heartbeat. There is no verdict while the claimant's former address is challenged.
     fn judge_heartbeat(
         &mut self,
         now: Instant,
-        claimant: Claimant<'_>,
-        signer: &Signer,
-    ) -> Result<Verdict, DropReason> {
-        let (heartbeat, endpoint_id) = (claimant.heartbeat, signer.endpoint_id);
+        claimant: &Claimant<'_>,
+    ) -> Result<Option<Verdict>, DropReason> {
+        let (heartbeat, endpoint_id) = (claimant.heartbeat, claimant.heartbeat.claims.endpoint_id);
         if self.policy.is_revoked(endpoint_id) {
-            return Ok(Verdict::Revoked);
+            self.report_claimant(DirectoryEventKind::Revoked, claimant);
+            return Ok(Some(Verdict::Revoked));
         }
         let own_entry = (self.registry.entries.get(&endpoint_id))
             .filter(|entry| entry.endpoint.get_incarnation() == claimant.incarnation);
-        // A goodbye stays true for ever, so it needs no nonce.
-        if own_entry.is_some() && heartbeat.is_goodbye {
-            let is_new = self.registry.mark_departed(endpoint_id);
-            self.counters.add_events(Event::Goodbye, is_new.into());
-            return Ok(Verdict::Accepted);
+        // A goodbye stays true for ever, so it needs no nonce. From another address it may be a clone's.
+        if heartbeat.is_goodbye
+            && own_entry.is_some_and(|entry| entry.endpoint.address == claimant.address)
+        {
+            return Ok(Some(self.accept_goodbye(claimant)));
         }
         // When the period shrinks, the endpoint still follows the one that it was last told.
         let period = (own_entry.map(|entry| entry.report.period))
             .unwrap_or_default()
             .max(self.heartbeat_period);
         let issued_at = claimant.report.proven_at;
-        let lease_end = issued_at + period * LEASE_PERIOD_COUNT;
-        if heartbeat.nonce != self.create_nonce(issued_at, claimant.address, signer)
+        let credit_millis = heartbeat.nonce_credit_millis.min(MAX_NONCE_CREDIT_MILLIS);
+        let lease_start = now.min(issued_at + Duration::from_millis(credit_millis.into()));
+        let lease_end = lease_start + period * LEASE_PERIOD_COUNT;
+        if heartbeat.nonce != self.create_nonce(issued_at, &claimant.get_receiver())
             || lease_end <= now
         {
-            return Ok(Verdict::Challenge);
+            return Ok(Some(Verdict::Challenge));
         }
         let is_registered = own_entry.is_some();
-        if own_entry.is_some_and(|entry| entry.endpoint.is_departed)
-            || !self.claim_address(&claimant)
-        {
-            return Ok(Verdict::Fenced);
+        let verdict = self.claim_identifier(now, claimant);
+        if verdict == Some(Verdict::Fenced) {
+            self.report_claimant(DirectoryEventKind::Fenced, claimant);
         }
-        match self.registry.entries.get(&endpoint_id) {
-            Some(_) if is_registered => {}
-            Some(rival) if rival.endpoint.is_leased(now) && !claimant.is_younger_than(rival) => {
-                return Ok(Verdict::Fenced);
-            }
-            Some(rival) if heartbeat.counter <= rival.endpoint.counter => {
-                return Ok(Verdict::RaiseCounter);
-            }
-            Some(_) => {}
-            None => {
-                if !self.registry.make_room(now, self.config.max_endpoint_count) {
-                    return Err(DropReason::DirectoryFull);
-                }
-            }
+        if verdict != Some(Verdict::Accepted) {
+            return Ok(verdict);
+        }
+        if !self.claim_inner_addresses(now, claimant) {
+            return Ok(Some(Verdict::Fenced));
         }
         if !is_registered {
-            self.counters.count_event(Event::EndpointRegistered);
-            self.report_claimant(DirectoryEventKind::Registered, signer, claimant.address);
+            self.register_claimant(now, claimant)?;
         }
         self.store_claimant(claimant);
+        self.registry.assign_inner_addresses(&heartbeat.claims);
         self.catch_up.record_registration(now, endpoint_id);
-        let Some(endpoint) = self
-            .registry
-            .directory
-            .get(endpoint_id)
-            .filter(|_| !heartbeat.is_goodbye)
+        let Some(endpoint) =
+            (self.registry.directory.get(endpoint_id)).filter(|_| !heartbeat.is_goodbye)
         else {
-            self.registry.mark_departed(endpoint_id);
-            self.counters.count_event(Event::Goodbye);
-            return Ok(Verdict::Accepted);
+            return Ok(Some(self.accept_goodbye(claimant)));
         };
+        let was_leased = endpoint.is_leased(now);
         endpoint.lease_end.advance(lease_end);
         self.registry.changed_ids.push(endpoint_id);
-        endpoint.overdue_at.advance(now + period * 3 / 2);
-        Ok(if must_raise_counter(endpoint) {
-            Verdict::RaiseCounter
-        } else {
-            Verdict::Accepted
-        })
+        // A backend whose lease rests on credit keeps its flows, but new ones prefer another.
+        let uncredited_end = issued_at + period * LEASE_PERIOD_COUNT;
+        (endpoint.overdue_at).advance(uncredited_end.min(now + period * 3 / 2));
+        let verdict = match must_raise_counter(endpoint) {
+            true => Verdict::RaiseCounter,
+            false => Verdict::Accepted,
+        };
+        // Workers must not seal a flow of this endpoint before the keys that it remembers have counted.
+        let own_keys = &self.key_reports.own_keys;
+        let conflict =
+            (heartbeat.cluster_keys).and_then(|keys| own_keys.compare_with_summary(keys));
+        if !was_leased && conflict.is_some() && self.get_key_conflict().is_none() {
+            self.check_keys(now);
+        }
+        Ok(Some(verdict))
+    }
+
+    fn accept_goodbye(&mut self, claimant: &Claimant<'_>) -> Verdict {
+        let is_new = (self.registry).mark_departed(claimant.heartbeat.claims.endpoint_id);
+        self.counters.add_events(Event::Goodbye, is_new.into());
+        Verdict::Accepted
+    }
+
+    /// Settles whether the claimant, whose nonce is valid, holds its identifier at its address.
+    fn claim_identifier(&mut self, now: Instant, claimant: &Claimant<'_>) -> Option<Verdict> {
+        let endpoint_id = claimant.heartbeat.claims.endpoint_id;
+        let is_departed = (self.registry.directory.get(endpoint_id))
+            .is_some_and(|own| own.is_departed && own.get_incarnation() == claimant.incarnation);
+        if is_departed || !self.claim_address(claimant) {
+            return Some(Verdict::Fenced);
+        }
+        let Some(rival) = self.registry.entries.get(&endpoint_id) else {
+            return Some(Verdict::Accepted);
+        };
+        let is_leased = rival.endpoint.is_leased(now);
+        if rival.endpoint.get_incarnation() == claimant.incarnation {
+            return match rival.endpoint.address == claimant.address {
+                true => Some(Verdict::Accepted),
+                false => self.judge_move(now, claimant),
+            };
+        }
+        Some(
+            if is_leased
+                && !claimant
+                    .get_contender()
+                    .is_successor_of(&rival.get_contender(now))
+            {
+                Verdict::Fenced
+            } else if claimant.heartbeat.counter <= rival.endpoint.counter {
+                Verdict::RaiseCounter
+            } else {
+                Verdict::Accepted
+            },
+        )
+    }
+
+    /// Judges a heartbeat of the registered incarnation from another address than the registered one.
+    /// The process may have moved, the heartbeat may precede a move, or a VM may have been cloned.
+    fn judge_move(&mut self, now: Instant, claimant: &Claimant<'_>) -> Option<Verdict> {
+        let heartbeat = claimant.heartbeat;
+        let entry = (self.registry.entries).get_mut(&heartbeat.claims.endpoint_id)?;
+        if !entry.endpoint.is_leased(now)
+            || (claimant.get_contender()).is_original_of(&entry.get_contender(now))
+        {
+            return Some(match claimant.report.proven_at > entry.report.proven_at {
+                true => Verdict::Accepted,
+                false => Verdict::Challenge,
+            });
+        }
+        let moved_at_millis = heartbeat.precedence.moved_at_millis;
+        let time_since_move =
+            Duration::from_millis(heartbeat.uptime_millis.saturating_sub(moved_at_millis));
+        if now - entry.report.proven_at < time_since_move {
+            return Some(Verdict::Fenced);
+        }
+        if entry.challenge_count >= MOVE_CHALLENGE_COUNT {
+            return Some(Verdict::Accepted);
+        }
+        entry.challenge_count += 1;
+        let receiver = Receiver::for_endpoint(&entry.endpoint);
+        self.send_ack(now, &receiver, Verdict::Challenge, None);
+        None
+    }
+
+    /// Settles who holds the claimant's inner addresses. Returns whether that is the claimant.
+    fn claim_inner_addresses(&mut self, now: Instant, claimant: &Claimant<'_>) -> bool {
+        let holders = (self.registry).iter_inner_address_holders(now, &claimant.heartbeat.claims);
+        let rivals = Vec::from_iter(holders.map(|entry| entry.get_contender(now)));
+        let winner =
+            (rivals.iter()).find(|rival| rival.keeps_inner_address_from(&claimant.get_contender()));
+        match winner {
+            Some(winner) => self.report_claimant(
+                DirectoryEventKind::InnerAddressInUse(winner.endpoint_id),
+                claimant,
+            ),
+            None => (rivals.iter()).for_each(|rival| self.registry.end_lease(rival.endpoint_id)),
+        }
+        winner.is_none()
+    }
+
+    /// Prepares the registry for an incarnation that it does not have.
+    fn register_claimant(
+        &mut self,
+        now: Instant,
+        claimant: &Claimant<'_>,
+    ) -> Result<(), DropReason> {
+        let endpoint_id = claimant.heartbeat.claims.endpoint_id;
+        if let Some(old) = self.registry.entries.get(&endpoint_id) {
+            if (claimant.get_contender()).is_successor_of(&old.get_contender(now)) {
+                let incarnation = old.endpoint.get_incarnation();
+                (self.registry).add_former_incarnations(endpoint_id, &[incarnation]);
+            }
+        } else if !self.registry.make_room(now, self.config.max_endpoint_count) {
+            return Err(DropReason::DirectoryFull);
+        }
+        self.counters.count_event(Event::EndpointRegistered);
+        self.report_claimant(DirectoryEventKind::Registered, claimant);
+        Ok(())
     }
 
     /// Settles who holds the claimant's address: the incarnation with the later nonce. Returns
@@ -211,100 +334,45 @@ impl Controller {
     }
 
     /// Writes an accepted heartbeat to the registry. Only a change reaches the snapshot.
-    fn store_claimant(&mut self, mut claimant: Claimant<'_>) {
+    fn store_claimant(&mut self, claimant: &Claimant<'_>) {
         let (heartbeat, endpoint_id) = (claimant.heartbeat, claimant.heartbeat.claims.endpoint_id);
+        let mut report = claimant.report.clone();
         let mut endpoint = Endpoint::new(
             claimant.credential.clone(),
             claimant.incarnation,
             heartbeat.counter,
             claimant.address,
         );
+        let has_unknown_service = |report: &Report| {
+            (report.service_flow_counts.iter()).any(|(id, _)| !self.service_ids.contains(id))
+        };
+        let (mut is_changed, mut is_service_reported) = (true, has_unknown_service(&report));
         if let Some(entry) = self.registry.entries.get_mut(&endpoint_id)
             && entry.endpoint.get_incarnation() == claimant.incarnation
         {
             let old = &entry.endpoint;
             entry.challenge_count = 0;
-            entry.report.period = claimant.report.period;
+            entry.report.period = report.period;
             if old.address == claimant.address {
-                entry.report.proven_at = entry.report.proven_at.max(claimant.report.proven_at);
-                claimant.report.proven_at = entry.report.proven_at;
+                if report.is_earlier_than(&entry.report) {
+                    return;
+                }
+                report.proven_at = report.proven_at.max(entry.report.proven_at);
             }
-            if heartbeat.uptime_millis < entry.report.uptime_millis {
-                return;
-            }
-            claimant.report.narrow_start_bounds(&entry.report);
+            report.narrow_start_bounds(&entry.report);
             endpoint.counter = endpoint.counter.max(old.counter);
-            if (old.counter, old.address, &old.credential)
-                == (endpoint.counter, endpoint.address, &endpoint.credential)
-            {
-                entry.report = claimant.report;
-                return self.registry.set_offers(endpoint_id, &heartbeat.offers);
-            }
+            is_changed = (old.counter, old.address, &old.credential)
+                != (endpoint.counter, endpoint.address, &endpoint.credential);
+            is_service_reported &= !has_unknown_service(&entry.report);
         }
-        self.registry.insert(endpoint, claimant.report);
+        match self.registry.entries.get_mut(&endpoint_id) {
+            Some(entry) if !is_changed => entry.report = report,
+            _ => self.registry.insert(endpoint, report),
+        }
         self.registry.set_offers(endpoint_id, &heartbeat.offers);
-    }
-
-    fn create_nonce(&self, issued_at: Instant, address: SocketAddr, signer: &Signer) -> LeaseNonce {
-        let issued_micros = issued_at.as_micros();
-        let fields = (
-            (issued_micros, address),
-            (signer.endpoint_id, signer.incarnation),
-        );
-        LeaseNonce {
-            issued_micros,
-            tag: self.nonce_hasher.hash(&fields),
+        if is_service_reported {
+            self.report_claimant(DirectoryEventKind::UnknownService, claimant);
         }
-    }
-
-    /// Sends `verdict` with a new nonce. `echoed_uptime_millis` is 0 if no heartbeat asked for it.
-    pub(super) fn send_ack(
-        &mut self,
-        now: Instant,
-        address: SocketAddr,
-        signer: &Signer,
-        verdict: Verdict,
-        echoed_uptime_millis: u64,
-    ) {
-        let rival_counter = self
-            .registry
-            .directory
-            .get(signer.endpoint_id)
-            .map_or(0, |endpoint| {
-                let required_counter = endpoint.required_counter.load(Ordering::Relaxed);
-                endpoint.counter.max(required_counter.saturating_sub(1))
-            });
-        let ack = HeartbeatAck {
-            verdict,
-            nonce: self.create_nonce(now, address, signer),
-            echoed_uptime_millis,
-            rival_counter,
-            period_millis: self.heartbeat_period.as_millis() as u32,
-            sealing_key_id: self.policy.sealer.sealing_key_id,
-            list_version: self.gateway_list.version,
-            gateway: self.get_info(),
-        };
-        let mut buffer = [0; MAX_HEARTBEAT_ACK_LENGTH];
-        ack.write(&mut buffer.as_mut_slice());
-        let route = Route {
-            address,
-            header: DatagramHeader::default(),
-            is_bundled: false,
-            signer: Some(signer),
-        };
-        self.outbox.push_frame(
-            &route,
-            &Frame::HeartbeatAck {
-                body: &buffer[..ack.get_length()],
-            },
-        );
-        self.counters.count_event(match verdict {
-            Verdict::Accepted => Event::HeartbeatAccepted,
-            Verdict::Challenge => Event::ChallengeSent,
-            Verdict::RaiseCounter => Event::CounterRaised,
-            Verdict::Fenced => Event::EndpointFenced,
-            Verdict::Revoked => Event::EndpointRevoked,
-        });
     }
 }
 

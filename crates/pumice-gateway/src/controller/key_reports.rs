@@ -1,40 +1,73 @@
-//! Gathers the evidence for a key rotation, and exchanges it with the other gateways.
+//! Exchanges key reports with the other gateways: the evidence for a rotation, and for a conflict.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{Instant, KeyReport, MAX_REPORTED_KEYS};
 
 use super::Controller;
+use super::key_conflict::{KeyConflict, KeySet, Votes};
 use super::peers::MAX_REPORT_COUNT;
-use crate::{ClusterKeyReports, DropReason};
+use crate::keys::summarize_keys;
+use crate::snapshot::KeyAgreement;
+use crate::{ClusterKeyReports, ClusterKeys, DropReason};
+
+struct ReceivedReport {
+    report: KeyReport,
+    keys: KeySet,
+    /// Whether the peer started before this gateway.
+    is_older: bool,
+    expires_at: Instant,
+}
 
 pub(super) struct KeyReports {
     start_time: Instant,
     /// The last time at which some gateway may have sealed with another key than this one does.
     last_disagreement_at: Instant,
-    /// The latest report of each peer, by data address, with the time at which it expires.
-    received: BTreeMap<SocketAddr, (Instant, KeyReport)>,
-    /// This gateway's report, which goes with each `PeerStatus`. So a gateway with a retired key
+    /// The latest report of each peer, by data address.
+    received: BTreeMap<SocketAddr, ReceivedReport>,
+    /// This gateway's report, which goes with each `PeerStatus`. So a gateway with a wrong key
     /// learns of that before it has caught up.
     pub encoded_report: Vec<u8>,
-    /// Whether most peers have retired the key that this gateway seals with.
-    pub is_sealing_key_retired: bool,
+    pub own_keys: KeySet,
+    /// It outlasts its witnesses: only other votes or other keys clear it.
+    pub conflict: Option<KeyConflict>,
+    pub agreement: KeyAgreement,
+}
+
+/// `keys` has been validated.
+fn create_key_set(keys: &ClusterKeys) -> KeySet {
+    let fingerprints = Vec::from_iter(keys.iter_fingerprints());
+    KeySet {
+        summary: summarize_keys(&fingerprints, keys.sealing_key_id)
+            .expect("valid settings contain their sealing key"),
+        fingerprints,
+    }
 }
 
 impl KeyReports {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, keys: &ClusterKeys) -> Self {
         Self {
             start_time: now,
             last_disagreement_at: now,
             received: BTreeMap::new(),
             encoded_report: Vec::new(),
-            is_sealing_key_retired: false,
+            own_keys: create_key_set(keys),
+            conflict: None,
+            agreement: KeyAgreement::default(),
         }
     }
 
-    pub fn record_disagreement(&mut self, now: Instant) {
+    pub fn replace_keys(&mut self, now: Instant, keys: &ClusterKeys) {
+        if keys.sealing_key_id != self.own_keys.summary.sealing_key.key_id {
+            self.record_disagreement(now);
+        }
+        (self.own_keys, self.conflict) = (create_key_set(keys), None);
+    }
+
+    fn record_disagreement(&mut self, now: Instant) {
         self.last_disagreement_at = now;
     }
 }
@@ -48,8 +81,8 @@ impl Controller {
         };
         for peer in self.peers.iter() {
             match self.key_reports.received.get(&peer.data_address) {
-                Some((expires_at, report)) if now < *expires_at => {
-                    cluster.reports.push(report.clone());
+                Some(received) if now < received.expires_at => {
+                    cluster.reports.push(received.report.clone());
                 }
                 _ => cluster.silent_gateways.push(peer.data_address),
             }
@@ -58,10 +91,13 @@ impl Controller {
         cluster
     }
 
-    /// Whether most peers have retired this gateway's sealing key. They could not recover the
-    /// flows that it opens, so it is not ready.
-    pub fn is_sealing_key_retired(&self) -> bool {
-        self.key_reports.is_sealing_key_retired
+    /// How this gateway's keys differ from the cluster's. It then seals nothing and is not ready.
+    pub fn get_key_conflict(&self) -> Option<KeyConflict> {
+        self.key_reports.conflict
+    }
+
+    fn are_keys_confirmed(&self) -> bool {
+        self.key_reports.conflict.is_none() && !self.catch_up.is_waiting()
     }
 
     fn build_key_report(&self, now: Instant) -> KeyReport {
@@ -73,6 +109,7 @@ impl Controller {
             uptime_millis: (now - self.key_reports.start_time).as_millis() as u64,
             sealing_key_id: keys.sealing_key_id,
             keys: (keys.iter_fingerprints().rev().take(MAX_REPORTED_KEYS)).collect(),
+            is_confirmed: self.are_keys_confirmed(),
             is_settled: settled_at <= now,
             old_backup_count: (self.get_key_usage().range(..keys.sealing_key_id))
                 .map(|(_, backup_count)| backup_count)
@@ -97,9 +134,7 @@ impl Controller {
         report
     }
 
-    pub(super) fn refresh_key_reports(&mut self, now: Instant) {
-        (self.key_reports.received).retain(|_, (expires_at, _)| now < *expires_at);
-        self.check_sealing_key();
+    pub(super) fn refresh_key_report(&mut self, now: Instant) {
         self.key_reports.encoded_report = encode(&self.build_key_report(now));
     }
 
@@ -112,26 +147,76 @@ impl Controller {
         if report.sealing_key_id != self.policy.sealer.sealing_key_id {
             self.key_reports.record_disagreement(now);
         }
+        let keys = KeySet {
+            summary: summarize_keys(&report.keys, report.sealing_key_id)
+                .ok_or(DropReason::Malformed)?,
+            fingerprints: report.keys.to_vec(),
+        };
         let (address, received) = (report.data_address, &self.key_reports.received);
         let has_capacity = received.len() < MAX_REPORT_COUNT || received.contains_key(&address);
-        if has_capacity && address != self.config.data_address {
-            let expires_at = now + self.get_lease_duration();
-            (self.key_reports.received).insert(address, (expires_at, report));
-            self.check_sealing_key();
-            self.update_state(now);
+        if !has_capacity || address == self.config.data_address {
+            return Ok(());
+        }
+        let is_changed = received.get(&address).is_none_or(|old| {
+            let (old, new) = (&old.report, &report);
+            (&old.keys, old.sealing_key_id, old.is_confirmed)
+                != (&new.keys, new.sealing_key_id, new.is_confirmed)
+        });
+        // A report is up to a period old, so the addresses order two starts closer than a lease.
+        let own_uptime = now - self.key_reports.start_time;
+        let peer_uptime = Duration::from_millis(report.uptime_millis);
+        let is_older = match own_uptime.abs_diff(peer_uptime) < self.get_lease_duration() {
+            true => address < self.config.data_address,
+            false => peer_uptime > own_uptime,
+        };
+        let received = ReceivedReport {
+            report,
+            keys,
+            is_older,
+            expires_at: now + self.get_lease_duration(),
+        };
+        self.key_reports.received.insert(address, received);
+        if is_changed {
+            self.check_keys(now);
         }
         Ok(())
     }
 
-    /// A majority decides, so that one gateway with a wrong key file does not stop the others.
-    pub(super) fn check_sealing_key(&mut self) {
-        let (own_id, reports) = (
-            self.policy.sealer.sealing_key_id,
-            &self.key_reports.received,
-        );
-        let retired_count = (reports.values())
-            .filter(|(_, report)| report.keys.iter().all(|key| key.key_id > own_id))
-            .count();
-        self.key_reports.is_sealing_key_retired = retired_count * 2 > reports.len();
+    /// Compares this gateway's keys with those of its witnesses, and updates its state.
+    pub(super) fn check_keys(&mut self, now: Instant) {
+        let was_confirmed = self.are_keys_confirmed();
+        let reports = &mut self.key_reports;
+        (reports.received).retain(|_, received| now < received.expires_at);
+        let own_keys = &reports.own_keys;
+        let peers = (reports.received.values()).filter(|peer| peer.report.is_confirmed);
+        let compare_peer = |peer: &ReceivedReport| own_keys.compare_with_peer(&peer.keys);
+        let mut votes = Votes::from_iter(peers.clone().map(compare_peer));
+        // Of two sides of equal size, the one with the oldest gateway stays ready.
+        let mut has_own_vote = was_confirmed
+            && !(peers.clone()).any(|peer| peer.is_older && compare_peer(peer).is_some());
+        if votes.is_empty() {
+            has_own_vote = false;
+            votes = (self.registry.entries.values())
+                .filter(|entry| entry.endpoint.is_leased(now))
+                .filter_map(|entry| entry.report.cluster_keys)
+                .map(|summary| own_keys.compare_with_summary(summary))
+                .collect();
+        }
+        if !votes.is_empty() {
+            reports.conflict = votes.find_majority_conflict(has_own_vote);
+        }
+        let foreign_keys = reports.received.values().flat_map(|peer| {
+            (peer.keys.fingerprints.iter()).filter(|key| match own_keys.find_key(key.key_id) {
+                Some(own_key) => own_key != **key && peer.report.is_confirmed,
+                None => true,
+            })
+        });
+        let agreement = KeyAgreement {
+            has_conflict: reports.conflict.is_some(),
+            foreign_key_ids: foreign_keys.map(|key| key.key_id).collect(),
+        };
+        self.is_snapshot_stale |= agreement != reports.agreement;
+        reports.agreement = agreement;
+        self.update_state(now);
     }
 }

@@ -1,10 +1,10 @@
 //! The periodic pass over the directory: challenges, lapsed backends, the period and readiness.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{Instant, Verdict};
 
+use super::acks::Receiver;
 use super::heartbeat::must_raise_counter;
 use super::{Controller, DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
 
@@ -65,12 +65,12 @@ impl Controller {
                 };
                 // A challenge would only join the queue that has made the endpoint late.
                 if must_raise || !entry.endpoint.is_shedding() {
-                    reminders.push((Arc::clone(&entry.endpoint), verdict));
+                    reminders.push((Receiver::for_endpoint(&entry.endpoint), verdict));
                 }
             }
         }
-        for (endpoint, verdict) in reminders {
-            self.send_ack(now, endpoint.address, &endpoint.signer, verdict, 0);
+        for (receiver, verdict) in reminders {
+            self.send_ack(now, &receiver, verdict, None);
         }
         for endpoint_id in withdrawn_ids {
             self.registry.set_offers(endpoint_id, &[]);

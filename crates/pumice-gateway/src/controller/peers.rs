@@ -1,21 +1,35 @@
 //! The other gateways: membership from the runtime, and state from their own reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pumice_wire::{DatagramHeader, Frame, GatewayInfo, Instant, Route};
+use pumice_wire::codec::{Field, encode};
+use pumice_wire::{DatagramHeader, Frame, GatewayInfo, GatewayState, Instant, Route};
 
 use super::{Controller, PeerSummaries};
 use crate::gateway_list::GatewayList;
+use crate::snapshot::BalancerKey;
 
 /// Bounds the reports of gateways that are not members yet. Beyond it, new ones are ignored.
 pub(super) const MAX_REPORT_COUNT: usize = 4096;
+/// The unserved services that fit in a `PeerStatus`. If the list is full, later ones count as unserved.
+const MAX_UNSERVED_COUNT: usize = 120;
 
 struct PeerReport {
     gateway: GatewayInfo,
     leased_count: u32,
+    /// Sorted.
+    unserved_services: Vec<BalancerKey>,
     expires_at: Instant,
+}
+
+impl PeerReport {
+    fn is_serving(&self, service: &BalancerKey) -> bool {
+        let position = self.unserved_services.binary_search(service);
+        self.gateway.state == GatewayState::Ready
+            && position.is_err_and(|index| index < MAX_UNSERVED_COUNT)
+    }
 }
 
 /// The maps are keyed by data address.
@@ -25,6 +39,10 @@ pub(super) struct Peers {
     reports: BTreeMap<SocketAddr, PeerReport>,
     pub summaries: PeerSummaries,
     has_had_members: bool,
+    /// The configured services without a healthy backend at this gateway.
+    unserved_services: BTreeSet<BalancerKey>,
+    /// Those of them that a ready member serves.
+    pub remote_services: BTreeSet<BalancerKey>,
 }
 
 impl Peers {
@@ -37,6 +55,10 @@ impl Peers {
         })
     }
 
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
     pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
         if self.members.contains_key(&data_address) {
             self.summaries.insert(data_address, (now, summary.to_vec()));
@@ -47,12 +69,13 @@ impl Peers {
         self.has_had_members
     }
 
-    /// Among the members. A dead peer's report outlasts its membership.
+    /// The reports of the members. A dead peer's report outlasts its membership.
+    fn iter_reports(&self) -> impl Iterator<Item = &PeerReport> {
+        (self.members.keys()).filter_map(|address| self.reports.get(address))
+    }
+
     pub fn get_highest_leased_count(&self) -> Option<u32> {
-        (self.members.keys())
-            .filter_map(|address| self.reports.get(address))
-            .map(|report| report.leased_count)
-            .max()
+        self.iter_reports().map(|report| report.leased_count).max()
     }
 
     /// Returns whether any report expired.
@@ -88,6 +111,7 @@ impl Controller {
         now: Instant,
         gateway: GatewayInfo,
         leased_count: u32,
+        mut unserved_services: &[u8],
     ) {
         let address = gateway.data_address;
         let old_info = self
@@ -99,15 +123,18 @@ impl Controller {
         if address == self.config.data_address || is_full {
             return;
         }
-        let expires_at = now + self.get_lease_duration();
-        self.peers.reports.insert(
-            address,
-            PeerReport {
-                gateway,
-                leased_count,
-                expires_at,
-            },
-        );
+        let unserved_services = Vec::from_iter(std::iter::from_fn(|| {
+            BalancerKey::read(&mut unserved_services).ok()
+        }));
+        self.is_snapshot_stale |= (self.peers.reports.get(&address))
+            .is_none_or(|report| report.unserved_services != unserved_services);
+        let report = PeerReport {
+            gateway,
+            leased_count,
+            unserved_services,
+            expires_at: now + self.get_lease_duration(),
+        };
+        self.peers.reports.insert(address, report);
         if old_info != Some(gateway) {
             // The peer may have restarted, and then needs this gateway's state to catch up.
             self.send_status(gateway.control_address);
@@ -116,9 +143,28 @@ impl Controller {
         }
     }
 
+    /// Finds the services that only peers can serve, and tells peers of a change in this gateway's.
+    pub(super) fn update_unserved_services(&mut self, now: Instant) {
+        let unserved_services: BTreeSet<_> = (self.policy.settings.services.iter())
+            .map(|service| BalancerKey {
+                service_id: service.service_id,
+                is_ipv4: service.address.ip.is_ipv4(),
+            })
+            .filter(|&key| !self.registry.pools.has_healthy_backend(key))
+            .collect();
+        self.peers.remote_services = (unserved_services.iter().copied())
+            .filter(|key| self.peers.iter_reports().any(|peer| peer.is_serving(key)))
+            .collect();
+        if unserved_services != self.peers.unserved_services {
+            self.peers.unserved_services = unserved_services;
+            self.broadcast_status(now);
+        }
+    }
+
     pub(super) fn broadcast_status(&mut self, now: Instant) {
         self.next_status_at = now + self.config.heartbeat_period;
-        self.refresh_key_reports(now);
+        self.refresh_key_report(now);
+        self.check_configured_peers();
         let addresses: Vec<_> = self.peers.iter().map(|peer| peer.control_address).collect();
         for address in addresses {
             self.send_status(address);
@@ -128,7 +174,9 @@ impl Controller {
     fn send_status(&mut self, address: SocketAddr) {
         let body = &self.key_reports.encoded_report.clone();
         self.send_to_peer(address, &Frame::KeyReport { body });
+        let unserved_services = self.peers.unserved_services.iter().take(MAX_UNSERVED_COUNT);
         let frame = Frame::PeerStatus {
+            unserved_services: &Vec::from_iter(unserved_services.flat_map(encode)),
             gateway: self.get_info(),
             leased_endpoint_count: self.leased_count,
         };
@@ -147,8 +195,11 @@ impl Controller {
     }
 
     pub(super) fn rebuild_gateway_list(&mut self) {
-        let list = GatewayList::new(self.peers.iter().chain([self.get_info()]).collect());
-        if list.gateways != self.gateway_list.gateways {
+        let gateways = self.peers.iter().chain([self.get_info()]).collect();
+        let list = GatewayList::new(self.policy.settings.keys.get_cluster_id(), gateways);
+        if (list.version, &list.gateways)
+            != (self.gateway_list.version, &self.gateway_list.gateways)
+        {
             self.gateway_list = Arc::new(list);
             self.is_snapshot_stale = true;
         }

@@ -1,15 +1,20 @@
 //! The controller's side of the directory: entries, their offers, and the balancers built of those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, Instant, KeyUsage, ServiceOffer};
+use pumice_wire::{
+    Claims, EndpointId, Incarnation, Instant, KeySummary, KeyUsage, MAX_FORMER_INCARNATIONS,
+    Precedence, ServiceId, ServiceOffer,
+};
 
 use super::backend_pools::BackendPools;
 use super::congestion::HeartbeatPath;
 use super::reports::DirectoryEvents;
+use super::succession::Contender;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::Settings;
 use crate::directory::{Directory, Endpoint};
@@ -28,14 +33,23 @@ pub(super) struct Report {
     pub uptime_millis: u64,
     /// The period that the endpoint was last told.
     pub period: Duration,
+    pub precedence: Precedence,
+    pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
+    pub service_flow_counts: Vec<(ServiceId, u32)>,
     pub key_usages: Vec<KeyUsage>,
 }
 
 impl Report {
+    /// Whether this report was sent before `other`, of the same incarnation. The nonce comes first,
+    /// because a restored snapshot has a lower uptime.
+    pub fn is_earlier_than(&self, other: &Self) -> bool {
+        self.proven_at <= other.proven_at && self.uptime_millis < other.uptime_millis
+    }
+
     /// Keeps what an `earlier` report of the same process proved. A routine heartbeat echoes a nonce
     /// that is a period old, so by itself it would let an older process pass for the younger one.
-    /// Bounds that clock drift has made disjoint are replaced.
+    /// Bounds that clock drift or a suspension has made disjoint are replaced.
     pub fn narrow_start_bounds(&mut self, earlier: &Self) {
         let (own, other) = (&self.start_bounds, &earlier.start_bounds);
         let intersection = *own.start().max(other.start())..=*own.end().min(other.end());
@@ -75,9 +89,30 @@ impl Entry {
             claims: self.endpoint.credential.claims.clone(),
             state: self.get_state(now),
             flow_count: self.report.flow_count,
+            service_flow_counts: self.report.service_flow_counts.clone(),
             offers: self.offers.clone(),
             key_usages: self.report.key_usages.clone(),
         }
+    }
+
+    pub fn get_contender(&self, now: Instant) -> Contender {
+        Contender {
+            endpoint_id: self.endpoint.get_id(),
+            address: self.endpoint.address,
+            counter: self.endpoint.counter,
+            start_bounds: self.report.start_bounds.clone(),
+            precedence: Precedence {
+                is_leased: self.endpoint.is_leased(now) || self.report.precedence.is_leased,
+                ..self.report.precedence
+            },
+        }
+    }
+
+    /// A copy of the endpoint that has no lease.
+    fn copy_endpoint(&self) -> Endpoint {
+        let old = &self.endpoint;
+        let credential = old.credential.clone();
+        Endpoint::new(credential, old.get_incarnation(), old.counter, old.address)
     }
 
     pub fn has_offers(&self) -> bool {
@@ -104,6 +139,10 @@ pub(super) struct Registry {
     /// Departed and lapsed entries stay until room is needed: they are the evidence for resetting
     /// a flow that has been silent for hours.
     pub entries: BTreeMap<EndpointId, Entry>,
+    /// The identifiers that have an entry or a former incarnation.
+    pub known_ids: BTreeSet<EndpointId>,
+    /// The identifier that last got a lease with each inner address.
+    inner_addresses: BTreeMap<IpAddr, EndpointId>,
     pub directory: Directory,
     pub events: DirectoryEvents,
     pub pools: BackendPools,
@@ -127,17 +166,77 @@ impl Registry {
             offers: Vec::new(),
             has_offer_history: false,
         };
-        self.entries.insert(endpoint_id, entry);
+        let claims = entry.endpoint.credential.claims.clone();
+        if let Some(old) = self.entries.insert(endpoint_id, entry)
+            && old.endpoint.credential.claims != claims
+        {
+            self.release_inner_addresses(&old.endpoint.credential.claims);
+        }
+        self.known_ids.insert(endpoint_id);
         self.is_directory_changed = true;
         self.changed_ids.push(endpoint_id);
     }
 
     pub fn remove(&mut self, endpoint_id: EndpointId) {
         self.set_offers(endpoint_id, &[]);
-        if self.entries.remove(&endpoint_id).is_some() {
+        if let Some(entry) = self.entries.remove(&endpoint_id) {
+            self.release_inner_addresses(&entry.endpoint.credential.claims);
+        }
+        if self.known_ids.remove(&endpoint_id) {
             self.directory.remove(endpoint_id);
+            self.directory.set_former_incarnations(endpoint_id, &[]);
             self.is_directory_changed = true;
             self.changed_ids.push(endpoint_id);
+        }
+    }
+
+    /// The entries of other identifiers that hold a lease with an inner address of `claims`.
+    pub fn iter_inner_address_holders<'a>(
+        &'a self,
+        now: Instant,
+        claims: &'a Claims,
+    ) -> impl Iterator<Item = &'a Entry> {
+        (claims.iter_addresses())
+            .filter_map(|address| self.inner_addresses.get(&address))
+            .filter(|&&holder_id| holder_id != claims.endpoint_id)
+            .filter_map(|holder_id| self.entries.get(holder_id))
+            .filter(move |entry| entry.endpoint.is_leased(now))
+    }
+
+    pub fn assign_inner_addresses(&mut self, claims: &Claims) {
+        let addresses = claims.iter_addresses();
+        (self.inner_addresses).extend(addresses.map(|address| (address, claims.endpoint_id)));
+    }
+
+    fn release_inner_addresses(&mut self, claims: &Claims) {
+        for address in claims.iter_addresses() {
+            if self.inner_addresses.get(&address) == Some(&claims.endpoint_id) {
+                self.inner_addresses.remove(&address);
+            }
+        }
+    }
+
+    /// Ends the lease of `endpoint_id` early.
+    pub fn end_lease(&mut self, endpoint_id: EndpointId) {
+        if let Some(entry) = self.entries.get(&endpoint_id) {
+            self.insert(entry.copy_endpoint(), entry.report.clone());
+        }
+    }
+
+    /// Records that the flows of `incarnations` have ended.
+    pub fn add_former_incarnations(
+        &mut self,
+        endpoint_id: EndpointId,
+        incarnations: &[Incarnation],
+    ) {
+        let old_list = self.directory.get_former_incarnations(endpoint_id);
+        let added = (incarnations.iter()).filter(|incarnation| !old_list.contains(incarnation));
+        let list = Vec::from_iter(old_list.iter().chain(added).copied());
+        if list.len() > old_list.len() {
+            let kept = &list[list.len().saturating_sub(MAX_FORMER_INCARNATIONS)..];
+            self.directory.set_former_incarnations(endpoint_id, kept);
+            self.known_ids.insert(endpoint_id);
+            self.is_directory_changed = true;
         }
     }
 
@@ -150,21 +249,17 @@ impl Registry {
         else {
             return false;
         };
-        let old = &entry.endpoint;
-        let mut endpoint = Endpoint::new(
-            old.credential.clone(),
-            old.get_incarnation(),
-            old.counter,
-            old.address,
-        );
+        let mut endpoint = entry.copy_endpoint();
         endpoint.is_departed = true;
         self.events
             .push_for_endpoint(DirectoryEventKind::Departed, &endpoint);
         let report = Report {
             flow_count: 0,
+            service_flow_counts: Vec::new(),
             key_usages: Vec::new(),
             ..entry.report.clone()
         };
+        self.add_former_incarnations(endpoint_id, &[endpoint.get_incarnation()]);
         self.insert(endpoint, report);
         true
     }
@@ -176,16 +271,21 @@ impl Registry {
         };
         let services = &entry.endpoint.credential.claims.services;
         let offers = (offers.iter())
-            .filter(|offer| offer.weight > 0 && services.contains(&offer.service_id));
+            .filter(|offer| offer.weight > 0 && services.contains(&offer.service_id))
+            // A changed flow count must not rebuild a balancer.
+            .map(|&offer| ServiceOffer {
+                flow_count: 0,
+                ..offer
+            });
         let has_history = std::mem::replace(&mut entry.has_offer_history, true);
-        if offers.clone().eq(&entry.offers) {
+        if offers.clone().eq(entry.offers.iter().copied()) {
             return;
         }
         // Slow start begins with this heartbeat or, for all that a cold gateway knows, with the process.
         let ramp_start_micros = entry.report.start_bounds.end()
             + i128::from(entry.report.uptime_millis) * 1000 * i128::from(has_history);
         let mut old_keys = Vec::from_iter(entry.iter_keyed_offers().map(|(key, _)| key));
-        entry.offers = offers.copied().collect();
+        entry.offers = offers.collect();
         for (key, offer) in entry.iter_keyed_offers() {
             old_keys.retain(|&old_key| old_key != key);
             (self.pools).insert(key, endpoint_id, offer, ramp_start_micros);
@@ -213,8 +313,12 @@ impl Registry {
 
     /// Advances slow starts and load factors by `period_fraction` of a heartbeat period.
     pub fn advance_weights(&mut self, settings: &Settings, period_fraction: f64) {
-        let get_flow_count =
-            |id| (self.entries.get(&id)).map_or(0, |entry| entry.report.flow_count);
+        let get_flow_count = |endpoint_id, service_id| {
+            let entry = self.entries.get(&endpoint_id).into_iter();
+            (entry.flat_map(|entry| &entry.report.service_flow_counts))
+                .find(|(other_id, _)| *other_id == service_id)
+                .map_or(0, |(_, flow_count)| *flow_count)
+        };
         (self.pools).advance_weights(settings, period_fraction, get_flow_count);
     }
 

@@ -31,6 +31,10 @@ pub enum DirectoryEventKind {
     Registered,
     /// It was told that another process holds its identity. This repeats with each heartbeat.
     Fenced,
+    /// It was fenced because this other endpoint has its inner address. This repeats too.
+    InnerAddressInUse(EndpointId),
+    /// It offers a service that has no address in this gateway's configuration.
+    UnknownService,
     /// It presented a revoked credential. This repeats with each heartbeat.
     Revoked,
     /// It said goodbye, or another incarnation took its address.

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    Claims, EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceOffer,
+    Claims, EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceId,
+    ServiceOffer,
 };
 
 use super::Controller;
@@ -57,7 +58,9 @@ pub struct EndpointStatus {
     pub state: EndpointState,
     /// The flows in its latest heartbeat.
     pub flow_count: u32,
-    /// The services for which it takes new flows.
+    /// Those that it has accepted, for each service.
+    pub service_flow_counts: Vec<(ServiceId, u32)>,
+    /// The services for which it takes new flows. Their `flow_count` is 0.
     pub offers: Vec<ServiceOffer>,
     /// The sealing keys in its latest heartbeat.
     pub key_usages: Vec<KeyUsage>,

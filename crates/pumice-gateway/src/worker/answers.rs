@@ -44,7 +44,7 @@ impl<'a> Turn<'a> {
         {
             return Err(DropReason::StaleAnswer);
         }
-        let (answer, reason) = match self.snapshot.policy.sealer.open(&contents) {
+        let (answer, reason) = match self.snapshot.open_backup(&contents) {
             Ok(record) if record.session.find_side(locator).is_some() => {
                 // If the entry is evicted before each denial returns, only a query leads to the reset.
                 if self.is_denied_attachment(&record.session, locator) {
@@ -147,7 +147,7 @@ impl<'a> Turn<'a> {
         if contents.key_id > sealer.sealing_key_id {
             return Err(DropReason::UnknownKey);
         }
-        let record = sealer.open(&contents)?;
+        let record = self.snapshot.open_backup(&contents)?;
         record
             .session
             .find_side(endpoint.get_locator())
@@ -157,6 +157,9 @@ impl<'a> Turn<'a> {
     }
 
     fn send_repair(&mut self, holder: &'a Endpoint, record: &Record, event: Event) {
+        if !self.snapshot.can_seal() {
+            return;
+        }
         let mut buffer = [0; MAX_BACKUP_LENGTH];
         let backup = self.snapshot.policy.sealer.seal(record, &mut buffer);
         self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{Datagram, DatagramFlags, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH};
+use pumice_wire::{
+    Datagram, DatagramFlags, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, is_heartbeat_datagram,
+};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -16,6 +18,9 @@ impl<'a> Turn<'a> {
             Ok(datagram) => datagram,
             Err(error) => return self.state.counters.count_drop(error.into()),
         };
+        if is_heartbeat_datagram(bytes) && !is_relayed {
+            return self.pass_to_controller(address, bytes);
+        }
         let flags = datagram.header.flags;
         let mut input = Input {
             source: Source {

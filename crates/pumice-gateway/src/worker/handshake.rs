@@ -14,6 +14,7 @@ use super::input::{Input, Sender};
 use super::placement::Failure;
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
+use crate::sealer::OpenError;
 use crate::{Admission, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
 /// From this retransmission on, a SYN gets an independent choice of backend.
@@ -201,7 +202,7 @@ impl<'a> Turn<'a> {
         // No report counts an outside acceptor's backups, so their key may be about to retire.
         let (sealer, mut backup_buffer) = (&self.snapshot.policy.sealer, [0; MAX_BACKUP_LENGTH]);
         let backup = match backup.parse() {
-            Ok(contents) if contents.key_id < sealer.sealing_key_id => {
+            Ok(contents) if contents.key_id < sealer.sealing_key_id && self.snapshot.can_seal() => {
                 sealer.seal(&record, &mut backup_buffer)
             }
             _ => backup,
@@ -256,7 +257,8 @@ impl<'a> Turn<'a> {
     ) -> Result<(Record, Route<'a>), DropReason> {
         let sender = input.get_locator()?;
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
-        let record = self.snapshot.policy.sealer.open(&contents)?;
+        let record = (self.snapshot.open_backup(&contents))
+            .inspect_err(|&error| input.needs_relay |= error == OpenError::NotKnownYet)?;
         if record.session.acceptor != sender || record.session.public_tuple != public_tuple {
             return Err(DropReason::RecordMismatch);
         }
@@ -266,6 +268,9 @@ impl<'a> Turn<'a> {
     }
 
     pub(super) fn send_offer(&mut self, mut offer: Offer<'_>) -> Result<(), Failure> {
+        if !self.snapshot.can_seal() {
+            return Err(Failure::Unreachable);
+        }
         let policy = &self.snapshot.policy;
         offer.record.session.session_id = policy.sealer.compute_session_id(&offer.record);
         let session = &offer.record.session;

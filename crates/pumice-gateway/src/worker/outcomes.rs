@@ -33,6 +33,11 @@ impl<'a> Turn<'a> {
         let cached = self.touch_session(&key, Usage::Open);
         let cached_receiver =
             cached.map(|(session, side)| session.get_locator(side.get_opposite()));
+        if !holder.is_some_and(|holder| holder.is_leased(self.now))
+            && self.check_former_incarnations(id, &recovery, cached_receiver)
+        {
+            return;
+        }
         let departed_holder = holder.filter(|holder| holder.is_departed && key.peer_id.is_inside());
         match (recovery.holder_answer, departed_holder) {
             (Some(HolderAnswer::Unknown(denier)), _) => {
@@ -92,6 +97,35 @@ impl<'a> Turn<'a> {
             Some(_) => self.wait_for_sender(id, &recovery),
             None => self.wait_for_holder(id, &recovery, holder),
         }
+    }
+
+    /// Without a holder to ask, resets a flow whose record names an incarnation that has ended, or
+    /// asks the sender for that record. Returns whether it did either.
+    fn check_former_incarnations(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        cached_receiver: Option<Locator>,
+    ) -> bool {
+        let (directory, holder_id) = (&self.snapshot.directory, recovery.purpose.get_peer_id());
+        let incarnation = match (cached_receiver, recovery.sender_copy) {
+            (Some(Locator::Inside { incarnation, .. }), _)
+            | (_, Some(SenderCopy::Verified(Generation { incarnation, .. }))) => incarnation,
+            // A peer may have the holder in lease, and otherwise asks the sender itself.
+            (None, None)
+                if !directory.get_former_incarnations(holder_id).is_empty()
+                    && self.find_relay(&recovery.source).is_none() =>
+            {
+                self.wait_for_sender(id, recovery);
+                return true;
+            }
+            _ => return false,
+        };
+        let has_ended = directory.has_ended(holder_id, incarnation);
+        if has_ended {
+            self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
+        }
+        has_ended
     }
 
     /// `absent` is a process of the holder that does not have the session, for `cause`. That is

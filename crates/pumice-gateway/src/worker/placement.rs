@@ -73,10 +73,14 @@ impl<'a> Turn<'a> {
         if !service.allows_opener(opener_id.is_inside(), source_ip) {
             return Err(Failure::Refused(RefuseReason::AccessDenied));
         }
-        let balancer = snapshot.balancers.get(&BalancerKey {
+        let key = BalancerKey {
             service_id: service.service_id,
             is_ipv4,
-        });
+        };
+        if snapshot.remote_services.contains(&key) {
+            return Err(Failure::Unreachable);
+        }
+        let balancer = snapshot.balancers.get(&key);
         let Some(balancer) = balancer.filter(|balancer| !balancer.has_only(opener_id)) else {
             let is_directory_complete =
                 snapshot.state == GatewayState::Ready && self.now >= snapshot.first_lease_end;

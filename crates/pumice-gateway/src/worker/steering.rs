@@ -1,5 +1,7 @@
 //! Helps senders to find a gateway: probes, the gateway list and relaying.
 
+use std::net::SocketAddr;
+
 use pumice_wire::{
     DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, GatewayState, HEADER_LENGTH, Route,
     get_datagram_limit,
@@ -95,6 +97,20 @@ impl<'a> Turn<'a> {
             is_bundled: true,
             signer: Some(&snapshot.policy.peer_signer),
         })
+    }
+
+    /// Passes on a heartbeat that receive offload has merged with a flow's datagrams. The kernel
+    /// gives any other one to the controller's socket.
+    #[cold]
+    pub(super) fn pass_to_controller(&mut self, source: SocketAddr, datagram: &[u8]) {
+        if datagram.len() > get_datagram_limit(self.state.config.path_mtu) {
+            return self.state.counters.count_drop(DropReason::Malformed);
+        }
+        let route = Route {
+            signer: Some(&self.snapshot.policy.peer_signer),
+            ..self.get_outside_route(self.state.config.control_address, false)
+        };
+        self.send_frame(&route, &Frame::Relay { source, datagram });
     }
 
     /// Passes `datagram` to a peer if [`Self::find_relay`] finds one. Returns whether it did.

@@ -20,6 +20,7 @@ impl Service {
         let mut gateway = Gateway::new(10, |_| {});
         gateway.replace_settings(|settings| {
             let balancing = Balancing {
+                fails_closed: false,
                 algorithm,
                 slow_start,
             };

@@ -65,23 +65,35 @@ fn every_frame_type_has_its_bytes() {
         issued_micros: 5,
         tag: 6,
     };
+    let key = KeyFingerprint {
+        key_id: KeyId(3),
+        fingerprint: 4,
+    };
+    let keys = KeySummary {
+        oldest_key_id: KeyId(2),
+        sealing_key: key,
+    };
     #[rustfmt::skip]
     let [heartbeat, ack, gateways, hints, key_report] = &[
         encode_body(Heartbeat {
             claims: claims.clone(), counter: 1, uptime_millis: 2, sequence: 4, nonce: lease_nonce, is_goodbye: true, shed_share: 5, flow_count: 3,
-            offers: [ServiceOffer { service_id: ServiceId::from_name("Web"), port: 8080, weight: 100 }].into_iter().collect(),
+            nonce_credit_millis: 7, precedence: Precedence { rank: Some(8), moved_at_millis: 9, is_leased: true }, cluster_keys: Some(keys),
+            offers: [ServiceOffer { service_id: ServiceId::from_name("Web"), port: 8080, weight: 100, is_healthy: true, flow_count: 2 }].into_iter().collect(),
             key_usages: [KeyUsage { key_id: KeyId(2), backup_count: 9 }].into_iter().collect(),
         }),
         encode_body(HeartbeatAck {
             verdict: Verdict::RaiseCounter, nonce: lease_nonce, echoed_uptime_millis: 2, rival_counter: 3,
-            period_millis: 1000, sealing_key_id: KeyId(4), list_version, gateway,
+            period_millis: 1000, keys, observed_address: address, unknown_service_mask: 2, list_version, gateway,
         }),
         encode_body(gateway),
-        encode_body(EndpointHint { claims, incarnation: Incarnation(8), address }),
+        encode_body(DirectoryEntry {
+            endpoint_id, hint: Some(EndpointHint { claims, incarnation: Incarnation(8), address }),
+            former_incarnations: [Incarnation(7)].into_iter().collect(),
+        }),
         encode_body(KeyReport {
             data_address: address, uptime_millis: 1, sealing_key_id: KeyId(2),
-            keys: [KeyFingerprint { key_id: KeyId(3), fingerprint: 4 }].into_iter().collect(),
-            is_settled: true, old_backup_count: 5, reported_count: 6, unreported_count: 1,
+            keys: [key].into_iter().collect(),
+            is_confirmed: true, is_settled: true, old_backup_count: 5, reported_count: 6, unreported_count: 1,
             unreported_ids: [endpoint_id].into_iter().collect(),
         }),
     ];
@@ -114,12 +126,14 @@ fn every_frame_type_has_its_bytes() {
         Frame::HeartbeatAck { body: ack },
         Frame::Gossip { message: b"swim" },
         Frame::Relay { source: address, datagram: b"datagram" },
-        Frame::PeerStatus { gateway, leased_endpoint_count: 5 },
+        Frame::PeerStatus { gateway, leased_endpoint_count: 5, unserved_services: &[0, 0, 0, 0, 0, 0, 0, 80, 1] },
         Frame::DirectoryRequest { token, requester: address, first_id: endpoint_id },
         Frame::DirectoryPage { token, first_id: endpoint_id, next_id: EndpointId(9), is_continued: true, entries: hints },
         Frame::PeerSummary { data_address: address, summary: b"{}" },
         Frame::KeyReport { body: key_report },
         Frame::Queued { session_id, wait_millis: 300 },
+        Frame::SecretCheck { token },
+        Frame::SecretMismatch { token, has_endpoints: true },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -19,6 +19,7 @@ fn measure_placement(algorithm: Algorithm, shares: [u8; 2]) -> [usize; 2] {
     let mut gateway = Gateway::new(10, |_| {});
     gateway.replace_settings(|settings| {
         let balancing = Balancing {
+            fails_closed: false,
             algorithm,
             slow_start: Default::default(),
         };

@@ -158,6 +158,9 @@ pub struct ServiceConfig {
     pub algorithm: Option<Algorithm>,
     /// The time in which a new backend reaches its weight. It applies to every entry with this name.
     pub slow_start: Option<ConfigDuration>,
+    /// Whether unhealthy backends get connections while none is healthy, which is the default. It
+    /// applies to every entry with this name.
+    pub fail_open: Option<bool>,
 }
 
 impl ServiceConfig {
@@ -170,6 +173,7 @@ impl ServiceConfig {
             allowed_sources: None,
             algorithm: None,
             slow_start: None,
+            fail_open: None,
         }
     }
 }

@@ -62,13 +62,14 @@ impl NodeConfig {
 
     /// Merges the entries of each service name, which must not contradict each other.
     fn build_balancing(&self, path: &Path) -> Result<BTreeMap<ServiceId, Balancing>, ConfigError> {
-        let mut choices = BTreeMap::<_, (_, _)>::new();
+        let mut choices = BTreeMap::<_, (_, _, _)>::new();
         for (index, service) in self.services.iter().enumerate() {
             let service_id = ServiceId::from_name(&service.name);
-            let (algorithm, slow_start) = choices.entry(service_id).or_default();
+            let (algorithm, slow_start, fail_open) = choices.entry(service_id).or_default();
             for (key, is_consistent) in [
                 ("algorithm", merge_value(algorithm, service.algorithm)),
                 ("slow_start", merge_value(slow_start, service.slow_start)),
+                ("fail_open", merge_value(fail_open, service.fail_open)),
             ] {
                 if !is_consistent {
                     let key = format!("services[{index}].{key}");
@@ -77,13 +78,16 @@ impl NodeConfig {
                 }
             }
         }
-        let balancing = choices.into_iter().map(|(id, (algorithm, slow_start))| {
-            let balancing = Balancing {
-                algorithm: algorithm.unwrap_or_default(),
-                slow_start: slow_start.map(|duration| duration.0).unwrap_or_default(),
-            };
-            (id, balancing)
-        });
+        let balancing = choices
+            .into_iter()
+            .map(|(id, (algorithm, slow_start, fail_open))| {
+                let balancing = Balancing {
+                    algorithm: algorithm.unwrap_or_default(),
+                    slow_start: slow_start.map(|duration| duration.0).unwrap_or_default(),
+                    fails_closed: fail_open == Some(false),
+                };
+                (id, balancing)
+            });
         Ok(balancing.collect())
     }
 

@@ -31,6 +31,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
             allowed_sources: uncommented.services[0].allowed_sources.clone(),
             algorithm: Some(Algorithm::default()),
             slow_start: Some(Duration::ZERO.into()),
+            fail_open: Some(true),
             ..template.services[0].clone()
         }],
         control: Some(template.get_control_address()),

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use pumice_gateway::{Controller, DirectoryEvent, DirectoryEventKind};
+use pumice_gateway::{Controller, DirectoryEvent, DirectoryEventKind, UnreadyCause};
 use pumice_wire::GatewayInfo;
 
 #[derive(Default)]
 pub(crate) struct EventLogger {
     /// As last logged, this gateway included.
     gateways: Vec<GatewayInfo>,
-    is_sealing_key_retired: bool,
+    unready_cause: Option<UnreadyCause>,
 }
 
 impl EventLogger {
@@ -17,14 +17,11 @@ impl EventLogger {
         while let Some(event) = controller.poll_directory_event() {
             log_directory_event(event);
         }
-        let was_retired = std::mem::replace(
-            &mut self.is_sealing_key_retired,
-            controller.is_sealing_key_retired(),
-        );
-        if self.is_sealing_key_retired && !was_retired {
-            tracing::error!(
-                "most gateways have retired this one's sealing key; copy the current key file here and reload"
-            );
+        let cause = controller.get_unready_cause();
+        if std::mem::replace(&mut self.unready_cause, cause) != cause
+            && let Some(cause) = cause.filter(|&cause| cause != UnreadyCause::CatchingUp)
+        {
+            tracing::error!("the gateway is not ready: {cause}");
         }
         let gateways = controller.get_gateways();
         if self.gateways == gateways {
@@ -76,6 +73,13 @@ fn log_directory_event(event: DirectoryEvent) {
         }
         DirectoryEventKind::Fenced => {
             tracing::warn!(endpoint_id, %incarnation, %address, "endpoint fenced")
+        }
+        DirectoryEventKind::InnerAddressInUse(holder) => {
+            let holder_id = holder.0;
+            tracing::warn!(endpoint_id, holder_id, %address, "endpoint fenced: another identifier holds its inner address")
+        }
+        DirectoryEventKind::UnknownService => {
+            tracing::warn!(endpoint_id, %address, "endpoint offers a service that is not in `services`")
         }
         DirectoryEventKind::Revoked => {
             tracing::warn!(endpoint_id, %incarnation, %address, "endpoint revoked")

@@ -1,4 +1,4 @@
-//! The thread of the control socket: heartbeats, the directory and membership.
+//! The controller's thread: heartbeats, the directory and membership.
 
 use std::io;
 use std::net::SocketAddr;
@@ -32,6 +32,8 @@ pub(crate) struct ControlLoop {
     /// Absent after leaving the cluster.
     membership: Option<Membership>,
     socket: UdpSocket,
+    /// On the data address, so that a lease proves the path that flows take, and keeps it open.
+    heartbeat_socket: UdpSocket,
     io: SocketIo,
     event_logger: EventLogger,
     xdp: Option<XdpPath>,
@@ -39,12 +41,14 @@ pub(crate) struct ControlLoop {
 
 impl ControlLoop {
     pub(super) fn new(
-        controller: Controller,
+        mut controller: Controller,
         socket: UdpSocket,
+        heartbeat_socket: UdpSocket,
         xdp: Option<XdpPath>,
         peers: &[SocketAddr],
         now: Instant,
     ) -> Self {
+        controller.set_configured_peers(peers);
         Self {
             membership: Some(Membership::new(
                 controller.get_info(),
@@ -56,6 +60,7 @@ impl ControlLoop {
             refused_gossip_count: 0,
             reload_counts: ReloadCounts::default(),
             socket,
+            heartbeat_socket,
             io: SocketIo::new(None),
             event_logger: EventLogger::default(),
             xdp,
@@ -63,10 +68,11 @@ impl ControlLoop {
     }
 
     pub(crate) fn get_socket_counters(&self) -> SocketCounters {
-        self.io.get_counters([&self.socket])
+        self.io.get_counters([&self.socket, &self.heartbeat_socket])
     }
 
     pub(crate) fn set_seeds(&mut self, seeds: &[SocketAddr]) {
+        self.controller.set_configured_peers(seeds);
         if let Some(membership) = &mut self.membership {
             membership.set_seeds(seeds, read_clock());
         }
@@ -119,17 +125,28 @@ impl EventLoop for ControlLoop {
             .as_ref()
             .map_or(Instant::MAX, Membership::get_deadline);
         let timeout = swim_deadline.min(self.controller.get_deadline()) - read_clock();
-        let [is_woken, is_readable] =
-            wait_readable([waker.as_fd(), self.socket.as_fd()], Some(timeout))?;
+        let descriptors = [
+            waker.as_fd(),
+            self.socket.as_fd(),
+            self.heartbeat_socket.as_fd(),
+        ];
+        let [is_woken, is_readable, has_heartbeats] = wait_readable(descriptors, Some(timeout))?;
         if is_woken {
             waker.reset();
         }
         let turn_start = read_clock();
         // Input comes before timers, so that answers that queued during a pause still count.
-        let has_backlog = is_readable
+        let mut has_backlog = is_readable
             && self.io.receive(&self.socket, WORK_BUDGET, |now, batch| {
                 for (source, payload) in batch.iter() {
                     self.controller.handle_datagram(now, source, payload);
+                }
+                0
+            })?;
+        has_backlog |= has_heartbeats
+            && (self.io).receive(&self.heartbeat_socket, WORK_BUDGET, |now, batch| {
+                for (source, payload) in batch.iter() {
+                    self.controller.handle_data_datagram(now, source, payload);
                 }
                 0
             })?;
@@ -143,6 +160,8 @@ impl EventLoop for ControlLoop {
         }
         self.io
             .send(&self.socket, self.controller.flush(now), now, drop);
+        let acks = self.controller.get_ack_outbox();
+        self.io.send(&self.heartbeat_socket, acks, now, drop);
         self.event_logger.log_changes(&mut self.controller);
         // A wake-up with cold caches costs several times as much as a heartbeat.
         if !is_woken

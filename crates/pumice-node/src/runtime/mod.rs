@@ -81,10 +81,10 @@ impl Node {
         let control_socket =
             UdpSocket::bind(config.get_control_address(), SocketOptions::default())
                 .map_err(NodeError::for_bind("control", config.get_control_address()))?;
-        warn_of_small_queue(&data_group[0]);
+        warn_of_small_queue(&data_group.workers[0]);
 
         let (data_address, control_address) = (
-            data_group[0].outside.local_address(),
+            data_group.heartbeats.local_address(),
             control_socket.local_address(),
         );
         let gateway_config = config.build_gateway_config(data_address, control_address);
@@ -103,9 +103,12 @@ impl Node {
             .map(|flow_log| Retention::start(flow_log, config.workers))
             .transpose()
             .map_err(|error| ConfigError::for_key(config_path, "flow_log.directory", error))?;
-        let mut anycast_sockets = anycast_group.into_iter().flatten();
+        let mut anycast_sockets = anycast_group.into_iter().flat_map(|group| group.workers);
         let mut workers = Vec::new();
-        for (index, (worker, data_sockets)) in worker_states.into_iter().zip(data_group).enumerate()
+        for (index, (worker, data_sockets)) in worker_states
+            .into_iter()
+            .zip(data_group.workers)
+            .enumerate()
         {
             let raw_paths = (xdp.as_mut().map(xdp::XdpPath::take_raw_paths)).unwrap_or_default();
             let mut worker_loop = WorkerLoop::new(
@@ -126,7 +129,14 @@ impl Node {
                 exit_sender,
             )?);
         }
-        let control_loop = ControlLoop::new(controller, control_socket, xdp, &config.peers, now);
+        let control_loop = ControlLoop::new(
+            controller,
+            control_socket,
+            data_group.heartbeats,
+            xdp,
+            &config.peers,
+            now,
+        );
         Ok(Self {
             control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
             workers,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_gateway::{
     Controller, Counters, DropReason, EndpointState, GatewayConfig, Settings, SettingsError, Worker,
 };
-use pumice_wire::{Instant, Outbox, SessionId};
+use pumice_wire::{Instant, Outbox, SessionId, is_heartbeat_datagram};
 
 use crate::{Backlog, Datagram, Process};
 
@@ -88,15 +88,18 @@ impl Process for Gateway {
                 .filter(move |datagram| datagram.destination == address)
         };
         for datagram in iter_inbox(self.control_address) {
-            if !self.is_hidden(now, datagram.source) {
-                self.controller
-                    .handle_datagram(now, datagram.source, &datagram.bytes);
+            (self.controller).handle_datagram(now, datagram.source, &datagram.bytes);
+        }
+        for datagram in iter_inbox(self.data_address) {
+            if is_heartbeat_datagram(&datagram.bytes) && !self.is_hidden(now, datagram.source) {
+                (self.controller).handle_data_datagram(now, datagram.source, &datagram.bytes);
             }
         }
         if self.controller.get_deadline() <= now {
             self.controller.handle_timeout(now);
         }
         drain_outbox(self.controller.flush(now), self.control_address, outbox);
+        drain_outbox(self.controller.get_ack_outbox(), self.data_address, outbox);
 
         let worker_count = self.workers.len();
         for (index, worker) in self.workers.iter_mut().enumerate() {
@@ -105,7 +108,9 @@ impl Process for Gateway {
                 .is_some_and(|deadline| deadline <= now);
             for datagram in iter_inbox(self.data_address) {
                 let lane = datagram.bytes.get(2).copied().unwrap_or(0);
-                if usize::from(lane) % worker_count == index {
+                if usize::from(lane) % worker_count == index
+                    && !is_heartbeat_datagram(&datagram.bytes)
+                {
                     let overflow_count = count_overflows(worker);
                     worker.handle_datagram(now, datagram.source, &datagram.bytes);
                     if count_overflows(worker) > overflow_count {

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use hashbrown::HashMap;
 use pumice_check::Micros;
-use pumice_wire::Instant;
+use pumice_wire::{Frame, Instant};
 use slab::Slab;
 
 pub use gateway::Gateway;
@@ -41,6 +41,22 @@ impl Datagram {
             destination,
             bytes: bytes.to_vec(),
         }
+    }
+
+    /// Whether it is a heartbeat, or a gateway's answer or challenge.
+    pub fn is_lease_traffic(&self) -> bool {
+        let first_frame = self.iter_frames().next();
+        matches!(
+            first_frame,
+            Some(Frame::Heartbeat { .. } | Frame::HeartbeatAck { .. })
+        )
+    }
+
+    /// Whether the controller at `control_address`, if any, sends or receives it.
+    fn is_for_controller(&self, control_address: Option<SocketAddr>) -> bool {
+        control_address.is_some_and(|address| {
+            [self.source, self.destination].contains(&address) || self.is_lease_traffic()
+        })
     }
 }
 
@@ -301,7 +317,7 @@ impl<E: Process, N: Network> Cluster<E, N> {
         };
         let node = &mut self.nodes[id.0];
         match &mut node.processor {
-            Some(processor) if Some(datagram.destination) != node.control_address => {
+            Some(processor) if !datagram.is_for_controller(node.control_address) => {
                 processor.enqueue_datagram(datagram)
             }
             _ if node.inbox.len() < INBOX_CAPACITY => node.inbox.push(datagram),
@@ -324,11 +340,8 @@ impl<E: Process, N: Network> Cluster<E, N> {
             (node.processor.as_mut()).map(|processor| processor.read_batch(&mut node.inbox));
         process.run_turn(now, &node.inbox, &mut outbox);
         if let (Some(processor), Some(backlog)) = (&mut node.processor, backlog) {
-            let is_charged = |datagram: &&Datagram| {
-                ![datagram.source, datagram.destination]
-                    .map(Some)
-                    .contains(&node.control_address)
-            };
+            let is_charged =
+                |datagram: &&Datagram| !datagram.is_for_controller(node.control_address);
             processor.charge_turn(
                 self.now,
                 node.inbox.iter().chain(&outbox).filter(is_charged),

@@ -20,12 +20,14 @@ pub fn get_host_address(target: Target, is_ipv6: bool) -> IpAddr {
     }
 }
 
-pub fn is_control_address(address: SocketAddr) -> bool {
+fn is_control_address(address: SocketAddr) -> bool {
     address.port() == CONTROL_PORT
 }
 
 pub fn is_control_datagram(datagram: &Datagram) -> bool {
-    is_control_address(datagram.source) || is_control_address(datagram.destination)
+    is_control_address(datagram.source)
+        || is_control_address(datagram.destination)
+        || datagram.is_lease_traffic()
 }
 
 pub fn get_socket_address(socket: SocketId, is_ipv6: bool) -> SocketAddr {

@@ -10,7 +10,7 @@ use pumice_wire::{Frame, HeartbeatAck, Incarnation, Verdict};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::addresses::{is_control_address, is_control_datagram};
+use super::addresses::is_control_datagram;
 use super::exemptions::LossLog;
 use crate::{Datagram, Network};
 
@@ -19,7 +19,7 @@ use crate::{Datagram, Network};
 pub enum Scope {
     /// All of them.
     All,
-    /// Those to or from a control address.
+    /// Those that a controller sends or receives.
     Control,
     /// Those from any of `sources` to any of `destinations`.
     Links {
@@ -139,9 +139,7 @@ impl Network for FaultyNetwork {
         self.digest.update(&datagram.bytes);
         self.loss_log.record_redirections(now, &datagram);
         self.loss_log.record_congestion(now, &datagram);
-        if is_control_address(datagram.source) {
-            self.record_acceptance(&datagram);
-        }
+        self.record_acceptance(&datagram);
         let mut extra_delay = 0;
         for index in 0..self.disturbances.len() {
             let disturbance = &self.disturbances[index];

@@ -1,6 +1,10 @@
 //! Faults that break other gateways. `docs/guarantees.md` lists them with the promises they test.
 
+mod departures;
 mod directory;
 mod flow_steps;
+mod leases;
 mod recovery;
+mod stale_endpoints;
 mod tuples;
+mod wrong_keys;

@@ -277,6 +277,7 @@ fn gossip_and_directory_frames_need_the_peer_key() {
     let frames = [
         Frame::Gossip { message: b"forged" },
         Frame::PeerStatus {
+            unserved_services: &[],
             gateway: false_peer,
             leased_endpoint_count: 1,
         },

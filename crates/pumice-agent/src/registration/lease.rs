@@ -1,0 +1,81 @@
+//! An inside endpoint's state for one gateway.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::{GatewayInfo, Instant, LeaseNonce};
+
+const DEFAULT_PERIOD: Duration = Duration::from_secs(1);
+/// The least time between two heartbeats to one gateway, whatever provokes them.
+const MIN_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+pub(super) struct Lease {
+    pub info: GatewayInfo,
+    pub is_listed: bool,
+    pub nonce: LeaseNonce,
+    pub period: Duration,
+    pub next_heartbeat: Instant,
+    pub last_sent: Instant,
+    /// When `nonce` arrived.
+    pub last_answered: Instant,
+    /// When any datagram last arrived from the gateway's data address.
+    pub last_heard: Instant,
+    pub last_echoed_uptime_millis: u64,
+    /// Of the last heartbeat that was answered.
+    pub round_trip: Duration,
+    /// The source address of the last heartbeat that was answered.
+    pub observed_address: Option<SocketAddr>,
+    pub unanswered_count: u8,
+    pub sequence: u8,
+    pub accepted_until: Option<Instant>,
+    /// Whether the last heartbeat that was answered was accepted.
+    pub is_accepted: bool,
+    pub fenced_since: Option<Instant>,
+    pub unknown_service_mask: u16,
+}
+
+impl Lease {
+    pub fn new(now: Instant, info: GatewayInfo) -> Self {
+        Self {
+            info,
+            is_listed: false,
+            nonce: LeaseNonce::default(),
+            period: DEFAULT_PERIOD,
+            next_heartbeat: now,
+            last_sent: Instant::ZERO,
+            last_answered: now,
+            last_heard: now,
+            last_echoed_uptime_millis: 0,
+            round_trip: Duration::ZERO,
+            observed_address: None,
+            unanswered_count: 0,
+            sequence: 0,
+            accepted_until: None,
+            is_accepted: false,
+            fenced_since: None,
+            unknown_service_mask: 0,
+        }
+    }
+
+    pub fn is_valid(&self, now: Instant) -> bool {
+        self.is_accepted && self.accepted_until > Some(now)
+    }
+
+    /// How long after the nonce's issue the gateway may start the lease. Flow traffic that arrived
+    /// after the nonce proves the path as a later nonce would.
+    pub fn get_nonce_credit(&self) -> Duration {
+        self.last_heard - self.last_answered
+    }
+
+    /// Keeps about one heartbeat in flight. Otherwise each late challenge starts another chain of
+    /// heartbeats, and the chains lengthen the queue that made it late.
+    pub fn get_min_interval(&self) -> Duration {
+        self.round_trip.clamp(MIN_INTERVAL, self.period / 2)
+    }
+
+    pub fn expedite_heartbeat(&mut self, now: Instant) {
+        let earliest_time = now.max(self.last_sent + self.get_min_interval());
+        self.next_heartbeat = self.next_heartbeat.min(earliest_time);
+    }
+}

@@ -1,0 +1,100 @@
+//! Lease nonces, and the answers and challenges that carry them.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
+
+use pumice_wire::codec::Field;
+use pumice_wire::{
+    Claims, DatagramHeader, Frame, Heartbeat, HeartbeatAck, Instant, LeaseNonce,
+    MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
+};
+
+use super::Controller;
+use crate::Event;
+use crate::directory::Endpoint;
+
+/// One incarnation at one underlay address.
+#[derive(Clone, Copy)]
+pub(super) struct Receiver {
+    pub address: SocketAddr,
+    pub signer: Signer,
+}
+
+impl Receiver {
+    pub fn for_endpoint(endpoint: &Endpoint) -> Self {
+        Self {
+            address: endpoint.address,
+            signer: endpoint.signer,
+        }
+    }
+}
+
+impl Controller {
+    pub(super) fn create_nonce(&self, issued_at: Instant, receiver: &Receiver) -> LeaseNonce {
+        let (issued_micros, signer) = (issued_at.as_micros(), &receiver.signer);
+        let fields = (
+            (issued_micros, receiver.address),
+            (signer.endpoint_id, signer.incarnation),
+        );
+        LeaseNonce {
+            issued_micros,
+            tag: self.nonce_hasher.hash(&fields),
+        }
+    }
+
+    fn compute_unknown_service_mask(&self, claims: &Claims) -> u16 {
+        (claims.services.iter().enumerate())
+            .filter(|(_, service_id)| !self.service_ids.contains(*service_id))
+            .fold(0, |mask, (index, _)| mask | 1 << index)
+    }
+
+    /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one.
+    pub(super) fn send_ack(
+        &mut self,
+        now: Instant,
+        receiver: &Receiver,
+        verdict: Verdict,
+        heartbeat: Option<&Heartbeat>,
+    ) {
+        let endpoint = self.registry.directory.get(receiver.signer.endpoint_id);
+        let ack = HeartbeatAck {
+            verdict,
+            nonce: self.create_nonce(now, receiver),
+            echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),
+            rival_counter: endpoint.map_or(0, |endpoint| {
+                let required_counter = endpoint.required_counter.load(Ordering::Relaxed);
+                endpoint.counter.max(required_counter.saturating_sub(1))
+            }),
+            period_millis: self.heartbeat_period.as_millis() as u32,
+            keys: self.key_reports.own_keys.summary,
+            observed_address: receiver.address,
+            unknown_service_mask: heartbeat.map_or(0, |heartbeat| {
+                self.compute_unknown_service_mask(&heartbeat.claims)
+            }),
+            list_version: self.gateway_list.version,
+            gateway: self.get_info(),
+        };
+        let mut buffer = [0; MAX_HEARTBEAT_ACK_LENGTH];
+        ack.write(&mut buffer.as_mut_slice());
+        let route = Route {
+            address: receiver.address,
+            // The answer comes from the data address, so it has the header that a worker would send.
+            header: DatagramHeader {
+                flags: self.get_datagram_flags(),
+                lane: 0,
+                lane_count: self.config.worker_count,
+            },
+            is_bundled: false,
+            signer: Some(&receiver.signer),
+        };
+        let body = &buffer[..ack.get_length()];
+        (self.ack_outbox).push_frame(&route, &Frame::HeartbeatAck { body });
+        self.counters.count_event(match verdict {
+            Verdict::Accepted => Event::HeartbeatAccepted,
+            Verdict::Challenge => Event::ChallengeSent,
+            Verdict::RaiseCounter => Event::CounterRaised,
+            Verdict::Fenced => Event::EndpointFenced,
+            Verdict::Revoked => Event::EndpointRevoked,
+        });
+    }
+}

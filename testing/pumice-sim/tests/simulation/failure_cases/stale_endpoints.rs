@@ -1,0 +1,174 @@
+//! Suspended, cloned and restored VMs, and credentials that overlap. Exactly one process wins.
+
+use std::net::SocketAddr;
+
+use pumice_agent::{AgentState, Stack};
+use pumice_gateway::issue_credential;
+use pumice_sim::{
+    Connection, Micros, ProcessId, Program, SECOND, SERVICE, ScriptedEndpoint, TestCluster,
+};
+use pumice_wire::{Claims, EndpointId, Instant};
+
+use crate::fixtures::*;
+
+/// Below every other endpoint's address, so that the order of addresses does not favour the original.
+const NEW_ADDRESS: &str = "10.0.200.1:7000";
+
+/// The memory and the monotonic clock of a VM.
+struct VmImage(Box<ScriptedEndpoint>, Instant);
+
+impl VmImage {
+    fn suspend(cluster: &mut TestCluster, process: ProcessId) -> Self {
+        match cluster.kill(process) {
+            Some(Program::Endpoint(endpoint)) => Self(endpoint, cluster.read_clock(process)),
+            _ => panic!("{process:?} is not a running endpoint"),
+        }
+    }
+
+    fn resume(mut self, cluster: &mut TestCluster, address: SocketAddr) -> ProcessId {
+        self.0.address = address;
+        cluster.spawn(Program::Endpoint(self.0), &[address], self.1)
+    }
+}
+
+/// Two gateways, a device, and backend 1 after `uptime`. Equal calls give equal processes.
+fn create_cluster(uptime: Micros) -> (TestCluster, [ProcessId; 2], ProcessId, ProcessId) {
+    let mut cluster = TestCluster::new();
+    let gateways = cluster.add_gateways();
+    cluster.wait_until_ready();
+    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.run_for(uptime);
+    (cluster, gateways, backend, device)
+}
+
+fn take_snapshot(uptime: Micros) -> VmImage {
+    let (mut twin, _, backend, _) = create_cluster(uptime);
+    VmImage::suspend(&mut twin, backend)
+}
+
+fn lookup_backend(cluster: &TestCluster, gateway: ProcessId) -> Option<SocketAddr> {
+    let worker = &cluster.get_gateway(gateway).unwrap().workers[0];
+    worker.lookup_endpoint(cluster.read_clock(gateway), EndpointId(1))
+}
+
+/// Uses `flows` for 10 s, and checks that `loser` is then fenced and their acceptor is not.
+#[track_caller]
+fn assert_fenced(cluster: &mut TestCluster, loser: ProcessId, flows: &[Connection]) {
+    let end = cluster.now() + 10 * SECOND;
+    while cluster.now() < end {
+        exchange_all(cluster, flows);
+    }
+    let states = [loser, flows[0].acceptor.process]
+        .map(|process| cluster.update_stack(process, |stack, _| stack.get_status().state));
+    assert_eq!(states, [AgentState::Fenced, AgentState::Ready]);
+}
+
+#[test]
+fn resumed_vm_never_fences_its_successor() {
+    // Gateways that restart before the successor starts have never seen the first process.
+    for (uptime, restart_step) in [(SECOND, None), (5 * SECOND, Some(0)), (5 * SECOND, Some(1))] {
+        let (mut cluster, gateways, first, device) = create_cluster(uptime);
+        let address = cluster.get_address(first);
+        let image = VmImage::suspend(&mut cluster, first);
+        for step in 0..2 {
+            if restart_step == Some(step) {
+                gateways
+                    .into_iter()
+                    .for_each(|gateway| drop(cluster.kill(gateway)));
+                gateways
+                    .into_iter()
+                    .for_each(|gateway| _ = cluster.restart_gateway(gateway));
+            }
+            cluster.run_for(20 * SECOND);
+            if step == 0 {
+                cluster.add_backend(1);
+            }
+        }
+        let flows = open_flows(&mut cluster, device, SERVICE, 10);
+        let resumed = image.resume(&mut cluster, address);
+        assert_fenced(&mut cluster, resumed, &flows);
+    }
+}
+
+#[test]
+fn clone_is_fenced_and_its_goodbye_does_not_end_the_original() {
+    for is_leaving in [false, true] {
+        let (mut cluster, _, _, device) = create_cluster(5 * SECOND);
+        let flows = open_flows(&mut cluster, device, SERVICE, 10);
+        let clone = take_snapshot(5 * SECOND).resume(&mut cluster, NEW_ADDRESS.parse().unwrap());
+        if is_leaving {
+            cluster.update_stack(clone, |stack, now| stack.leave(now));
+            cluster.run_for(2 * SECOND);
+            exchange_all(&mut cluster, &flows);
+        } else {
+            assert_fenced(&mut cluster, clone, &flows);
+        }
+        assert_no_reset(&cluster);
+    }
+}
+
+#[test]
+fn original_wins_at_a_gateway_that_heard_the_clone_first() {
+    let (mut cluster, [gateway, _], original, device) = create_cluster(5 * SECOND);
+    let flows = open_flows(&mut cluster, device, SERVICE, 10);
+    let cut = cluster.cut_link(original, gateway);
+    cluster.run_for(5 * SECOND);
+    let address = NEW_ADDRESS.parse().unwrap();
+    let clone = take_snapshot(5 * SECOND).resume(&mut cluster, address);
+    cluster.wait_until(|cluster| lookup_backend(cluster, gateway) == Some(address));
+    cluster.network.remove_rule(cut);
+    cluster.run_for(SECOND);
+    assert_fenced(&mut cluster, clone, &flows);
+}
+
+#[test]
+fn snapshot_that_is_restored_elsewhere_replaces_the_dead_address_within_a_lease() {
+    let (mut cluster, gateways, original, device) = create_cluster(60 * SECOND);
+    cluster.kill(original);
+    let address = NEW_ADDRESS.parse().unwrap();
+    let restored = take_snapshot(5 * SECOND).resume(&mut cluster, address);
+    cluster.run_for(3 * SECOND);
+    let addresses = gateways.map(|gateway| lookup_backend(&cluster, gateway));
+    assert_eq!(addresses, [Some(address); 2]);
+    cluster.start_connect(device, 0, SERVICE);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_endpoint(restored).unwrap().flows.len(), 1);
+}
+
+/// Starts endpoint 2 with the inner addresses of endpoint 1.
+fn add_duplicate(cluster: &mut TestCluster) -> ProcessId {
+    let process = cluster.add_client(2);
+    let claims = Claims {
+        endpoint_id: EndpointId(2),
+        ..TestCluster::create_claims(1)
+    };
+    let mut config = cluster.agent_config.clone();
+    config.credential = Some(issue_credential(
+        &cluster.settings.keys.cluster_secret,
+        claims,
+    ));
+    config.seeds = Vec::from_iter(
+        cluster
+            .iter_gateways()
+            .map(|gateway| gateway.get_addresses()[0]),
+    );
+    let wall_clock_millis = cluster.wall_clock_millis + cluster.now() / 1000;
+    cluster.update_stack(process, |stack, now| {
+        *stack = Stack::new(config, Default::default(), [7; 32], wall_clock_millis, now);
+    });
+    process
+}
+
+#[test]
+fn second_identifier_gets_an_inner_address_only_after_its_holder_has_died() {
+    let (mut cluster, _, holder, device) = create_cluster(5 * SECOND);
+    let flows = open_flows(&mut cluster, device, SERVICE, 3);
+    let duplicate = add_duplicate(&mut cluster);
+    assert_fenced(&mut cluster, duplicate, &flows);
+
+    cluster.kill(holder);
+    let replacement = add_duplicate(&mut cluster);
+    cluster.run_for(10 * SECOND);
+    let state = cluster.update_stack(replacement, |stack, _| stack.get_status().state);
+    assert_eq!(state, AgentState::Ready);
+}

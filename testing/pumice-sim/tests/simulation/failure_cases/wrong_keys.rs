@@ -1,0 +1,167 @@
+//! A gateway that returns with an old or wrong key file stays out, and costs no flow.
+
+use pumice_gateway::{ClusterKeys, KeyConflict, Secret, UnreadyCause};
+use pumice_sim::{ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::{Frame, GatewayState, KeyId};
+
+use crate::fixtures::*;
+
+const FLOW_COUNT: usize = 30;
+
+/// Sets the keys of the gateways that start or reload next. Each key is ten times its id plus a variant.
+fn set_keys(cluster: &mut TestCluster, keys: &[u8], sealing_key_id: u16) {
+    let create_key = |&key: &u8| (KeyId((key / 10).into()), Secret([key; 32]));
+    cluster.settings.keys.sealing_keys = keys.iter().map(create_key).collect();
+    cluster.settings.keys.sealing_key_id = KeyId(sealing_key_id);
+}
+
+fn reload_gateway(cluster: &mut TestCluster, gateway: ProcessId) {
+    let settings = cluster.settings.clone();
+    cluster.update_gateway(gateway, |gateway, now| {
+        gateway.controller.replace_settings(now, settings).unwrap()
+    });
+}
+
+fn get_cause(cluster: &TestCluster, gateway: ProcessId) -> Option<UnreadyCause> {
+    let controller = &cluster.get_gateway(gateway).unwrap().controller;
+    let cause = controller.get_unready_cause();
+    assert_eq!(
+        cause.is_none(),
+        controller.get_state() == GatewayState::Ready
+    );
+    cause
+}
+
+#[test]
+fn gateway_with_another_key_under_the_current_id_resets_and_seals_nothing() {
+    for peer_count in [1, 2] {
+        let mut cluster = TestCluster::new();
+        set_keys(&mut cluster, &[10, 20], 2);
+        let peers = Vec::from_iter((0..peer_count).flat_map(|_| cluster.add_gateways::<1>()));
+        let router = Router::install(&mut cluster, peers[0]);
+        let device = open_inbound_flow(&mut cluster).opener.process;
+        let mut flows = open_flows(&mut cluster, device, SERVICE, FLOW_COUNT);
+
+        set_keys(&mut cluster, &[10, 21], 2);
+        let [wrong] = cluster.add_gateways();
+        let wrong_address = cluster.get_address(wrong);
+        router.route_all(wrong_address);
+        exchange_all(&mut cluster, &flows);
+        flows.extend(open_flows(&mut cluster, device, SERVICE, FLOW_COUNT));
+        cluster.run_for(10 * SECOND);
+        let conflict = UnreadyCause::KeyConflict(KeyConflict::Different(KeyId(2)));
+        assert_eq!(get_cause(&cluster, wrong), Some(conflict));
+        assert!(
+            peers
+                .iter()
+                .all(|&peer| get_cause(&cluster, peer).is_none())
+        );
+        let sealed_count = count_frames(&cluster, |datagram, frame| {
+            datagram.source == wrong_address
+                && matches!(frame, Frame::Syn { .. } | Frame::Repair { .. })
+        });
+        assert_eq!(sealed_count, 0);
+
+        set_keys(&mut cluster, &[10, 20], 2);
+        reload_gateway(&mut cluster, wrong);
+        peers.into_iter().for_each(|peer| drop(cluster.kill(peer)));
+        exchange_all(&mut cluster, &flows);
+        assert_eq!(get_cause(&cluster, wrong), None);
+        assert_no_reset(&cluster);
+    }
+}
+
+#[test]
+fn gateway_that_dropped_a_key_too_early_resets_nothing() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10, 20], 1);
+    let [peer, _] = cluster.add_gateways();
+    let router = Router::install(&mut cluster, peer);
+    let flow = open_inbound_flow(&mut cluster);
+    set_keys(&mut cluster, &[20], 2);
+    let [early] = cluster.add_gateways();
+    cluster.wait_until_ready();
+    router.route_all(cluster.get_address(early));
+    exchange_all(&mut cluster, &[flow]);
+    assert_no_reset(&cluster);
+}
+
+#[test]
+fn no_flow_opens_under_a_retired_key_while_every_peer_is_down() {
+    for has_met_peer in [true, false] {
+        let mut cluster = TestCluster::new();
+        set_keys(&mut cluster, &[20], 2);
+        let [stale, peer] = cluster.add_gateways();
+        let device = open_inbound_flow(&mut cluster).opener.process;
+        if !has_met_peer {
+            cluster.kill(peer);
+        }
+        set_keys(&mut cluster, &[10], 1);
+        let stale = cluster.restart_gateway(stale);
+        cluster.run_for(SECOND * u64::from(has_met_peer));
+        cluster.kill(peer);
+        cluster.update_membership();
+        let opener = cluster.start_connect(device, 0, SERVICE);
+        cluster.run_for(20 * SECOND);
+        let conflict = UnreadyCause::KeyConflict(KeyConflict::Retired(KeyId(1)));
+        assert_eq!(get_cause(&cluster, stale), Some(conflict));
+        assert_eq!(cluster.get_flow(opener).session_id, None);
+
+        set_keys(&mut cluster, &[20], 2);
+        cluster.restart_gateway(peer);
+        let flow = cluster.finish_connect(opener);
+        cluster.kill(stale);
+        exchange_all(&mut cluster, &[flow]);
+    }
+}
+
+#[test]
+fn older_gateway_stays_ready_when_a_partition_between_two_keys_heals() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10], 1);
+    let [first, older] = cluster.add_gateways();
+    cluster.run_for(10 * SECOND);
+    let cuts = [(first, older), (older, first)].map(|(left, right)| cluster.cut_link(left, right));
+    set_keys(&mut cluster, &[11], 1);
+    let younger = cluster.restart_gateway(first);
+    cluster.wait_until_ready();
+    cuts.into_iter()
+        .for_each(|cut| cluster.network.remove_rule(cut));
+    cluster.run_for(3 * SECOND);
+    let conflict = UnreadyCause::KeyConflict(KeyConflict::Different(KeyId(1)));
+    let causes = [older, younger].map(|gateway| get_cause(&cluster, gateway));
+    assert_eq!(causes, [None, Some(conflict)]);
+}
+
+#[test]
+fn gateway_of_another_cluster_is_unready_until_it_has_the_key_file() {
+    let mut cluster = TestCluster::new();
+    let [peer, rebuilt] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    let keys = std::mem::replace(&mut cluster.settings.keys, ClusterKeys::from_seed([9; 32]));
+    let rebuilt = cluster.restart_gateway(rebuilt);
+    let addresses = Vec::from_iter(
+        cluster
+            .iter_gateways()
+            .map(|gateway| gateway.get_addresses()[1]),
+    );
+    for gateway in [peer, rebuilt] {
+        cluster.update_gateway(gateway, |gateway, now| {
+            gateway.controller.set_peers(now, []);
+            gateway.controller.set_configured_peers(&addresses);
+        });
+    }
+    cluster.run_for(10 * SECOND);
+    let causes = [peer, rebuilt].map(|gateway| get_cause(&cluster, gateway));
+    assert_eq!(
+        causes,
+        [None, Some(UnreadyCause::OtherClusterSecret(addresses[0]))]
+    );
+
+    cluster.settings.keys = keys;
+    reload_gateway(&mut cluster, rebuilt);
+    cluster.update_membership();
+    cluster.wait_until_ready();
+    cluster.kill(peer);
+    exchange_all(&mut cluster, &[flow]);
+}
