@@ -74,6 +74,14 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
 
 /// Logs the resets, refusals and drops between two samples.
 fn log_losses(old: &Status, new: &Status) {
+    let datagram_count = new.get_increase(old, "drop.unsupported_version");
+    if datagram_count > 0 {
+        tracing::warn!(
+            datagram_count,
+            "refused datagrams that are not of protocol version {}; upgrade the endpoints and gateways that send them",
+            pumice_wire::PROTOCOL_VERSION
+        );
+    }
     // These two are part of a normal close and a normal recovery.
     let is_routine = |name: &str| ["reset.closed", "drop.stale_answer"].contains(&name);
     let is_loss = |name: &str| {
