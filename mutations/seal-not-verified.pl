@@ -1,4 +1,2 @@
-# A gateway accepts any record with a valid checksum. The cipher cannot decrypt without verifying,
-# so the record is stored in the clear, beside its tag.
-s/\.encrypt_in_place_detached\([^;]*?\Ktext\b/&mut text.to_vec()/;
-s/\.decrypt_in_place_detached\([^;]*?\Ktext\b([^;]*)\?;/&mut text.to_vec()$1;/;
+# A gateway uses the decrypted record of any backup with a valid checksum, whatever its tag.
+s/key\.open_backup\(body\)\?/{ let _ = key.open_backup(body); body.get(13..).unwrap_or_default() }/;

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use aes_gcm_siv::{AeadInPlace, Aes128GcmSiv, KeyInit};
 use pumice_wire::codec::Field;
-use pumice_wire::{BACKUP_VERSION, Backup, BackupContents, KeyId, MAX_BACKUP_LENGTH, SessionId};
+use pumice_wire::{
+    BACKUP_VERSION, Backup, BackupContents, KeyId, MAX_BACKUP_LENGTH, MacKey, SealError,
+    SealingKey, SessionId,
+};
 
 use crate::keys::KeyedHasher;
 use crate::record::Record;
-use crate::{ClusterKeys, DropReason, SettingsError};
+use crate::{ClusterKeys, DropReason, Secret, SettingsError};
 
-const TAG_LENGTH: usize = 16;
 /// The low bits of a session id, which are a keyed hash of the others.
 const CHECK_MASK: u64 = 0xffff;
 
@@ -22,7 +24,8 @@ pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
 pub(crate) enum OpenError {
     /// The checksum or the seal is wrong, or the key is retired. No gateway can open it.
     Unverifiable,
-    /// The key or the version is newer than this gateway's, which is no evidence of loss.
+    /// The key or the version is newer than this gateway's, or its key of that id is another one.
+    /// That is no evidence of loss.
     NotKnownYet,
 }
 
@@ -35,28 +38,50 @@ impl From<OpenError> for DropReason {
     }
 }
 
+impl From<SealError> for OpenError {
+    fn from(error: SealError) -> Self {
+        match error {
+            SealError::Damaged => Self::Unverifiable,
+            SealError::OtherKey => Self::NotKnownYet,
+        }
+    }
+}
+
+impl Secret {
+    /// The key with which this secret seals backups.
+    pub fn derive_sealing_key(&self) -> SealingKey {
+        SealingKey {
+            cipher_key: self.derive_secret("pumice v2 backup cipher").0,
+            mac_key: MacKey(self.derive_key("pumice v2 backup tag")),
+            check: self.derive_key("pumice v2 backup check").as_chunks().0[0],
+        }
+    }
+}
+
 /// The expanded keys of a [`ClusterKeys`].
 pub(crate) struct Sealer {
     record_hasher: KeyedHasher,
     check_hasher: KeyedHasher,
-    ciphers: BTreeMap<KeyId, Aes128GcmSiv>,
-    sealing_cipher: Aes128GcmSiv,
+    /// Each key, and the cipher that opens its version 1 backups.
+    keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
+    sealing_key: SealingKey,
     pub sealing_key_id: KeyId,
 }
 
 impl Sealer {
     pub fn new(keys: &ClusterKeys) -> Result<Self, SettingsError> {
-        let ciphers: BTreeMap<_, _> = (keys.sealing_keys.iter())
-            .map(|(&id, secret)| (id, secret.derive_key("pumice v1 backup")))
-            .map(|(id, key)| (id, Aes128GcmSiv::new(&key.into())))
-            .collect();
-        let sealing_cipher = (ciphers.get(&keys.sealing_key_id).cloned())
+        let expand_key = |(&id, secret): (&KeyId, &Secret)| {
+            let old_cipher = Aes128GcmSiv::new(&secret.derive_key("pumice v1 backup").into());
+            (id, (secret.derive_sealing_key(), old_cipher))
+        };
+        let expanded_keys: BTreeMap<_, _> = keys.sealing_keys.iter().map(expand_key).collect();
+        let &(sealing_key, _) = (expanded_keys.get(&keys.sealing_key_id))
             .ok_or(SettingsError::MissingSealingKey(keys.sealing_key_id))?;
         Ok(Self {
             record_hasher: keys.cluster_secret.derive_hasher("pumice v1 session id"),
             check_hasher: keys.cluster_secret.derive_hasher("pumice v1 session check"),
-            ciphers,
-            sealing_cipher,
+            keys: expanded_keys,
+            sealing_key,
             sealing_key_id: keys.sealing_key_id,
         })
     }
@@ -76,59 +101,51 @@ impl Sealer {
     }
 
     pub fn seal<'a>(&self, record: &Record, buffer: &'a mut BackupBuffer) -> Backup<'a> {
-        let mut contents = BackupContents {
+        let mut plaintext = [0; MAX_BACKUP_LENGTH];
+        record.write(&mut plaintext.as_mut_slice());
+        let contents = BackupContents {
             version: BACKUP_VERSION,
             key_id: self.sealing_key_id,
             session_id: record.session.session_id,
             address_counter: record.session.address_counter,
-            sealed_record: &[],
+            sealed_record: &plaintext[..record.get_length()],
         };
-        let (nonce, associated_data) = get_cipher_inputs(&contents);
-        let mut sealed_record = [0; MAX_BACKUP_LENGTH];
-        let record_length = record.get_length();
-        let (text, rest) = sealed_record.split_at_mut(record_length);
-        record.write(&mut &mut *text);
-        let tag = (self.sealing_cipher)
-            .encrypt_in_place_detached(&nonce.into(), &associated_data, text)
-            .expect("a record is shorter than the cipher's limit of 2^36 bytes");
-        rest[..TAG_LENGTH].copy_from_slice(&tag);
-        contents.sealed_record = &sealed_record[..record_length + TAG_LENGTH];
-        contents.write(buffer)
+        self.sealing_key.seal_backup(&contents, buffer)
     }
 
     pub fn open(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {
-        let is_newer_key = self.ciphers.keys().all(|&id| id < contents.key_id);
+        let is_newer_key = self.keys.keys().all(|&id| id < contents.key_id);
         if contents.version > BACKUP_VERSION || is_newer_key {
             return Err(OpenError::NotKnownYet);
         }
-        self.decrypt(contents).ok_or(OpenError::Unverifiable)
+        let (key, old_cipher) = (self.keys.get(&contents.key_id)).ok_or(OpenError::Unverifiable)?;
+        let mut buffer = [0; MAX_BACKUP_LENGTH];
+        let body = contents.write_body(&mut buffer);
+        let mut plaintext = match contents.version {
+            1 => open_version_1(old_cipher, body).ok_or(OpenError::Unverifiable)?,
+            _ => key.open_backup(body)?,
+        };
+        let mut record = Record::read(&mut plaintext).or(Err(OpenError::Unverifiable))?;
+        record.session.session_id = contents.session_id;
+        record.session.address_counter = contents.address_counter;
+        Ok(record)
     }
 
     /// Whether `key_id` is one of this gateway's keys.
     pub fn has_key(&self, key_id: KeyId) -> bool {
-        self.ciphers.contains_key(&key_id)
-    }
-
-    fn decrypt(&self, contents: &BackupContents<'_>) -> Option<Record> {
-        let (ciphertext, tag) = contents.sealed_record.split_last_chunk::<TAG_LENGTH>()?;
-        let mut buffer = [0; MAX_BACKUP_LENGTH];
-        let text = buffer.get_mut(..ciphertext.len())?;
-        text.copy_from_slice(ciphertext);
-        let (nonce, associated_data) = get_cipher_inputs(contents);
-        (self.ciphers.get(&contents.key_id)?)
-            .decrypt_in_place_detached(&nonce.into(), &associated_data, text, tag.into())
-            .ok()?;
-        let mut record = Record::read(&mut &*text).ok()?;
-        record.session.session_id = contents.session_id;
-        record.session.address_counter = contents.address_counter;
-        Some(record)
+        self.keys.contains_key(&key_id)
     }
 }
 
-/// The nonce and the associated data.
-fn get_cipher_inputs(contents: &BackupContents<'_>) -> ([u8; 12], [u8; 3]) {
-    let (mut nonce, mut associated_data) = ([0; 12], [0; 3]);
-    (contents.session_id, contents.address_counter).write(&mut nonce.as_mut_slice());
-    (contents.version, contents.key_id).write(&mut associated_data.as_mut_slice());
-    (nonce, associated_data)
+/// Like [`SealingKey::open_backup`]. The version and the key id are the associated data, and the
+/// session id is the nonce.
+fn open_version_1<'a>(cipher: &Aes128GcmSiv, body: &'a mut [u8]) -> Option<&'a [u8]> {
+    let (associated_data, rest) = body.split_first_chunk_mut::<3>()?;
+    let (session_id, rest) = rest.split_first_chunk_mut::<8>()?;
+    let (text, tag) = rest.split_last_chunk_mut::<16>()?;
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(session_id);
+    (cipher.decrypt_in_place_detached(&nonce.into(), associated_data, text, (&*tag).into()))
+        .ok()?;
+    Some(text)
 }

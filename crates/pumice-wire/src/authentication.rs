@@ -1,6 +1,6 @@
 //! Datagram authentication with SipHash-2-4-128.
 
-use std::fmt;
+use core::fmt;
 
 use siphasher::sip128::SipHasher24;
 use subtle::ConstantTimeEq;
@@ -8,25 +8,31 @@ use subtle::ConstantTimeEq;
 use crate::codec::Field;
 use crate::{Claims, Datagram, EndpointId, Incarnation, TRAILER_LENGTH};
 
-const TAG_LENGTH: usize = 16;
+pub(crate) const TAG_LENGTH: usize = 16;
 
 /// The key of one direction between two parties.
 #[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(transparent)]
 pub struct MacKey(pub [u8; 16]);
 
 impl MacKey {
-    fn compute_tag(&self, message: &[u8]) -> [u8; TAG_LENGTH] {
+    #[inline(always)]
+    pub(crate) fn compute_tag(&self, message: &[u8]) -> [u8; TAG_LENGTH] {
         SipHasher24::new_with_key(&self.0).hash(message).as_bytes()
+    }
+
+    /// Whether this key made `tag` for `message`. The comparison takes constant time.
+    #[inline(always)]
+    pub fn verify_tag(&self, message: &[u8], tag: &[u8; TAG_LENGTH]) -> bool {
+        let expected_tag = u128::from_ne_bytes(self.compute_tag(message));
+        expected_tag.ct_eq(&u128::from_ne_bytes(*tag)).into()
     }
 
     /// Whether `datagram` has a trailer whose tag this key made.
     pub fn verify(&self, datagram: &Datagram<'_>) -> bool {
         let bytes = datagram.as_bytes();
-        datagram.trailer.is_some_and(|trailer| {
-            let expected_tag = self.compute_tag(&bytes[..bytes.len() - TAG_LENGTH]);
-            u128::from_ne_bytes(expected_tag)
-                .ct_eq(&u128::from_ne_bytes(trailer.tag))
-                .into()
+        (datagram.trailer).is_some_and(|trailer| {
+            self.verify_tag(&bytes[..bytes.len() - TAG_LENGTH], &trailer.tag)
         })
     }
 }
@@ -50,7 +56,8 @@ pub struct Signer {
 
 impl Signer {
     /// Fills in the last [`TRAILER_LENGTH`] bytes of `datagram`.
-    pub(crate) fn write_trailer(&self, datagram: &mut [u8]) {
+    #[inline(always)]
+    pub fn write_trailer(&self, datagram: &mut [u8]) {
         let trailer_start = datagram.len() - TRAILER_LENGTH;
         (self.endpoint_id, self.incarnation).write(&mut &mut datagram[trailer_start..]);
         let (message, tag) = datagram.split_at_mut(datagram.len() - TAG_LENGTH);

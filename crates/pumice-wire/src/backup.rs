@@ -6,7 +6,8 @@ use crate::{AddressCounter, KeyId, ParseError, SessionId};
 /// The format version that this release writes.
 pub const BACKUP_VERSION: u8 = 2;
 /// The envelope's bytes: version, key id, session id, address counter and CRC-32.
-pub const BACKUP_OVERHEAD: usize = 1 + 2 + 8 + 2 + 4;
+pub const BACKUP_OVERHEAD: usize = HEADER_LENGTH + 4;
+pub(crate) const HEADER_LENGTH: usize = 1 + 2 + 8 + 2;
 /// The longest backup of any version. Endpoints reserve this much for each flow.
 pub const MAX_BACKUP_LENGTH: usize = 159;
 
@@ -74,6 +75,12 @@ impl<'a> Backup<'a> {
 impl BackupContents<'_> {
     /// Writes the envelope to `buffer`. Panics if `sealed_record` does not fit.
     pub fn write<'b>(&self, buffer: &'b mut [u8; MAX_BACKUP_LENGTH]) -> Backup<'b> {
+        let body_length = self.write_body(buffer).len();
+        append_checksum(buffer, body_length)
+    }
+
+    /// Like [`Self::write`], without the CRC.
+    pub fn write_body<'b>(&self, buffer: &'b mut [u8; MAX_BACKUP_LENGTH]) -> &'b mut [u8] {
         let output = &mut buffer.as_mut_slice();
         ((self.version, self.key_id), self.session_id).write(output);
         if self.version != 1 {
@@ -81,11 +88,19 @@ impl BackupContents<'_> {
         }
         write_bytes(output, self.sealed_record);
         let body_length = MAX_BACKUP_LENGTH - output.len();
-        let backup = &mut buffer[..body_length + size_of::<u32>()];
-        let (body, checksum) = backup.split_at_mut(body_length);
-        checksum.copy_from_slice(&crc32fast::hash(body).to_be_bytes());
-        Backup(backup)
+        &mut buffer[..body_length]
     }
+}
+
+#[cfg(feature = "std")]
+pub(crate) fn append_checksum(
+    buffer: &mut [u8; MAX_BACKUP_LENGTH],
+    body_length: usize,
+) -> Backup<'_> {
+    let backup = &mut buffer[..body_length + size_of::<u32>()];
+    let (body, checksum) = backup.split_at_mut(body_length);
+    checksum.copy_from_slice(&crc32fast::hash(body).to_be_bytes());
+    Backup(backup)
 }
 
 impl<'a> Field<'a> for Backup<'a> {

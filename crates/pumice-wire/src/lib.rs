@@ -5,7 +5,6 @@
 #![cfg_attr(not(feature = "std"), no_std)]
 
 mod address_counter;
-#[cfg(feature = "std")]
 mod authentication;
 mod backup;
 pub mod checksum;
@@ -24,12 +23,12 @@ mod outbox;
 mod packet;
 #[cfg(feature = "std")]
 pub mod prefetch;
+mod seal;
 mod segment;
 mod tcp_options;
 mod time;
 
 pub use address_counter::AddressCounter;
-#[cfg(feature = "std")]
 pub use authentication::{Credential, MacKey, Signer};
 pub use backup::{
     BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,
@@ -64,6 +63,7 @@ pub use packet::{
     Packet, PacketBuilder, SessionOption, get_base_header_length, sum_valid_packet,
     translate_packet,
 };
+pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};
 pub use segment::{
     MAX_SACK_BLOCKS, SackBlock, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
     Timestamps,

@@ -1,14 +1,11 @@
 //! Edits of a genuine frame that keep its checksums and its seal valid, so that they get past the
 //! parsers and reach the state machines.
 
-use aes_gcm_siv::aead::{Aead, Payload};
-use aes_gcm_siv::{Aes128GcmSiv, KeyInit};
 use arbitrary::Arbitrary;
 use pumice_gateway::{ClusterKeys, Secret};
-use pumice_wire::codec::encode;
 use pumice_wire::{
-    Backup, EndpointId, Frame, Packet, PacketBuilder, SackBlock, SegmentHeader, SequenceNumber,
-    TcpFlags,
+    BACKUP_OVERHEAD, Backup, EndpointId, Frame, MAX_BACKUP_LENGTH, Packet, PacketBuilder,
+    SEAL_OVERHEAD, SackBlock, SegmentHeader, SequenceNumber, TcpFlags,
 };
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
@@ -169,22 +166,15 @@ pub fn derive_key(secret: &Secret, context: &str) -> [u8; 16] {
 /// Opens a genuine `backup`, edits its record, and seals that. Panics if it does not open, since
 /// no edit would then reach the record parser.
 fn edit_record(keys: &ClusterKeys, backup: Backup<'_>, edit: ByteEdit) -> Option<Vec<u8>> {
-    const MAX_RECORD_LENGTH: usize = 128;
-    let mut contents = backup.parse().ok()?;
-    let key = derive_key(keys.sealing_keys.get(&contents.key_id)?, "pumice v1 backup");
-    let cipher = Aes128GcmSiv::new(&key.into());
-    let nonce = encode(&(contents.session_id, 0u32));
-    let (nonce, aad) = (
-        nonce.as_slice().into(),
-        &encode(&(contents.version, contents.key_id)),
-    );
-    let msg = contents.sealed_record;
-    let mut record = cipher
-        .decrypt(nonce, Payload { msg, aad })
-        .expect("a genuine backup opens");
+    let (mut contents, mut buffer) = (backup.parse().ok()?, [0; _]);
+    let key = keys
+        .sealing_keys
+        .get(&contents.key_id)?
+        .derive_sealing_key();
+    let record = key.open_backup(contents.write_body(&mut buffer));
+    let mut record = record.expect("a genuine backup opens").to_vec();
     edit.apply(&mut record);
-    record.truncate(MAX_RECORD_LENGTH);
-    let sealed_record = cipher.encrypt(nonce, Payload { msg: &record, aad }).ok()?;
-    contents.sealed_record = &sealed_record;
-    Some(contents.write(&mut [0; _]).0.to_vec())
+    record.truncate(MAX_BACKUP_LENGTH - BACKUP_OVERHEAD - SEAL_OVERHEAD);
+    contents.sealed_record = &record;
+    Some(key.seal_backup(&contents, &mut buffer).0.to_vec())
 }
