@@ -25,6 +25,7 @@
 mod bpf;
 mod busy_poll;
 mod clock;
+mod frame_injector;
 mod message;
 mod packet_socket;
 mod poll;
@@ -39,9 +40,11 @@ mod socket_group;
 pub mod tun;
 #[cfg(feature = "xdp")]
 pub mod xdp;
+mod xsk;
 
 pub use busy_poll::BusyPoll;
 pub use clock::read_clock;
+pub use frame_injector::{FrameBuffer, FrameInjector};
 pub use packet_socket::{Fanout, PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};
 pub use port_reservation::PortReservation;
@@ -55,3 +58,4 @@ pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use send::{SendBatch, SendReport, Transmit};
 pub use socket::{ReceiveQueueStatus, SocketOptions, UdpSocket};
 pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, WorkerSockets, bind_socket_group};
+pub use xsk::FrameReceiver;

@@ -2,11 +2,11 @@
 
 use std::ffi::CString;
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use socket2::{Domain, Socket, Type};
 
-use crate::bpf::{call_bpf, split_pointer};
+use crate::bpf::{Instruction, attach_instructions};
 use crate::message::{EMPTY_HEADER, Scratch};
 use crate::socket::{check_result, set_option};
 
@@ -96,28 +96,18 @@ impl PacketSocket {
 /// Until the result is dropped, sends every frame that arrives on `input` through `output` with
 /// XDP. The peer of a veth `output` then gets bare frames, as a card's driver does, and no `sk_buff`.
 pub fn attach_redirect(input: &str, output: &str) -> io::Result<OwnedFd> {
-    const PROGRAM_LOAD: libc::c_int = 5;
-    const LINK_CREATE: libc::c_int = 28;
-    const PROGRAM_TYPE_XDP: u32 = 6;
-    const ATTACH_TYPE_XDP: u32 = 37;
-    let (input, output) = (find_interface_index(input)?, find_interface_index(output)?);
-    // r1 = output; r2 = 0; call bpf_redirect; exit. The encoding is little-endian.
-    let instructions: [[u32; 2]; 4] = [[0x01b7, output], [0x02b7, 0], [0x85, 23], [0x95, 0]];
-    let mut attributes = [
-        [PROGRAM_TYPE_XDP, instructions.len() as u32],
-        split_pointer(instructions.as_ptr()),
-        split_pointer(c"Apache-2.0".as_ptr()),
-    ];
-    // SAFETY: both commands only read `attributes` and the two live buffers that it points to,
-    // and return a new descriptor.
-    let create_object = |command, attributes: &mut [u32]| unsafe {
-        call_bpf(command, attributes).map(|descriptor| OwnedFd::from_raw_fd(descriptor as _))
-    };
-    let program = create_object(PROGRAM_LOAD, attributes.as_flattened_mut())?;
-    create_object(
-        LINK_CREATE,
-        &mut [program.as_raw_fd().cast_unsigned(), input, ATTACH_TYPE_XDP],
-    )
+    let redirect = encode_redirect(find_interface_index(output)?);
+    attach_instructions(find_interface_index(input)?, &redirect)
+}
+
+/// Returns the instructions of `return bpf_redirect(interface_index, 0)`.
+pub(crate) fn encode_redirect(interface_index: u32) -> [Instruction; 4] {
+    [
+        [0x01b7, interface_index],
+        [0x02b7, 0],
+        [0x85, 23],
+        [0x95, 0],
+    ]
 }
 
 pub(crate) fn create_link_address(interface_index: u32, ether_type: u16) -> libc::sockaddr_ll {

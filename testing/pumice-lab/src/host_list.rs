@@ -10,10 +10,13 @@ use pumice_check::Role;
 use pumice_config::{ConfigDuration, ConfigError, PortRange, deserialize_ignoring_case};
 use serde::{Deserialize, Serialize};
 
+use crate::TrunkOptions;
+
 /// Below Linux's ephemeral range, where other programs' wildcard sockets are.
 const LAST_LOCAL_PORT: u16 = 32_767;
 /// A sweep exchange costs about 80 µs over all processes, so this takes a quarter of each core.
 const SWEEP_RATE_PER_CORE: u64 = 3000;
+const MAX_UDP_PAYLOAD_BYTES: u16 = 65_507;
 const ALL_ROLES: [Role; 5] = [
     Role::Gateway,
     Role::Backend,
@@ -76,6 +79,8 @@ pub struct HostList {
     pub clock_tolerance: Duration,
     /// Sweep exchanges a second, over all machines.
     pub sweep_rate: u64,
+    /// Set if the run's traffic takes the trunk.
+    pub trunk: Option<TrunkOptions>,
 }
 
 #[derive(Deserialize)]
@@ -84,6 +89,7 @@ struct HostListFile {
     ports: PortRange,
     clock_tolerance: ConfigDuration,
     sweep_rate: Option<NonZeroU64>,
+    trunk: Option<TrunkOptions>,
     hosts: Vec<HostEntry>,
 }
 
@@ -93,6 +99,7 @@ impl Default for HostListFile {
             ports: PortRange(10_000..=16_383),
             clock_tolerance: ConfigDuration(Duration::from_millis(50)),
             sweep_rate: None,
+            trunk: None,
             hosts: Vec::new(),
         }
     }
@@ -120,6 +127,7 @@ impl HostList {
         Self {
             sweep_rate: SWEEP_RATE_PER_CORE * core_counts.sum::<u64>().max(1),
             clock_tolerance: Duration::ZERO,
+            trunk: None,
             machines,
         }
     }
@@ -157,16 +165,25 @@ impl HostList {
                 let cause = "an external host must have roles = [\"gateway\"]";
                 return Err(create_error("roles", cause.into()));
             }
+            if file.trunk.is_some() && !machine.xdp_interfaces.is_empty() {
+                let cause = "the trunk creates the gateways' interfaces; use trunk.xdp";
+                return Err(create_error("xdp_interfaces", cause.into()));
+            }
             machines.push(machine);
         }
         if !machines.iter().any(Machine::has_endpoints) {
             let cause = "no host has a role other than gateway";
             return Err(ConfigError::for_key(path, "hosts", cause));
         }
+        if (file.trunk).is_some_and(|trunk| trunk.datagram_bytes > MAX_UDP_PAYLOAD_BYTES) {
+            let cause = format!("a UDP datagram holds at most {MAX_UDP_PAYLOAD_BYTES} bytes");
+            return Err(ConfigError::for_key(path, "trunk.datagram_bytes", cause));
+        }
         let defaults = Self::new(machines);
         Ok(Self {
             clock_tolerance: file.clock_tolerance.0,
             sweep_rate: file.sweep_rate.map_or(defaults.sweep_rate, NonZeroU64::get),
+            trunk: file.trunk,
             ..defaults
         })
     }

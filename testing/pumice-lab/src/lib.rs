@@ -13,10 +13,13 @@ mod sampler;
 mod spec;
 mod supervisor;
 mod tally;
+mod trunk;
 
 pub use endpoint::run_endpoint_process;
 pub use host_list::{HostList, Machine};
 pub use placement::{Group, Placement};
 pub use supervisor::{
-    HostShare, Phase, RunOptions, RunProgress, run_scenario, write_gateway_configs,
+    HostShare, Phase, RunOptions, RunProgress, run_external_gateways, run_scenario,
+    write_gateway_configs,
 };
+pub use trunk::TrunkOptions;

@@ -7,6 +7,7 @@ use anyhow::{Context, bail};
 use pumice_check::{Direction, Role, Schedule, Target};
 use pumice_workload::{GatewayAddresses, Plan, PlanOptions, SocketId, Timeline};
 
+use crate::trunk::{IPS_PER_NODE, NodeAddress, Topology};
 use crate::{HostList, Machine};
 
 /// Fewer inbound flows than this do not justify another thread.
@@ -34,6 +35,20 @@ impl Group {
             .filter_map(move |(round, targets)| targets.get(positions[round % 2]).copied())
     }
 
+    /// Returns the sockets of each thread that ever runs. An endpoint with a process of its own has
+    /// another thread for each address that it moves to.
+    fn list_thread_sockets(&self, plan: &Plan) -> Vec<Vec<SocketId>> {
+        let mut threads = Vec::new();
+        for worker_index in 0..self.worker_count {
+            let targets = self.iter_worker_targets(worker_index);
+            let sockets = Vec::from_iter(targets.flat_map(|target| plan.iter_sockets(target)));
+            let chunks =
+                sockets.chunk_by(|a, b| !self.is_own_process || a.address_index == b.address_index);
+            threads.extend(chunks.map(Vec::from));
+        }
+        threads
+    }
+
     /// Returns a name such as `backend-20`, after its first member.
     pub fn get_name(&self) -> String {
         format!("{}-{}", self.targets[0].role, self.targets[0].index)
@@ -51,6 +66,8 @@ pub struct Placement {
     pub groups: Vec<Group>,
     /// The address of every endpoint socket.
     pub sockets: BTreeMap<SocketId, SocketAddr>,
+    /// If it is set, the addresses of gateways and endpoints are those of the emulated underlay.
+    pub(crate) trunk: Option<Topology>,
 }
 
 impl Placement {
@@ -63,14 +80,31 @@ impl Placement {
             .first_mut()
             .context("no machine is listed")?
             .allocate_address()?;
+        let mut trunk = None;
+        if let Some(options) = hosts.trunk {
+            let relays = allocators
+                .iter_mut()
+                .map(AddressAllocator::allocate_address);
+            trunk = Some(Topology::new(options, relays.collect::<Result<_, _>>()?));
+        }
+        let cluster = &schedule.scenario().cluster;
+        let queue_count = (cluster.workers).min(cluster.gateway_cores.unwrap_or(u32::MAX));
         let (mut gateways, mut gateway_machines) = (BTreeMap::new(), BTreeMap::new());
         for target in timeline
             .iter_targets()
             .filter(|target| target.role == Role::Gateway)
         {
             let machine = select_machine(machines, Role::Gateway, target.index as usize)?;
-            let data = allocators[machine].allocate_address()?;
-            let control = allocators[machine].allocate_address()?;
+            let allocator = &mut allocators[machine];
+            let [data, control] = match &mut trunk {
+                Some(trunk) => {
+                    let addresses = (0..queue_count).map(|_| allocator.allocate_address());
+                    let node =
+                        trunk.add_node(machine, true, addresses.collect::<Result<_, _>>()?)?;
+                    [0, IPS_PER_NODE].map(|socket_number| get_emulated_address(node, socket_number))
+                }
+                None => [allocator.allocate_address()?, allocator.allocate_address()?],
+            };
             gateways.insert(target.index, GatewayAddresses { data, control });
             gateway_machines.insert(target.index, machine);
         }
@@ -88,12 +122,20 @@ impl Placement {
         let plan = Plan::new(schedule, options);
         let mut sockets = BTreeMap::new();
         for group in &groups {
-            for socket in group
-                .targets
-                .iter()
-                .flat_map(|&target| plan.iter_sockets(target))
-            {
-                sockets.insert(socket, allocators[group.machine].allocate_address()?);
+            let allocator = &mut allocators[group.machine];
+            for thread_sockets in group.list_thread_sockets(&plan) {
+                let node = (trunk.as_mut())
+                    .map(|trunk| {
+                        trunk.add_node(group.machine, false, vec![allocator.allocate_address()?])
+                    })
+                    .transpose()?;
+                for (socket_number, socket) in (0..).zip(thread_sockets) {
+                    let address = match node {
+                        Some(node) => get_emulated_address(node, socket_number),
+                        None => allocator.allocate_address()?,
+                    };
+                    sockets.insert(socket, address);
+                }
             }
         }
         Ok(Self {
@@ -101,7 +143,18 @@ impl Placement {
             gateway_machines,
             groups,
             sockets,
+            trunk,
         })
+    }
+
+    /// Returns the trunk and the index of its node that has `address`, if the run has a trunk.
+    pub(crate) fn find_trunk_node(&self, address: SocketAddr) -> Option<(&Topology, usize)> {
+        match address {
+            SocketAddr::V4(address) => {
+                Some((self.trunk.as_ref()?, NodeAddress::from(address).node))
+            }
+            SocketAddr::V6(_) => None,
+        }
     }
 
     /// Yields the indices of the gateways of the machine `machine_index`.
@@ -109,6 +162,16 @@ impl Placement {
         (self.gateway_machines.iter())
             .filter_map(move |(&index, &machine)| (machine == machine_index).then_some(index))
     }
+}
+
+fn get_emulated_address(node: usize, socket_number: u32) -> SocketAddr {
+    SocketAddr::V4(
+        NodeAddress {
+            node,
+            socket_number,
+        }
+        .into(),
+    )
 }
 
 struct AddressAllocator {

@@ -1,7 +1,29 @@
-//! The threads of processes and their CPU time, from `/proc`.
+//! The threads of processes, their cores and their CPU time.
 
-use std::fs;
 use std::time::Duration;
+use std::{fs, io};
+
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// Returns the cores on which the calling thread may run.
+pub fn get_affinity() -> io::Result<Vec<usize>> {
+    let set = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU)
+        .filter(|&core| set.is_set(core))
+        .collect())
+}
+
+/// Restricts thread `thread_id`, or the calling thread if it is 0, to `cores`. The threads and
+/// processes that it starts inherit that.
+pub fn set_affinity(thread_id: u32, cores: &[usize]) -> io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    Ok(sched_setaffinity(
+        Pid::from_raw(thread_id.cast_signed()),
+        &set,
+    )?)
+}
 
 /// Yields the threads of process `process_id`: none if it has ended.
 pub fn iter_threads(process_id: u32) -> impl Iterator<Item = u32> {

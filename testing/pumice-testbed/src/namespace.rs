@@ -14,6 +14,8 @@ use crate::Process;
 #[derive(Debug)]
 pub struct Namespace {
     name: String,
+    file: File,
+    has_name: bool,
 }
 
 /// Returns the thread to its previous namespace on drop.
@@ -29,16 +31,21 @@ impl Namespace {
         Self::try_create(label).unwrap_or_else(|cause| panic!("cannot create {label}: {cause}"))
     }
 
-    pub(crate) fn try_create(label: &str) -> Result<Self, String> {
+    /// Like [`create`](Self::create), but returns the cause of a failure.
+    pub fn try_create(label: &str) -> Result<Self, String> {
         static NEXT_NUMBER: AtomicU32 = AtomicU32::new(0);
         let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
         let name = format!("pumice-{}-{number}-{label}", std::process::id());
         let output = Command::new("ip").args(["netns", "add", &name]).output();
-        let output = output.map_err(|error| error.to_string())?;
+        let output = output.map_err(|error| format!("cannot run `ip`: {error}"))?;
         if !output.status.success() {
             return Err(String::from_utf8_lossy(&output.stderr).into_owned());
         }
-        let namespace = Self { name };
+        let namespace = Self {
+            file: File::open(format!("/run/netns/{name}")).map_err(|error| error.to_string())?,
+            name,
+            has_name: true,
+        };
         namespace.run("ip link set lo up");
         namespace.set_sysctl("net/ipv6/conf/default/accept_dad", "0");
         Ok(namespace)
@@ -49,11 +56,20 @@ impl Namespace {
         &self.name
     }
 
+    /// Deletes the name. The kernel then removes the namespace even if this process is killed.
+    pub fn delete_name(&mut self) {
+        if std::mem::take(&mut self.has_name) {
+            // A panic in `drop` would hide the failure of a test.
+            let _ = Command::new("ip")
+                .args(["netns", "delete", &self.name])
+                .status();
+        }
+    }
+
     /// Moves the calling thread here. Its new sockets, threads and child processes stay here.
     pub fn enter(&self) -> NamespaceGuard {
         let previous = File::open("/proc/thread-self/ns/net").unwrap();
-        let target = File::open(format!("/run/netns/{}", self.name)).unwrap();
-        move_into_link_name_space(target.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
+        move_into_link_name_space(self.file.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
         NamespaceGuard {
             previous,
             not_send: PhantomData,
@@ -135,10 +151,7 @@ impl Namespace {
 
 impl Drop for Namespace {
     fn drop(&mut self) {
-        // A panic here would hide the failure of the test.
-        let _ = Command::new("ip")
-            .args(["netns", "delete", &self.name])
-            .status();
+        self.delete_name();
     }
 }
 

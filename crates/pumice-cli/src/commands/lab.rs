@@ -10,14 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use pumice_check::{
     History, Report, Scenario, Schedule, Summary, check_history, merge_summaries, render_html,
     summarize_history,
 };
 use pumice_config::ConfigError;
 use pumice_lab::{
-    HostList, HostShare, RunOptions, run_endpoint_process, run_scenario, write_gateway_configs,
+    HostList, HostShare, RunOptions, run_endpoint_process, run_external_gateways, run_scenario,
+    write_gateway_configs,
 };
 use signal_hook::consts::TERM_SIGNALS;
 
@@ -42,6 +43,9 @@ enum Command {
     Run {
         /// The scenario file
         scenario: PathBuf,
+        /// Run each gateway with the XDP program, in a network namespace of its own (needs root)
+        #[arg(long)]
+        xdp: bool,
         #[command(flatten)]
         outputs: RunOutputs,
     },
@@ -83,6 +87,9 @@ enum Command {
         /// The directory for the configuration files and the admin sockets
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
+        /// Also run the gateways until they exit; required if the host list has a trunk
+        #[arg(long)]
+        run: bool,
     },
     /// Merge the summaries of all hosts into the report
     #[command(after_help = "Example:\n  pumice lab merge host-*.json --report report.json")]
@@ -161,7 +168,17 @@ struct ReportOutputs {
 /// Runs a `pumice lab` command.
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.command {
-        Command::Run { scenario, outputs } => run_and_check(Scenario::load(&scenario)?, &outputs),
+        Command::Run {
+            scenario,
+            xdp,
+            outputs,
+        } => {
+            ensure!(
+                !xdp || cfg!(feature = "xdp"),
+                "--xdp needs a build with the cargo feature `xdp`"
+            );
+            run_and_check(Scenario::load(&scenario)?, xdp, &outputs)
+        }
         Command::Check { history, outputs } => {
             write_report(&check_history(&mut History::load(&history)?)?, &outputs)
         }
@@ -178,18 +195,29 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 key_file: &host.keys,
                 start_time,
             };
-            let mut history = record_history(scenario, Some(share), history.as_deref())?;
+            let mut history = record_history(scenario, Some(share), false, history.as_deref())?;
             write_file(
                 &summary,
                 serde_json::to_string(&summarize_history(&mut history)?)?,
             )?;
             Ok(ExitCode::SUCCESS)
         }
-        Command::Configure { host, output } => {
+        Command::Configure { host, output, run } => {
             let (scenario, hosts) = host.load_files(true)?;
-            for path in write_gateway_configs(&scenario, (&hosts, host.index), &host.keys, &output)?
-            {
-                println!("{}", path.display());
+            ensure!(
+                run || hosts.trunk.is_none(),
+                "a gateway behind the trunk needs --run"
+            );
+            let paths =
+                write_gateway_configs(&scenario, (&hosts, host.index), &host.keys, &output)?;
+            paths.iter().for_each(|path| println!("{}", path.display()));
+            if run {
+                run_external_gateways(
+                    &scenario,
+                    (&hosts, host.index),
+                    &std::env::current_exe()?,
+                    &paths,
+                )?;
             }
             Ok(ExitCode::SUCCESS)
         }
@@ -217,12 +245,17 @@ pub fn run_demo(outputs: RunOutputs) -> anyhow::Result<ExitCode> {
     eprintln!();
     run_and_check(
         Scenario::parse(DEMO_SCENARIO, Path::new("demo.toml"))?,
+        false,
         &outputs,
     )
 }
 
-fn run_and_check(scenario: Scenario, outputs: &RunOutputs) -> anyhow::Result<ExitCode> {
-    let mut history = record_history(scenario, None, outputs.history.as_deref())?;
+fn run_and_check(
+    scenario: Scenario,
+    is_xdp: bool,
+    outputs: &RunOutputs,
+) -> anyhow::Result<ExitCode> {
+    let mut history = record_history(scenario, None, is_xdp, outputs.history.as_deref())?;
     write_report(&check_history(&mut history)?, &outputs.reports)
 }
 
@@ -230,6 +263,7 @@ fn run_and_check(scenario: Scenario, outputs: &RunOutputs) -> anyhow::Result<Exi
 fn record_history(
     scenario: Scenario,
     share: Option<HostShare<'_>>,
+    is_xdp: bool,
     history_directory: Option<&Path>,
 ) -> anyhow::Result<History> {
     let temporary_directory = tempfile::Builder::new()
@@ -247,6 +281,7 @@ fn record_history(
         history_directory,
         is_interrupted: &is_interrupted,
         share,
+        is_xdp,
     };
     let mut display = ProgressDisplay::new(Schedule::new(scenario.clone())?)?;
     let result = run_scenario(&scenario, &options, |progress| {

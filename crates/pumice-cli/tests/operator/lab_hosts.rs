@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
-use pumice_testbed::{CoreReservation, Process};
+use pumice_testbed::{CoreReservation, Process, check_requirements};
 
 use crate::lab::{create_directory, run_lab};
 use crate::{build_command, expect_exit};
@@ -82,6 +82,20 @@ fn every_fault_passes_on_four_hosts_and_a_missing_summary_is_invalid() {
 
 #[test]
 fn flows_survive_an_external_gateway_and_a_burst_has_its_count_over_all_hosts() {
+    assert!(run_with_external_gateway("")["trunk"].is_null());
+}
+
+#[test]
+fn trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames() {
+    if !check_requirements(&["ethtool"]) {
+        return;
+    }
+    let trunk = &run_with_external_gateway("[trunk]\nxdp = false")["trunk"];
+    assert!(trunk["datagrams"].as_u64().unwrap() < trunk["frames"].as_u64().unwrap());
+}
+
+/// Kills an external gateway before a burst, with `host_list_suffix` appended to the host list.
+fn run_with_external_gateway(host_list_suffix: &str) -> serde_json::Value {
     let _cores = CoreReservation::acquire();
     let directory = create_directory(
         r#"
@@ -100,11 +114,18 @@ fn flows_survive_an_external_gateway_and_a_burst_has_its_count_over_all_hosts() 
         "roles = ['device', 'backend']",
     ];
     let _reservation = write_host_files(directory, &entries);
+    let hosts = fs::read_to_string(directory.join("hosts.toml")).unwrap();
+    fs::write(directory.join("hosts.toml"), hosts + host_list_suffix).unwrap();
     let arguments = format!("lab configure {FILE_ARGUMENTS} --output gateways --index");
     expect_exit(directory, &format!("{arguments} 1"), 2, "not external");
     expect_exit(directory, &format!("{arguments} 3"), 2, "must be below 3");
-    expect_exit(directory, &format!("{arguments} 0"), 0, "gateway-0.toml");
-    let mut command = build_command(directory, "gateway --config gateways/gateway-0.toml");
+    let mut command = if host_list_suffix.is_empty() {
+        expect_exit(directory, &format!("{arguments} 0"), 0, "gateway-0.toml");
+        build_command(directory, "gateway --config gateways/gateway-0.toml")
+    } else {
+        expect_exit(directory, &format!("{arguments} 0"), 1, "needs --run");
+        build_command(directory, &format!("{arguments} 0 --run"))
+    };
     let gateway = Process::spawn(&mut command);
     run_hosts(directory, &[1, 2], || {
         std::thread::sleep(Duration::from_millis(3500));
@@ -113,6 +134,8 @@ fn flows_survive_an_external_gateway_and_a_burst_has_its_count_over_all_hosts() 
     let report = run_lab(directory, "merge 1.json 2.json", 0);
     assert_eq!(report["flows"]["swept"], 400);
     assert_eq!(report["stall_ms"]["count"], 101);
+    assert_eq!(report["storm"]["flows"], 101);
+    report
 }
 
 #[test]

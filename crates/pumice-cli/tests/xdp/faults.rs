@@ -135,13 +135,3 @@ fn busy_flows_keep_every_promise_and_mostly_stay_in_the_kernel() {
             .all(|&(kernel_count, total_count)| kernel_count > total_count / 2)
     );
 }
-
-#[test]
-fn every_fault_of_the_lab_passes() {
-    if !check_requirements(&["ethtool"]) {
-        return;
-    }
-    let counts = run_scenario(include_str!("../../../../scenarios/every-fault.toml"));
-    assert_eq!(counts.len(), GATEWAY_HOST_COUNT);
-    assert!(counts.iter().all(|&(kernel_count, _)| kernel_count > 0));
-}

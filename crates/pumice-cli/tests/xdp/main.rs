@@ -2,6 +2,7 @@
 
 mod faults;
 mod fixture;
+mod lab_run;
 mod lifetime;
 mod links;
 mod raw_paths;

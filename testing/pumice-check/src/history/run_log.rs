@@ -62,6 +62,37 @@ pub struct Resources {
     pub endpoint_overhead_bytes: u64,
     /// Datagrams lost to a full socket buffer or queue at an endpoint, against the scenario.
     pub endpoint_overflow_drops: u64,
+    /// All zero unless the run uses the trunk.
+    pub trunk: TrunkUsage,
+}
+
+/// What the threads of the lab's trunk did, outside the endpoint processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TrunkUsage {
+    /// User and kernel time, in seconds.
+    pub cpu_s: f64,
+    /// Frames passed to and from gateways.
+    pub frames: u64,
+    /// Trunk datagrams received.
+    pub datagrams: u64,
+    /// Trunk datagrams that were sent to these threads and did not arrive.
+    pub lost_datagrams: u64,
+    /// Frames from gateways that found the trunk's ring full.
+    pub lost_frames: u64,
+    /// The longest time that a packet took over one hop, less that hop's shortest.
+    pub max_delay_ms: f64,
+}
+
+impl TrunkUsage {
+    /// Adds the use of another host or thread.
+    pub fn add(&mut self, other: &Self) {
+        self.cpu_s += other.cpu_s;
+        self.frames += other.frames;
+        self.datagrams += other.datagrams;
+        self.lost_datagrams += other.lost_datagrams;
+        self.lost_frames += other.lost_frames;
+        self.max_delay_ms = self.max_delay_ms.max(other.max_delay_ms);
+    }
 }
 
 impl Resources {
@@ -77,6 +108,7 @@ impl Resources {
         self.segments_received += other.segments_received;
         self.endpoint_overhead_bytes += other.endpoint_overhead_bytes;
         self.endpoint_overflow_drops += other.endpoint_overflow_drops;
+        self.trunk.add(&other.trunk);
     }
 }
 

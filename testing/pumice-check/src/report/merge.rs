@@ -119,6 +119,7 @@ fn build_report(schedule: &Schedule, summary: Summary) -> Report {
             segments_sent: resources.segments_sent,
             segments_received: resources.segments_received,
         },
+        trunk: Some(resources.trunk).filter(|trunk| trunk.datagrams > 0),
         classes: (scenario.flows.iter().zip(summary.classes.chunks(1)))
             .map(|(class, summaries)| (class.name.clone(), build_class_report(summaries)))
             .collect(),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use html::render_html;
 pub use merge::merge_summaries;
 
-use crate::{Percentiles, Promise, StormReport, Violation};
+use crate::{Percentiles, Promise, StormReport, TrunkUsage, Violation};
 
 /// The verdict and the measurements. Serializes to the JSON report, and displays as a summary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct Report {
     pub gateways: GatewayUsage,
     /// Resource use of the endpoints.
     pub endpoints: EndpointUsage,
+    /// Resource use of the trunk, if the run had one.
+    pub trunk: Option<TrunkUsage>,
     /// The figures of each class, by name.
     pub classes: BTreeMap<String, ClassReport>,
     /// The scenario's seed.

@@ -66,6 +66,17 @@ impl Report {
             );
             figures.push(("storm", text));
         }
+        if let Some(trunk) = self.trunk {
+            let text = format!(
+                "{:.1} CPU-s, {} frames, {:.0} ms longest delay, {} datagrams and {} frames lost",
+                trunk.cpu_s,
+                group_digits(trunk.frames),
+                trunk.max_delay_ms,
+                trunk.lost_datagrams,
+                trunk.lost_frames
+            );
+            figures.push(("trunk", text));
+        }
         figures
     }
 }

@@ -94,6 +94,8 @@ pub struct Cluster {
     pub gateways: u32,
     /// Worker threads in each gateway.
     pub workers: u32,
+    /// Confines each gateway to this many cores, which the rest of the run does not use.
+    pub gateway_cores: Option<u32>,
     /// Who chooses a packet's gateway.
     #[serde(deserialize_with = "deserialize_ignoring_case")]
     pub steering: Steering,
@@ -132,6 +134,7 @@ impl Default for Cluster {
         Self {
             gateways: 1,
             workers: 1,
+            gateway_cores: None,
             steering: Steering::Endpoint,
             detection_delay: Duration::from_secs(1).into(),
             backends: 0,

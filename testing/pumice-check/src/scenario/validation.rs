@@ -113,6 +113,11 @@ fn validate_cluster(Scenario { cluster, .. }: &Scenario) -> Validation {
     for (key, value, range) in [
         ("gateways", cluster.gateways, 1..=MAX_GATEWAYS),
         ("workers", cluster.workers, 1..=255),
+        (
+            "gateway_cores",
+            cluster.gateway_cores.unwrap_or(1),
+            1..=1024,
+        ),
         ("backends", cluster.backends, 0..=MAX_ENDPOINTS),
         ("services", cluster.services, 0..=MAX_ENDPOINTS),
         ("clients", cluster.clients, 0..=MAX_ENDPOINTS),

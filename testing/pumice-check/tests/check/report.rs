@@ -20,6 +20,7 @@ fn json_has_every_documented_key() {
         segments_sent: 3,
         segments_received: 2,
         endpoint_overhead_bytes: 206,
+        trunk: TrunkUsage::default(),
     };
     let report = run.check_alone();
     let json = serde_json::to_value(&report).unwrap();

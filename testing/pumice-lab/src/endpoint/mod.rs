@@ -1,6 +1,7 @@
 //! An endpoint process: threads that drive hosts on real sockets, and one that writes records.
 
-mod station;
+mod host_slot;
+mod socket;
 mod worker;
 
 use std::io;

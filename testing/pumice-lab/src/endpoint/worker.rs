@@ -6,14 +6,16 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use pumice_check::{Counter, Record, Role, to_micros};
-use pumice_io::{Poller, ReceiveBatch, SendBatch, Waker, read_clock, wait_readable};
+use pumice_io::{Poller, Waker, read_clock, wait_readable};
 use pumice_wire::Instant;
 use pumice_workload::Traffic;
 
-use super::station::{Buffers, Station};
+use super::host_slot::{Buffers, HostSlot};
+use super::socket::{HostSocket, ThreadIo};
 use super::{Process, send_update};
 use crate::message::{Update, WorkerStatus};
 use crate::sampler::Sampler;
+use crate::trunk::{NodeAddress, TrunkSocket};
 
 /// The least time between two wake-ups, like a network card's interrupt moderation. A busy thread
 /// then handles batches, and a gateway on the same machine does not pay for waking it per datagram.
@@ -27,9 +29,8 @@ const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(5);
 const BUSY_INTERVAL_FACTOR: u32 = 2;
 const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-const RECEIVE_BATCH_LENGTH: usize = 64;
 const RECORD_BATCH_LENGTH: usize = 1024;
-/// The poller's token of the waker. A station's token is its index.
+/// The poller's token of the waker. A slot's token is its index.
 const WAKER_TOKEN: usize = usize::MAX;
 
 /// Passes records in batches to the thread that writes them.
@@ -53,9 +54,9 @@ impl Recorder {
     }
 }
 
-/// What the loop reads of a station without touching it.
+/// What the loop reads of a slot without touching it.
 #[derive(Clone, Copy)]
-struct StationState {
+struct SlotState {
     deadline: Instant,
     is_readable: bool,
 }
@@ -63,9 +64,9 @@ struct StationState {
 pub(super) struct Worker<'a> {
     process: &'a Process,
     index: usize,
-    stations: Vec<Station<'a>>,
-    states: Vec<StationState>,
-    /// Absent with one station, for which `poll` is cheaper.
+    slots: Vec<HostSlot<'a>>,
+    states: Vec<SlotState>,
+    /// Absent with one slot, for which `poll` is cheaper.
     poller: Option<Poller>,
     buffers: Buffers,
     last_status: Option<WorkerStatus>,
@@ -82,11 +83,11 @@ impl<'a> Worker<'a> {
             &process.placement.plan,
             &process.placement.groups[process.group],
         );
-        let mut stations = Vec::new();
+        let (mut slots, mut trunk_node) = (Vec::new(), None);
         for target in group.iter_worker_targets(index) {
             for id in plan.iter_sockets(target) {
                 let mut lives = match target.role {
-                    Role::Device => vec![Station::create_device_life(id)],
+                    Role::Device => vec![HostSlot::create_device_life(id)],
                     _ => plan.timeline.get_lives(target).to_vec(),
                 };
                 lives.retain(|life| {
@@ -94,30 +95,38 @@ impl<'a> Worker<'a> {
                         && (!group.is_own_process || life.endpoint.generation == process.generation)
                 });
                 if !lives.is_empty() {
-                    stations.push(Station::new(process, id, lives)?);
+                    slots.push(HostSlot::new(process, id, lives)?);
+                    trunk_node =
+                        (process.placement).find_trunk_node(process.placement.sockets[&id]);
                 }
             }
         }
-        let poller = (stations.len() != 1).then(Poller::new).transpose()?;
+        let trunk = (trunk_node.map(|(topology, node)| TrunkSocket::bind_node(topology, node, 0)))
+            .transpose()?;
+        let poller = (slots.len() > 1 && trunk.is_none())
+            .then(Poller::new)
+            .transpose()?;
         if let Some(poller) = &poller {
             poller.register(&process.control.wakers[index], WAKER_TOKEN)?;
-            for (token, station) in stations.iter().enumerate() {
-                poller.register(&station.socket, token)?;
+            let sockets = slots
+                .iter()
+                .filter_map(|slot| slot.socket.get_real_socket());
+            for (token, socket) in sockets.enumerate() {
+                poller.register(socket, token)?;
             }
         }
-        let state = StationState {
+        let state = SlotState {
             deadline: Instant::ZERO,
             is_readable: false,
         };
         Ok(Self {
             process,
             index,
-            states: vec![state; stations.len()],
-            stations,
+            states: vec![state; slots.len()],
+            slots,
             poller,
             buffers: Buffers {
-                receive: ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH),
-                send: SendBatch::new(),
+                io: ThreadIo::new(trunk),
                 recorder: Recorder {
                     batch: Vec::new(),
                     sender,
@@ -133,25 +142,25 @@ impl<'a> Worker<'a> {
         let control = &self.process.control;
         let is_own_process = self.process.placement.groups[self.process.group].is_own_process;
         let wake_interval = self.compute_wake_interval();
-        let busy_factor = BUSY_INTERVAL_FACTOR * u32::from(self.stations.len() > 1);
+        let busy_factor = BUSY_INTERVAL_FACTOR * u32::from(self.slots.len() > 1);
         let (mut has_started, mut status_deadline, mut woke_at) =
             (false, Instant::ZERO, Instant::ZERO);
         while !control.is_finishing.load(Ordering::Acquire) {
             if let Some(&load_start) = control.load_start.get().filter(|_| !has_started) {
                 has_started = true;
-                self.stations
+                self.slots
                     .iter_mut()
-                    .for_each(|station| station.start_load(load_start));
+                    .for_each(|slot| slot.start_load(load_start));
                 self.states
                     .iter_mut()
                     .for_each(|state| state.deadline = Instant::ZERO);
             }
             let turn_start = read_clock();
             self.sample_sent_count(turn_start);
-            let (has_input, deadline) = self.run_stations()?;
+            let (has_input, deadline) = self.run_slots()?;
             if is_own_process
-                && !self.stations.is_empty()
-                && self.stations.iter().all(Station::is_vacant)
+                && !self.slots.is_empty()
+                && self.slots.iter().all(HostSlot::has_ended)
             {
                 break;
             }
@@ -172,8 +181,8 @@ impl<'a> Worker<'a> {
         }
         self.report_status(read_clock())?;
         let mut traffic = Traffic::default();
-        for station in self.stations {
-            traffic += station.finish(&mut self.buffers.recorder)?;
+        for slot in self.slots {
+            traffic += slot.finish(&mut self.buffers.recorder)?;
         }
         self.buffers.recorder.flush();
         Ok(traffic)
@@ -185,7 +194,7 @@ impl<'a> Worker<'a> {
             return;
         };
         let schedule = &self.process.placement.plan.schedule;
-        let read_total = || self.stations.iter().map(Station::get_sent_count).sum();
+        let read_total = || self.slots.iter().map(HostSlot::get_sent_count).sum();
         let time = to_micros(now - load_start);
         if let Some(record) = self.sampler.poll_sample(schedule, time, read_total) {
             self.buffers.recorder.write_record(record);
@@ -204,26 +213,51 @@ impl<'a> Worker<'a> {
     }
 
     /// Returns whether input may remain, and the earliest deadline.
-    fn run_stations(&mut self) -> anyhow::Result<(bool, Instant)> {
+    fn run_slots(&mut self) -> anyhow::Result<(bool, Instant)> {
+        let (mut has_input, mut deadline) = (self.receive_from_trunk()?, Instant::MAX);
         let now = read_clock();
-        let (mut has_input, mut deadline) = (false, Instant::MAX);
-        for (token, (station, state)) in self.stations.iter_mut().zip(&mut self.states).enumerate()
-        {
+        for (token, (slot, state)) in self.slots.iter_mut().zip(&mut self.states).enumerate() {
             if state.is_readable || state.deadline <= now {
-                let was_paused = station.is_paused;
+                let was_paused = slot.is_paused;
                 // What queued during a pause is read before any timer fires.
                 let is_readable = std::mem::take(&mut state.is_readable) || was_paused;
-                has_input |= station.run_turn(is_readable, &mut self.buffers)?;
-                state.deadline = station.get_deadline();
-                match (&self.poller, was_paused, station.is_paused) {
-                    (Some(poller), false, true) => poller.deregister(&station.socket)?,
-                    (Some(poller), true, false) => poller.register(&station.socket, token)?,
+                state.is_readable = slot.run_turn(is_readable, &mut self.buffers)?;
+                has_input |= state.is_readable;
+                state.deadline = slot.get_deadline();
+                let polled_socket = self.poller.as_ref().zip(slot.socket.get_real_socket());
+                match (polled_socket, was_paused, slot.is_paused) {
+                    (Some((poller, socket)), false, true) => poller.deregister(socket)?,
+                    (Some((poller, socket)), true, false) => poller.register(socket, token)?,
                     _ => {}
                 }
             }
             deadline = deadline.min(state.deadline);
         }
+        if let Some(trunk) = &mut self.buffers.io.trunk {
+            deadline = deadline.min(trunk.send_due(read_clock()));
+        }
         Ok((has_input, deadline))
+    }
+
+    /// Moves one batch from the trunk to the queues of its sockets. Returns whether more may remain.
+    fn receive_from_trunk(&mut self) -> std::io::Result<bool> {
+        let ThreadIo {
+            trunk: Some(trunk),
+            receive_batch,
+            ..
+        } = &mut self.buffers.io
+        else {
+            return Ok(false);
+        };
+        for packet in trunk.receive_packets(receive_batch)? {
+            let index =
+                NodeAddress::from(packet.destination).socket_number as usize % self.slots.len();
+            if let HostSocket::Emulated(_, queue) = &mut self.slots[index].socket {
+                queue.push_packet(packet);
+                self.states[index].is_readable = true;
+            }
+        }
+        Ok(receive_batch.is_full())
     }
 
     fn wait_for_input(&mut self, timeout: Duration) -> anyhow::Result<()> {
@@ -238,12 +272,19 @@ impl<'a> Worker<'a> {
                     }
                 }
             }
-            None if self.stations[0].is_paused => {
-                [is_woken] = wait_readable([waker.as_fd()], Some(timeout))?;
+            None if let Some(trunk) = &self.buffers.io.trunk => {
+                [is_woken, _] =
+                    wait_readable([waker.as_fd(), trunk.socket.as_fd()], Some(timeout))?;
             }
             None => {
-                let sources = [waker.as_fd(), self.stations[0].socket.as_fd()];
-                [is_woken, self.states[0].is_readable] = wait_readable(sources, Some(timeout))?;
+                let slot = self.slots.first().filter(|slot| !slot.is_paused);
+                let socket = slot.and_then(|slot| slot.socket.get_real_socket());
+                let is_readable;
+                [is_woken, is_readable] = wait_readable(
+                    [Some(waker.as_fd()), socket.map(AsFd::as_fd)],
+                    Some(timeout),
+                )?;
+                (self.states.iter_mut()).for_each(|state| state.is_readable = is_readable);
             }
         }
         if is_woken {
@@ -255,19 +296,12 @@ impl<'a> Worker<'a> {
     fn report_status(&mut self, now: Instant) -> anyhow::Result<()> {
         let was_registered = self.last_status.is_some_and(|status| status.is_registered);
         let mut status = WorkerStatus {
-            is_registered: was_registered
-                || self
-                    .stations
-                    .iter()
-                    .all(|station| station.is_registered(now)),
-            is_settled: self
-                .stations
-                .iter_mut()
-                .all(|station| station.check_settled(now)),
+            is_registered: was_registered || self.slots.iter().all(|slot| slot.is_registered(now)),
+            is_settled: self.slots.iter_mut().all(|slot| slot.check_settled(now)),
             ..WorkerStatus::default()
         };
-        for station in &self.stations {
-            status.progress += station.get_progress();
+        for slot in &self.slots {
+            status.progress += slot.get_progress();
         }
         if self.last_status.replace(status) == Some(status) {
             return Ok(());

@@ -1,7 +1,6 @@
 //! The successive processes of one group of endpoints.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
@@ -17,6 +16,7 @@ use super::child::ChildProcess;
 use super::{Context, Input};
 use crate::message::{Instruction, WorkerStatus};
 use crate::spec::{get_process_name, get_stream_file_name};
+use crate::trunk::iter_packets;
 
 /// How long a process may take to write its records when its life ends.
 const EXIT_TIMEOUT: Micros = 60 * SECOND;
@@ -173,7 +173,9 @@ impl EndpointSlot {
 
 fn iter_life_sockets(context: &Context, life: Life) -> impl Iterator<Item = SocketId> + use<> {
     let sockets = context.placement.plan.iter_sockets(life.endpoint.target);
-    sockets.filter(move |socket| socket.address_index == life.address_index)
+    // On the trunk, all sockets of a process have one real address.
+    let max_count = (context.placement.trunk.as_ref()).map_or(usize::MAX, |_| 1);
+    (sockets.filter(move |socket| socket.address_index == life.address_index)).take(max_count)
 }
 
 /// A thread that holds a dead process's address, answers nothing, and records stray flow traffic.
@@ -185,7 +187,9 @@ struct Sink {
 
 impl Sink {
     fn start(context: &Context, id: SocketId) -> anyhow::Result<Self> {
-        let address: SocketAddr = context.placement.sockets[&id];
+        let address = context.placement.sockets[&id];
+        let address = (context.placement.find_trunk_node(address))
+            .map_or(address, |(topology, node)| topology.get_addresses(node)[0]);
         let socket = UdpSocket::bind(address, SocketOptions::default())
             .with_context(|| format!("cannot bind {address} after its process ended"))?;
         let waker = Arc::new(Waker::new()?);
@@ -199,10 +203,16 @@ impl Sink {
                 && batch.receive(&socket).is_ok()
             {
                 let time = (read_clock() - load_start).as_micros() as Micros;
-                for (_, bytes) in batch.iter() {
+                let report_strays = |bytes| {
                     for stray in detector.find_strays(time, bytes, None, |_| false) {
                         let _ = inputs.send(Input::Stray(stray));
                     }
+                };
+                match placement.trunk {
+                    Some(_) => {
+                        iter_packets(&batch).for_each(|packet| report_strays(packet.payload))
+                    }
+                    None => batch.iter().for_each(|(_, bytes)| report_strays(bytes)),
                 }
             }
         });

@@ -10,15 +10,17 @@ use pumice_check::{Action, Counter, Micros, Record, Role, Schedule, Target, to_m
 use pumice_io::{Signal, SocketOptions, UdpSocket, read_clock};
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::{AdminAddress, NodeConfig};
-use pumice_testbed::cpu::CpuMeter;
+use pumice_testbed::cpu::{CpuMeter, iter_threads, set_affinity};
 use pumice_wire::GatewayState;
 use pumice_workload::{Life, Notice};
 
 use super::child::ChildProcess;
+use super::cores::AffinityGuard;
 use super::gateway_config::{get_admin_address, write_gateway_config};
 use super::{Context, Input};
 use crate::sampler::Sampler;
 use crate::spec::get_process_name;
+use crate::trunk::GatewayNetwork;
 
 /// A killed gateway's resource use is that of its last status, at most this old.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,6 +47,8 @@ pub(super) struct GatewaySlot {
     /// Bound and never read while no process runs, so that senders get no ICMP error.
     black_holes: Vec<UdpSocket>,
     pub cpu_sampler: Sampler,
+    /// Present if the run has a trunk.
+    pub network: Option<GatewayNetwork>,
 }
 
 impl GatewaySlot {
@@ -58,7 +62,13 @@ impl GatewaySlot {
             &context.spec.key_file,
             directory,
         )?;
+        let network = GatewayNetwork::create(&context.placement, index)?;
+        if let Some((network, cores)) = network.as_ref().zip(context.gateway_cores.get(&index)) {
+            (network.napi_threads.iter())
+                .try_for_each(|&thread_id| set_affinity(thread_id, cores))?;
+        }
         Ok(Self {
+            network,
             target: Target::new(Role::Gateway, index),
             config,
             config_path,
@@ -108,14 +118,7 @@ impl GatewaySlot {
                 });
             }
             self.running = None;
-            let options = SocketOptions {
-                buffer_bytes: 0,
-                enable_gro: true,
-            };
-            self.black_holes = [self.config.listen, self.config.get_control_address()]
-                .map(|address| UdpSocket::bind(address, options))
-                .into_iter()
-                .collect::<Result<_, _>>()?;
+            self.discard_traffic()?;
         }
         if let Some(life) = context.take_due_life(self.target, &mut self.next_generation) {
             self.start_process(context, life)?;
@@ -126,7 +129,12 @@ impl GatewaySlot {
     /// Starts to measure the CPU time of the process, which has become ready.
     pub fn start_cpu_meter(&mut self) {
         if let Some(running) = &mut self.running {
-            running.cpu_meter = CpuMeter::start_for_processes([running.process.get_id()]);
+            let napi_threads = self
+                .network
+                .iter()
+                .flat_map(|network| &network.napi_threads);
+            let threads = iter_threads(running.process.get_id()).chain(napi_threads.copied());
+            running.cpu_meter = CpuMeter::start(threads);
         }
     }
 
@@ -148,6 +156,23 @@ impl GatewaySlot {
         Some((running.life.endpoint.generation, status))
     }
 
+    /// Makes the addresses of the process that has ended answer nothing.
+    fn discard_traffic(&mut self) -> std::io::Result<()> {
+        if let Some(network) = &self.network {
+            network.disconnect_gateway();
+            return Ok(());
+        }
+        let options = SocketOptions {
+            buffer_bytes: 0,
+            enable_gro: true,
+        };
+        self.black_holes = [self.config.listen, self.config.get_control_address()]
+            .map(|address| UdpSocket::bind(address, options))
+            .into_iter()
+            .collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
     fn start_process(&mut self, context: &Context, life: Life) -> anyhow::Result<()> {
         self.black_holes.clear();
         let mut command = Command::new(&context.executable);
@@ -157,7 +182,12 @@ impl GatewaySlot {
             &format!("gateway-{}", self.target.index),
             life.endpoint.generation,
         );
-        let mut process = ChildProcess::spawn(&mut command, name, &context.spec.history_directory)?;
+        let mut process = {
+            let cores = context.gateway_cores.get(&self.target.index);
+            let _affinity = cores.map(|cores| AffinityGuard::new(cores)).transpose()?;
+            let _namespace = self.network.as_ref().map(GatewayNetwork::connect_gateway);
+            ChildProcess::spawn(&mut command, name, &context.spec.history_directory)?
+        };
         if context.is_paused(self.target) {
             process.send_signal(Signal::STOP)?;
         }

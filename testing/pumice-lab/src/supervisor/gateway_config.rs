@@ -1,31 +1,11 @@
 //! The configuration files of a machine's gateways.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use pumice_check::{Scenario, Schedule};
 use pumice_node::config::{AdminAddress, NodeConfig, RouteConfig, ServiceConfig};
 
+use crate::trunk::list_interfaces;
 use crate::{HostList, Placement};
-
-/// Writes, for each gateway of the machine `machine_index`, a configuration file in
-/// `output_directory`. Returns their paths in the order of the gateways' indices.
-pub fn write_gateway_configs(
-    scenario: &Scenario,
-    (hosts, machine_index): (&HostList, usize),
-    key_file: &Path,
-    output_directory: &Path,
-) -> anyhow::Result<Vec<PathBuf>> {
-    let placement = Placement::new(Schedule::new(scenario.clone())?, hosts)?;
-    let key_file = std::path::absolute(key_file)?;
-    let directory = std::path::absolute(output_directory)?;
-    fs::create_dir_all(&directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
-    (placement.iter_gateways(machine_index))
-        .map(|index| Ok(write_gateway_config(&placement, hosts, index, &key_file, &directory)?.1))
-        .collect()
-}
 
 /// Returns the admin socket of gateway `index`, whose configuration is in `directory`.
 pub(super) fn get_admin_address(directory: &Path, index: u32) -> AdminAddress {
@@ -66,7 +46,10 @@ pub(super) fn write_gateway_config(
         ..NodeConfig::default()
     };
     let machine = &hosts.machines[placement.gateway_machines[&index]];
-    config.xdp.interfaces = machine.xdp_interfaces.clone();
+    config.xdp.interfaces = match placement.find_trunk_node(config.listen) {
+        Some((topology, node)) if topology.options.xdp => list_interfaces(topology, node),
+        _ => machine.xdp_interfaces.clone(),
+    };
     config.public.addresses = plan.iter_public_addresses().map(Into::into).collect();
     config.public.ports = cluster.public_ports.clone();
     config.cache.idle_timeout = cluster

@@ -1,13 +1,16 @@
 //! The supervisor of one machine: it prepares a run, drives it and writes the run log.
 
 mod child;
+mod cores;
 mod endpoint;
+mod external;
 mod fault_log;
 mod gateway;
 mod gateway_config;
 mod peers;
 mod run;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, PipeWriter};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -23,16 +26,18 @@ use pumice_check::{Micros, RunLog, Scenario, StrayRecord, Target, to_micros};
 use pumice_config::ExistingFile;
 use pumice_node::admin::Status;
 use pumice_node::keys::{generate_keys, save_keys};
+use pumice_testbed::cpu::get_affinity;
 use pumice_wire::Instant;
 use pumice_workload::{Life, Progress};
 
+use self::cores::{AffinityGuard, reserve_cores};
+pub use self::external::{run_external_gateways, write_gateway_configs};
 use self::fault_log::FaultLog;
-pub use self::gateway_config::write_gateway_configs;
 use self::peers::{Observation, Peers};
 use self::run::Supervisor;
 use crate::message::{Update, read_messages};
 use crate::spec::RunSpec;
-use crate::{HostList, Machine, Placement};
+use crate::{HostList, Machine, Placement, TrunkOptions};
 
 const FIRST_PORT: u16 = 10_000;
 /// With 60,000 blocks, this many collisions in a row mean that loopback itself is unusable.
@@ -49,6 +54,8 @@ pub struct RunOptions<'a> {
     pub is_interrupted: &'a AtomicBool,
     /// This machine's part in a run on several. Without it, the whole run is on loopback.
     pub share: Option<HostShare<'a>>,
+    /// Without `share`: whether the gateways run the XDP program, behind the trunk.
+    pub is_xdp: bool,
 }
 
 /// One machine's part in a run on several. All fields but `index` are the same on each.
@@ -110,6 +117,8 @@ struct Context {
     input_sender: Sender<Input>,
     /// The standard output of every endpoint process.
     update_pipe: PipeWriter,
+    /// By gateway index. Empty without `cluster.gateway_cores`.
+    gateway_cores: BTreeMap<u32, Vec<usize>>,
     /// When the load must start, if other machines take part.
     agreed_start: Option<Instant>,
     peers: Option<Peers>,
@@ -177,9 +186,15 @@ pub fn run_scenario(
             let key_file = run_directory.path().join("keys.toml");
             save_keys(&key_file, &generate_keys(), ExistingFile::Refuse)?;
             _reservation = reserve_loopback_block()?;
-            let core_count = thread::available_parallelism()?.get() as u32;
-            let machine = Machine::new(_reservation.local_addr()?, core_count);
-            (HostList::new(vec![machine]), 0, key_file)
+            let reserved_count =
+                scenario.cluster.gateways * scenario.cluster.gateway_cores.unwrap_or(0);
+            let core_count =
+                (thread::available_parallelism()?.get() as u32).saturating_sub(reserved_count);
+            let hosts = HostList {
+                trunk: options.is_xdp.then(TrunkOptions::default),
+                ..HostList::new(vec![Machine::new(_reservation.local_addr()?, core_count)])
+            };
+            (hosts, 0, key_file)
         }
     };
     let defaults = RunLog::new(scenario.clone());
@@ -200,6 +215,13 @@ pub fn run_scenario(
     };
     spec.save(run_directory.path())?;
     let placement = Arc::new(spec.compute_placement()?);
+    let mut shared_cores = get_affinity()?;
+    let mut gateway_cores = BTreeMap::new();
+    if let Some(core_count) = scenario.cluster.gateway_cores {
+        let gateways = Vec::from_iter(placement.iter_gateways(machine_index));
+        gateway_cores = reserve_cores(&mut shared_cores, &gateways, core_count as usize)?;
+    }
+    let _affinity = AffinityGuard::new(&shared_cores)?;
     let (input_sender, inputs) = channel();
     let (update_reader, update_pipe) = io::pipe()?;
     let update_sender = input_sender.clone();
@@ -217,6 +239,7 @@ pub fn run_scenario(
         run_directory: run_directory.path().into(),
         input_sender,
         update_pipe,
+        gateway_cores,
         load_start: None,
         applied_event_count: 0,
         is_finishing: false,

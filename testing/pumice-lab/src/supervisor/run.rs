@@ -23,6 +23,7 @@ use super::{Context, Input, Phase, RunProgress};
 use crate::message::{Instruction, Update};
 use crate::spec::get_stream_file_name;
 use crate::tally::FileTally;
+use crate::trunk::{TrunkThread, start_relay};
 
 /// The longest wait for processes to become ready, or to write their records.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -48,6 +49,8 @@ pub(super) struct Supervisor<'a> {
     gateway_statuses: BTreeMap<Endpoint, Status>,
     records: StreamWriter,
     tally: FileTally,
+    /// Present if this machine's endpoints use the trunk to other machines.
+    relay: Option<TrunkThread>,
     usage_count: usize,
     is_awaiting_exit: bool,
     next_poll: Instant,
@@ -71,7 +74,11 @@ impl<'a> Supervisor<'a> {
             file_name,
             was_killed: false,
         });
+        let (machines, machine_index) = (&context.spec.hosts.machines, context.spec.machine_index);
+        let topology = (context.placement.trunk.as_ref())
+            .filter(|_| machines.len() > 1 && machines[machine_index].has_endpoints());
         Ok(Self {
+            relay: (topology.map(|topology| start_relay(topology, machine_index))).transpose()?,
             tally: FileTally::new(&context.run_directory, context.spec.machine_index),
             context,
             inputs,
@@ -122,7 +129,16 @@ impl<'a> Supervisor<'a> {
         self.context.is_finishing = true;
         self.send_instruction(Instruction::Finish)?;
         self.reconcile_slots()?;
-        self.gateways.clear();
+        let resources = &mut self.context.log.resources;
+        for network in std::mem::take(&mut self.gateways)
+            .into_values()
+            .filter_map(|slot| slot.network)
+        {
+            network.finish(resources)?;
+        }
+        if let Some(relay) = self.relay.take() {
+            resources.trunk.add(&relay.finish()?);
+        }
         // Every stream but the supervisor's belongs to a process, which reports its usage last.
         self.wait_until("the endpoints to write their records", |this| {
             !this.is_awaiting_exit && this.usage_count + 1 == this.context.log.streams.len()

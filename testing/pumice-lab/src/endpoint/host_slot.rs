@@ -2,13 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
 use pumice_check::{Endpoint, Micros, NEVER, Outcome, Record, Role, to_micros};
 use pumice_gateway::issue_credential;
-use pumice_io::{ReceiveBatch, SendBatch, SocketOptions, UdpSocket, read_clock};
+use pumice_io::read_clock;
 use pumice_wire::{EndpointId, Instant};
 use pumice_workload::{Host, HostId, Life, Notice, Progress, SocketId, StrayDetector, Traffic};
 
+use super::socket::{HostSocket, ThreadIo};
 use super::worker::Recorder;
 use super::{Process, send_update};
 use crate::message::Update;
@@ -18,14 +18,13 @@ const MAX_RECEIVE_COUNT: usize = 32;
 /// How long a draining endpoint runs, beyond its link's delay, to send its resets and goodbyes.
 const LEAVE_TIME: Micros = 150_000;
 
-/// The buffers that all stations of a thread share.
+/// The buffers that all slots of a thread share.
 pub(super) struct Buffers {
-    pub receive: ReceiveBatch,
-    pub send: SendBatch,
+    pub io: ThreadIo,
     pub recorder: Recorder,
 }
 
-struct Occupant<'a> {
+struct RunningHost<'a> {
     life: Life,
     host: Host<'a>,
     /// Set once it drains: when it is gone.
@@ -33,13 +32,13 @@ struct Occupant<'a> {
 }
 
 /// Between lives the socket stays bound and silent, and what arrives is checked for P6.
-pub(super) struct Station<'a> {
+pub(super) struct HostSlot<'a> {
     process: &'a Process,
     id: SocketId,
-    pub socket: UdpSocket,
+    pub socket: HostSocket,
     /// The lives that have yet to start here, the next one last.
     future_lives: Vec<Life>,
-    occupant: Option<Occupant<'a>>,
+    running: Option<RunningHost<'a>>,
     detector: StrayDetector<'a>,
     load_start: Option<Instant>,
     /// When a life next starts, ends, pauses or resumes.
@@ -51,22 +50,17 @@ pub(super) struct Station<'a> {
     traffic: Traffic,
 }
 
-impl<'a> Station<'a> {
+impl<'a> HostSlot<'a> {
     /// Binds `id` for `lives`, which are in order.
     pub fn new(process: &'a Process, id: SocketId, mut lives: Vec<Life>) -> anyhow::Result<Self> {
         let address = process.placement.sockets[&id];
-        let options = SocketOptions {
-            enable_gro: true,
-            ..SocketOptions::default()
-        };
         lives.reverse();
         Ok(Self {
             process,
             id,
-            socket: UdpSocket::bind(address, options)
-                .with_context(|| format!("cannot bind {address}"))?,
+            socket: HostSocket::bind(&process.placement, address)?,
             future_lives: lives,
-            occupant: None,
+            running: None,
             detector: StrayDetector::new(&process.placement.plan, id),
             load_start: None,
             transition_time: 0,
@@ -95,8 +89,8 @@ impl<'a> Station<'a> {
 
     pub fn start_load(&mut self, load_start: Instant) {
         self.load_start = Some(load_start);
-        if let Some(occupant) = &mut self.occupant {
-            occupant.host.start_load(load_start);
+        if let Some(running) = &mut self.running {
+            running.host.start_load(load_start);
         }
     }
 
@@ -114,7 +108,7 @@ impl<'a> Station<'a> {
             }
             self.flush_host(buffers);
         }
-        let Some(Occupant { host, .. }) = &mut self.occupant else {
+        let Some(RunningHost { host, .. }) = &mut self.running else {
             return Ok(has_input);
         };
         let now = read_clock();
@@ -122,7 +116,7 @@ impl<'a> Station<'a> {
             host.handle_timeout(now);
         }
         self.flush_host(buffers);
-        if let Some(Occupant { host, .. }) = &mut self.occupant {
+        if let Some(RunningHost { host, .. }) = &mut self.running {
             host.drain_records()
                 .for_each(|record| buffers.recorder.write_record(record));
             host.drain_notices()
@@ -136,51 +130,51 @@ impl<'a> Station<'a> {
         let transition = (self.load_start).map_or(Instant::MAX, |start| {
             start + Duration::from_micros(self.transition_time)
         });
-        let occupant = self.occupant.as_ref().filter(|_| !self.is_paused);
-        (occupant.and_then(|occupant| occupant.host.get_deadline()))
+        let running = self.running.as_ref().filter(|_| !self.is_paused);
+        (running.and_then(|running| running.host.get_deadline()))
             .map_or(transition, |deadline| deadline.min(transition))
     }
 
     /// Whether every life here has ended.
-    pub fn is_vacant(&self) -> bool {
-        self.occupant.is_none() && self.future_lives.is_empty()
+    pub fn has_ended(&self) -> bool {
+        self.running.is_none() && self.future_lives.is_empty()
     }
 
     pub fn is_registered(&self, now: Instant) -> bool {
-        (self.occupant.as_ref()).is_none_or(|occupant| occupant.host.is_registered(now))
+        (self.running.as_ref()).is_none_or(|running| running.host.is_registered(now))
     }
 
     /// Whether nothing more will happen here unless a datagram arrives.
     pub fn check_settled(&mut self, now: Instant) -> bool {
         self.transition_time == NEVER
             && (self.is_paused
-                || (self.occupant.as_mut()).is_none_or(|occupant| occupant.host.check_settled(now)))
+                || (self.running.as_mut()).is_none_or(|running| running.host.check_settled(now)))
     }
 
     pub fn get_progress(&self) -> Progress {
         let mut progress = self.progress;
-        if let Some(occupant) = &self.occupant {
-            progress += occupant.host.get_progress();
+        if let Some(running) = &self.running {
+            progress += running.host.get_progress();
         }
         progress
     }
 
     /// Returns the number of segments and probes that all hosts here have sent.
     pub fn get_sent_count(&self) -> u64 {
-        let occupant = self.occupant.as_ref();
-        occupant.map_or(0, |occupant| occupant.host.get_sent_count())
+        let running = self.running.as_ref();
+        running.map_or(0, |running| running.host.get_sent_count())
             + self.traffic.packet_count
             + self.traffic.probe_count
     }
 
     /// Records the flows that are still open, and returns the traffic of all lives.
     pub fn finish(mut self, recorder: &mut Recorder) -> anyhow::Result<Traffic> {
-        if let Some(Occupant { host, .. }) = &mut self.occupant {
+        if let Some(RunningHost { host, .. }) = &mut self.running {
             host.finish(read_clock(), Outcome::Open, |record| {
                 recorder.write_record(record)
             });
         }
-        self.remove_occupant();
+        self.remove_host();
         // The queue of a paused endpoint overflows because the scenario says so.
         if self
             .process
@@ -190,8 +184,7 @@ impl<'a> Station<'a> {
             .get_pauses(self.id.target)
             .is_empty()
         {
-            let status = self.socket.get_receive_queue_status()?;
-            self.traffic.overflow_count += u64::from(status.dropped_count);
+            self.traffic.overflow_count += self.socket.get_dropped_count()?;
         }
         Ok(self.traffic)
     }
@@ -201,39 +194,43 @@ impl<'a> Station<'a> {
         now.as_micros().checked_sub(self.load_start?.as_micros())
     }
 
-    /// Returns whether the batch was full.
-    fn receive_batch(&mut self, buffers: &mut Buffers) -> anyhow::Result<bool> {
-        buffers.receive.receive(&self.socket)?;
-        let now = read_clock();
-        let time = self.get_time(now).unwrap_or(0);
-        if let Some(occupant) = &self.occupant {
-            (occupant.host).prefetch_flows(buffers.receive.iter().map(|(_, bytes)| bytes));
-        }
-        for (source, bytes) in buffers.receive.iter() {
-            match &mut self.occupant {
-                Some(occupant) => occupant.host.handle_datagram(now, source, bytes),
-                None => (self.detector.find_strays(time, bytes, None, |_| false))
-                    .for_each(|stray| buffers.recorder.write_record(Record::Stray(stray))),
+    /// Returns whether more input may be queued.
+    fn receive_batch(&mut self, buffers: &mut Buffers) -> std::io::Result<bool> {
+        let load_start = self.load_start.unwrap_or(Instant::MAX);
+        self.socket.receive(&mut buffers.io, |datagrams| {
+            let now = read_clock();
+            if let Some(running) = &self.running {
+                (running.host).prefetch_flows(datagrams.iter().map(|&(_, bytes)| bytes));
             }
-        }
-        Ok(buffers.receive.is_full())
+            for &(source, bytes) in datagrams {
+                match &mut self.running {
+                    Some(running) => running.host.handle_datagram(now, source, bytes),
+                    None => (self.detector.find_strays(
+                        to_micros(now - load_start),
+                        bytes,
+                        None,
+                        |_| false,
+                    ))
+                    .for_each(|stray| buffers.recorder.write_record(Record::Stray(stray))),
+                }
+            }
+        })
     }
 
     fn flush_host(&mut self, buffers: &mut Buffers) {
-        let Some(occupant) = &mut self.occupant else {
+        let Some(running) = &mut self.running else {
             return;
         };
         // A gateway's socket for unbundled traffic has no GRO, so the kernel splits a run of device
         // datagrams before the gateway reads them.
         let is_device = self.id.target.role == Role::Device;
-        occupant.host.flush(read_clock(), |transmits| {
+        running.host.flush(read_clock(), |transmits| {
             let transmits = transmits.map(|transmit| pumice_io::Transmit {
                 destination: transmit.destination,
                 payload: transmit.bytes,
                 is_coalescible: transmit.is_bundled || is_device,
             });
-            let report = buffers.send.send(&self.socket, transmits);
-            self.traffic.overflow_count += report.dropped_count as u64;
+            self.traffic.overflow_count += self.socket.send(&mut buffers.io, transmits) as u64;
         });
     }
 
@@ -248,18 +245,18 @@ impl<'a> Station<'a> {
         };
         while self.transition_time <= time {
             self.end_due_life(time, buffers)?;
-            if self.occupant.is_none()
+            if self.running.is_none()
                 && let Some(life) = self.future_lives.pop_if(|life| life.start <= time)
             {
                 self.start_life(life, buffers)?;
             }
             let timeline = &self.process.placement.plan.timeline;
-            self.is_paused = self.occupant.is_some() && timeline.is_paused(self.id.target, time);
+            self.is_paused = self.running.is_some() && timeline.is_paused(self.id.target, time);
             let pauses = timeline.get_pauses(self.id.target).iter();
             let pause_edge =
                 (pauses.flat_map(|pause| [pause.start, pause.end])).find(|&edge| edge > time);
-            let end = (self.occupant.as_ref())
-                .map(|occupant| occupant.leave_end.unwrap_or(occupant.life.end));
+            let end = (self.running.as_ref())
+                .map(|running| running.leave_end.unwrap_or(running.life.end));
             let start = self.future_lives.last().map(|life| life.start);
             self.transition_time = [pause_edge, end, start]
                 .into_iter()
@@ -271,7 +268,7 @@ impl<'a> Station<'a> {
 
     fn start_life(&mut self, life: Life, buffers: &mut Buffers) -> anyhow::Result<()> {
         // A new process would not get what was queued for its predecessor.
-        while buffers.receive.receive(&self.socket)? > 0 && buffers.receive.is_full() {}
+        while self.socket.receive(&mut buffers.io, |_| ())? {}
         let Process {
             placement,
             tally,
@@ -293,7 +290,7 @@ impl<'a> Station<'a> {
         if let Some(load_start) = self.load_start {
             host.start_load(load_start);
         }
-        self.occupant = Some(Occupant {
+        self.running = Some(RunningHost {
             life,
             host,
             leave_end: None,
@@ -302,11 +299,11 @@ impl<'a> Station<'a> {
     }
 
     fn end_due_life(&mut self, time: Micros, buffers: &mut Buffers) -> anyhow::Result<()> {
-        let Some(Occupant {
+        let Some(RunningHost {
             life,
             host,
             leave_end,
-        }) = &mut self.occupant
+        }) = &mut self.running
         else {
             return Ok(());
         };
@@ -341,12 +338,12 @@ impl<'a> Station<'a> {
         if let Some(event) = life.end_event {
             send_update(&Update::Stopped(Notice { event, at: time }))?;
         }
-        self.remove_occupant();
+        self.remove_host();
         Ok(())
     }
 
-    fn remove_occupant(&mut self) {
-        if let Some(Occupant { host, .. }) = self.occupant.take() {
+    fn remove_host(&mut self) {
+        if let Some(RunningHost { host, .. }) = self.running.take() {
             self.progress += host.get_progress();
             self.traffic += host.get_traffic();
         }
