@@ -6,7 +6,6 @@ mod sockets;
 
 use std::net::SocketAddr;
 
-use pumice_tcp::State;
 use pumice_wire::prefetch::{prefetch_value, visit_sessions};
 use pumice_wire::{Incarnation, InnerAddress, Instant, Origin, SessionId};
 
@@ -30,9 +29,9 @@ pub struct Event {
 /// The kinds of [`Event`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventKind {
-    /// A flow from [`Stack::connect`] is established.
+    /// A flow from [`Stack::connect`] or [`Stack::admit`] is established.
     Connected,
-    /// A listener has a new established flow. An inside acceptor learns its origin.
+    /// A listener has a new established or deferred flow. An inside acceptor learns its origin.
     Accepted(Option<Origin>),
     /// Data or the end of the stream has arrived.
     Readable,
@@ -42,7 +41,7 @@ pub enum EventKind {
     Acknowledged,
     /// Both directions are closed. Unread data stays readable.
     Closed,
-    /// The flow has failed. Data that arrived in order stays readable, and then reads fail.
+    /// The flow has failed. Data that arrived in order stays readable.
     Failed(FlowError),
 }
 
@@ -113,10 +112,14 @@ impl Stack {
                 sockets.handle_delivery(now, &delivery);
             });
         // Ends first: a flow that has closed must not fail on a later frame of the same datagram.
+        self.end_flows(now);
+        self.handle_notices(now);
+    }
+
+    fn end_flows(&mut self, now: Instant) {
         while let Some((id, ending)) = self.sockets.endings.pop() {
             self.agent.end_flow(now, id, ending);
         }
-        self.handle_notices(now);
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is due. Valid after [`flush`](Self::flush).
@@ -137,6 +140,7 @@ impl Stack {
         (self.sockets).prefetch_sockets(notices.map(|notice| notice.flow.index));
         self.handle_notices(now);
         self.sockets.handle_timeout(now);
+        self.end_flows(now);
     }
 
     /// The next event.
@@ -168,10 +172,7 @@ impl Stack {
                     self.sockets.mark_dirty(id);
                 }
                 NoticeKind::Failed(error) => {
-                    if !matches!(
-                        socket.connection.get_state(),
-                        State::TimeWait | State::Closed
-                    ) {
+                    if !socket.connection.has_ended() {
                         self.sockets.fail_socket(id, error);
                     }
                     self.agent.end_flow(now, id, Ending::Aborted);
@@ -205,8 +206,12 @@ impl Stack {
         self.agent.set_seeds(now, seeds);
     }
 
-    /// Resets every flow and says goodbye. Keep driving the stack for about 100 ms afterwards.
+    /// Says goodbye, and resets every flow but the closed ones that have delivered everything. Keep
+    /// driving the stack for about 100 ms afterwards.
     pub fn leave(&mut self, now: Instant) {
+        for id in self.sockets.list_delivered_orphans() {
+            self.forget(id);
+        }
         self.agent.leave(now);
         self.handle_notices(now);
     }

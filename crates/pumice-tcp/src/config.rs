@@ -5,13 +5,13 @@ use core::time::Duration;
 /// The largest window that RFC 7323 can express. Larger buffer sizes are clamped to it.
 const MAX_BUFFER_BYTES: u32 = (u16::MAX as u32) << MAX_WINDOW_SCALE;
 pub(crate) const MAX_WINDOW_SCALE: u8 = 14;
-/// A smaller MSS is raised to this, which leaves room for payload beside a SACK option.
+/// A smaller MSS is raised to this, which leaves room for payload beside timestamps and a SACK block.
 pub(crate) const MIN_SEGMENT_SIZE: u16 = 48;
 
 /// The settings of a connection. Every call on one connection must pass the same values.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// The largest payload of a segment without a SACK option. At least 48.
+    /// The largest payload of a segment without options. At least 48.
     pub max_segment_size: u16,
     /// The limit on written and unacknowledged bytes. At the limit, `write` returns 0.
     pub send_buffer_bytes: u32,
@@ -19,6 +19,8 @@ pub struct Config {
     pub receive_buffer_bytes: u32,
     /// The longest time that an ACK waits for a segment to carry it.
     pub max_ack_delay: Duration,
+    /// How long a closed connection keeps its data for a peer whose window is zero.
+    pub orphan_timeout: Duration,
 }
 
 impl Default for Config {
@@ -28,6 +30,7 @@ impl Default for Config {
             send_buffer_bytes: 4 << 20,
             receive_buffer_bytes: 4 << 20,
             max_ack_delay: Duration::from_millis(20),
+            orphan_timeout: Duration::from_secs(120),
         }
     }
 }

@@ -1,12 +1,14 @@
 //! A connection's fields, and the calls of the application.
 
+mod closing;
 mod handshake;
 mod input;
 mod output;
 mod receive_window;
 mod timers;
+mod timestamps;
 
-use pumice_wire::{Instant, SequenceNumber};
+use pumice_wire::{Instant, SequenceNumber, Timestamps};
 
 use crate::receive_buffer::ReceiveBuffer;
 use crate::sender::{Path, Sender};
@@ -18,8 +20,8 @@ const NO_DEADLINE: Instant = Instant::MAX;
 const MAX_CAPACITY_HINT_LOG2: u32 = 18;
 
 bitflags::bitflags! {
-    #[derive(Clone, Copy, Debug)]
-    struct Flags: u16 {
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    struct Flags: u32 {
         /// The next poll yields the SYN or SYN-ACK.
         const SYN_PENDING = 1 << 0;
         /// The next poll yields an ACK.
@@ -39,8 +41,15 @@ bitflags::bitflags! {
         const FIN_RECEIVED = 1 << 11;
         /// Reset by the peer or aborted.
         const RESET = 1 << 12;
-/// Data was dropped for lack of memory, so the window is zero until the application reads.
-const MEMORY_FULL = 1 << 13;
+        /// Data was dropped for lack of memory, so the window is zero until the application reads.
+        const MEMORY_FULL = 1 << 13;
+        const TIMESTAMPS = 1 << 14;
+        /// The application has closed the connection.
+        const ORPHAN = 1 << 15;
+        /// The orphan has dropped data of the peer, so a RST follows its own data.
+        const INPUT_DISCARDED = 1 << 16;
+        /// A reset has dropped unacknowledged data.
+        const OUTPUT_DISCARDED = 1 << 17;
     }
 }
 
@@ -52,10 +61,10 @@ const MEMORY_FULL = 1 << 13;
 ///   [`poll_segment`](Self::poll_segment) until it returns `None`, and then
 ///   [`get_deadline`](Self::get_deadline). Fewer polls give fewer and fuller segments.
 /// - Call [`handle_timeout`](Self::handle_timeout) at or after the deadline. An early call is harmless.
-/// - A connection never gives up, sends no keepalives and never leaves `TimeWait`. The caller
+/// - An open connection never gives up, sends no keepalives and never leaves `TimeWait`. The caller
 ///   decides when to [`resend`](Self::resend), to [`abort`](Self::abort) and to drop it.
 ///
-/// An idle connection is at most 128 bytes and has no heap allocation and no deadline.
+/// An idle connection is at most 120 bytes and has no heap allocation and no deadline.
 #[derive(Debug)]
 pub struct Connection {
     state: State,
@@ -95,11 +104,16 @@ pub struct Connection {
     ack_deadline: Instant,
 
     reset_sequence: SequenceNumber,
-    /// The rate-limit interval, modulo 2^16, in which an invalid empty ACK was last answered.
-    last_challenge_interval: Option<u16>,
+    /// The rate-limit interval, from 1 to 255, in which an invalid empty ACK was last answered.
+    last_challenge_interval: u8,
+
+    /// The local timestamp and `TS.Recent`.
+    timestamps: Timestamps,
+    /// How far the local timestamp has advanced. It saturates.
+    age_ticks: u8,
 }
 
-const _: () = assert!(size_of::<Connection>() <= 128);
+const _: () = assert!(size_of::<Connection>() <= 120);
 
 impl Connection {
     /// The current state.
@@ -144,6 +158,11 @@ impl Connection {
     /// The bytes that are written and not acknowledged, whether sent or not.
     pub fn get_unacknowledged_length(&self) -> usize {
         self.sender.as_ref().map_or(0, |sender| sender.bytes.len())
+    }
+
+    /// Whether data or a FIN is unsent or unacknowledged.
+    pub fn has_unacknowledged_output(&self) -> bool {
+        self.sender.is_some()
     }
 
     /// The smoothed round-trip time, or `None` before the first sample.
@@ -206,63 +225,8 @@ impl Connection {
         self.flags.contains(Flags::FIN_RECEIVED) && self.get_readable_length() == 0
     }
 
-    /// Queues a FIN after the written data. Reading continues.
-    pub fn shutdown(&mut self) {
-        if self.flags.intersects(Flags::SHUT_DOWN | Flags::RESET) {
-            return;
-        }
-        self.flags.insert(Flags::SHUT_DOWN);
-        self.sender.get_or_insert_default();
-        match self.state {
-            State::Established => self.state = State::FinWait1,
-            State::CloseWait => self.state = State::LastAck,
-            _ => {}
-        }
-    }
-
-    /// Closes the connection, frees both buffers and queues a RST, unless it had already ended.
-    pub fn abort(&mut self) {
-        // A stream whose unread bytes were discarded must not appear to have ended in order.
-        if self.receiver.take().is_some() {
-            self.flags.remove(Flags::FIN_RECEIVED);
-        }
-        if !self.has_ended() {
-            self.close_by_reset();
-            self.queue_reset(self.send_next);
-        }
-    }
-
-    /// Closes the connection as a RST would, on evidence from below TCP. Unread data stays readable.
-    pub fn handle_external_reset(&mut self) {
-        if !self.has_ended() {
-            self.close_by_reset();
-        }
-    }
-
-    fn has_ended(&self) -> bool {
-        matches!(self.state, State::TimeWait | State::Closed)
-    }
-
     fn is_in_handshake(&self) -> bool {
         matches!(self.state, State::SynSent | State::SynReceived)
-    }
-
-    fn close_by_reset(&mut self) {
-        self.state = State::Closed;
-        self.flags.insert(Flags::RESET);
-        self.flags.remove(Flags::RESET_PENDING);
-        self.sender = None;
-        self.retransmission_deadline = NO_DEADLINE;
-        self.ack_deadline = NO_DEADLINE;
-        if let Some(receiver) = &mut self.receiver {
-            receiver.reassembly = None;
-        }
-        self.release_empty_receiver();
-    }
-
-    fn queue_reset(&mut self, sequence: SequenceNumber) {
-        self.flags.insert(Flags::RESET_PENDING);
-        self.reset_sequence = sequence;
     }
 
     fn release_empty_receiver(&mut self) {

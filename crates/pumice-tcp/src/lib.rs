@@ -7,6 +7,8 @@ mod byte_queue;
 mod config;
 mod congestion;
 mod connection;
+mod pacer;
+mod path_model;
 mod reassembly;
 mod receive_buffer;
 mod rtt;
@@ -57,7 +59,7 @@ bitflags::bitflags! {
         const ACKNOWLEDGED = 1 << 3;
         /// Both FINs are done: the state is now `TimeWait` or `Closed`.
         const CLOSED = 1 << 4;
-        /// The peer reset or refused the connection: the state is now `Closed`.
+        /// Either end has reset or refused the connection: the state is now `Closed`.
         const RESET = 1 << 5;
     }
 }

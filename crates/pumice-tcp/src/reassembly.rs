@@ -92,9 +92,9 @@ impl Reassembly {
         !self.unreported.is_empty()
     }
 
-    /// The bytes of the SACK option that `take_sack_blocks` needs at most.
-    pub fn get_max_option_length(&self) -> u32 {
-        4 + 8 * self.ranges.len().min(MAX_SACK_BLOCKS) as u32
+    /// The bytes of the SACK option with up to `max_block_count` blocks.
+    pub fn get_max_option_length(&self, max_block_count: usize) -> u32 {
+        4 + 8 * self.ranges.len().min(max_block_count) as u32
     }
 
     /// The blocks of the next ACK: the oldest unreported range, then repeats in case of ACK loss.

@@ -11,7 +11,7 @@ use pumice_wire::inline_queue::InlineQueue;
 use pumice_wire::{Instant, SackBlock, SequenceNumber};
 
 /// Enough for a 4 MiB window of 256-byte segments. At the limit, new data waits for an ACK.
-const MAX_SEGMENT_COUNT: usize = 16_384;
+pub(crate) const MAX_SEGMENT_COUNT: usize = 16_384;
 
 /// Why a segment was last transmitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +68,7 @@ pub(crate) struct Scoreboard {
     next_serial: u64,
     /// No original transmission with a lower index is in flight.
     original_cursor: u64,
-    in_flight_bytes: u32,
+    flight_count: u32,
     sacked_count: u32,
     repair: RepairQueues,
 }
@@ -82,8 +82,8 @@ impl Scoreboard {
         self.segments.len() == MAX_SEGMENT_COUNT
     }
 
-    pub fn get_in_flight_bytes(&self) -> u32 {
-        self.in_flight_bytes
+    pub fn get_flight_count(&self) -> u32 {
+        self.flight_count
     }
 
     pub fn get_sacked_count(&self) -> u32 {
@@ -113,7 +113,7 @@ impl Scoreboard {
             status: Status::InFlight,
         });
         self.next_serial += 1;
-        self.in_flight_bytes += length;
+        self.flight_count += 1;
     }
 
     pub fn record_retransmission(
@@ -149,9 +149,6 @@ impl Scoreboard {
             && segment.start.is_before(acknowledgment)
         {
             let length = segment.length.min(acknowledgment - segment.start);
-            if segment.status == Status::InFlight {
-                self.in_flight_bytes -= length;
-            }
             if !segment.is_sacked() {
                 visit(&SentSegment { length, ..*segment });
             }
@@ -160,6 +157,7 @@ impl Scoreboard {
                 segment.length -= length;
             } else {
                 self.sacked_count -= u32::from(segment.is_sacked());
+                self.flight_count -= u32::from(segment.status == Status::InFlight);
                 self.segments.pop_front();
                 self.first_index += 1;
             }
@@ -275,14 +273,10 @@ impl Scoreboard {
 
     fn set_status(&mut self, position: usize, status: Status) {
         let segment = &mut self.segments[position];
-        if segment.status == Status::InFlight {
-            self.in_flight_bytes -= segment.length;
-        }
+        self.flight_count -= u32::from(segment.status == Status::InFlight);
         self.sacked_count -= u32::from(segment.is_sacked());
         segment.status = status;
-        if status == Status::InFlight {
-            self.in_flight_bytes += segment.length;
-        }
+        self.flight_count += u32::from(status == Status::InFlight);
         self.sacked_count += u32::from(segment.is_sacked());
     }
 }

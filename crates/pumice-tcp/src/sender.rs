@@ -6,9 +6,10 @@ use core::time::Duration;
 use pumice_wire::{Instant, SackBlock, SequenceNumber};
 
 use crate::byte_queue::ByteQueue;
-use crate::congestion::{Congestion, Epoch};
+use crate::congestion::{CongestionController, INITIAL_WINDOW};
+use crate::path_model::Acknowledgment;
 use crate::rtt::RttEstimator;
-use crate::scoreboard::{Scoreboard, SentSegment, Transmission};
+use crate::scoreboard::{MAX_SEGMENT_COUNT, Scoreboard, SentSegment, Transmission};
 
 const DUPLICATE_THRESHOLD: u32 = 3;
 
@@ -16,9 +17,43 @@ const DUPLICATE_THRESHOLD: u32 = 3;
 #[derive(Debug)]
 pub(crate) struct Path {
     pub rtt: RttEstimator,
-    pub congestion: Congestion,
-    /// The negotiated MSS.
-    pub segment_size: u32,
+    /// The congestion window, in segments.
+    window: u16,
+    /// The negotiated MSS, less the timestamps option.
+    segment_size: u16,
+}
+
+impl Path {
+    pub fn new(segment_size: u16) -> Self {
+        Self {
+            rtt: RttEstimator::default(),
+            window: INITIAL_WINDOW as u16,
+            segment_size,
+        }
+    }
+
+    pub fn get_segment_size(&self) -> u32 {
+        self.segment_size.into()
+    }
+
+    pub fn set_segment_size(&mut self, segment_size: u16) {
+        self.segment_size = segment_size;
+    }
+
+    /// Returns to the initial window after a retransmission timeout without sending (RFC 5681, 4.1).
+    pub fn restart_after_idle(&mut self, idle_time: Duration) {
+        if self.get_window() > INITIAL_WINDOW && idle_time > self.rtt.get_timeout_after(0) {
+            self.set_window(INITIAL_WINDOW);
+        }
+    }
+
+    fn get_window(&self) -> u32 {
+        self.window.into()
+    }
+
+    fn set_window(&mut self, window: u32) {
+        self.window = window.min(MAX_SEGMENT_COUNT as u32) as u16;
+    }
 }
 
 #[derive(Debug, Default)]
@@ -28,34 +63,24 @@ pub(crate) struct Sender {
     pub scoreboard: Scoreboard,
     /// When an overtaken segment has used up the reordering window.
     pub loss_deadline: Option<Instant>,
+    /// When the pacer admits the next segment, if that is all that it waits for.
+    pub pacing_deadline: Option<Instant>,
+    /// When data was last acknowledged, or the application closed the connection.
+    pub last_progress_time: Instant,
     /// Window probes since the peer's window closed.
     pub window_probe_count: u8,
     /// The serial of the newest delivered transmission, and its round-trip time.
     delivered_serial: u64,
     delivered_rtt_micros: u32,
-    /// A loss of a transmission with a lower serial is already answered by a window reduction.
+    /// Recovery lasts until a transmission with this serial or a later one is delivered.
     recovery_serial: u64,
     /// The ACK of a transmission with a lower serial may have been caused by a later timeout or
     /// probe, so it is no RTT sample.
     sample_serial: u64,
-    /// The bytes that may be retransmitted regardless of the congestion window.
-    retransmission_credit: u32,
-    /// The most bytes in flight since the last reduction. A window that is not used does not grow.
-    peak_flight_bytes: u32,
     duplicate_ack_count: u8,
     /// Whether the latest ACK reported nothing new, and came after the latest probe of the tail.
     has_ack_without_delivery: bool,
-    epoch: Option<Box<Epoch>>,
-    undo: Option<Box<Undo>>,
-}
-
-/// What reverts the last window reduction if reordering, not loss, turns out to have caused it.
-#[derive(Debug)]
-struct Undo {
-    congestion: Congestion,
-    peak_flight_bytes: u32,
-    /// The retransmissions since the reduction that are not known to be spurious.
-    retransmission_count: u32,
+    controller: Option<Box<CongestionController>>,
 }
 
 impl Sender {
@@ -68,21 +93,16 @@ impl Sender {
         acknowledgment: SequenceNumber,
         sack_blocks: impl Iterator<Item = SackBlock>,
     ) -> bool {
-        let mut delivered_bytes = 0;
+        let mut delivered_count = 0;
         let mut newest: Option<SentSegment> = None;
         let mut is_reordered = false;
         let mut visit = |segment: &SentSegment| {
-            delivered_bytes += segment.length;
+            delivered_count += 1;
             match segment.transmission {
                 Transmission::Original => is_reordered |= segment.serial < self.delivered_serial,
                 // Too early for the retransmission, so the original has arrived (RFC 8985, 6.2).
                 Transmission::Retransmission if now - segment.send_time < path.rtt.get_min() => {
                     is_reordered = true;
-                    if segment.serial >= self.recovery_serial
-                        && let Some(undo) = &mut self.undo
-                    {
-                        undo.retransmission_count = undo.retransmission_count.saturating_sub(1);
-                    }
                     return;
                 }
                 Transmission::Retransmission | Transmission::Probe => {}
@@ -96,20 +116,31 @@ impl Sender {
         for block in sack_blocks {
             self.scoreboard.mark_sacked(block, &mut visit);
         }
-        self.has_ack_without_delivery = delivered_bytes == 0;
-        if delivered_bytes == 0 {
+        self.has_ack_without_delivery = delivered_count == 0;
+        if delivered_count == 0 {
             return false;
         }
         self.duplicate_ack_count = 0;
         if is_reordered {
             path.rtt.record_reordering();
-            self.undo_spurious_reduction(path);
         }
-        if let Some(segment) = newest {
-            self.record_delivery(path, now, &segment);
-        }
+        let rtt = newest.and_then(|segment| self.record_delivery(path, now, &segment));
         self.detect_losses(path, now);
-        self.grow_window(path, now, delivered_bytes);
+        let window = path.get_window();
+        path.set_window(match &mut self.controller {
+            Some(controller) => {
+                let acknowledgment = Acknowledgment {
+                    now,
+                    delivered_count,
+                    flight_count: self.scoreboard.get_flight_count(),
+                    delivered_serial: self.delivered_serial,
+                    next_serial: self.scoreboard.get_next_serial(),
+                    rtt,
+                };
+                controller.handle_acknowledgment(&acknowledgment, window)
+            }
+            None => window.max((window + delivered_count).min(INITIAL_WINDOW)),
+        });
         true
     }
 
@@ -148,43 +179,57 @@ impl Sender {
 
     pub fn handle_retransmission_timeout(&mut self, path: &mut Path) {
         path.rtt.increase_backoff();
-        path.congestion.handle_timeout(path.segment_size);
+        path.set_window(1);
         self.scoreboard.mark_all_lost();
-        self.start_recovery(0);
-        self.undo = None;
+        self.recovery_serial = self.scoreboard.get_next_serial();
         self.sample_serial = self.recovery_serial;
         self.loss_deadline = None;
     }
 
-    /// Whether the congestion window has room for `length` more bytes.
-    pub fn fits_congestion_window(&self, path: &Path, length: u32) -> bool {
-        let in_flight_bytes = self.scoreboard.get_in_flight_bytes();
-        in_flight_bytes == 0 || in_flight_bytes + length <= path.congestion.get_window()
+    /// Whether the congestion window and the pacer admit a segment, which the caller then sends.
+    #[inline]
+    pub fn admit_segment(&mut self, path: &Path, now: Instant) -> bool {
+        let flight_count = self.scoreboard.get_flight_count();
+        if flight_count >= INITIAL_WINDOW && self.controller.is_none() {
+            let next_serial = self.scoreboard.get_next_serial();
+            self.controller = Some(Box::new(CongestionController::new(
+                now,
+                &path.rtt,
+                next_serial,
+            )));
+        }
+        // The loss window is one full segment (RFC 5681, 3.1), which several small ones may share.
+        let is_tiny = flight_count < INITIAL_WINDOW && self.bytes.len() <= path.segment_size.into();
+        if flight_count >= path.get_window() && !is_tiny {
+            return false;
+        }
+        self.pacing_deadline = (self.controller.as_mut()).and_then(|controller| {
+            controller
+                .admit_segment(now, path.get_window(), flight_count)
+                .err()
+        });
+        self.pacing_deadline.is_none()
+    }
+
+    /// Records that the application or the peer's window leaves nothing to send.
+    #[inline]
+    pub fn handle_application_limit(&mut self) {
+        if let Some(controller) = &mut self.controller {
+            controller.handle_application_limit(self.scoreboard.get_flight_count());
+        }
     }
 
     pub fn record_original(&mut self, now: Instant, start: SequenceNumber, length: u32) {
         self.scoreboard.record_original(now, start, length);
         self.window_probe_count = 0;
-        self.retransmission_credit = 0;
-        self.update_peak_flight();
     }
 
     /// Records and returns the retransmission of the first lost segment, if the window allows it.
     pub fn take_retransmission(&mut self, path: &Path, now: Instant) -> Option<SentSegment> {
         let index = self.scoreboard.find_first_lost()?;
-        let length = self.scoreboard.get_segment(index)?.length;
-        if self.retransmission_credit == 0 && !self.fits_congestion_window(path, length) {
-            return None;
-        }
-        self.retransmission_credit = self.retransmission_credit.saturating_sub(length);
-        let segment =
-            self.scoreboard
-                .record_retransmission(now, index, Transmission::Retransmission);
-        self.update_peak_flight();
-        if let Some(undo) = &mut self.undo {
-            undo.retransmission_count = undo.retransmission_count.saturating_add(1);
-        }
-        Some(segment)
+        self.admit_segment(path, now).then(|| {
+            (self.scoreboard).record_retransmission(now, index, Transmission::Retransmission)
+        })
     }
 
     /// Records and returns the retransmission of the newest missing segment as a probe. If the
@@ -205,91 +250,47 @@ impl Sender {
             .scoreboard
             .record_retransmission(now, index, Transmission::Probe);
         self.sample_serial = self.scoreboard.get_next_serial();
-        self.undo = None;
         Some(segment)
     }
 
-    fn record_delivery(&mut self, path: &mut Path, now: Instant, segment: &SentSegment) {
+    /// Returns the RTT sample that `segment` gives.
+    fn record_delivery(
+        &mut self,
+        path: &mut Path,
+        now: Instant,
+        segment: &SentSegment,
+    ) -> Option<Duration> {
         let rtt = now - segment.send_time;
-        if segment.transmission == Transmission::Original && segment.serial >= self.sample_serial {
-            path.rtt.add_sample(rtt);
-        }
         if segment.serial >= self.delivered_serial {
             self.delivered_serial = segment.serial;
             self.delivered_rtt_micros = u32::try_from(rtt.as_micros()).unwrap_or(u32::MAX);
         }
         if segment.transmission == Transmission::Probe {
-            // The window before the reduction has carried these segments, and they have left it.
-            let window = path.congestion.get_window();
             while let Some((index, missing)) = self.scoreboard.find_oldest_in_flight()
                 && missing.serial < segment.serial
             {
                 self.declare_lost(path, index, &missing);
-                self.retransmission_credit = window;
             }
         }
+        let is_sample =
+            segment.transmission == Transmission::Original && segment.serial >= self.sample_serial;
+        is_sample
+            .then_some(rtt)
+            .inspect(|&rtt| path.rtt.add_sample(rtt))
     }
 
     fn declare_lost(&mut self, path: &mut Path, index: u64, segment: &SentSegment) {
         self.scoreboard.mark_lost(index);
+        let next_serial = self.scoreboard.get_next_serial();
         if segment.serial >= self.recovery_serial {
-            self.undo = Some(Box::new(Undo {
-                congestion: path.congestion.clone(),
-                peak_flight_bytes: self.peak_flight_bytes,
-                retransmission_count: 0,
-            }));
-            path.congestion.handle_loss(path.segment_size);
-            // The first retransmission does not wait for the flight to shrink (RFC 6675, 5).
-            self.start_recovery(1);
+            self.recovery_serial = next_serial;
         }
-    }
-
-    fn undo_spurious_reduction(&mut self, path: &mut Path) {
-        if self.scoreboard.find_first_lost().is_none()
-            && let Some(undo) = self.undo.take_if(|undo| undo.retransmission_count == 0)
-        {
-            path.congestion = undo.congestion;
-            self.peak_flight_bytes = undo.peak_flight_bytes;
-            self.recovery_serial = 0;
-            self.epoch = None;
+        if let Some(controller) = &mut self.controller {
+            path.set_window(controller.handle_loss(segment.serial, next_serial, path.get_window()));
         }
-    }
-
-    fn start_recovery(&mut self, retransmission_credit: u32) {
-        self.recovery_serial = self.scoreboard.get_next_serial();
-        self.retransmission_credit = retransmission_credit;
-        self.peak_flight_bytes = 0;
-        self.epoch = None;
     }
 
     fn is_in_recovery(&self) -> bool {
         self.delivered_serial < self.recovery_serial
-    }
-
-    fn update_peak_flight(&mut self) {
-        self.peak_flight_bytes = self
-            .peak_flight_bytes
-            .max(self.scoreboard.get_in_flight_bytes());
-    }
-
-    fn grow_window(&mut self, path: &mut Path, now: Instant, delivered_bytes: u32) {
-        let congestion = &mut path.congestion;
-        if congestion.is_in_slow_start() {
-            if congestion.get_window() / 2 < self.peak_flight_bytes {
-                congestion.grow_in_slow_start(delivered_bytes);
-            }
-        } else if !self.is_in_recovery()
-            && congestion.get_window() < self.peak_flight_bytes + 2 * path.segment_size
-        {
-            let epoch = self
-                .epoch
-                .get_or_insert_with(|| Box::new(congestion.start_epoch(now, path.segment_size)));
-            congestion.grow_in_avoidance(
-                epoch,
-                now + path.rtt.get_smoothed(),
-                delivered_bytes,
-                path.segment_size,
-            );
-        }
     }
 }

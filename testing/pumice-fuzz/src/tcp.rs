@@ -72,7 +72,7 @@ impl Peer {
 
     fn send_segments(&mut self, config: &Config, now: Instant, receiver: &mut Self) {
         while let Some(segment) = self.connection.poll_segment(config, now) {
-            let size = segment.get_payload_length() + segment.header.get_sack_option_length();
+            let size = segment.get_payload_length() + segment.header.get_option_length();
             assert!(size <= config.max_segment_size.into());
             if receiver.in_flight.len() < MAX_IN_FLIGHT_COUNT {
                 receiver

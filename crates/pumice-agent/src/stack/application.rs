@@ -1,6 +1,6 @@
 //! The application's calls on one flow.
 
-use pumice_tcp::{Config, State, WriteError};
+use pumice_tcp::{Config, Events, State, WriteError};
 use pumice_wire::{InnerAddress, Instant, Tuple};
 
 use super::Stack;
@@ -59,8 +59,8 @@ impl Stack {
     }
 
     /// Moves received bytes into `buffer` and returns their count: `Some(0)` at the end of the
-    /// stream, and `None` if `Readable` must be awaited. A failed flow gives its error, never an
-    /// end of stream.
+    /// stream, and `None` if `Readable` must be awaited. After its data, a failed flow gives its
+    /// error, unless the peer's FIN had arrived.
     pub fn read(&mut self, id: FlowId, buffer: &mut [u8]) -> Result<Option<usize>, FlowError> {
         let (socket, config) = self.get_socket(id)?;
         let is_ready = socket.peek()?.is_some();
@@ -100,6 +100,11 @@ impl Stack {
         Some(socket.connection.get_unacknowledged_length())
     }
 
+    /// Whether the peer's FIN and all data before it have arrived.
+    pub fn has_received_fin(&self, id: FlowId) -> bool {
+        (self.sockets.get(id)).is_some_and(|socket| socket.connection.has_received_fin())
+    }
+
     /// Ends the sending direction after the written data. Reading continues.
     pub fn shutdown(&mut self, id: FlowId) {
         if let Ok((socket, _)) = self.get_socket(id) {
@@ -107,34 +112,89 @@ impl Stack {
         }
     }
 
-    /// Releases the handle. The written data and a FIN are still delivered, but unread or further
-    /// data from the peer resets the flow, and so does a peer that is silent for `user_timeout`.
+    /// Releases the handle. The written data is still delivered, and then a FIN, or a reset if the
+    /// peer's data is unread. The flow fails if the peer is silent, or keeps its window closed, for
+    /// `user_timeout`.
     pub fn close(&mut self, now: Instant, id: FlowId) {
+        let is_deferred = self.is_deferred(id);
         let Ok((socket, _)) = self.get_socket(id) else {
             return;
         };
         let connection = &mut socket.connection;
         let is_unused =
             connection.get_state() == State::SynSent && connection.get_unacknowledged_length() == 0;
-        if is_unused || socket.is_expired || connection.get_readable_length() > 0 {
+        if is_unused || is_deferred || socket.is_expired {
             return self.abort(now, id);
         }
-        connection.shutdown();
         socket.is_released = true;
-        self.agent.orphan_flow(id);
+        if connection.close(now).contains(Events::RESET) {
+            self.agent.end_flow(now, id, Ending::Aborted);
+        } else {
+            self.agent.orphan_flow(id);
+        }
     }
 
-    /// Resets the flow, unless it has ended, and releases the handle.
+    /// Resets the flow, unless it has ended, and releases the handle. As from a kernel, the written
+    /// data that the windows admit is sent first. A deferred flow is rejected, so that the gateway
+    /// tries another backend.
     pub fn abort(&mut self, now: Instant, id: FlowId) {
-        let Ok((socket, _)) = self.get_socket(id) else {
+        if let Some(syn) = self.sockets.deferred_syns.remove(&id) {
+            self.agent.reject_flow(now, id, &syn);
+            return self.forget(id);
+        }
+        self.sockets.mark_dirty(id);
+        let socket = self.sockets.get_with_config(id);
+        let Some((socket, config)) = socket.filter(|(socket, _)| !socket.is_released) else {
             return;
         };
         if socket.is_expired {
             return self.forget(id);
         }
-        socket.connection.abort();
+        let connection = &mut socket.connection;
+        while connection.has_unacknowledged_output()
+            && let Some(segment) = connection.poll_segment(config, now)
+        {
+            (self.agent).send_segment(now, id, &segment.header, segment.payload);
+        }
+        connection.abort();
+        connection.consume(config, usize::MAX);
         socket.is_released = true;
         self.agent.end_flow(now, id, Ending::Aborted);
+    }
+
+    /// Sets whether flows to the local `port` are deferred: `Accepted` comes at their SYN, which is
+    /// answered only by [`admit`](Self::admit) or [`abort`](Self::abort).
+    pub fn set_deferred_port(&mut self, port: u16, is_deferred: bool) {
+        let ports = &mut self.sockets.deferred_ports;
+        ports.retain(|other| *other != port);
+        ports.extend(is_deferred.then_some(port));
+    }
+
+    /// Whether the flow waits for [`admit`](Self::admit).
+    pub fn is_deferred(&self, id: FlowId) -> bool {
+        self.sockets.deferred_syns.contains_key(&id)
+    }
+
+    /// Answers the SYN of a deferred flow. `Connected` or `Failed` follows.
+    pub fn admit(&mut self, id: FlowId) {
+        self.sockets.deferred_syns.remove(&id);
+        self.sockets.mark_dirty(id);
+    }
+
+    /// Sends a keepalive, unless the flow already awaits an answer. Without one it fails after
+    /// `user_timeout`.
+    pub fn send_keepalive(&mut self, now: Instant, id: FlowId) {
+        if !self.is_awaiting_answer(id)
+            && let Ok((socket, _)) = self.get_socket(id)
+        {
+            socket.connection.resend(now);
+        }
+    }
+
+    /// The flows that have failed with unacknowledged data after [`close`](Self::close) or by
+    /// [`leave`](Self::leave), as of the last flush.
+    pub fn get_undelivered_count(&self) -> usize {
+        self.sockets.undelivered_count
     }
 
     /// Drops the flow with its tuple and backup, and sends nothing.

@@ -46,8 +46,9 @@ impl Socket {
     #[inline]
     pub fn peek(&self) -> Result<Option<&[u8]>, FlowError> {
         match (self.connection.peek(), self.error) {
+            ([], _) if self.connection.is_at_end_of_stream() => Ok(Some(&[])),
             ([], Some(error)) => Err(error),
-            ([], None) if !self.connection.is_at_end_of_stream() => Ok(None),
+            ([], None) => Ok(None),
             (bytes, _) => Ok(Some(bytes)),
         }
     }
@@ -81,8 +82,14 @@ pub(super) struct Sockets {
     events: VecDeque<(FlowId, PendingEvent)>,
     /// Kept from the SYN until the `Accepted` event.
     origins: hashbrown::HashMap<FlowId, Origin>,
-    /// Connections that have ended during the current datagram.
+    /// Connections that have ended during the current datagram or timeout.
     pub endings: Vec<(FlowId, Ending)>,
+    /// The local ports whose handshakes wait for the application.
+    pub deferred_ports: Vec<u16>,
+    /// The SYNs that have no answer until the application admits or aborts their flows.
+    pub deferred_syns: hashbrown::HashMap<FlowId, SegmentHeader>,
+    /// See [`Stack::get_undelivered_count`](super::Stack::get_undelivered_count).
+    pub undelivered_count: usize,
 }
 
 impl Sockets {
@@ -91,6 +98,7 @@ impl Sockets {
             sockets: Vec::new(),
             configs: [true, false].map(|is_ipv4| Config {
                 max_segment_size: get_max_segment_size(agent_config.path_mtu, is_ipv4),
+                orphan_timeout: agent_config.user_timeout,
                 ..config.clone()
             }),
             rng,
@@ -100,6 +108,9 @@ impl Sockets {
             events: VecDeque::new(),
             origins: hashbrown::HashMap::new(),
             endings: Vec::new(),
+            deferred_ports: Vec::new(),
+            deferred_syns: hashbrown::HashMap::new(),
+            undelivered_count: 0,
         }
     }
 
@@ -163,7 +174,24 @@ impl Sockets {
                 .update_charge(&mut { socket.buffer_charge }, None);
             self.sockets[id.get_index()] = None;
             self.origins.remove(&id);
+            self.deferred_syns.remove(&id);
         }
+    }
+
+    /// The closed flows that wait only for the peer's FIN.
+    pub fn list_delivered_orphans(&self) -> Vec<FlowId> {
+        let get_id = |(index, socket): (u32, &Option<Socket>)| {
+            let Socket {
+                connection, serial, ..
+            } = socket.as_ref()?;
+            (connection.is_orphan() && connection.get_state() == State::FinWait2).then_some(
+                FlowId {
+                    index,
+                    serial: *serial,
+                },
+            )
+        };
+        (0..).zip(&self.sockets).filter_map(get_id).collect()
     }
 
     /// Charges the budget for the current buffers of `id`. Flushing does so for every dirty socket.
@@ -192,7 +220,8 @@ impl Sockets {
         socket.error = Some(error);
         // Only the peer of a local failure does not know of it yet. The opener of a half-open flow
         // may be a spoofed address, which gets nothing but the SYN-ACK.
-        if socket.is_announced && matches!(error, FlowError::TimedOut | FlowError::Aborted) {
+        let is_half_open = socket.connection.get_state() == State::SynReceived;
+        if !is_half_open && matches!(error, FlowError::TimedOut | FlowError::Aborted) {
             socket.connection.abort();
         } else {
             socket.connection.handle_external_reset();
@@ -206,7 +235,17 @@ impl Sockets {
         let id = delivery.flow;
         if delivery.is_new {
             let is_ipv6 = delivery.tuple.source.ip.is_ipv6();
-            return self.insert(id, is_ipv6, Some(delivery.header), delivery.origin);
+            self.insert(id, is_ipv6, Some(delivery.header), delivery.origin);
+            if self
+                .deferred_ports
+                .contains(&delivery.tuple.destination.port)
+                && let Some(socket) = self.get_mut(id)
+            {
+                socket.is_announced = true;
+                self.deferred_syns.insert(id, delivery.header.clone());
+                self.events.push_back((id, PendingEvent::Accepted));
+            }
+            return;
         }
         let allowance = self.budget.get_allowance();
         let Some((socket, config)) = self.get_with_config(id) else {
@@ -232,8 +271,8 @@ impl Sockets {
         };
         let mut queue = |event| self.events.push_back((id, event));
         if changes.contains(Events::ESTABLISHED) {
-            let is_opener = std::mem::replace(&mut socket.is_announced, true);
-            queue(if is_opener {
+            let was_announced = std::mem::replace(&mut socket.is_announced, true);
+            queue(if was_announced {
                 PendingEvent::Connected
             } else {
                 PendingEvent::Accepted
@@ -250,11 +289,7 @@ impl Sockets {
         {
             queue(PendingEvent::Readable);
         }
-        if socket.is_released && socket.connection.get_readable_length() > 0 {
-            // Nothing will read this data, and the peer must not take it as received (RFC 2525, 2.17).
-            socket.connection.abort();
-            self.endings.push((id, Ending::Aborted));
-        } else if changes.contains(Events::RESET) {
+        if changes.contains(Events::RESET) {
             socket.error = Some(FlowError::ResetByPeer);
             queue(PendingEvent::Failed(FlowError::ResetByPeer));
             self.endings.push((id, Ending::Aborted));
@@ -313,8 +348,9 @@ impl Sockets {
             if let Some(socket) = &mut self.sockets[index as usize]
                 && socket.timer.take_if_live(entry)
             {
+                let config = &self.configs[usize::from(socket.is_ipv6)];
                 // The deadline has moved or gone since this entry was made.
-                match socket.connection.get_deadline() {
+                match socket.connection.get_deadline(config) {
                     Some(deadline) if deadline <= now => {}
                     Some(deadline) => {
                         self.timers.schedule(&mut socket.timer, index, deadline);
@@ -322,11 +358,15 @@ impl Sockets {
                     }
                     None => continue,
                 }
-                socket
-                    .connection
-                    .handle_timeout(&self.configs[usize::from(socket.is_ipv6)], now);
-                let serial = socket.serial;
-                self.mark_dirty(FlowId { index, serial });
+                let changes = socket.connection.handle_timeout(config, now);
+                let id = FlowId {
+                    index,
+                    serial: socket.serial,
+                };
+                self.mark_dirty(id);
+                if !changes.is_empty() {
+                    self.queue_events(id, changes);
+                }
             }
         }
     }
@@ -345,10 +385,23 @@ impl Sockets {
             self.budget
                 .update_charge(&mut socket.buffer_charge, Some(&socket.connection));
             let config = &self.configs[usize::from(socket.is_ipv6)];
+            if socket.connection.get_state() == State::SynReceived
+                && self.deferred_syns.contains_key(&id)
+            {
+                continue;
+            }
+            if socket.connection.take_delivery_failure() {
+                let is_unreported =
+                    socket.connection.is_orphan() || socket.error == Some(FlowError::Aborted);
+                self.undelivered_count += usize::from(is_unreported);
+            }
             while let Some(segment) = socket.connection.poll_segment(config, now) {
                 agent.send_segment(now, id, &segment.header, segment.payload);
             }
-            let deadline = socket.connection.get_deadline().unwrap_or(Instant::MAX);
+            let deadline = socket
+                .connection
+                .get_deadline(config)
+                .unwrap_or(Instant::MAX);
             self.timers.schedule(&mut socket.timer, id.index, deadline);
         }
     }

@@ -1,11 +1,11 @@
 //! Opening a connection (RFC 9293, 3.5). The roles are fixed, so there is no simultaneous open.
 
-use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
+use pumice_wire::{
+    Instant, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags, Timestamps,
+};
 
 use super::{Connection, Flags, NO_DEADLINE};
 use crate::config::{MAX_WINDOW_SCALE, MIN_SEGMENT_SIZE};
-use crate::congestion::Congestion;
-use crate::rtt::RttEstimator;
 use crate::sender::Path;
 use crate::{Config, Events, State};
 
@@ -15,15 +15,13 @@ const DEFAULT_SEGMENT_SIZE: u16 = 536;
 impl Connection {
     /// Starts an active open. The first poll yields the SYN.
     pub fn connect(config: &Config, initial_sequence: SequenceNumber) -> Self {
-        let segment_size = config.get_segment_size().into();
         Self {
             state: State::SynSent,
-            flags: Flags::SYN_PENDING | Flags::SACK_PERMITTED | Flags::WINDOW_SCALING,
-            path: Path {
-                rtt: RttEstimator::default(),
-                congestion: Congestion::new(segment_size),
-                segment_size,
-            },
+            flags: Flags::SYN_PENDING
+                | Flags::SACK_PERMITTED
+                | Flags::WINDOW_SCALING
+                | Flags::TIMESTAMPS,
+            path: Path::new(config.get_segment_size()),
             send_unacknowledged: initial_sequence,
             send_next: initial_sequence + 1,
             send_window: 0,
@@ -42,7 +40,9 @@ impl Connection {
             receiver: None,
             ack_deadline: NO_DEADLINE,
             reset_sequence: SequenceNumber(0),
-            last_challenge_interval: None,
+            last_challenge_interval: 0,
+            timestamps: Timestamps::default(),
+            age_ticks: 0,
         }
     }
 
@@ -105,8 +105,12 @@ impl Connection {
         if !self.flags.contains(Flags::SYN_PENDING) {
             return None;
         }
-        self.flags
-            .set(Flags::SYN_REPEATED, self.flags.contains(Flags::SYN_SENT));
+        if self.flags.contains(Flags::SYN_SENT) {
+            self.flags.insert(Flags::SYN_REPEATED);
+        } else {
+            // Linux takes an echo of 0 for none.
+            self.timestamps.value = (now.as_millis() as u32).max(1);
+        }
         self.flags.remove(Flags::SYN_PENDING);
         self.flags.insert(Flags::SYN_SENT);
         self.last_send_time = now;
@@ -121,6 +125,7 @@ impl Connection {
             acknowledgment: self.receive_next,
             flags,
             window: get_syn_window(config),
+            timestamps: self.get_timestamps(),
             max_segment_size: Some(config.get_segment_size()),
             window_scale: self
                 .flags
@@ -133,10 +138,13 @@ impl Connection {
 
     fn apply_peer_syn(&mut self, config: &Config, syn: &SegmentHeader) {
         let peer_segment_size = syn.max_segment_size.unwrap_or(DEFAULT_SEGMENT_SIZE);
-        self.path.segment_size = peer_segment_size
-            .clamp(MIN_SEGMENT_SIZE, config.get_segment_size())
-            .into();
-        self.path.congestion = Congestion::new(self.path.segment_size);
+        let mut segment_size = peer_segment_size.clamp(MIN_SEGMENT_SIZE, config.get_segment_size());
+        self.flags.set(Flags::TIMESTAMPS, syn.timestamps.is_some());
+        if let Some(timestamps) = syn.timestamps {
+            self.timestamps.echo = timestamps.value;
+            segment_size -= TIMESTAMPS_OPTION_LENGTH as u16;
+        }
+        self.path.set_segment_size(segment_size);
         self.flags.insert(Flags::SYN_RECEIVED);
         self.flags.set(Flags::SACK_PERMITTED, syn.sack_permitted);
         self.flags

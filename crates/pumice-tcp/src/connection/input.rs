@@ -51,6 +51,7 @@ impl Connection {
             if self.state != State::SynReceived {
                 self.request_ack();
             } else if header.sequence + 1 == self.receive_next {
+                self.update_timestamp_echo(header);
                 self.flags.insert(Flags::SYN_PENDING);
             }
             return Events::empty();
@@ -59,6 +60,7 @@ impl Connection {
         {
             return Events::empty();
         }
+        self.update_timestamp_echo(header);
 
         let mut events = Events::empty();
         if self.state == State::SynReceived {
@@ -72,10 +74,16 @@ impl Connection {
         }
         let has_content = !payload.is_empty() || header.flags.contains(TcpFlags::FIN);
         events |= self.handle_acknowledgment(now, header, has_content);
-        if has_content {
+        if self.flags & (Flags::ORPHAN | Flags::FIN_RECEIVED) == Flags::ORPHAN
+            && !payload.is_empty()
+            && (header.sequence + payload.len() as u32).is_after(self.receive_next)
+        {
+            self.flags.insert(Flags::INPUT_DISCARDED);
+        }
+        if has_content && !self.flags.contains(Flags::INPUT_DISCARDED) {
             events |= self.handle_content(config, now, header, payload, max_capacity);
         }
-        events | self.advance_closing_state()
+        events | self.advance_closing_state() | self.reset_if_delivered()
     }
 
     /// RFC 5961, 3.2. `TimeWait` ignores resets (RFC 1337).
@@ -117,11 +125,12 @@ impl Connection {
         let oldest_acknowledgment = self.send_unacknowledged - self.max_send_window - 1;
         let is_acknowledgment_valid =
             header.acknowledgment - oldest_acknowledgment <= self.send_next - oldest_acknowledgment;
-        if is_in_window && is_acknowledgment_valid {
+        if is_in_window && is_acknowledgment_valid && !self.is_stale(header, end != header.sequence)
+        {
             return true;
         }
         let is_old = header.sequence.is_before(self.receive_next);
-        let interval = Some((now.as_millis() / CHALLENGE_INTERVAL_MILLIS) as u16);
+        let interval = (1 + now.as_millis() / CHALLENGE_INTERVAL_MILLIS % 255) as u8;
         if end != header.sequence || (is_old && is_acknowledgment_valid) {
             self.request_ack();
         } else if self.last_challenge_interval != interval {
@@ -142,6 +151,7 @@ impl Connection {
             return Events::empty();
         }
         let acknowledged_count = acknowledgment - self.send_unacknowledged;
+        self.advance_timestamp(self.send_unacknowledged, acknowledgment);
         self.send_unacknowledged = acknowledgment;
         let previous_window = self.send_window;
         self.update_send_window(header, acknowledged_count > 0);
@@ -173,6 +183,7 @@ impl Connection {
         let byte_count = sender.bytes.len().min(acknowledged_count as usize);
         if byte_count > 0 {
             sender.bytes.remove_front(byte_count);
+            sender.last_progress_time = now;
             events.insert(Events::WRITABLE);
         }
         if acknowledged_count > 0 && (byte_count > 0 || self.state == State::FinWait1) {
@@ -248,6 +259,7 @@ impl Connection {
         let progress = receiver.insert_segment(next, start, &new_payload[..length], has_fin);
         self.release_empty_receiver();
         self.receive_next += progress.byte_count + u32::from(progress.has_fin);
+        self.advance_timestamp(next, self.receive_next);
         let kibibyte_count = (next.0 % 1024 + progress.byte_count) / 1024;
         self.received_kibibytes =
             (self.received_kibibytes).saturating_add(kibibyte_count.try_into().unwrap_or(u16::MAX));
@@ -261,7 +273,7 @@ impl Connection {
             self.flags.insert(Flags::MEMORY_FULL);
         }
         let is_second_segment =
-            self.receive_next - self.last_acknowledgment > self.path.segment_size;
+            self.receive_next - self.last_acknowledgment > self.path.get_segment_size();
         if is_second_segment || start != next || had_gap || is_truncated || has_fin {
             self.request_ack();
         } else {

@@ -1,6 +1,6 @@
 //! Choosing and building the next segment.
 
-use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
+use pumice_wire::{Instant, MAX_SACK_BLOCKS, SegmentHeader, SequenceNumber, TcpFlags};
 
 use super::{Connection, Flags, NO_DEADLINE};
 use crate::reassembly::Reassembly;
@@ -63,6 +63,7 @@ impl Connection {
     /// Records the next transmission of data or FIN, and returns its start and sequence length.
     fn select_content(&mut self, now: Instant) -> Option<(SequenceNumber, u32)> {
         let sender = self.sender.as_mut()?;
+        sender.pacing_deadline = None;
         let mut repeated = None;
         if self.flags.contains(Flags::PROBE_PENDING) {
             repeated = sender.take_probe(now);
@@ -80,14 +81,15 @@ impl Connection {
         if self.flags.contains(Flags::FIN_SENT) {
             return None;
         }
-        let option_length = self
-            .get_reassembly()
-            .map_or(0, |reassembly| reassembly.get_max_option_length());
+        let max_block_count = self.get_max_sack_block_count();
+        let option_length = self.get_reassembly().map_or(0, |reassembly| {
+            reassembly.get_max_option_length(max_block_count)
+        });
         let sender = self.sender.as_mut()?;
         let outstanding_count = self.send_next - self.send_unacknowledged;
         let unsent_length = sender.bytes.len() as u32 - outstanding_count;
         let usable_window = self.send_window.saturating_sub(outstanding_count);
-        let full_length = unsent_length.min(self.path.segment_size - option_length);
+        let full_length = unsent_length.min(self.path.get_segment_size() - option_length);
         let payload_length = full_length.min(usable_window);
         let has_fin = self.flags.contains(Flags::SHUT_DOWN)
             && payload_length == unsent_length
@@ -97,20 +99,15 @@ impl Connection {
         let is_silly_window = payload_length < full_length
             && outstanding_count > 0
             && payload_length < self.max_send_window / 2;
-        if length == 0
-            || is_silly_window
-            || !sender.fits_congestion_window(&self.path, payload_length)
-        {
+        if length == 0 || is_silly_window {
+            sender.handle_application_limit();
+            return None;
+        }
+        if !sender.admit_segment(&self.path, now) {
             return None;
         }
         if outstanding_count == 0 {
-            let (idle_time, timeout) = (
-                now - self.last_send_time,
-                self.path.rtt.get_timeout_after(0),
-            );
-            self.path
-                .congestion
-                .restart_after_idle(idle_time, timeout, self.path.segment_size);
+            self.path.restart_after_idle(now - self.last_send_time);
             // Stops the persist timer.
             self.retransmission_deadline = NO_DEADLINE;
         }
@@ -164,14 +161,17 @@ impl Connection {
             acknowledgment: self.receive_next,
             flags: TcpFlags::ACK,
             window: self.advertise_window(config),
+            timestamps: self.get_timestamps(),
             ..SegmentHeader::default()
         };
         // A full retransmission has no room for SACK blocks, and a pure ACK follows it.
-        let max_option_length = self.path.segment_size - payload_length;
+        let max_option_length = self.path.get_segment_size() - payload_length;
+        let max_block_count = self.get_max_sack_block_count();
         let mut needs_another_ack = false;
         if let Some(reassembly) = self.get_reassembly() {
-            if reassembly.get_max_option_length() <= max_option_length {
+            if reassembly.get_max_option_length(max_block_count) <= max_option_length {
                 header.sack_blocks = reassembly.take_sack_blocks();
+                header.sack_blocks.truncate(max_block_count);
             }
             needs_another_ack = reassembly.has_unreported_range();
         }
@@ -186,6 +186,10 @@ impl Connection {
         self.ack_deadline = NO_DEADLINE;
         self.last_acknowledgment = self.receive_next;
         header
+    }
+
+    fn get_max_sack_block_count(&self) -> usize {
+        MAX_SACK_BLOCKS - usize::from(self.flags.contains(Flags::TIMESTAMPS))
     }
 
     /// The out-of-order ranges, if there are any and the peer understands SACK.

@@ -68,7 +68,7 @@ impl Connection {
         let free_length = limit.saturating_sub(self.get_readable_length() as u32);
         let window = (free_length >> self.receive_window_scale).min(u16::MAX.into())
             << self.receive_window_scale;
-        let min_gain = self.path.segment_size.min(limit.div_ceil(2));
+        let min_gain = self.path.get_segment_size().min(limit.div_ceil(2));
         (window >= self.get_advertised_window() + min_gain).then_some(window)
     }
 }

@@ -3,21 +3,29 @@
 use pumice_wire::Instant;
 
 use super::{Connection, Flags, NO_DEADLINE};
-use crate::{Config, State};
+use crate::{Config, Events, State};
 
 impl Connection {
     /// When `handle_timeout` is due. Valid after `poll_segment` has returned `None`.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        let loss_deadline = self.sender.as_ref().and_then(|sender| sender.loss_deadline);
+    pub fn get_deadline(&self, config: &Config) -> Option<Instant> {
+        let sender_deadline = (self.sender.iter())
+            .flat_map(|sender| [sender.loss_deadline, sender.pacing_deadline])
+            .flatten()
+            .min();
         let deadline = self
             .retransmission_deadline
             .min(self.ack_deadline)
-            .min(loss_deadline.unwrap_or(NO_DEADLINE));
+            .min(self.get_orphan_deadline(config))
+            .min(sender_deadline.unwrap_or(NO_DEADLINE));
         (deadline != NO_DEADLINE).then_some(deadline)
     }
 
-    /// Runs the timers that have expired at `now`.
-    pub fn handle_timeout(&mut self, _config: &Config, now: Instant) {
+    /// Runs the timers that have expired at `now`. Returns [`Events::RESET`] if a closed connection gives up.
+    pub fn handle_timeout(&mut self, config: &Config, now: Instant) -> Events {
+        if has_expired(self.get_orphan_deadline(config), now) {
+            self.abort();
+            return Events::RESET;
+        }
         if has_expired(self.ack_deadline, now) {
             self.ack_deadline = NO_DEADLINE;
             self.request_ack();
@@ -27,9 +35,13 @@ impl Connection {
         {
             sender.detect_losses(&mut self.path, now);
         }
-        if !has_expired(self.retransmission_deadline, now) {
-            return;
+        if has_expired(self.retransmission_deadline, now) {
+            self.handle_retransmission_timeout();
         }
+        Events::empty()
+    }
+
+    fn handle_retransmission_timeout(&mut self) {
         // The transmission that follows starts the timer again.
         self.retransmission_deadline = NO_DEADLINE;
         if self.state == State::SynSent {

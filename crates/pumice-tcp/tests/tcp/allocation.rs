@@ -30,17 +30,17 @@ fn exchange_allocates_little_and_an_idle_connection_holds_nothing() {
         server.write(config, &message).unwrap();
         forward_segments(config, now, &mut server, &mut client);
         assert_eq!(client.read(config, &mut message), 64);
-        let now = client.get_deadline().unwrap();
+        let now = client.get_deadline(config).unwrap();
         client.handle_timeout(config, now);
         forward_segments(config, now, &mut client, &mut server);
     });
     println!("{usage:?}, connection size: {}", size_of::<Connection>());
     assert_eq!(usage.bytes_current, 0);
     assert!(usage.count_total <= 4 && usage.bytes_total <= 1024);
-    assert!(size_of::<Connection>() <= 128);
+    assert!(size_of::<Connection>() <= 120);
     for connection in [client, server] {
         assert_eq!(
-            (connection.get_state(), connection.get_deadline()),
+            (connection.get_state(), connection.get_deadline(config)),
             (State::Established, None)
         );
     }

@@ -87,8 +87,7 @@ fn run_arbitrary_calls(seed: u64) -> State {
             600..1100 => {
                 let limit = sent_headers.len() + 20_000;
                 while let Some(segment) = connection.poll_segment(&config, now) {
-                    let size =
-                        segment.get_payload_length() + segment.header.get_sack_option_length();
+                    let size = segment.get_payload_length() + segment.header.get_option_length();
                     assert!(
                         size <= config.max_segment_size.into() && sent_headers.len() < limit,
                         "seed {seed}"
@@ -98,7 +97,7 @@ fn run_arbitrary_calls(seed: u64) -> State {
                 let is_waiting = connection.get_unacknowledged_length() > 0
                     && connection.get_state() != State::SynReceived;
                 assert!(
-                    !is_waiting || connection.get_deadline().is_some(),
+                    !is_waiting || connection.get_deadline(&config).is_some(),
                     "seed {seed}: no timer"
                 );
             }

@@ -110,7 +110,52 @@ fn abort_sends_one_reset_and_answers_a_challenge() {
     script.connection.abort();
     script.expect(&[(RST | ACK, 2001, 5, 0)]);
     script.expect_idle();
-    assert!(!script.connection.is_at_end_of_stream());
+    assert_eq!(script.read_all(), b"abc");
     script.receive(ACK, 5, 1001, b"");
     script.expect(&[(RST | ACK, 1001, 5, 0)]);
+}
+
+#[test]
+fn close_with_unread_data_delivers_the_written_data_and_then_resets() {
+    let mut script = Script::in_established();
+    script.receive(ACK, 1, 1, b"abc");
+    script.write(64);
+    assert_eq!(script.connection.close(script.now), Events::empty());
+    script.expect(&[(ACK, 1, 4, 64)]);
+    script.expire_timer();
+    script.expect(&[(ACK, 1, 4, 64)]);
+    assert!(script.receive(ACK, 4, 65, b"").contains(Events::RESET));
+    script.expect(&[(RST | ACK, 65, 4, 0)]);
+}
+
+#[test]
+fn data_after_a_close_is_never_acknowledged() {
+    let mut script = Script::in_established();
+    script.write(64);
+    script.connection.close(script.now);
+    script.expect(&[(FIN_ACK, 1, 1, 64)]);
+    assert_eq!(script.receive(FIN_ACK, 1, 1, b"abc"), Events::empty());
+    assert!(script.receive(ACK, 5, 66, b"").contains(Events::RESET));
+    script.expect(&[(RST | ACK, 66, 1, 0)]);
+}
+
+#[test]
+fn close_behind_a_zero_window_ends_with_a_reset() {
+    for (unread_data, expected_seconds) in [(&b""[..], 120), (b"abc", 1)] {
+        let mut script = Script::with_flight(1);
+        script.receive(ACK, 1, 1, unread_data);
+        script.receive_window(1001, 0);
+        script.write(1000);
+        let close_time = script.now;
+        script.connection.close(close_time);
+        while !script
+            .poll_headers()
+            .iter()
+            .any(|(header, _)| header.flags.contains(RST))
+        {
+            script.expire_timer();
+        }
+        assert_eq!((script.now - close_time).as_secs(), expected_seconds);
+        script.expect_idle();
+    }
 }

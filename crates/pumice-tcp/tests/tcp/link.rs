@@ -36,6 +36,8 @@ pub struct Outcome {
     pub sent_bytes: usize,
     pub dropped_bytes: usize,
     pub zero_window_count: usize,
+    /// The longest wait at the bottleneck.
+    pub max_backlog_micros: u64,
 }
 
 #[derive(Default)]
@@ -174,7 +176,7 @@ impl Simulation {
             .min(scenario.configs[1].max_segment_size);
         while let Some(segment) = connection.poll_segment(&scenario.configs[index], self.now) {
             let (payload, header) = (segment.payload.concat(), segment.header);
-            assert!(payload.len() + header.get_sack_option_length() <= segment_size.into());
+            assert!(payload.len() + header.get_option_length() <= segment_size.into());
             assert!(
                 !header.flags.contains(TcpFlags::RST),
                 "unexpected RST: {scenario:?}"
@@ -190,6 +192,7 @@ impl Simulation {
                 self.outcome.dropped_bytes += payload.len();
                 continue;
             }
+            self.outcome.max_backlog_micros = self.outcome.max_backlog_micros.max(backlog_micros);
             endpoint.link_free_micros =
                 self.now.as_micros() + backlog_micros + scenario.segment_micros;
             for _ in 0..1 + u8::from(self.random.random_bool(scenario.duplication_rate)) {
@@ -207,23 +210,27 @@ impl Simulation {
         }
         assert!(
             connection
-                .get_deadline()
+                .get_deadline(&scenario.configs[index])
                 .is_none_or(|deadline| deadline > self.now),
             "expired deadline: {scenario:?}"
         );
     }
 
     fn get_next_time(&self) -> Option<Instant> {
-        let timers = self.endpoints.iter().flat_map(|endpoint| {
-            let wake_time = Some(endpoint.wake_time).filter(|&time| time > self.now);
-            [
-                wake_time,
-                endpoint
-                    .connection
-                    .as_ref()
-                    .and_then(Connection::get_deadline),
-            ]
-        });
+        let timers =
+            self.endpoints
+                .iter()
+                .zip(&self.scenario.configs)
+                .flat_map(|(endpoint, config)| {
+                    let wake_time = Some(endpoint.wake_time).filter(|&time| time > self.now);
+                    [
+                        wake_time,
+                        endpoint
+                            .connection
+                            .as_ref()
+                            .and_then(|connection| connection.get_deadline(config)),
+                    ]
+                });
         timers
             .flatten()
             .chain(self.packets.keys().next().map(|key| key.0))

@@ -9,3 +9,4 @@ mod receiving;
 mod script;
 mod sending;
 mod transfers;
+mod wrapping;

@@ -97,7 +97,10 @@ impl Script {
 
     /// Advances to the deadline, runs the timers, and returns the elapsed milliseconds.
     pub fn expire_timer(&mut self) -> u128 {
-        let deadline = self.connection.get_deadline().expect("no timer is running");
+        let deadline = self
+            .connection
+            .get_deadline(&self.config)
+            .expect("no timer is running");
         let elapsed = deadline - self.now;
         self.now = self.now.max(deadline);
         self.connection.handle_timeout(&self.config, self.now);
@@ -163,6 +166,15 @@ impl Script {
         .collect()
     }
 
+    /// The number of segments sent in each millisecond of one round trip.
+    pub fn count_paced_segments(&mut self) -> [usize; RTT_MILLIS as usize] {
+        std::array::from_fn(|_| {
+            let count = self.poll_headers().len();
+            self.advance(1);
+            count
+        })
+    }
+
     /// The relative SACK blocks of each segment that is due.
     pub fn poll_sack_blocks(&mut self) -> Vec<Vec<(u32, u32)>> {
         let to_relative = |block: &SackBlock| (block.start - PEER_START, block.end - PEER_START);
@@ -210,7 +222,7 @@ impl Script {
     #[track_caller]
     pub fn expect_idle(&mut self) {
         self.expect(&[]);
-        assert_eq!(self.connection.get_deadline(), None);
+        assert_eq!(self.connection.get_deadline(&self.config), None);
         assert_eq!(self.connection.get_buffer_capacity(), 0);
     }
 }

@@ -30,7 +30,7 @@ fn slow_start_doubles_from_ten_segments_and_restarts_after_idle() {
     script.expect_data(0..10);
     script.advance(RTT_MILLIS);
     script.receive_sack(10_001, &[]);
-    script.expect_data(10..30);
+    assert_eq!(script.count_paced_segments()[..4], [12, 4, 4, 0]);
     script.advance(RTT_MILLIS);
     script.receive_sack(30_001, &[]);
     script.advance(1000);
@@ -60,12 +60,32 @@ fn sack_repairs_a_loss_and_then_a_lost_retransmission() {
 }
 
 #[test]
-fn loss_reduces_the_window_to_seven_tenths() {
-    let mut script = Script::with_flight(10);
-    script.write(20_000);
+fn small_writes_fill_the_window_and_are_then_coalesced() {
+    let mut script = Script::in_established();
+    let mut segment_count = 0;
+    for _ in 0..110 {
+        script.write(20);
+        segment_count += script.poll_headers().len();
+    }
+    assert_eq!(segment_count, 10);
     script.advance(RTT_MILLIS);
-    script.receive_sack(1, &[(1001, 10_001)]);
-    script.expect_data([0].into_iter().chain(10..16));
+    script.receive_sack(201, &[]);
+    script.expect(&[(ACK, 201, 1, 1000), (ACK, 1201, 1, 1000)]);
+}
+
+#[test]
+fn only_heavy_loss_stops_the_growth_of_the_window() {
+    for (lost_count, expected_count) in [(1, 19), (4, 10)] {
+        let mut script = Script::in_established();
+        script.write(50_000);
+        script.expect_data(0..10);
+        script.advance(RTT_MILLIS);
+        script.receive_sack(1, &[(1 + 1000 * lost_count, 10_001)]);
+        assert_eq!(
+            script.count_paced_segments().iter().sum::<usize>(),
+            expected_count
+        );
+    }
 }
 
 #[test]
@@ -152,19 +172,20 @@ fn sacked_probe_retransmits_the_whole_flight_at_once() {
 #[test]
 fn false_alarm_costs_one_segment_and_no_window() {
     let mut script = Script::with_flight(10);
+    script.write(30_000);
+    script.expect(&[]);
     script.advance(190);
     script.connection.resend(script.now);
     script.expect_data([9]);
     assert_eq!(
-        (script.connection.get_deadline().unwrap() - script.now).as_millis(),
+        (script.connection.get_deadline(&script.config).unwrap() - script.now).as_millis(),
         200
     );
     for index in 1..=10 {
         script.receive_sack(1 + 1000 * index, &[]);
-        script.expect(&[]);
+        script.expect_data(8 + 2 * index..10 + 2 * index);
+        script.advance(1);
     }
-    script.write(20_000);
-    script.expect_data(10..30);
 }
 
 fn build_long_outage() -> Script {

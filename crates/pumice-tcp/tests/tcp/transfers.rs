@@ -108,11 +108,32 @@ fn reordering_costs_little_throughput() {
 }
 
 #[test]
-fn random_loss_gives_the_throughput_of_the_reno_model() {
-    // MSS / RTT * sqrt(1.5 / 0.01) is 735 kB/s, or 33 s.
-    let (outcome, spurious_bytes) = run_bulk_transfer(&Scenario {
-        loss_rate: 0.01,
+fn random_loss_costs_little_throughput() {
+    for loss_rate in [0.001, 0.01, 0.02] {
+        let (outcome, spurious_bytes) = run_bulk_transfer(&Scenario {
+            loss_rate,
+            ..build_bulk_scenario()
+        });
+        assert!(outcome.duration.as_millis() < 2500 && spurious_bytes < BULK_LENGTH / 1000);
+    }
+}
+
+#[test]
+fn deep_queue_is_not_filled() {
+    let (outcome, _) = run_bulk_transfer(&Scenario {
+        delay_micros: 100,
+        segment_micros: 2400,
+        queue_length: 2000,
         ..build_bulk_scenario()
     });
-    assert!((25..45).contains(&outcome.duration.as_secs()) && spurious_bytes < BULK_LENGTH / 1000);
+    assert!(outcome.duration.as_secs() < 50 && outcome.max_backlog_micros < 150_000);
+}
+
+#[test]
+fn shallow_queue_drops_little() {
+    let (outcome, _) = run_bulk_transfer(&Scenario {
+        queue_length: 32,
+        ..build_bulk_scenario()
+    });
+    assert!(outcome.duration.as_millis() < 2600 && outcome.dropped_bytes < BULK_LENGTH / 25);
 }

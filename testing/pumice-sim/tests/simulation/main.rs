@@ -13,5 +13,6 @@ mod readiness;
 mod regressions;
 mod seeds;
 mod steering;
+mod stream_integrity;
 mod superseded_process;
 mod trust;

@@ -232,7 +232,7 @@ fn full_size_segments_fit_the_minimum_mtu_during_recovery() {
         let segment_size = get_max_segment_size(DEFAULT_PATH_MTU, is_ipv4);
         assert_eq!(
             packets.map(|packet| packet.payload.len()).max(),
-            Some(segment_size.into())
+            Some(usize::from(segment_size) - pumice_wire::TIMESTAMPS_OPTION_LENGTH)
         );
     }
 }

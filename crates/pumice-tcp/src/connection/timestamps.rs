@@ -1,0 +1,60 @@
+//! Protection against wrapped sequence numbers, with the timestamps option of RFC 7323.
+//!
+//! The local timestamp counts bytes, not time, and a segment is judged by its echo of that count,
+//! not by the peer's clock. So the check holds at any rate, delay and idle time. The peer may be
+//! any TCP, whose own check needs only a timestamp that advances at least once in 2^31 bytes.
+
+use pumice_wire::{SegmentHeader, SequenceNumber, Timestamps};
+
+use super::{Connection, Flags};
+
+/// The timestamp advances once for each 2^24 bytes that are acknowledged or received. That is
+/// slower than a millisecond clock up to 134 Gbit/s, so a later connection starts at a later value.
+const TICK_BYTES_LOG2: u32 = 24;
+/// 2.5 GiB. A current segment's echo lags by at most one window in each direction, which is 2 GiB.
+/// A wrapped number is acceptable only after 4 GiB less one window.
+const MAX_ECHO_AGE_TICKS: u8 = 160;
+
+impl Connection {
+    /// The option for an outgoing segment.
+    #[inline]
+    pub(super) fn get_timestamps(&self) -> Option<Timestamps> {
+        (self.flags.contains(Flags::TIMESTAMPS)).then_some(self.timestamps)
+    }
+
+    /// Records that `SND.UNA` or `RCV.NXT` has moved from `previous` to `current`.
+    #[inline]
+    pub(super) fn advance_timestamp(&mut self, previous: SequenceNumber, current: SequenceNumber) {
+        let [previous, current] =
+            [previous, current].map(|number| (number.0 >> TICK_BYTES_LOG2) as u8);
+        let tick_count = current.wrapping_sub(previous);
+        self.timestamps.value = self.timestamps.value.wrapping_add(tick_count.into());
+        self.age_ticks = self.age_ticks.saturating_add(tick_count);
+    }
+
+    /// Whether the numbers in `header` may be from before a wrap.
+    #[inline]
+    pub(super) fn is_stale(&self, header: &SegmentHeader, has_content: bool) -> bool {
+        if self.age_ticks <= MAX_ECHO_AGE_TICKS || !self.flags.contains(Flags::TIMESTAMPS) {
+            return false;
+        }
+        if let Some(Timestamps { echo, .. }) = header.timestamps {
+            return self.timestamps.value.wrapping_sub(echo) > MAX_ECHO_AGE_TICKS.into();
+        }
+        // The agent's own window updates and last ACKs have no timestamps.
+        let is_last_ack = self.flags.contains(Flags::FIN_SENT | Flags::FIN_RECEIVED)
+            && (header.sequence, header.acknowledgment) == (self.receive_next, self.send_next);
+        has_content || header.acknowledgment != self.send_unacknowledged && !is_last_ack
+    }
+
+    /// Updates `TS.Recent` from an acceptable segment (RFC 7323, 4.3). The values are not compared,
+    /// since the peer's clock may have wrapped while the connection was idle.
+    #[inline]
+    pub(super) fn update_timestamp_echo(&mut self, header: &SegmentHeader) {
+        if let Some(timestamps) = header.timestamps
+            && !header.sequence.is_after(self.last_acknowledgment)
+        {
+            self.timestamps.echo = timestamps.value;
+        }
+    }
+}
