@@ -35,6 +35,7 @@ mod process;
 mod readiness;
 mod receive;
 mod send;
+mod send_queue;
 mod socket;
 mod socket_group;
 pub mod tun;
@@ -56,6 +57,7 @@ pub use process::{
 pub use readiness::ReadReadiness;
 pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use send::{SendBatch, SendReport, Transmit};
+pub use send_queue::get_send_queue_length;
 pub use socket::{ReceiveQueueStatus, SocketOptions, UdpSocket};
 pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, WorkerSockets, bind_socket_group};
 pub use xsk::FrameReceiver;

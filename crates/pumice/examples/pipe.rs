@@ -17,6 +17,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut terminal = tokio::io::join(tokio::io::stdin(), tokio::io::stdout());
     tokio::io::copy_bidirectional(&mut terminal, &mut stream).await?;
     drop(stream);
-    endpoint.close(Duration::from_secs(5)).await;
+    endpoint.close(Duration::from_secs(5)).await?;
     Ok(())
 }

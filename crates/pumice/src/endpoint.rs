@@ -23,7 +23,8 @@ const FIRST_SERVICE_PORT: u16 = 1;
 ///
 /// The endpoint runs until [`close`](Self::close), or until it and all its streams and listeners
 /// are dropped. Written data is held by this process, not by the kernel, so call `close` before
-/// the process exits: a connection that is still open then is reset.
+/// the process exits. A runtime that shuts down resets the open connections. After a fatal signal or
+/// `process::exit` nothing is sent, and each peer learns of the loss only when it sends or probes.
 #[derive(Clone)]
 pub struct Endpoint {
     shared: Arc<SharedState>,
@@ -67,6 +68,7 @@ impl Endpoint {
             shared: Arc::new(SharedState {
                 state,
                 close_timeout: config.user_timeout.0,
+                runtime: tokio::runtime::Handle::current(),
             }),
             is_ready,
             underlay_address: address,
@@ -177,13 +179,23 @@ impl Endpoint {
 
     /// Stops all listeners, waits up to `timeout` for the connections to finish closing, resets
     /// the rest, and says goodbye to the gateways.
-    pub async fn close(&self, timeout: Duration) {
+    ///
+    /// Fails if written data was lost where no call on its stream could report it: by this timeout,
+    /// or at any time after the stream was dropped.
+    pub async fn close(&self, timeout: Duration) -> io::Result<()> {
         {
             let mut state = self.shared.state.lock();
             state.begin_close(timeout);
             state.wake_driver();
         }
         self.wait_stopped().await;
+        match self.shared.state.lock().stack.get_undelivered_count() {
+            0 => Ok(()),
+            count => Err(io::Error::new(
+                ErrorKind::ConnectionAborted,
+                format!("connections that ended with unacknowledged data: {count}"),
+            )),
+        }
     }
 }
 

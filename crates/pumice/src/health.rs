@@ -4,14 +4,14 @@ use std::io;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
 use crate::HostAddress;
 
-/// The most bytes read while looking for the end of an HTTP status line.
-const MAX_STATUS_LINE_BYTES: u64 = 4096;
+/// The most bytes of one line of an HTTP response's head.
+const MAX_LINE_BYTES: u64 = 64 << 10;
 
 /// A periodic check of one server.
 #[derive(Clone, Debug)]
@@ -93,17 +93,42 @@ impl HealthCheck {
         let host = &self.address;
         let request = format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n");
         socket.write_all(request.as_bytes()).await?;
-        let mut status_line = Vec::new();
-        let mut reader = BufReader::new(socket.take(MAX_STATUS_LINE_BYTES));
-        reader.read_until(b'\n', &mut status_line).await?;
-        let mut response = httparse::Response::new(&mut []);
-        response.parse(&status_line).map_err(io::Error::other)?;
-        match response.code {
-            Some(200..400) => Ok(()),
-            Some(code) => Err(io::Error::other(format!(
-                "GET {path} returned status {code}"
+        let mut reader = BufReader::new(socket);
+        let status = read_final_status(&mut reader).await?;
+        // A close before the end of the response would reset the server's connection.
+        tokio::spawn(tokio::time::timeout(self.timeout, async move {
+            tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await
+        }));
+        match status {
+            200..400 => Ok(()),
+            _ => Err(io::Error::other(format!(
+                "GET {path} returned status {status}"
             ))),
-            None => Err(io::Error::other(format!("GET {path} returned no status"))),
+        }
+    }
+}
+
+/// Skips interim responses (RFC 9110, 15.2), and reads the status line that follows them.
+async fn read_final_status(reader: &mut (impl AsyncBufRead + Unpin)) -> io::Result<u16> {
+    let mut is_in_interim_head = false;
+    loop {
+        let mut line = Vec::new();
+        if reader
+            .take(MAX_LINE_BYTES)
+            .read_until(b'\n', &mut line)
+            .await?
+            > 0
+            && is_in_interim_head
+        {
+            is_in_interim_head = !line.trim_ascii().is_empty();
+            continue;
+        }
+        let mut response = httparse::Response::new(&mut []);
+        response.parse(&line).map_err(io::Error::other)?;
+        match response.code {
+            Some(100 | 102..200) => is_in_interim_head = true,
+            Some(status) => return Ok(status),
+            None => return Err(io::Error::other("the HTTP response has no status line")),
         }
     }
 }
@@ -149,6 +174,23 @@ mod tests {
             )
             .collect();
         assert_eq!(changes, "+     -   +");
+    }
+
+    #[tokio::test]
+    async fn interim_responses_are_skipped() {
+        let interim = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n";
+        let response = format!("{interim}HTTP/1.1 503 Busy\r\n");
+        assert_eq!(
+            read_final_status(&mut response.as_bytes()).await.unwrap(),
+            503
+        );
+        for length in [0, 5, 50, interim.len()] {
+            assert!(
+                read_final_status(&mut &response.as_bytes()[..length])
+                    .await
+                    .is_err()
+            );
+        }
     }
 
     #[test]

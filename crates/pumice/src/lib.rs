@@ -20,7 +20,7 @@
 //! stream.shutdown().await?;
 //! let mut response = Vec::new();
 //! stream.read_to_end(&mut response).await?;
-//! endpoint.close(Duration::from_secs(5)).await;
+//! endpoint.close(Duration::from_secs(5)).await?;
 //! # Ok(())
 //! # }
 //! ```
@@ -36,7 +36,7 @@
 //!     let stream = listener.accept().await?;
 //!     println!("connection from {}", stream.client_address());
 //!     tokio::spawn(async move {
-//!         let (mut reader, mut writer) = tokio::io::split(stream);
+//!         let (mut reader, mut writer) = stream.into_split();
 //!         tokio::io::copy(&mut reader, &mut writer).await
 //!     });
 //! }
@@ -64,4 +64,4 @@ pub use listener::{DEFAULT_WEIGHT, Listener};
 pub use pumice_agent::{FlowError, Status};
 pub use pumice_wire::{Origin, RefuseReason, ResetCause};
 pub use resolver::HostAddress;
-pub use stream::Stream;
+pub use stream::{OwnedReadHalf, OwnedWriteHalf, ReadHalf, ReuniteError, Stream, WriteHalf};

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::{fmt, io};
@@ -15,10 +16,12 @@ use crate::state::{ListenerSlot, SharedState, State};
 
 /// The weight of a backend that needs no particular share of the connections.
 pub const DEFAULT_WEIGHT: u16 = 100;
+/// Holds a reconnecting fleet's burst, in about 11 MB beside the data that has arrived.
+const DEFAULT_MAX_BACKLOG_LENGTH: usize = 16_384;
 
 /// Accepts the connections of a service or of an inner address.
 ///
-/// Up to 4,096 established connections wait for [`accept`](Self::accept), and more are reset.
+/// Established connections wait for [`accept`](Self::accept) without a time limit.
 /// Dropping the listener resets those that wait, and leaves accepted streams open.
 pub struct Listener {
     shared: Arc<SharedState>,
@@ -47,6 +50,9 @@ impl Listener {
             address: address.into(),
             backlog: VecDeque::new(),
             waker: None,
+            weight,
+            max_backlog_length: DEFAULT_MAX_BACKLOG_LENGTH,
+            is_full: false,
         });
         Ok(Self {
             shared: shared.clone(),
@@ -58,7 +64,7 @@ impl Listener {
     /// Waits for the next connection. It fails only once the endpoint is closing or has stopped.
     /// Dropping the future loses no connection.
     pub async fn accept(&mut self) -> io::Result<Stream> {
-        poll_fn(|context| self.poll_accept(context)).await
+        tokio::task::coop::cooperative(poll_fn(|context| self.poll_accept(context))).await
     }
 
     /// The polling form of [`accept`](Self::accept).
@@ -70,16 +76,34 @@ impl Listener {
             slot.waker = Some(context.waker().clone());
             return Poll::Pending;
         };
+        state.limit_backlog(self.index);
         Poll::Ready(Ok(Stream::from_accepted(self.shared.clone(), accepted)))
     }
 
     /// Sets the share of new connections. At 0 there are none, and existing ones continue.
     pub fn set_weight(&self, weight: u16) {
         let mut state = self.shared.state.lock();
-        state
-            .stack
-            .set_weight(read_clock(), self.address.into(), weight);
-        state.wake_driver();
+        state.listeners[self.index].weight = weight;
+        state.apply_weight(self.index);
+    }
+
+    /// Sets how many waiting connections stop new ones, which then go to other backends or are
+    /// refused until half are accepted. Handshakes in progress still complete. The default is 16,384.
+    pub fn set_max_backlog_length(&self, length: NonZeroUsize) {
+        let mut state = self.shared.state.lock();
+        state.listeners[self.index].max_backlog_length = length.get();
+        state.limit_backlog(self.index);
+    }
+
+    /// The inner address. That of a service is unspecified, with the port that gateways translate to.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+
+    /// Makes `accept` return streams at their SYN. [`Stream::admit`] answers it, and a drop rejects it.
+    pub(crate) fn defer_handshakes(&self) {
+        let mut state = self.shared.state.lock();
+        state.stack.set_deferred_port(self.address.port(), true);
     }
 
     /// The number of established connections that wait for [`accept`](Self::accept).

@@ -8,6 +8,10 @@ use std::{fmt, io};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpStream, lookup_host};
 
+/// While a name has no address, as early in a boot, the delay between lookups doubles from this.
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+
 /// An IP address or a DNS name, with a port: `192.0.2.1:80`, `[2001:db8::1]:80` or `example.net:80`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -99,8 +103,22 @@ impl Resolver {
     /// Repeats the lookups every interval until they change, and returns the new addresses.
     pub async fn wait_for_change(&mut self) -> Vec<SocketAddr> {
         let previous_addresses = self.get_addresses();
+        let is_resolved = self
+            .hosts
+            .iter()
+            .all(|(_, addresses)| !addresses.is_empty());
+        let mut delay = if is_resolved {
+            self.interval
+        } else {
+            INITIAL_RETRY_DELAY
+        };
+        let max_delay = match previous_addresses.is_empty() && !is_resolved {
+            true => self.interval.min(MAX_RETRY_DELAY),
+            false => self.interval,
+        };
         loop {
-            tokio::time::sleep(self.interval).await;
+            tokio::time::sleep(delay.min(max_delay)).await;
+            delay = delay.saturating_mul(2);
             let addresses = self.resolve().await;
             if addresses != previous_addresses {
                 return addresses;

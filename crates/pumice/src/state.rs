@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,8 +16,7 @@ use pumice_io::read_clock;
 use pumice_wire::{InnerAddress, Instant, Origin};
 use slab::Slab;
 
-/// Connections that one listener holds for `accept`, as Linux's `somaxconn`. More are reset.
-const MAX_BACKLOG_LENGTH: usize = 4096;
+use crate::error::convert_flow_error;
 
 pub(crate) struct State {
     pub stack: Stack,
@@ -35,9 +34,14 @@ pub(crate) struct State {
 pub(crate) struct FlowSlot {
     pub id: FlowId,
     pub phase: FlowPhase,
+    pub was_established: bool,
+    /// Whether a read or a write has returned the failure.
+    pub is_failure_reported: bool,
+    /// The start of the idle time that keepalives measure.
+    pub last_event_time: Instant,
     pub read_waker: Option<Waker>,
     pub write_waker: Option<Waker>,
-    /// Woken when `phase` changes, and when all written bytes are acknowledged.
+    /// Woken when `phase` changes.
     pub phase_waker: Option<Waker>,
 }
 
@@ -53,6 +57,10 @@ pub(crate) struct ListenerSlot {
     pub address: InnerAddress,
     pub backlog: VecDeque<AcceptedFlow>,
     pub waker: Option<Waker>,
+    pub weight: u16,
+    pub max_backlog_length: usize,
+    /// Whether the stack has the weight 0 in place of `weight`, because of the backlog.
+    pub is_full: bool,
 }
 
 pub(crate) struct AcceptedFlow {
@@ -85,7 +93,7 @@ impl State {
     pub fn check_open(&self) -> io::Result<()> {
         match self.stop_cause {
             Some(cause @ (FlowError::Fenced | FlowError::Revoked)) => {
-                Err(crate::error::convert_flow_error(cause))
+                Err(convert_flow_error(cause))
             }
             None if self.close_deadline.is_none() => Ok(()),
             _ => Err(io::Error::new(
@@ -95,10 +103,13 @@ impl State {
         }
     }
 
-    pub fn insert_flow(&mut self, id: FlowId, phase: FlowPhase) -> usize {
+    pub fn insert_flow(&mut self, now: Instant, id: FlowId, phase: FlowPhase) -> usize {
         let index = self.flows.insert(FlowSlot {
             id,
             phase,
+            was_established: phase == FlowPhase::Open,
+            is_failure_reported: false,
+            last_event_time: now,
             read_waker: None,
             write_waker: None,
             phase_waker: None,
@@ -137,6 +148,7 @@ impl State {
         let now = read_clock();
         let listener = &mut self.listeners[index];
         self.stack.stop_listening(now, listener.address);
+        self.stack.set_deferred_port(listener.address.port, false);
         for accepted in listener.backlog.drain(..) {
             self.stack.abort(now, self.flows.remove(accepted.index).id);
         }
@@ -150,7 +162,7 @@ impl State {
     pub fn dispatch_events(&mut self, now: Instant, wakers: &mut Vec<Waker>) {
         while let Some(Event { flow, token, kind }) = self.stack.poll_event() {
             if let EventKind::Accepted(origin) = kind {
-                if self.enqueue_accepted(flow, origin, wakers).is_none() {
+                if self.enqueue_accepted(now, flow, origin, wakers).is_none() {
                     self.stack.abort(now, flow);
                 }
                 continue;
@@ -162,21 +174,22 @@ impl State {
             else {
                 continue;
             };
+            slot.last_event_time = now;
             match kind {
                 EventKind::Readable => wakers.extend(slot.read_waker.take()),
                 EventKind::Writable => wakers.extend(slot.write_waker.take()),
                 EventKind::Connected => slot.set_phase(FlowPhase::Open, wakers),
                 EventKind::Closed => slot.set_phase(FlowPhase::Closed, wakers),
                 EventKind::Failed(error) => slot.set_phase(FlowPhase::Failed(error), wakers),
-                EventKind::Acknowledged => wakers.extend(slot.phase_waker.take()),
-                EventKind::Accepted(_) => {}
+                EventKind::Acknowledged | EventKind::Accepted(_) => {}
             }
         }
     }
 
-    /// Returns `None` if no listener matches the flow, or its backlog is full.
+    /// Returns `None` if no listener matches the flow.
     fn enqueue_accepted(
         &mut self,
+        now: Instant,
         id: FlowId,
         origin: Option<Origin>,
         wakers: &mut Vec<Waker>,
@@ -188,9 +201,12 @@ impl State {
                 *address == tuple.source
                     || (address.port == tuple.source.port && address.ip.is_unspecified())
             })
-            .min_by_key(|(_, listener)| listener.address.ip.is_unspecified())
-            .filter(|(_, listener)| listener.backlog.len() < MAX_BACKLOG_LENGTH)?;
-        let index = self.insert_flow(id, FlowPhase::Open);
+            .min_by_key(|(_, listener)| listener.address.ip.is_unspecified())?;
+        let phase = match self.stack.is_deferred(id) {
+            true => FlowPhase::Connecting,
+            false => FlowPhase::Open,
+        };
+        let index = self.insert_flow(now, id, phase);
         let listener = &mut self.listeners[listener_index];
         listener.backlog.push_back(AcceptedFlow {
             index,
@@ -199,15 +215,53 @@ impl State {
             origin,
         });
         wakers.extend(listener.waker.take());
+        self.limit_backlog(listener_index);
         Some(())
+    }
+
+    /// Stops new connections while a listener's backlog is at its limit, until it has halved.
+    pub fn limit_backlog(&mut self, index: usize) {
+        let listener = &mut self.listeners[index];
+        let is_full = match listener.is_full {
+            true => listener.backlog.len() > listener.max_backlog_length / 2,
+            false => listener.backlog.len() >= listener.max_backlog_length,
+        };
+        if std::mem::replace(&mut listener.is_full, is_full) != is_full {
+            self.apply_weight(index);
+        }
+    }
+
+    pub fn apply_weight(&mut self, index: usize) {
+        let listener = &self.listeners[index];
+        let weight = if listener.is_full { 0 } else { listener.weight };
+        self.stack
+            .set_weight(read_clock(), listener.address, weight);
+        self.wake_driver();
     }
 }
 
 impl FlowSlot {
+    /// Waits for the phase `expected`, or a failure.
+    pub fn poll_phase(
+        &mut self,
+        context: &mut Context<'_>,
+        expected: FlowPhase,
+    ) -> Poll<io::Result<()>> {
+        match self.phase {
+            FlowPhase::Failed(error) => Poll::Ready(Err(convert_flow_error(error))),
+            phase if phase == expected => Poll::Ready(Ok(())),
+            _ => {
+                self.phase_waker = Some(context.waker().clone());
+                Poll::Pending
+            }
+        }
+    }
+
     /// `Closed` and `Failed` are final.
-    fn set_phase(&mut self, phase: FlowPhase, wakers: &mut Vec<Waker>) {
+    pub fn set_phase(&mut self, phase: FlowPhase, wakers: &mut Vec<Waker>) {
         if matches!(self.phase, FlowPhase::Connecting | FlowPhase::Open) {
             self.phase = phase;
+            self.was_established |= phase == FlowPhase::Open;
             let slots = [
                 &mut self.read_waker,
                 &mut self.write_waker,
@@ -223,6 +277,7 @@ pub(crate) struct SharedState {
     pub state: Arc<Mutex<State>>,
     /// How long that close waits for the flows of dropped streams.
     pub close_timeout: Duration,
+    pub runtime: tokio::runtime::Handle,
 }
 
 impl Drop for SharedState {

@@ -1,18 +1,24 @@
 //! One connection.
 
+mod halves;
+mod transfer;
+
 use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 use std::{fmt, io};
 
+use parking_lot::Mutex;
+use pumice_agent::{FlowError, FlowId};
 use pumice_io::read_clock;
 use pumice_wire::Origin;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::AbortHandle;
 
-use crate::error::{convert_connect_error, convert_flow_error};
-use crate::state::{AcceptedFlow, FlowPhase, SharedState, State};
+pub use self::halves::{OwnedReadHalf, OwnedWriteHalf, ReadHalf, ReuniteError, WriteHalf};
+use crate::error::convert_connect_error;
+use crate::state::{AcceptedFlow, FlowPhase, FlowSlot, SharedState, State};
 
 /// A TCP connection through the cluster. Gateway failures only delay it.
 ///
@@ -20,8 +26,8 @@ use crate::state::{AcceptedFlow, FlowPhase, SharedState, State};
 /// other end is an error, whose cause [`get_flow_error`](crate::get_flow_error) returns.
 ///
 /// `shutdown` closes the sending direction only. As with kernel TCP, neither it nor `flush` waits
-/// for the peer; [`wait_closed`](Self::wait_closed) does. Dropping the stream sends the written
-/// data and a FIN, or a reset if received data is unread.
+/// for the peer; [`wait_closed`](Self::wait_closed) does. Dropping the stream delivers the written
+/// data, and then a FIN, or a reset if received data is unread. There is no Nagle delay.
 pub struct Stream {
     shared: Arc<SharedState>,
     index: usize,
@@ -29,6 +35,7 @@ pub struct Stream {
     peer_address: SocketAddr,
     origin: Option<Origin>,
     is_reset_on_drop: bool,
+    keepalive_task: Option<AbortHandle>,
 }
 
 impl Stream {
@@ -45,7 +52,7 @@ impl Stream {
                 .map_err(convert_connect_error)?;
             state.wake_driver();
             (
-                state.insert_flow(id, FlowPhase::Connecting),
+                state.insert_flow(read_clock(), id, FlowPhase::Connecting),
                 state.stack.get_flow_info(id),
             )
         };
@@ -56,9 +63,9 @@ impl Stream {
             peer_address: destination,
             origin: None,
             is_reset_on_drop: true,
+            keepalive_task: None,
         };
-        poll_fn(|context| stream.poll_phase(context, |phase| phase != FlowPhase::Connecting))
-            .await?;
+        stream.wait_established().await?;
         stream.is_reset_on_drop = false;
         Ok(stream)
     }
@@ -71,6 +78,7 @@ impl Stream {
             peer_address: accepted.peer_address,
             origin: accepted.origin,
             is_reset_on_drop: false,
+            keepalive_task: None,
         }
     }
 
@@ -82,6 +90,32 @@ impl Stream {
     /// The other end's inner address. For an accepted stream it is the translated, public address.
     pub fn peer_address(&self) -> SocketAddr {
         self.peer_address
+    }
+
+    /// [`local_address`](Self::local_address), with the name and type that tokio uses.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.local_address)
+    }
+
+    /// [`peer_address`](Self::peer_address), with the name and type that tokio uses.
+    pub fn peer_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.peer_address)
+    }
+
+    /// Probes the peer whenever the stream has been idle for `interval`, so that a reader learns of
+    /// a lost peer. With `None`, only the endpoint's `keepalive_interval` applies.
+    pub fn set_keepalive(&mut self, interval: Option<Duration>) -> io::Result<()> {
+        if interval == Some(Duration::ZERO) {
+            let cause = "the keepalive interval must be above 0";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
+        }
+        self.keepalive_task.take().inspect(AbortHandle::abort);
+        self.keepalive_task = interval.map(|interval| {
+            let id = self.shared.state.lock().flows[self.index].id;
+            let task = send_keepalives(self.shared.state.clone(), self.index, id, interval);
+            self.shared.runtime.spawn(task).abort_handle()
+        });
+        Ok(())
     }
 
     /// What a backend knows about the opener. `None` on an opener and on an outside server.
@@ -111,7 +145,7 @@ impl Stream {
         self.is_reset_on_drop = is_reset_on_drop;
     }
 
-    /// Discards unsent data and resets the connection.
+    /// Resets the connection. Written data that the windows do not admit yet is discarded.
     pub fn reset(mut self) {
         self.is_reset_on_drop = true;
     }
@@ -122,155 +156,82 @@ impl Stream {
     }
 
     pub(crate) fn poll_closed(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_phase(context, |phase| phase == FlowPhase::Closed)
+        self.shared.state.lock().flows[self.index].poll_phase(context, FlowPhase::Closed)
     }
 
-    fn poll_phase(
-        &self,
-        context: &mut Context<'_>,
-        is_expected: impl Fn(FlowPhase) -> bool,
-    ) -> Poll<io::Result<()>> {
-        let mut state = self.shared.state.lock();
-        let slot = &mut state.flows[self.index];
-        match slot.phase {
-            FlowPhase::Failed(error) => Poll::Ready(Err(convert_flow_error(error))),
-            phase if is_expected(phase) => Poll::Ready(Ok(())),
-            _ => {
-                slot.phase_waker = Some(context.waker().clone());
-                Poll::Pending
-            }
-        }
-    }
-
-    /// Passes unread bytes to `consume`, which returns how many it took. At the end of the stream
-    /// it is not called. It runs under the endpoint's lock.
-    pub(crate) fn poll_consume(
-        &self,
-        context: &mut Context<'_>,
-        consume: impl FnOnce(&mut Context<'_>, &[u8]) -> usize,
-    ) -> Poll<io::Result<()>> {
-        let state = &mut *self.shared.state.lock();
-        let slot = &mut state.flows[self.index];
-        match (state.stack.peek(slot.id), slot.phase) {
-            (Ok(Some([])), _) => Poll::Ready(Ok(())),
-            (Ok(Some(bytes)), _) => {
-                let length = consume(context, bytes);
-                state.stack.consume(slot.id, length);
-                // Reading may have opened the receive window.
-                state.wake_driver();
-                Poll::Ready(Ok(()))
-            }
-            (_, FlowPhase::Failed(error)) | (Err(error), _) => {
-                Poll::Ready(Err(convert_flow_error(error)))
-            }
-            (Ok(None), _) => {
-                slot.read_waker = Some(context.waker().clone());
-                Poll::Pending
-            }
-        }
-    }
-
-    /// Waits until the send buffer has free space, and returns its length.
-    pub(crate) fn poll_send_capacity(&self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        let state = &mut *self.shared.state.lock();
-        self.check_not_failed(state)?;
-        let slot = &mut state.flows[self.index];
-        // Stored in either case, so that a caller that then waits for data learns of a failure.
-        slot.write_waker = Some(context.waker().clone());
-        match state.stack.poll_writable_length(slot.id) {
-            0 => Poll::Pending,
-            length => Poll::Ready(Ok(length)),
-        }
-    }
-
-    /// Waits until the peer has acknowledged every written byte, or the stream has failed.
-    pub(crate) fn poll_acknowledged(&self, context: &mut Context<'_>) -> Poll<()> {
-        let state = &mut *self.shared.state.lock();
-        let slot = &mut state.flows[self.index];
-        let has_bytes = state
+    /// The written bytes that the peer has not acknowledged, or 0 once the stream has failed.
+    pub fn get_unacknowledged_length(&self) -> usize {
+        let state = self.shared.state.lock();
+        (state
             .stack
-            .get_unacknowledged_length(slot.id)
-            .is_some_and(|length| length > 0);
-        if has_bytes && slot.phase == FlowPhase::Open {
-            slot.phase_waker = Some(context.waker().clone());
-            return Poll::Pending;
-        }
-        Poll::Ready(())
+            .get_unacknowledged_length(state.flows[self.index].id))
+        .unwrap_or(0)
     }
 
-    pub(crate) fn poll_send(
-        &self,
-        context: &mut Context<'_>,
-        data: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        let state = &mut *self.shared.state.lock();
-        self.check_not_failed(state)?;
-        let slot = &mut state.flows[self.index];
-        let length = state
-            .stack
-            .write(slot.id, data)
-            .map_err(convert_flow_error)?;
-        if length == 0 && !data.is_empty() {
-            slot.write_waker = Some(context.waker().clone());
-            return Poll::Pending;
-        }
-        state.wake_driver();
-        Poll::Ready(Ok(length))
+    pub(crate) fn has_received_fin(&self) -> bool {
+        let state = self.shared.state.lock();
+        state.stack.has_received_fin(state.flows[self.index].id)
     }
 
-    pub(crate) fn send_fin(&self) -> io::Result<()> {
-        let state = &mut *self.shared.state.lock();
-        self.check_not_failed(state)?;
-        state.stack.shutdown(state.flows[self.index].id);
-        state.wake_driver();
-        Ok(())
+    /// Completes the handshake of a stream from a listener that defers it.
+    pub(crate) async fn admit(&self) -> io::Result<()> {
+        {
+            let state = &mut *self.shared.state.lock();
+            state.stack.admit(state.flows[self.index].id);
+            state.wake_driver();
+        }
+        self.wait_established().await
     }
 
-    fn check_not_failed(&self, state: &State) -> io::Result<()> {
-        match state.flows[self.index].phase {
-            FlowPhase::Failed(error) => Err(convert_flow_error(error)),
-            _ => Ok(()),
-        }
-    }
-}
-
-impl AsyncRead for Stream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if buffer.remaining() == 0 {
-            return Poll::Ready(Ok(()));
-        }
-        self.poll_consume(context, |_, bytes| {
-            let length = bytes.len().min(buffer.remaining());
-            buffer.put_slice(&bytes[..length]);
-            length
+    async fn wait_established(&self) -> io::Result<()> {
+        poll_fn(|context| {
+            let mut state = self.shared.state.lock();
+            let slot = &mut state.flows[self.index];
+            // A stream that has failed since may hold data.
+            match slot.was_established {
+                true => Poll::Ready(Ok(())),
+                false => slot.poll_phase(context, FlowPhase::Open),
+            }
         })
+        .await
+    }
+
+    /// Resets the connection while a half still refers to the stream.
+    fn abort(&self) {
+        let mut wakers = Vec::new();
+        {
+            let state = &mut *self.shared.state.lock();
+            let slot = &mut state.flows[self.index];
+            state.stack.abort(read_clock(), slot.id);
+            slot.set_phase(FlowPhase::Failed(FlowError::Aborted), &mut wakers);
+            state.wake_driver();
+        }
+        wakers.into_iter().for_each(Waker::wake);
     }
 }
 
-impl AsyncWrite for Stream {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        data: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_send(context, data)
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(self.check_not_failed(&self.shared.state.lock()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(self.send_fin())
+async fn send_keepalives(state: Arc<Mutex<State>>, index: usize, id: FlowId, interval: Duration) {
+    loop {
+        let idle_time = {
+            let (state, now) = (&mut *state.lock(), read_clock());
+            let is_open = |slot: &&mut FlowSlot| slot.id == id && slot.phase == FlowPhase::Open;
+            let Some(slot) = state.flows.get_mut(index).filter(is_open) else {
+                return;
+            };
+            if now - slot.last_event_time >= interval {
+                slot.last_event_time = now;
+                state.stack.send_keepalive(now, id);
+                state.wake_driver();
+            }
+            now - state.flows[index].last_event_time
+        };
+        tokio::time::sleep(interval - idle_time).await;
     }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
+        self.keepalive_task.take().inspect(AbortHandle::abort);
         let mut state = self.shared.state.lock();
         let slot = state.flows.remove(self.index);
         if self.is_reset_on_drop || std::thread::panicking() {

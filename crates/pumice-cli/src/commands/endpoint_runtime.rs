@@ -28,6 +28,13 @@ pub fn run_with_stop_count(
                 }
             });
         }
+        // Log rotation and a closing terminal send SIGHUP, whose default action would end every flow.
+        let mut hangups = signal(SignalKind::hangup())?;
+        tokio::spawn(async move {
+            while hangups.recv().await.is_some() {
+                tracing::info!("ignoring SIGHUP: an endpoint has nothing to reload");
+            }
+        });
         command(stop_count).await.map(|()| ExitCode::SUCCESS)
     })
 }

@@ -235,7 +235,7 @@ fn failures_are_errors_that_name_their_cause() {
         }
         assert_eq!(
             stream.write(b"a").await.unwrap_err().kind(),
-            ErrorKind::ConnectionReset
+            ErrorKind::BrokenPipe
         );
 
         let (mut stream, mut accepted) = endpoints.open_streams(SERVICE_ADDRESS).await;
@@ -244,7 +244,7 @@ fn failures_are_errors_that_name_their_cause() {
             stream.write(b"a").await.unwrap_err().kind(),
             ErrorKind::BrokenPipe
         );
-        endpoints.backend.close(Duration::ZERO).await;
+        endpoints.backend.close(Duration::ZERO).await.unwrap();
         assert_eq!(
             read_error(&mut stream).await.kind(),
             ErrorKind::ConnectionReset
@@ -290,7 +290,7 @@ fn closed_or_dropped_endpoint_delivers_the_data_of_dropped_streams() {
             let client = std::mem::replace(&mut endpoints.client, next_client);
             let close = async move {
                 if is_closed_explicitly {
-                    client.close(2 * TIMEOUT).await;
+                    client.close(2 * TIMEOUT).await.unwrap();
                     assert_eq!(client.get_status().flow_count, 0);
                 }
             };

@@ -14,4 +14,5 @@ mod operations;
 mod proxy;
 mod receive_offload;
 mod serve;
+mod streams;
 mod up;

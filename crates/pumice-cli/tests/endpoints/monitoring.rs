@@ -126,7 +126,7 @@ fn survivor_shows_a_failover_in_its_metrics_and_logs() {
     // A second process with the backend's credential fences the first, and then leaves.
     let successor = start_endpoint(&runtime, fixture.create_config(Some(&credential)));
     run(&runtime, backend.wait_stopped());
-    run(&runtime, successor.close(std::time::Duration::ZERO));
+    run(&runtime, successor.close(std::time::Duration::ZERO)).unwrap();
     for text in [
         "member joined",
         "member left",

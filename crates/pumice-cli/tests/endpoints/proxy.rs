@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pumice_io::{PortReservation, Signal};
 use pumice_node::config::RouteConfig;
-use pumice_testbed::wait_for_value;
+use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::*;
 
@@ -20,6 +20,105 @@ fn read_to_end(mut socket: &TcpStream) -> Vec<u8> {
     let mut bytes = Vec::new();
     socket.read_to_end(&mut bytes).unwrap();
     bytes
+}
+
+/// Keeps a closed port from other tests.
+fn bind_without_listening() -> (socket2::Socket, SocketAddr) {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket
+        .bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into())
+        .unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    (socket, address)
+}
+
+/// Writes until every buffer on the way is full, and returns the length that the proxy has taken.
+fn fill_buffers(mut socket: &TcpStream) -> usize {
+    socket
+        .set_write_timeout(Some(Duration::from_millis(200)))
+        .unwrap();
+    let length: usize = std::iter::from_fn(|| socket.write(&[7; 1 << 16]).ok()).sum();
+    length - pumice_io::get_send_queue_length(socket).unwrap()
+}
+
+#[test]
+fn reset_follows_buffered_data_and_overtakes_a_stalled_reader() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (client, accepted) = server.open_connection(proxy);
+    let length = fill_buffers(&accepted);
+    reset_socket(accepted);
+    assert!(read_until_reset(&client).len() >= length);
+
+    let (client, accepted) = server.open_connection(proxy);
+    fill_buffers(&accepted);
+    reset_socket(accepted);
+    wait_for_value("the reset", || client.take_error().unwrap());
+}
+
+#[test]
+fn complete_stream_waits_for_its_reader_after_a_reset() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (client, mut accepted) = server.open_connection(proxy);
+    accepted.write_all(&vec![7; 7 << 20]).unwrap();
+    accepted.shutdown(Shutdown::Write).unwrap();
+    wait_until("the proxy has the FIN", || {
+        pumice_io::get_send_queue_length(&accepted).unwrap() == 0
+    });
+    reset_socket(accepted);
+    // Longer than both proxies wait with an incomplete stream.
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(read_to_end(&client).len(), 7 << 20);
+    serve.wait_for_line("local connection: ");
+}
+
+#[test]
+fn connections_avoid_a_backend_whose_server_is_down() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let (_socket, address) = bind_without_listening();
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    server.open_connection(proxy);
+    let other_serve = fixture.spawn_serve(address, "");
+    wait_until("the other backend has rejected ten connections", || {
+        assert_connected(&connect_tcp(proxy).unwrap(), &server.accept());
+        other_serve
+            .read_output()
+            .matches("Connection refused")
+            .count()
+            >= 10
+    });
+}
+
+#[test]
+fn request_of_a_client_that_resets_during_an_outage_is_dropped() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    fixture.cluster.kill_gateway(0).unwrap();
+    let mut client = connect_tcp(proxy).unwrap();
+    client.write_all(b"request").unwrap();
+    reset_socket(client);
+    connect.wait_for_line("local connection: ");
+    fixture.cluster.restart_gateway(0).unwrap();
+    let (client, accepted) = server.open_connection(proxy);
+    assert_connected(&client, &accepted);
+}
+
+#[test]
+fn sighup_ends_no_connection() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let serve = fixture.spawn_serve(server.address, "");
+    let (connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (client, accepted) = server.open_connection(proxy);
+    for process in &mut [serve, connect] {
+        process.send_signal(Signal::HUP);
+        process.wait_for_line("SIGHUP");
+        assert_connected(&client, &accepted);
+    }
 }
 
 #[test]
@@ -67,12 +166,8 @@ fn missing_backend_and_missing_server_reset_the_client() {
     assert_refused(proxy);
     connect.wait_for_line("the service has no healthy backend");
 
-    // A socket that is bound and does not listen keeps its port from other tests.
-    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
-    socket
-        .bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into())
-        .unwrap();
-    let serve = fixture.spawn_serve(socket.local_addr().unwrap().as_socket().unwrap(), "");
+    let (_socket, address) = bind_without_listening();
+    let serve = fixture.spawn_serve(address, "");
     wait_for_value("the backend's refusal", || {
         assert_refused(proxy);
         serve

@@ -55,6 +55,18 @@ fn tcp_check_of_a_proxy_protocol_server_sends_a_local_header() {
 }
 
 #[test]
+fn http_check_reads_the_whole_response() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let serve = fixture.spawn_serve(server.address, "--health-check /health --health-timeout 1m");
+    let mut check = server.accept();
+    check
+        .write_all(b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n\r\n")
+        .unwrap();
+    serve.wait_for_line("the server is healthy");
+    check.write_all(&vec![b'x'; 16 << 20]).unwrap();
+}
+
+#[test]
 fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
     let (mut fixture, server, health_server) = (Fixture::start(2), Server::bind(), Server::bind());
     let options = format!(

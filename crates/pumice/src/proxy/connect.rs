@@ -8,7 +8,9 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::connections::{ConnectionError, Connections, describe_error};
-use super::relay::{prepare_socket, relay_connection};
+use super::relay::{
+    LOCAL_SIDE, RESET_STALL_TIMEOUT, prepare_socket, relay_connection, wait_for_error,
+};
 use crate::{Endpoint, Stream};
 
 /// The pause after `accept` fails, as it does while the process has no free file descriptor.
@@ -35,6 +37,8 @@ impl ConnectProxy {
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         let (endpoint, destination) = (&self.endpoint, self.destination);
         let is_source_configured = endpoint.get_configured_source(destination.ip())?.is_some();
+        // Urgent bytes may arrive before `accept`, and sockets inherit the option.
+        socket2::SockRef::from(&self.listener).set_out_of_band_inline(true)?;
         let mut connections = Connections::default();
         let (mut shutdown, mut stopped) = (pin!(shutdown), pin!(endpoint.wait_stopped()));
         loop {
@@ -73,12 +77,24 @@ async fn carry_connection(
 ) -> Result<(), ConnectionError> {
     prepare_socket(&socket)?;
     let mut opening = pin!(open_stream(&endpoint, source, destination));
-    let stream = match tokio::time::timeout(CONNECT_WARNING_DELAY, &mut opening).await {
-        Ok(stream) => stream,
-        Err(_) => {
-            tracing::warn!(%destination, "no answer yet; check the gateway addresses");
-            opening.await
+    let opening = async {
+        match tokio::time::timeout(CONNECT_WARNING_DELAY, &mut opening).await {
+            Ok(stream) => stream,
+            Err(_) => {
+                tracing::warn!(%destination, "no answer yet; check the gateway addresses");
+                opening.await
+            }
         }
+    };
+    // The request of a client that has given up must not reach the server much later.
+    let abandonment = async {
+        wait_for_error(&socket).await;
+        tokio::time::sleep(RESET_STALL_TIMEOUT).await;
+    };
+    let stream = tokio::select! {
+        biased;
+        () = abandonment => return Err(describe_error(LOCAL_SIDE)(io::ErrorKind::ConnectionReset.into())),
+        stream = opening => stream,
     };
     relay_connection(
         socket,

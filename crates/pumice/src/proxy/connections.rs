@@ -56,6 +56,7 @@ impl Connections {
             );
             self.0.shutdown().await;
         }
-        endpoint.close(CLOSE_TIMEOUT).await;
+        // Every stream was closed completely or reset, and its task has logged that.
+        let _ = endpoint.close(CLOSE_TIMEOUT).await;
     }
 }

@@ -5,8 +5,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::connections::{ConnectionError, Connections, describe_error};
 use super::protocol_header::{ProxySource, encode_proxy_header};
@@ -15,11 +16,11 @@ use crate::{Endpoint, HostAddress, Listener, Stream};
 
 /// Long enough for the kernel to repeat a SYN three times when the server's backlog is full.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a drain waits for handshakes that were answered before the weight became 0.
+/// How long an answered SYN, whose source may be forged, holds a connection to the server or a drain.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Carries each connection of a [`Listener`] to a local TCP server.
+/// Carries each connection of a [`Listener`] to a local TCP server. A SYN is answered only after
+/// the server has accepted its connection. Otherwise the gateway tries another backend.
 #[derive(Debug)]
 pub struct ServeProxy {
     /// The endpoint of `listener`.
@@ -42,7 +43,9 @@ impl ServeProxy {
     /// Runs until `shutdown` completes, then drains and closes the endpoint. It fails if the
     /// endpoint stops first.
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        self.listener.defer_handshakes();
         let mut connections = Connections::default();
+        let (is_draining, _) = watch::channel(false);
         let mut health = self.health.take().unwrap_or_else(|| watch::channel(true).1);
         let mut shutdown = pin!(shutdown);
         let mut is_health_changed = true;
@@ -53,31 +56,33 @@ impl ServeProxy {
                     .set_weight(if is_healthy { self.weight } else { 0 });
             }
             tokio::select! {
-                stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?),
+                stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &is_draining),
                 Ok(()) = health.changed() => is_health_changed = true,
                 () = &mut shutdown => break,
             }
         }
-        self.listener.set_weight(0);
-        let deadline = Instant::now() + HANDSHAKE_TIMEOUT.min(self.drain_timeout);
-        while (self.endpoint.get_status().handshake_count > 0 && Instant::now() < deadline)
-            || self.listener.get_backlog_length() > 0
-        {
-            if let Ok(stream) = timeout(HANDSHAKE_POLL_INTERVAL, self.listener.accept()).await {
-                self.spawn_connection(&mut connections, stream?);
-            }
-        }
+        is_draining.send_replace(true);
         drop(self.listener);
         connections.drain(&self.endpoint, self.drain_timeout).await;
         Ok(())
     }
 
-    fn spawn_connection(&self, connections: &mut Connections, mut stream: Stream) {
+    fn spawn_connection(
+        &self,
+        connections: &mut Connections,
+        mut stream: Stream,
+        is_draining: &watch::Sender<bool>,
+    ) {
         stream.set_reset_on_drop(true);
         let client = stream.client_address();
         connections.spawn(
             client,
-            carry_connection(stream, self.server.clone(), self.proxy_protocol),
+            carry_connection(
+                stream,
+                self.server.clone(),
+                self.proxy_protocol,
+                is_draining.subscribe(),
+            ),
         );
     }
 }
@@ -86,10 +91,20 @@ async fn carry_connection(
     stream: Stream,
     server: HostAddress,
     proxy_protocol: Option<ProxySource>,
+    mut is_draining: watch::Receiver<bool>,
 ) -> Result<(), ConnectionError> {
-    let mut socket = (server.connect_tcp(CONNECT_TIMEOUT).await)
-        .map_err(describe_error("connecting to the local server"))?;
-    prepare_socket(&socket)?;
+    let mut socket = connect_server(&server).await?;
+    if let Ok(result) = timeout(HANDSHAKE_TIMEOUT, stream.admit()).await {
+        result.map_err(describe_error("completing the handshake"))?;
+    } else {
+        drop(socket);
+        tokio::select! {
+            biased;
+            result = stream.admit() => if result.is_err() { return Ok(()) },
+            _ = is_draining.wait_for(|is_draining| *is_draining) => return Ok(()),
+        }
+        socket = connect_server(&server).await?;
+    }
     if let Some(source) = proxy_protocol {
         (socket
             .write_all(&encode_proxy_header(&stream, source))
@@ -97,4 +112,11 @@ async fn carry_connection(
             .map_err(describe_error("sending the PROXY header"))?;
     }
     relay_connection(socket, stream).await
+}
+
+async fn connect_server(server: &HostAddress) -> Result<TcpStream, ConnectionError> {
+    let socket = (server.connect_tcp(CONNECT_TIMEOUT).await)
+        .map_err(describe_error("connecting to the local server"))?;
+    prepare_socket(&socket)?;
+    Ok(socket)
 }
