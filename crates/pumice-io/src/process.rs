@@ -9,6 +9,8 @@ pub use rustix::process::Signal;
 use rustix::process::{self, Pid, Resource};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::socket::check_result;
+
 /// Makes the kernel send SIGKILL to the process of `command` when its parent ends.
 ///
 /// The parent is the *thread* that spawns the command, so that thread must outlive the child.
@@ -32,6 +34,14 @@ pub fn send_signal(child: &mut Child, signal: Signal) -> io::Result<()> {
         process::kill_process(Pid::from_child(child), signal)?;
     }
     Ok(())
+}
+
+/// Makes thread `thread_id`, or the calling thread if it is 0, preempt every ordinary thread.
+pub fn set_realtime_priority(thread_id: u32) -> io::Result<()> {
+    let parameters = libc::sched_param { sched_priority: 1 };
+    // SAFETY: the kernel only reads `parameters`.
+    check_result(unsafe { libc::sched_setscheduler(thread_id as _, libc::SCHED_FIFO, &parameters) })
+        .map(drop)
 }
 
 /// Raises this process's soft limit of open files to the hard limit.

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow, ensure};
 use pumice_check::Resources;
-use pumice_io::{FrameInjector, FrameReceiver};
+use pumice_io::{FrameInjector, FrameReceiver, set_realtime_priority};
 use pumice_testbed::cpu::{CpuMeter, list_napi_threads};
 use pumice_testbed::{Namespace, NamespaceGuard};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
@@ -69,6 +69,14 @@ impl GatewayNetwork {
             Vec::from_iter(interfaces.iter().flat_map(|name| list_napi_threads(name)));
         if napi_threads.is_empty() {
             eprintln!("warning: kernel threads are not visible, so gateway CPU excludes receiving");
+        }
+        // A card's softirq preempts the workers. Waiting for a time slice would fill the ring.
+        if let Err(error) = napi_threads
+            .iter()
+            .copied()
+            .try_for_each(set_realtime_priority)
+        {
+            eprintln!("warning: the gateway's receive threads have ordinary priority: {error}");
         }
         Ok(Some(Self {
             namespace,

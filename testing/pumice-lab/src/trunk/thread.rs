@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use pumice_check::TrunkUsage;
-use pumice_io::{ReceiveBatch, Waker, read_clock, wait_readable};
+use pumice_io::{ReceiveBatch, Waker, read_clock, set_realtime_priority, wait_readable};
 use pumice_testbed::cpu::CpuMeter;
 
 use super::{Topology, TrunkPacket, TrunkSocket};
@@ -106,6 +106,8 @@ fn forward_until_woken(
     mut forwarder: impl Forwarder,
     stop_waker: &Waker,
 ) -> io::Result<TrunkUsage> {
+    // The thread stands for hardware, which waits for no time slice. A relay may lack the privilege.
+    let _ = set_realtime_priority(0);
     let cpu_meter = CpuMeter::start([rustix::thread::gettid().as_raw_pid().cast_unsigned()]);
     let mut batch = ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH);
     let mut is_stopped = false;
