@@ -14,6 +14,7 @@ pub mod local_cluster;
 pub mod membership;
 mod monitor;
 mod reload;
+mod reports;
 mod runtime;
 
 pub use error::NodeError;

@@ -25,14 +25,6 @@ pub struct ReloadOutcome {
     pub key_ids: Vec<KeyId>,
 }
 
-/// The reloads since the start, by result.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ReloadCounts {
-    pub(crate) success_count: u64,
-    pub(crate) failure_count: u64,
-    pub(crate) has_last_failed: bool,
-}
-
 /// Why a reload changed nothing.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ReloadError {

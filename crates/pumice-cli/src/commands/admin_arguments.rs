@@ -29,22 +29,31 @@ impl AdminArguments {
     }
 
     pub fn create_client(&self) -> Result<AdminClient, ConfigError> {
-        let (address, token_path) = match &self.config {
-            Some(path) => {
-                let config = NodeConfig::load(path)?;
-                let create_error =
-                    || ConfigError::for_key(path, "admin", "the gateway has no admin API");
-                (
-                    config.admin.ok_or_else(create_error)?,
-                    config.admin_token_file,
-                )
-            }
-            None => (self.admin.clone(), self.token_file.clone()),
-        };
-        Ok(AdminClient {
-            address,
-            token: token_path.as_deref().map(AdminToken::load).transpose()?,
-            timeout: REQUEST_TIMEOUT,
-        })
+        match &self.config {
+            Some(path) => create_client_for(path, &NodeConfig::load(path)?, None),
+            None => create_client(self.admin.clone(), self.token_file.as_deref()),
+        }
     }
+}
+
+/// A client with the token of `config`, from the file at `path`, for `address` or else for its own admin API.
+pub fn create_client_for(
+    path: &Path,
+    config: &NodeConfig,
+    address: Option<AdminAddress>,
+) -> Result<AdminClient, ConfigError> {
+    let address = (address.or(config.admin.clone()))
+        .ok_or_else(|| ConfigError::for_key(path, "admin", "the gateway has no admin API"))?;
+    create_client(address, config.admin_token_file.as_deref())
+}
+
+fn create_client(
+    address: AdminAddress,
+    token_path: Option<&Path>,
+) -> Result<AdminClient, ConfigError> {
+    Ok(AdminClient {
+        address,
+        token: token_path.map(AdminToken::load).transpose()?,
+        timeout: REQUEST_TIMEOUT,
+    })
 }

@@ -7,22 +7,31 @@ use std::process::ExitCode;
 use pumice::EndpointConfig;
 use pumice_check::Scenario;
 use pumice_config::{ConfigError, CredentialFile};
-use pumice_node::config::NodeConfig;
+use pumice_gateway::ClusterKeyReports;
+use pumice_node::admin::ClusterStatus;
+use pumice_node::config::{AdminAddress, NodeConfig, SharedSettings};
+use pumice_node::keys::load_keys;
+use pumice_wire::MAX_REPORTED_KEYS;
+
+use super::admin_arguments::create_client_for;
+use crate::table::escape_controls;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Example:\n  pumice config check --config gateway.toml")]
 pub enum Command {
-    /// Validate files, and the files that they name, without opening a socket
+    /// Validate files, and the files that they name
     Check(CheckArguments),
 }
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 #[command(after_help = "\
-Each option takes one or more files. The exit status is 2 if any is invalid.
+Each option takes one or more files. The exit status is 2 if any is invalid, and otherwise 1 if one
+differs from the cluster.
 
 Examples:
   pumice config check --config gateway.toml
+  pumice config check --config new.toml --cluster unix:/run/pumice/admin.sock
   pumice config check --endpoint backend.toml --scenario scenarios/*.toml")]
 pub struct CheckArguments {
     /// A gateway's configuration, with its key file
@@ -37,6 +46,9 @@ pub struct CheckArguments {
     /// A lab scenario
     #[arg(long, value_name = "FILE", num_args = 1..)]
     scenario: Vec<PathBuf>,
+    /// Compare each --config with the running cluster, through this admin API or else the file's own
+    #[arg(long, value_name = "ADDRESS", requires = "config")]
+    cluster: Option<Option<AdminAddress>>,
 }
 
 /// Validates a file and summarizes its contents.
@@ -44,7 +56,7 @@ type Check = fn(&Path) -> Result<String, ConfigError>;
 
 pub fn run(Command::Check(arguments): Command) -> anyhow::Result<ExitCode> {
     let checks: [(_, Check); 4] = [
-        (arguments.config, check_gateway),
+        (arguments.config.clone(), check_gateway),
         (arguments.endpoint, check_endpoint),
         (arguments.credential, check_credential),
         (arguments.scenario, check_scenario),
@@ -67,7 +79,62 @@ pub fn run(Command::Check(arguments): Command) -> anyhow::Result<ExitCode> {
             }
         }
     }
+    if let Some(address) = arguments.cluster.filter(|_| exit_code == ExitCode::SUCCESS) {
+        for path in &arguments.config {
+            if !compare_with_cluster(path, address.clone())? {
+                exit_code = ExitCode::FAILURE;
+            }
+        }
+    }
     Ok(exit_code)
+}
+
+/// Prints each shared key in which the file at `path` differs from the cluster. Returns whether none does.
+fn compare_with_cluster(path: &Path, address: Option<AdminAddress>) -> anyhow::Result<bool> {
+    let config = NodeConfig::load(path)?;
+    let client = create_client_for(path, &config, address)?;
+    let (cluster, running): (ClusterStatus, SharedSettings) = (
+        client.fetch_json("/cluster")?,
+        client.fetch_json("/settings")?,
+    );
+    let (name, own) = (path.display().to_string(), SharedSettings::new(&config));
+    let owners = [
+        (name.clone(), &own),
+        (cluster.reporter.to_string(), &running),
+    ];
+    let mut lines = Vec::from_iter(
+        (SharedSettings::describe_differences(&owners).iter())
+            .map(|(key, detail)| format!("{key}: {detail}")),
+    );
+    let reports: ClusterKeyReports = client.fetch_json("/keys")?;
+    let keys = load_keys(&config.key_file)?;
+    for report in &reports.reports {
+        if !report
+            .keys
+            .iter()
+            .copied()
+            .eq(keys.iter_fingerprints().rev().take(MAX_REPORTED_KEYS))
+        {
+            lines.push(format!("key_file: {} has other keys", report.data_address));
+        }
+    }
+    for entry in cluster.iter_differing_gateways() {
+        lines.push(format!(
+            "{} differs from {}; see `pumice status`",
+            entry.info.data_address, cluster.reporter
+        ));
+    }
+    let mut stdout = std::io::stdout();
+    let verb = if lines.is_empty() {
+        "matches"
+    } else {
+        "differs from"
+    };
+    writeln!(stdout, "{name} {verb} the cluster.")?;
+    for line in &lines {
+        writeln!(stdout, "  {}", escape_controls(line))?;
+    }
+    Ok(lines.is_empty())
 }
 
 fn check_gateway(path: &Path) -> Result<String, ConfigError> {

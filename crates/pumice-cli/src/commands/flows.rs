@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Only flows of this inside endpoint
     #[arg(long, value_name = "ID")]
     endpoint: Option<u32>,
+    /// Only flows whose device or outside server sends from this prefix, after any NAT
+    #[arg(long, value_name = "IP[/LENGTH]", value_parser = |text: &str| Prefix::try_from(text.to_owned()))]
+    underlay: Option<Prefix>,
     /// Only flows to this service
     #[arg(long, value_name = "NAME")]
     service: Option<String>,
@@ -57,6 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         port,
         endpoint,
         service,
+        underlay: arguments.underlay,
         cursor: None,
     };
     let mut remaining_count = if limit == 0 { usize::MAX } else { limit };

@@ -2,22 +2,26 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use console::Term;
 use pumice_config::ConfigDuration;
-use pumice_node::admin::{AdminClient, ClusterStatus, EndpointEntry, GatewayEntry};
+use pumice_node::admin::{AdminClient, ClusterStatus, EndpointEntry, GatewayEntry, ProblemKind};
 
 use super::admin_arguments::AdminArguments;
 use crate::table::{escape_controls, format_list, write_table};
 
 const MIN_WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Gateways report once a second.
-const MAX_SUMMARY_AGE_S: f64 = 2.5;
+/// How often a gateway reports to the others.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
+The exit status is 1 if gateways have different settings or conflicting keys, or if
+--wait-for-agreement times out.
+
 Examples:
+  pumice reload --config gateway.toml && pumice status --config gateway.toml --wait-for-agreement 60s
   pumice status --config gateway.toml --watch
   pumice status --admin unix:/run/pumice/admin.sock --json")]
 pub struct Arguments {
@@ -27,6 +31,9 @@ pub struct Arguments {
     /// Refresh until interrupted
     #[arg(long, short, value_name = "INTERVAL", num_args = 0..=1, default_missing_value = "1s")]
     watch: Option<ConfigDuration>,
+    /// Wait until every gateway reports the same shared settings and keys
+    #[arg(long, value_name = "TIMEOUT", conflicts_with = "watch")]
+    wait_for_agreement: Option<ConfigDuration>,
     /// The most rows of the endpoint table, which has the busiest first
     #[arg(long, value_name = "COUNT", default_value = "20")]
     limit: usize,
@@ -37,15 +44,29 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.admin.create_client()?;
     let Some(ConfigDuration(interval)) = arguments.watch else {
-        io::stdout().write_all(render_status(&client, &arguments)?.as_bytes())?;
-        return Ok(ExitCode::SUCCESS);
+        let (cluster, is_success) = match arguments.wait_for_agreement {
+            Some(ConfigDuration(timeout)) => wait_for_agreement(&client, timeout)?,
+            None => {
+                let cluster = fetch_cluster(&client)?;
+                let has_conflict = cluster.problems.iter().any(|problem| {
+                    matches!(
+                        problem.kind,
+                        ProblemKind::SettingsDiffer | ProblemKind::WrongKeyFile
+                    )
+                });
+                (cluster, !has_conflict)
+            }
+        };
+        io::stdout().write_all(render_status(cluster, &arguments)?.as_bytes())?;
+        return Ok(ExitCode::from(u8::from(!is_success)));
     };
     let terminal = Term::stdout();
     let is_redrawn = terminal.is_term() && !arguments.json;
     loop {
         // The gateway may be restarting, so an error does not end the watch.
-        let result =
-            render_status(&client, &arguments).map_err(|error| format!("error: {error:#}"));
+        let result = fetch_cluster(&client)
+            .and_then(|cluster| render_status(cluster, &arguments))
+            .map_err(|error| format!("error: {error:#}"));
         match result {
             Ok(text) | Err(text) if is_redrawn => redraw_screen(&terminal, &text)?,
             Ok(text) => io::stdout().write_all(text.as_bytes())?,
@@ -71,15 +92,38 @@ fn redraw_screen(terminal: &Term, text: &str) -> io::Result<()> {
     terminal.write_str(&format!("{CURSOR_HOME}{screen}{ERASE_BELOW}"))
 }
 
-fn render_status(client: &AdminClient, arguments: &Arguments) -> anyhow::Result<String> {
-    let mut cluster: ClusterStatus = client.fetch_json("/cluster")?;
+fn fetch_cluster(client: &AdminClient) -> anyhow::Result<ClusterStatus> {
+    Ok(client.fetch_json("/cluster")?)
+}
+
+/// Returns the last status, and whether reports that are newer than this call agree in it.
+fn wait_for_agreement(
+    client: &AdminClient,
+    timeout: Duration,
+) -> anyhow::Result<(ClusterStatus, bool)> {
+    let start_time = Instant::now();
+    loop {
+        let elapsed = start_time.elapsed();
+        let cluster = fetch_cluster(client)?;
+        let is_fresh = |entry: &GatewayEntry| entry.summary_age_s < elapsed.as_secs_f64();
+        let has_agreement = cluster.has_agreement() && cluster.gateways.iter().all(is_fresh);
+        if has_agreement || elapsed >= timeout.max(2 * REPORT_INTERVAL) {
+            return Ok((cluster, has_agreement));
+        }
+        std::thread::sleep(REPORT_INTERVAL / 4);
+    }
+}
+
+fn render_status(mut cluster: ClusterStatus, arguments: &Arguments) -> anyhow::Result<String> {
     if arguments.json {
         return Ok(serde_json::to_string(&cluster)? + "\n");
     }
     let mut output = Vec::new();
     let time = jiff::Timestamp::now().strftime("%F %T UTC");
     writeln!(output, "Cluster as seen by {} at {time}", cluster.reporter)?;
-    write_warnings(&mut output, &cluster)?;
+    for problem in &cluster.problems {
+        writeln!(output, "problem: {}", escape_controls(&problem.to_string()))?;
+    }
     writeln!(output)?;
     write_table(
         &mut output,
@@ -143,32 +187,12 @@ fn render_status(client: &AdminClient, arguments: &Arguments) -> anyhow::Result<
     Ok(String::from_utf8(output)?)
 }
 
-fn write_warnings(output: &mut impl Write, cluster: &ClusterStatus) -> io::Result<()> {
-    for entry in cluster.iter_differing_gateways() {
-        writeln!(
-            output,
-            "warning: the shared settings of {} differ from those of {}",
-            entry.info.data_address, cluster.reporter
-        )?;
-    }
-    for service in (cluster.services.iter()).filter(|service| service.active_backend_count == 0) {
-        writeln!(
-            output,
-            "warning: the service {} has no active backend",
-            escape_controls(&service.name)
-        )?;
-    }
-    Ok(())
-}
-
 fn format_gateway(entry: &GatewayEntry) -> [String; 12] {
     let mut row = std::array::from_fn(|_| "-".to_owned());
     row[0] = entry.info.data_address.to_string();
     row[1] = format!("{:?}", entry.info.state).to_lowercase();
     match &entry.summary {
-        Some(_) if entry.summary_age_s > MAX_SUMMARY_AGE_S => {
-            row[1] = format!("silent {:.0}s", entry.summary_age_s)
-        }
+        Some(_) if entry.is_silent() => row[1] = format!("silent {:.0}s", entry.summary_age_s),
         Some(summary) => {
             let mark_sealing_key = |&id: &u16| {
                 format!(

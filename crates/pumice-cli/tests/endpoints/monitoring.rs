@@ -229,7 +229,7 @@ fn status_shows_the_whole_cluster_from_every_gateway() {
     watch.wait_for_line("error: request to the admin API");
     fixture.cluster.get_gateway_config_mut(0).public.ports = PortRange(1..=9);
     fixture.cluster.restart_gateway(0).unwrap();
-    watch.wait_for_line("warning: the shared settings of");
+    watch.wait_for_line("problem: settings_differ public.ports");
     wait_for_metric(&fixture, 1, "pumice_members_with_other_settings", 1.0);
 }
 
@@ -253,8 +253,9 @@ fn flows_are_listed_across_pages_and_filtered() {
     };
     let sources = BTreeSet::from_iter(streams.iter().map(|stream| stream.local_address()));
     assert_eq!(list_sources(""), sources);
+    assert_eq!(list_sources("--underlay 127.0.0.2"), BTreeSet::new());
     assert_eq!(
-        list_sources("--service WEB --address 203.0.113.0/24"),
+        list_sources("--service WEB --address 203.0.113.0/24 --underlay 127.0.0.1"),
         sources
     );
     assert_eq!(

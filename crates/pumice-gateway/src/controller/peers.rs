@@ -60,8 +60,10 @@ impl Peers {
     }
 
     pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
-        if self.members.contains_key(&data_address) {
-            self.summaries.insert(data_address, (now, summary.to_vec()));
+        /// Above the datagrams of one turn, after which the runtime takes the summaries.
+        const MAX_SUMMARY_COUNT: usize = 512;
+        if self.members.contains_key(&data_address) && self.summaries.len() < MAX_SUMMARY_COUNT {
+            self.summaries.push((data_address, now, summary.to_vec()));
         }
     }
 
@@ -100,7 +102,6 @@ impl Controller {
             }
         }
         self.peers.has_had_members |= !members.is_empty();
-        (self.peers.summaries).retain(|address, _| members.contains_key(address));
         self.peers.members = members;
         self.rebuild_gateway_list();
         self.advance_catch_up(now);

@@ -1,6 +1,6 @@
 //! What a controller passes on for the operator: directory events, and its peers' summaries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use pumice_wire::{EndpointId, Frame, Incarnation, Instant};
@@ -64,8 +64,8 @@ impl DirectoryEvents {
     }
 }
 
-/// The latest summary of each member, by data address, with the time of its arrival.
-pub type PeerSummaries = BTreeMap<SocketAddr, (Instant, Vec<u8>)>;
+/// Received summaries, each after its sender's data address and the time of its arrival.
+pub type PeerSummaries = Vec<(SocketAddr, Instant, Vec<u8>)>;
 
 impl Controller {
     /// The next change in the directory.
@@ -87,8 +87,8 @@ impl Controller {
         }
     }
 
-    /// What the members have passed to [`Self::broadcast_summary`].
-    pub fn get_peer_summaries(&self) -> &PeerSummaries {
-        &self.peers.summaries
+    /// What the members have passed to [`Self::broadcast_summary`] since the last call.
+    pub fn take_peer_summaries(&mut self) -> PeerSummaries {
+        std::mem::take(&mut self.peers.summaries)
     }
 }

@@ -11,8 +11,10 @@ use pumice_io::read_clock;
 use pumice_wire::{EndpointId, GatewayInfo, ServiceId};
 use serde::{Deserialize, Serialize};
 
-use super::routes::ApiError;
-use crate::monitor::GatewaySummary;
+use super::error::ApiError;
+use super::problems::find_problems;
+use crate::config::SharedSettings;
+use crate::reports::{GatewaySummary, Problem, ProblemKind};
 use crate::runtime::{Node, RequestError};
 
 /// The body of `/cluster`.
@@ -26,6 +28,8 @@ pub struct ClusterStatus {
     pub services: Vec<ServiceEntry>,
     /// The directory, by identifier.
     pub endpoints: Vec<EndpointEntry>,
+    /// What any gateway has diagnosed, the most severe first.
+    pub problems: Vec<Problem>,
 }
 
 /// One gateway.
@@ -78,7 +82,31 @@ pub struct EndpointEntry {
     pub backup_counts: BTreeMap<u16, u32>,
 }
 
+impl GatewayEntry {
+    /// Whether it has missed two of its reports, which come once a second.
+    pub fn is_silent(&self) -> bool {
+        self.summary_age_s > 2.5
+    }
+}
+
 impl ClusterStatus {
+    /// Whether every member has recently reported the same shared settings and keys.
+    pub fn has_agreement(&self) -> bool {
+        let own_summary = self.get_reporter_summary();
+        self.gateways.iter().all(|entry| {
+            own_summary
+                .zip(entry.summary.as_ref())
+                .is_some_and(|(own, other)| {
+                    !entry.is_silent()
+                        && own.settings_hash == other.settings_hash
+                        && (own.sealing_key_id, &own.key_ids)
+                            == (other.sealing_key_id, &other.key_ids)
+                        && (other.problems.iter())
+                            .all(|problem| problem.kind != ProblemKind::WrongKeyFile)
+                })
+        })
+    }
+
     /// The figures of the gateway that answered.
     pub fn get_reporter_summary(&self) -> Option<&GatewaySummary> {
         let is_reporter = |entry: &&GatewayEntry| entry.info.data_address == self.reporter;
@@ -117,28 +145,27 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         (
             controller.get_info().data_address,
             controller.get_gateways().to_vec(),
-            controller.get_peer_summaries().clone(),
+            control.reports.clone(),
             Vec::from_iter(controller.iter_endpoints(read_clock())),
         )
     });
-    let (reporter, gateways, summaries, endpoints) = copies.await?;
+    let (reporter, gateways, mut reports, endpoints) = copies.await?;
+    // After a reload, this gateway's latest summary still has the old hash.
+    let config = node.get_config();
+    let settings = SharedSettings::new(&config);
+    if let Some((_, summary)) = reports.summaries.get_mut(&reporter) {
+        summary.settings_hash = settings.compute_hash();
+        (reports.settings).insert(summary.settings_hash.clone(), Arc::new(settings));
+    }
     let describe_gateway = |info: GatewayInfo| {
-        let (summary, summary_age_s) = match summaries.get(&info.data_address) {
-            Some((time, bytes)) => (
-                serde_json::from_slice(bytes).ok(),
-                (read_clock() - *time).as_secs_f64(),
-            ),
-            None if info.data_address == reporter => (node.summary.borrow().clone(), 0.0),
-            None => (None, 0.0),
-        };
+        let report = reports.summaries.get(&info.data_address);
         GatewayEntry {
             info,
-            summary,
-            summary_age_s,
+            summary: report.map(|(_, summary)| summary.clone()),
+            summary_age_s: report.map_or(0.0, |(time, _)| (read_clock() - *time).as_secs_f64()),
         }
     };
     let mut services = HashMap::new();
-    let config = node.get_config();
     let drained_ids = BTreeSet::from_iter(&config.drained_endpoints);
     for service in &config.services {
         let entry =
@@ -161,12 +188,15 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
     .collect();
     let mut services = Vec::from_iter(services.into_values());
     services.sort_by(|left, right| left.name.cmp(&right.name));
-    Ok(ClusterStatus {
+    let mut cluster = ClusterStatus {
         reporter,
         gateways: gateways.into_iter().map(describe_gateway).collect(),
         services,
         endpoints,
-    })
+        problems: Vec::new(),
+    };
+    cluster.problems = find_problems(&cluster, &reports);
+    Ok(cluster)
 }
 
 /// Also counts `endpoint` in those of `services` that it may serve.

@@ -12,7 +12,7 @@ use pumice_wire::{EndpointId, RefuseReason, Tuple};
 use serde::{Deserialize, Serialize};
 
 use super::cluster::{ClusterStatus, collect_cluster};
-use super::routes::ApiError;
+use super::error::ApiError;
 use super::{AdminClient, AdminError};
 use crate::config::NodeConfig;
 use crate::flow_description::FlowEnd;

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pumice_gateway::{ScanCursor, Session};
+use pumice_gateway::{Locator, ScanCursor, Session};
 use pumice_io::read_clock;
 use serde::{Deserialize, Serialize};
 
-use super::routes::ApiError;
+use super::error::ApiError;
 use super::{AdminClient, AdminError};
 use crate::config::Prefix;
 use crate::flow_description::FlowDescription;
@@ -34,6 +34,8 @@ pub struct FlowQuery {
     pub port: Option<u16>,
     /// One of its ends is this inside endpoint.
     pub endpoint: Option<u32>,
+    /// The datagrams of its outside end come from this prefix.
+    pub underlay: Option<Prefix>,
     /// It was opened to the service with this name.
     pub service: Option<String>,
     /// The `next_cursor` of the previous page.
@@ -87,6 +89,10 @@ impl FlowQuery {
             [session.opener, session.acceptor]
                 .iter()
                 .any(|end| end.get_endpoint_id().0 == id)
+        }) && self.underlay.is_none_or(|prefix| {
+            [session.opener, session.acceptor].iter().any(
+                |end| matches!(end, Locator::Outside(address) if prefix.0.contains(&address.ip())),
+            )
         }) && (self.service.is_none()
             || service_addresses.contains(&opener_tuple.destination.into()))
     }

@@ -1,7 +1,7 @@
 //! `/metrics`, in the OpenMetrics text format.
 //!
 //! A scrape copies a fixed amount from each worker, whatever its number of flows. Label values
-//! are constants, addresses, numbers and validated service names, so none needs escaping.
+//! are constants, addresses, numbers, configuration keys and validated service names, so none needs escaping.
 
 mod descriptions;
 mod pool_use;
@@ -22,8 +22,8 @@ use pumice_wire::GatewayState;
 
 use self::descriptions::find_help;
 use super::cluster::{ClusterStatus, collect_cluster};
-use super::routes::ApiError;
-use super::status::{Status, collect_status};
+use super::error::ApiError;
+use crate::monitor::{Status, collect_status};
 use crate::runtime::Node;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -32,6 +32,8 @@ const LATENCY_BOUNDS_MICROS: [u64; 13] = [
     250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000,
     2_000_000,
 ];
+/// The most series of `problem` for each kind.
+const MAX_PROBLEM_SERIES_COUNT: usize = 20;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -143,6 +145,18 @@ impl Scrape {
     }
 
     fn add_cluster(&mut self, cluster: &ClusterStatus) {
+        for problems in cluster
+            .problems
+            .chunk_by(|left, right| left.kind == right.kind)
+        {
+            for problem in problems.iter().take(MAX_PROBLEM_SERIES_COUNT) {
+                let labels = [
+                    ("kind", problem.kind.to_string()),
+                    ("subject", problem.subject.clone()),
+                ];
+                self.add_gauge("problem", labels, 1.0);
+            }
+        }
         for service in &cluster.services {
             let label = ("service", service.name.clone());
             for (state, count) in [

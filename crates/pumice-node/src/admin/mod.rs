@@ -3,21 +3,21 @@
 mod access;
 mod client;
 mod cluster;
+mod error;
 mod explain;
 mod flows;
 mod metrics;
 mod operations;
+mod problems;
 mod routes;
 mod server;
-mod status;
 
-pub use access::AdminToken;
 pub use client::{AdminClient, AdminError, fetch_status};
 pub use cluster::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
 pub use explain::{ExplainQuery, Explanation, Outcome};
 pub use flows::{FlowEntry, FlowPage, FlowQuery};
 pub(crate) use server::AdminServer;
-pub use status::Status;
-pub(crate) use status::collect_status;
 
-pub use crate::monitor::GatewaySummary;
+pub use crate::config::AdminToken;
+pub use crate::monitor::Status;
+pub use crate::reports::{GatewaySummary, Problem, ProblemKind};

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use pumice_gateway::ClusterKeyReports;
 use pumice_io::read_clock;
 
-use super::routes::ApiError;
+use super::error::ApiError;
 use crate::reload::{ReloadError, ReloadOutcome, reload_files};
 use crate::runtime::Node;
 

@@ -1,18 +1,20 @@
-//! The routes of the admin API, and the response to a request that fails.
+//! The routes of the admin API.
 
-use std::fmt::Display;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
+use axum::{Json, Router};
 use pumice_wire::GatewayState;
 
+use super::error::ApiError;
 use super::operations::{get_keys, post_reload};
-use super::{cluster, explain, flows, metrics, status};
-use crate::runtime::{Node, RequestError};
+use super::{cluster, explain, flows, metrics};
+use crate::config::SharedSettings;
+use crate::monitor::{Status, collect_status};
+use crate::runtime::{ControlLoop, Node};
 
 /// Access is checked before any of these. A route that changes anything uses POST.
 pub(super) fn build_router() -> Router<Arc<Node>> {
@@ -21,33 +23,12 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
         .route("/reload", post(post_reload))
         .route("/live", get(get_liveness))
         .route("/ready", get(get_readiness))
-        .route("/status", get(status::get_status))
+        .route("/status", get(get_status))
+        .route("/settings", get(get_settings))
         .route("/cluster", get(cluster::get_cluster))
         .route("/metrics", get(metrics::get_metrics))
         .route("/flows", get(flows::get_flows))
         .route("/explain", get(explain::get_explanation))
-}
-
-/// An error status with one line of plain text, which the client shows.
-#[derive(Debug)]
-pub(crate) struct ApiError(StatusCode, String);
-
-impl ApiError {
-    pub(crate) fn new(status: StatusCode, message: impl Display) -> Self {
-        Self(status, format!("{message}\n"))
-    }
-}
-
-impl From<RequestError> for ApiError {
-    fn from(error: RequestError) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
-    }
-}
-
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        (self.0, self.1).into_response()
-    }
 }
 
 /// Every thread must answer, so a probe with a timeout detects one that hangs.
@@ -58,10 +39,29 @@ async fn get_liveness(State(node): State<Arc<Node>>) -> Result<&'static str, Api
 }
 
 async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, ApiError> {
-    let state = node.control.call(|control| control.controller.get_state());
-    Ok(match state.await? {
-        GatewayState::Starting => (StatusCode::SERVICE_UNAVAILABLE, "starting\n"),
-        GatewayState::Ready => (StatusCode::OK, "ready\n"),
-        GatewayState::Draining => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
+    let read_state = |control: &mut ControlLoop| {
+        (
+            control.controller.get_state(),
+            control.controller.get_unready_cause(),
+        )
+    };
+    Ok(match node.control.call(read_state).await? {
+        (GatewayState::Starting, cause) => {
+            let cause_line = cause.map(|cause| format!("{cause}\n")).unwrap_or_default();
+            (
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("starting\n{cause_line}"),
+            )
+        }
+        (GatewayState::Ready, _) => (StatusCode::OK, "ready\n".into()),
+        (GatewayState::Draining, _) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
     })
+}
+
+async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Status>, ApiError> {
+    Ok(Json(collect_status(&node).await?))
+}
+
+async fn get_settings(State(node): State<Arc<Node>>) -> Json<SharedSettings> {
+    Json(SharedSettings::new(&node.get_config()))
 }

@@ -16,9 +16,9 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
-use super::access::{AdminToken, check_access};
+use super::access::check_access;
 use super::routes::build_router;
-use crate::config::AdminAddress;
+use crate::config::{AdminAddress, AdminToken};
 use crate::runtime::Node;
 
 /// Far above a few scrapers, probes and operators. A further connection closes the oldest one, so

@@ -1,7 +1,9 @@
 //! The gateway's configuration file. `docs/configuration.md` describes each key.
 
 mod addresses;
+mod admin_token;
 mod settings;
+mod shared;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -18,9 +20,9 @@ use pumice_config::{
 use pumice_gateway::{Access, Algorithm};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::AdminToken;
-
 pub use addresses::{AdminAddress, Prefix};
+pub use admin_token::AdminToken;
+pub use shared::SharedSettings;
 pub use validate::parse_service_name;
 pub use xdp::XdpConfig;
 

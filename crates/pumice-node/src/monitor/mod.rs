@@ -1,8 +1,8 @@
 //! Samples a gateway once a second, to tell its peers its figures and to log what its counters
 //! show. Workers therefore write no log line for a packet, a flow or a recovery.
 
-mod events;
 mod memory;
+mod status;
 mod storm;
 mod summary;
 
@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use tokio::time::{MissedTickBehavior, interval};
 
-pub(crate) use events::EventLogger;
-pub use summary::GatewaySummary;
+pub use status::Status;
+pub(crate) use status::collect_status;
 
 use self::memory::ShrinkDetector;
 use self::storm::StormDetector;
-use crate::admin::{Status, collect_status};
+use self::summary::Reporter;
 use crate::runtime::{Node, RequestError};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +29,7 @@ const OFFER_HALF_LIFE_SAMPLE_COUNT: u64 = 30;
 pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError> {
     let mut ticks = interval(SAMPLE_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut reporter = Reporter::default();
     let mut storm = StormDetector::default();
     let mut cache_size = ShrinkDetector::default();
     let mut previous = collect_status(node).await?;
@@ -54,12 +55,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
                 _ => {}
             }
         }
-        let bytes = serde_json::to_vec(&summary).expect("a summary has only string keys");
-        node.summary.send_replace(Some(summary));
-        (node
-            .control
-            .call(move |control| control.controller.broadcast_summary(&bytes)))
-        .await?;
+        reporter.broadcast_summary(node, summary).await?;
         sample_count += 1;
         if sample_count % LOSS_REPORT_SAMPLE_COUNT == 0 {
             log_losses(&reported, &status);

@@ -1,6 +1,6 @@
 //! Tells a recovery storm from the recoveries that idle flows always cause.
 
-use crate::admin::Status;
+use super::Status;
 
 /// No storm has fewer recoveries a second than this.
 const MIN_STORM_RATE: f64 = 100.0;

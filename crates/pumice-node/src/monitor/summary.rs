@@ -1,45 +1,18 @@
-//! The figures that each gateway sends to the others.
+//! Builds and sends this gateway's reports.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use super::Status;
+use crate::config::{NodeConfig, SharedSettings};
+use crate::reports::{GatewaySummary, MAX_REPORT_BYTES, Problem, ProblemKind, Report};
+use crate::runtime::{ControlLoop, Node, RequestError};
 
-use crate::admin::Status;
-use crate::config::NodeConfig;
-use crate::runtime::{Node, RequestError};
-
+/// No more fit a datagram.
+const MAX_PROBLEM_COUNT: usize = 8;
+/// The settings of about 90 services each second.
+const MAX_PAGES_PER_SAMPLE: usize = 16;
 /// Keeps a summary within one datagram. A rotation needs two keys.
 const MAX_KEY_COUNT: usize = 32;
-
-/// One gateway over its latest second. Another version's missing fields take their defaults.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct GatewaySummary {
-    /// The version of the program.
-    pub version: String,
-    /// Seconds since the start.
-    pub uptime_s: u64,
-    /// The cached flows.
-    pub cached_flow_count: u64,
-    /// The inside endpoints in lease.
-    pub leased_endpoint_count: u64,
-    /// Forwarded inner packets.
-    pub packets_per_s: u64,
-    /// Forwarded SYN-ACKs.
-    pub new_flows_per_s: u64,
-    /// Flows recovered from a backup.
-    pub recoveries_per_s: u64,
-    /// Drops for any reason, those at full sockets included.
-    pub drops_per_s: u64,
-    /// CPU use, where 100 is one core.
-    pub cpu_percent: u64,
-    /// The key that seals new backups.
-    pub sealing_key_id: u16,
-    /// The newest keys that open backups, ascending.
-    pub key_ids: Vec<u16>,
-    /// A hash of the settings that all gateways must share, other than the keys.
-    pub settings_hash: String,
-}
 
 pub(super) async fn build_summary(
     node: &Node,
@@ -70,26 +43,61 @@ pub(super) async fn build_summary(
         cpu_percent: (100.0 * (new.cpu_s - old.cpu_s) / new.get_interval_s(old)).round() as u64,
         sealing_key_id,
         key_ids,
-        settings_hash: hash_shared_settings(&node.get_config()),
+        settings_hash: String::new(),
+        problems: Vec::from_iter(node.control.call(find_key_problem).await?),
     })
 }
 
-/// The order of list entries does not matter, as it does not to a gateway.
-fn hash_shared_settings(config: &NodeConfig) -> String {
-    fn sort_entries<T: Serialize>(entries: &[T]) -> BTreeSet<String> {
-        (entries.iter().flat_map(serde_json::to_string))
-            .map(|text| text.to_ascii_lowercase())
-            .collect()
+fn find_key_problem(control: &mut ControlLoop) -> Option<Problem> {
+    let controller = &control.controller;
+    let cause = (controller.get_unready_cause()).filter(|_| controller.has_wrong_key_file())?;
+    Some(Problem::new(
+        ProblemKind::WrongKeyFile,
+        controller.get_info().data_address,
+        cause,
+    ))
+}
+
+/// Sends this gateway's summary and, while any member has other settings, some pages of its own.
+#[derive(Default)]
+pub(super) struct Reporter {
+    /// The configuration from which `settings_hash` and `pages` derive.
+    config: Option<Arc<NodeConfig>>,
+    settings_hash: String,
+    pages: Vec<Report>,
+}
+
+impl Reporter {
+    pub(super) async fn broadcast_summary(
+        &mut self,
+        node: &Node,
+        mut summary: GatewaySummary,
+    ) -> Result<(), RequestError> {
+        let config = node.get_config();
+        if !(self.config.replace(config.clone())).is_some_and(|old| Arc::ptr_eq(&old, &config)) {
+            let settings = SharedSettings::new(&config);
+            self.settings_hash = settings.compute_hash();
+            self.pages = Report::split_settings(&settings);
+        }
+        summary.settings_hash = self.settings_hash.clone();
+        summary.problems.sort_by_key(|problem| problem.kind);
+        summary.problems.truncate(MAX_PROBLEM_COUNT);
+        while Report::Summary(summary.clone()).encode().len() > MAX_REPORT_BYTES
+            && summary.problems.pop().is_some()
+        {}
+        let page_count = self.pages.len().min(MAX_PAGES_PER_SAMPLE);
+        let pages = self.pages[..page_count].to_vec();
+        self.pages.rotate_left(page_count);
+        let send_reports = move |control: &mut ControlLoop| {
+            let hash = summary.settings_hash.clone();
+            control.broadcast_report(Report::Summary(summary));
+            (control.reports).retain_members(control.controller.get_gateways());
+            if control.reports.has_other_settings(&hash) {
+                pages
+                    .into_iter()
+                    .for_each(|page| control.broadcast_report(page));
+            }
+        };
+        node.control.call(send_reports).await
     }
-    let settings = serde_json::json!([
-        config.path_mtu,
-        config.public.ports,
-        config.flow_log.is_some(),
-        sort_entries(&config.public.addresses),
-        sort_entries(&config.services),
-        sort_entries(&config.routes),
-        sort_entries(&config.revoked_endpoints),
-        sort_entries(&config.drained_endpoints),
-    ]);
-    blake3::hash(settings.to_string().as_bytes()).to_hex()[..8].into()
 }

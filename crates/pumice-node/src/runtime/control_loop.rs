@@ -10,12 +10,12 @@ use pumice_io::{UdpSocket, Waker, read_clock, wait_readable};
 use pumice_wire::Instant;
 
 use super::XdpSamples;
+use super::event_log::EventLogger;
 use super::event_loop::EventLoop;
 use super::socket_io::{SocketCounters, SocketIo};
 use super::xdp::XdpPath;
 use crate::membership::Membership;
-use crate::monitor::EventLogger;
-use crate::reload::ReloadCounts;
+use crate::reports::{Report, ReportStore};
 
 /// Small datagrams in one turn: about a millisecond of heartbeats between publications.
 const WORK_BUDGET: usize = 256;
@@ -25,10 +25,19 @@ const BATCHED_TURN_TIME: Duration = Duration::from_millis(8);
 /// With fewer heartbeats a second, a turn would have too few to save a wake-up.
 const MIN_BATCHED_ENDPOINT_COUNT: u32 = 500;
 
+/// The reloads since the start, by result.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReloadCounts {
+    pub(crate) success_count: u64,
+    pub(crate) failure_count: u64,
+    pub(crate) has_last_failed: bool,
+}
+
 pub(crate) struct ControlLoop {
     pub(crate) controller: Controller,
     pub(crate) refused_gossip_count: u64,
     pub(crate) reload_counts: ReloadCounts,
+    pub(crate) reports: ReportStore,
     /// Absent after leaving the cluster.
     membership: Option<Membership>,
     socket: UdpSocket,
@@ -58,6 +67,7 @@ impl ControlLoop {
             )),
             controller,
             refused_gossip_count: 0,
+            reports: ReportStore::default(),
             reload_counts: ReloadCounts::default(),
             socket,
             heartbeat_socket,
@@ -76,6 +86,13 @@ impl ControlLoop {
         if let Some(membership) = &mut self.membership {
             membership.set_seeds(seeds, read_clock());
         }
+    }
+
+    /// Sends `report` to every member, and stores it as this gateway's.
+    pub(crate) fn broadcast_report(&mut self, report: Report) {
+        self.controller.broadcast_summary(&report.encode());
+        let address = self.controller.get_info().data_address;
+        self.reports.insert_report(read_clock(), address, report);
     }
 
     pub(crate) fn read_xdp_samples(&self) -> XdpSamples {
@@ -155,6 +172,11 @@ impl EventLoop for ControlLoop {
             self.controller.handle_timeout(now);
         }
         self.run_membership(now);
+        for (sender, time, bytes) in self.controller.take_peer_summaries() {
+            if let Ok(report) = serde_json::from_slice(&bytes) {
+                self.reports.insert_report(time, sender, report);
+            }
+        }
         if let Some(xdp) = &mut self.xdp {
             xdp.publish_changes(now, &self.controller)?;
         }

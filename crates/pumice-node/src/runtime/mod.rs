@@ -1,6 +1,7 @@
 //! The sockets and threads of a running gateway.
 
 mod control_loop;
+mod event_log;
 mod event_loop;
 mod moderation;
 mod socket_io;
@@ -26,7 +27,6 @@ pub(crate) use worker_loop::WorkerLoop;
 use crate::NodeError;
 use crate::config::NodeConfig;
 use crate::flow_log::{FlowLogWriter, Retention};
-use crate::monitor::GatewaySummary;
 
 /// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
 const DATA_BUFFER_BYTES: usize = 64 << 20;
@@ -57,8 +57,6 @@ pub(crate) struct Node {
     pub(crate) start_time: Instant,
     /// The configuration in force.
     pub(crate) config: watch::Sender<Arc<NodeConfig>>,
-    /// What this gateway last told its peers.
-    pub(crate) summary: watch::Sender<Option<GatewaySummary>>,
 }
 
 impl Node {
@@ -143,7 +141,6 @@ impl Node {
             flow_log_retention,
             config_path: config_path.to_owned(),
             start_time: now,
-            summary: watch::Sender::new(None),
             config: watch::Sender::new(Arc::new(config.clone())),
         })
     }

@@ -91,7 +91,7 @@ fn drained_backend_keeps_its_flows_and_gets_no_new_ones() {
     let load = site.start_load();
     site.roll_out(|config| config.drained_endpoints = vec![1]);
     assert_eq!(measure_share(&site, 2), 100);
-    let output = site.run_command(0, "status", 0);
+    let output = site.run_command(0, "status --wait-for-agreement 90s", 0);
     assert!(output.contains("web=0"), "{output}");
     site.roll_out(|config| config.drained_endpoints = vec![2]);
     assert_eq!(measure_share(&site, 1), 100);

@@ -48,7 +48,7 @@ fn sighup_applies_a_valid_file_and_an_invalid_one_changes_nothing() {
     fs::write(&path, text.replace("workers = 1", "workers = 2")).unwrap();
     (site.fixture.cluster.signal_gateway(0, Signal::HUP)).unwrap();
     wait_for_counter(&site, "config.reloads", 1);
-    assert!(site.run_command(0, "status", 0).contains("192.0.2.2:443"));
+    assert!(site.run_command(0, "status", 1).contains("192.0.2.2:443"));
     let output = site.run_command(0, "reload", 0);
     assert!(output.ends_with("at a restart: workers\n"), "{output}");
     site.finish_load(load);

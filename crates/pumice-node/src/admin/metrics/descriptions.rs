@@ -85,6 +85,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "workers_overloaded" => {
             "Workers that delay or refuse new connections because of a backlog."
         }
+        "problem" => "1 for each problem that `pumice status` lists.",
         "xdp_bytes" => "Kernel memory of the XDP program's directory and hash buckets.",
         "xdp_endpoints" => "Directory entries that the XDP program has.",
         "xdp_forwarded" => "Packets that the XDP program forwarded.",

@@ -2,17 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
-use axum::Json;
-use axum::extract::State;
 use pumice_gateway::{Counters, Event};
 use pumice_io::{get_resource_usage, read_clock};
 use serde::{Deserialize, Serialize};
 
 use pumice_wire::{GatewayInfo, GatewayState};
 
-use super::routes::ApiError;
 use crate::flow_log::Retention;
 use crate::runtime::{ControlLoop, Node, RequestError, SocketCounters, WorkerLoop};
 
@@ -78,10 +74,6 @@ struct Samples {
     counters: Counters,
     runtime_counters: Vec<Sample>,
     gauges: Vec<Sample>,
-}
-
-pub(super) async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Status>, ApiError> {
-    Ok(Json(collect_status(&node).await?))
 }
 
 pub(crate) async fn collect_status(node: &Node) -> Result<Status, RequestError> {

@@ -1,0 +1,63 @@
+//! A diagnosis for the operator. `docs/runbook.md` has an entry for each kind.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// One cause of lost or delayed connections.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// What is wrong.
+    pub kind: ProblemKind,
+    /// The gateway, endpoint, service, destination or configuration key at fault.
+    pub subject: String,
+    /// The evidence, as a sentence.
+    pub detail: String,
+}
+
+impl Problem {
+    pub(crate) fn new(kind: ProblemKind, subject: impl ToString, detail: impl ToString) -> Self {
+        Self {
+            kind,
+            subject: subject.to_string(),
+            detail: detail.to_string(),
+        }
+    }
+}
+
+/// The kinds of [`Problem`], the most severe first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    /// A gateway has other keys or another secret than its cluster.
+    WrongKeyFile,
+    /// Gateways have different values of a shared configuration key.
+    SettingsDiffer,
+    /// A service has no active backend.
+    NoBackend,
+    /// A member has stopped reporting.
+    SilentGateway,
+    /// Datagrams to a gateway are lost.
+    PacketLoss,
+    /// A destination uses every public address and port.
+    PortsExhausted,
+    /// A backend rejects connections because nothing listens on its port.
+    NotListening,
+    /// A backend answers SYNs much later than the others.
+    SlowBackend,
+    /// A kind that only a later version knows.
+    #[serde(other)]
+    Other,
+}
+
+impl fmt::Display for ProblemKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {}: {}", self.kind, self.subject, self.detail)
+    }
+}

@@ -1,0 +1,37 @@
+//! The figures that each gateway sends to the others.
+
+use serde::{Deserialize, Serialize};
+
+use super::Problem;
+
+/// One gateway over its latest second. Another version's missing fields take their defaults.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GatewaySummary {
+    /// The version of the program.
+    pub version: String,
+    /// Seconds since the start.
+    pub uptime_s: u64,
+    /// The cached flows.
+    pub cached_flow_count: u64,
+    /// The inside endpoints in lease.
+    pub leased_endpoint_count: u64,
+    /// Forwarded inner packets.
+    pub packets_per_s: u64,
+    /// Forwarded SYN-ACKs.
+    pub new_flows_per_s: u64,
+    /// Flows recovered from a backup.
+    pub recoveries_per_s: u64,
+    /// Drops for any reason, those at full sockets included.
+    pub drops_per_s: u64,
+    /// CPU use, where 100 is one core.
+    pub cpu_percent: u64,
+    /// The key that seals new backups.
+    pub sealing_key_id: u16,
+    /// The newest keys that open backups, ascending.
+    pub key_ids: Vec<u16>,
+    /// A hash of the settings that all gateways must share, other than the keys.
+    pub settings_hash: String,
+    /// What it has diagnosed. The least severe are left out if they do not fit a datagram.
+    pub problems: Vec<Problem>,
+}
