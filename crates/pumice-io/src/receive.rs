@@ -112,6 +112,27 @@ impl ReceiveBatch {
         Ok(self.message_count)
     }
 
+    /// Replaces the contents with the datagrams that `read_datagram` writes, until it returns no
+    /// source and length. Returns their number.
+    #[inline]
+    pub fn fill_with(
+        &mut self,
+        mut read_datagram: impl FnMut(&mut [u8]) -> Option<(SocketAddr, usize)>,
+    ) -> usize {
+        self.message_count = 0;
+        for (slot, buffer) in
+            (self.slots.iter_mut()).zip(self.buffer.chunks_exact_mut(self.message_bytes))
+        {
+            let Some((source, length)) = read_datagram(buffer) else {
+                break;
+            };
+            slot.source = RawAddress::encode(source);
+            (slot.length, slot.segment_length) = (length, length.max(1));
+            self.message_count += 1;
+        }
+        self.message_count
+    }
+
     /// Whether the last [`receive`](Self::receive) filled the batch, so that more may be queued.
     pub fn is_full(&self) -> bool {
         self.message_count == self.slots.len()

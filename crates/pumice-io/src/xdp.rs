@@ -5,11 +5,11 @@ mod endpoint_table;
 mod ethtool;
 mod fin_reports;
 mod flow_table;
-mod handshake_ring;
 mod map_commands;
 mod mapped_array;
 mod next_hops;
 mod raw_sender;
+mod receive_ring;
 mod routing_table;
 mod transmit_ring;
 
@@ -24,7 +24,7 @@ use aya::{Ebpf, EbpfLoader};
 use pumice_wire::DatagramFlags;
 use pumice_xdp::{
     FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome, PROBE_COUNT, PackedIp,
-    Parameters, WideFlowEntry,
+    Parameters, RingClass, WideFlowEntry,
 };
 
 pub use self::chunks::ChunkDirectory;
@@ -32,10 +32,10 @@ pub use self::endpoint_table::EndpointTable;
 pub use self::ethtool::disable_vlan_stripping;
 pub use self::fin_reports::FinReports;
 pub use self::flow_table::{FlowTable, FlowTableRoot};
-pub use self::handshake_ring::HandshakeRing;
 use self::mapped_array::MappedArray;
 pub use self::next_hops::{NextHopReader, NextHopTable, NextHops};
 pub use self::raw_sender::RawSender;
+pub use self::receive_ring::ReceiveRing;
 
 /// The verifier's log has a line for each instruction, and the cause is at its end.
 const VERIFIER_LINE_COUNT: usize = 10;
@@ -57,8 +57,8 @@ pub struct XdpOptions<'a> {
     pub worker_count: u8,
     /// Whether the program forwards FINs and enters them in [`XdpMaps::fin_reports`].
     pub reports_fins: bool,
-    /// Whether the program copies handshakes to [`XdpMaps::handshake_rings`].
-    pub queues_handshakes: bool,
+    /// Whether the program passes datagrams in [`XdpMaps::rings`].
+    pub has_rings: bool,
     /// Longer IP packets are left to the kernel's stack.
     pub path_mtu: u16,
     /// The buckets of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 2^28.
@@ -88,8 +88,8 @@ pub struct XdpMaps {
     pub endpoints: EndpointTable,
     /// The sessions whose FIN the program has forwarded.
     pub fin_reports: FinReports,
-    /// One for each lane, or none.
-    pub handshake_rings: Vec<HandshakeRing>,
+    /// By lane and [`RingClass`], or empty.
+    pub rings: Vec<[ReceiveRing; 3]>,
     /// The copy of the kernel's routes and neighbours.
     pub next_hops: NextHopTable,
 }
@@ -121,7 +121,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         endpoint_capacity: options.endpoint_capacity,
         worker_count,
         reports_fins: options.reports_fins.into(),
-        queues_handshakes: options.queues_handshakes.into(),
+        has_rings: options.has_rings.into(),
     });
     let report_slot_count = worker_count * FIN_REPORT_SLOT_COUNT;
     let endpoint_slot_count = options.endpoint_capacity + PROBE_COUNT;
@@ -139,7 +139,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         )
         .map_max_entries("WIDE_CHUNKS", worker_count * wide_layout.chunk_count)
         .map_max_entries("ENDPOINTS", endpoint_slot_count)
-        .map_max_entries("HANDSHAKE_RINGS", worker_count)
+        .map_max_entries("RINGS", worker_count * RingClass::ALL.len() as u32)
         .map_max_entries("FIN_REPORTS", report_slot_count)
         .map_max_entries("NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
         .load(OBJECT)
@@ -161,12 +161,8 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         flow_roots: [ipv4_root, wide_root],
         endpoints: EndpointTable::new(endpoint_slots),
         fin_reports: FinReports(report_slots),
-        handshake_rings: match options.queues_handshakes {
-            true => HandshakeRing::create_all(
-                &take_map("HANDSHAKE_RINGS"),
-                options.worker_count,
-                is_ipv4,
-            )?,
+        rings: match options.has_rings {
+            true => ReceiveRing::create_all(&take_map("RINGS"), options.worker_count, is_ipv4)?,
             false => Vec::new(),
         },
         next_hops: NextHopTable::new(take_map("NEXT_HOPS"), options.interfaces, is_ipv4)?,

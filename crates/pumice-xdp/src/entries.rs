@@ -99,38 +99,20 @@ pub struct Parameters {
     pub worker_count: u32,
     /// 1 if the program forwards a FIN and reports it, and 0 if every FIN goes to a worker.
     pub reports_fins: u32,
-    /// 1 if the program copies handshakes to the workers' rings, and 0 if they take the sockets.
-    pub queues_handshakes: u32,
+    /// 1 if the program copies datagrams to the workers' rings, and 0 if they take the sockets.
+    pub has_rings: u32,
 }
 
 /// The FIN report slots of each worker. A slot is a session id, or 0 while it is vacant.
 pub const FIN_REPORT_SLOT_COUNT: u32 = 8192;
 
-/// The size of each worker's ring of [`Handshake`]s, which holds 744.
-pub const HANDSHAKE_RING_BYTES: usize = 256 << 10;
-/// One `Open` or `Accept` with a trailer fits, for either IP version.
-pub const MAX_HANDSHAKE_LENGTH: usize = 320;
-
-/// A datagram that starts with `Open` or `Accept`, on its way to a worker.
-#[repr(C)]
-pub struct Handshake {
-    /// The underlay source.
-    pub ip: PackedIp<IPV6_WORD_COUNT>,
-    /// Its port.
-    pub port: u16,
-    /// The length of the datagram.
-    pub length: u16,
-    /// The datagram, and then stale bytes.
-    pub bytes: [u8; MAX_HANDSHAKE_LENGTH],
-}
-
-/// What the program did with a datagram for the gateway. It passes all but the first two to a socket.
+/// What the program did with a datagram for the gateway. It passes all but the first to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// It was translated and sent.
     Forwarded,
-    /// It is a [`Handshake`], and was copied to its worker's ring.
-    QueuedHandshake,
+    /// It was passed in a ring, for one of the following reasons, which counts it too.
+    RawReceived,
     /// It is not one unauthenticated `Packet` frame: a bundle, a handshake or a control message.
     NotOnePacket,
     /// The packet has SYN or RST, or a FIN that the program cannot report.
@@ -147,7 +129,7 @@ impl Outcome {
     /// Every variant, in the order of the counters, with its metric label.
     pub const ALL: [(Self, &'static str); 7] = [
         (Self::Forwarded, "forwarded"),
-        (Self::QueuedHandshake, "queued_handshakes"),
+        (Self::RawReceived, "raw_received"),
         (Self::NotOnePacket, "passed_not_one_packet"),
         (Self::ControlFlag, "passed_control_flag"),
         (Self::FlowMiss, "passed_flow_miss"),

@@ -12,15 +12,17 @@ mod flows;
 mod headers;
 #[cfg(target_arch = "bpf")]
 mod program;
+mod ring;
 mod slot;
 
 pub use entries::{
-    EndpointEntry, FIN_REPORT_SLOT_COUNT, HANDSHAKE_RING_BYTES, Handshake, IPV4_WORD_COUNT,
-    IPV6_WORD_COUNT, MAX_HANDSHAKE_LENGTH, NextHop, Outcome, PackedIp, Parameters,
+    EndpointEntry, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT, IPV6_WORD_COUNT, NextHop, Outcome,
+    PackedIp, Parameters,
 };
 pub use flows::{
     CHUNK_BYTES, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout, FlowValue,
     Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, MAX_LOAD_FACTOR, WideFlowEntry,
 };
 pub use headers::{Headers, UnderlayAddress};
+pub use ring::{RingClass, RingHeader};
 pub use slot::{PROBE_COUNT, Slot, SlotValue, get_first_index};

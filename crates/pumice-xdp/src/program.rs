@@ -1,10 +1,10 @@
-//! The program: the same decision as a worker's for a cache hit, or else `XDP_PASS`.
+//! The program: the same decision as a worker's for a cache hit. Workers get the rest.
 //!
 //! It is stricter than a worker in one way: the sender needs a lease too. Without that, a paused
 //! gateway would keep forwarding toward outside ends by a directory that nothing updates.
 
-mod handshakes;
 mod maps;
+mod rings;
 mod underlay;
 
 use aya_ebpf::bindings::xdp_action;
@@ -44,13 +44,9 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     let Some(mut underlay) = Underlay::<IS_IPV4>::parse(context) else {
         return xdp_action::XDP_PASS;
     };
-    if handshakes::queue_handshake(&mut underlay).is_some() {
-        maps::count_outcome(Outcome::QueuedHandshake);
-        return xdp_action::XDP_DROP;
-    }
-    let (outcome, action) = match forward_datagram(underlay) {
+    let (outcome, action) = match forward_datagram(&mut underlay) {
         Ok(action) => (Outcome::Forwarded, action),
-        Err(outcome) => (outcome, xdp_action::XDP_PASS),
+        Err(outcome) => (outcome, rings::pass_to_worker(&mut underlay)),
     };
     maps::count_outcome(outcome);
     action
@@ -58,7 +54,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
 
 /// Selects the code for the inner IP version, in which every offset is a constant.
 #[inline(always)]
-fn forward_datagram<const IS_IPV4: bool>(mut underlay: Underlay<IS_IPV4>) -> Result<u32, Outcome> {
+fn forward_datagram<const IS_IPV4: bool>(underlay: &mut Underlay<IS_IPV4>) -> Result<u32, Outcome> {
     let datagram = (underlay.get_payload(PACKET_OFFSET + 1)).ok_or(Outcome::NotOnePacket)?;
     match datagram[PACKET_OFFSET] >> 4 {
         4 if IS_IPV4 => forward_packet(underlay, true, maps::get_ipv4_table()),
@@ -70,7 +66,7 @@ fn forward_datagram<const IS_IPV4: bool>(mut underlay: Underlay<IS_IPV4>) -> Res
 
 #[inline(always)]
 fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, const LENGTH: usize>(
-    mut underlay: Underlay<IS_IPV4>,
+    underlay: &mut Underlay<IS_IPV4>,
     is_inner_ipv4: bool,
     table: FlowTable<V, LENGTH>,
 ) -> Result<u32, Outcome> {
@@ -83,8 +79,6 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
         return Err(Outcome::ControlFlag);
     }
     let session_id = option.session_id;
-    let worker_count = get_parameters().worker_count as u8;
-    let lane = lane.checked_rem(worker_count).unwrap_or(0);
     let slot = (table.find_slot(lane, session_id.0)).ok_or(Outcome::FlowMiss)?;
     let value = slot.read(session_id.0).ok_or(Outcome::FlowMiss)?;
     let flow = value.get_flow();
@@ -119,7 +113,7 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
     *header = DatagramHeader {
         flags,
         lane,
-        lane_count: worker_count,
+        lane_count: get_parameters().worker_count as u8,
     }
     .to_bytes();
     let option = SessionOption {
@@ -143,7 +137,13 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
     Ok(unsafe { bpf_redirect(next_hop.interface_index, 0) } as u32)
 }
 
-/// The lane and the packet of a datagram that has no other frame and no trailer.
+/// The lane of the worker that handles datagrams with `lane`.
+#[inline(always)]
+fn get_worker_lane(lane: u8) -> u8 {
+    (lane.checked_rem(get_parameters().worker_count as u8)).unwrap_or(0)
+}
+
+/// The worker's lane and the packet of a datagram that has no other frame and no trailer.
 #[inline(always)]
 fn parse_datagram(mut datagram: &[u8], is_ipv4: bool) -> Option<(u8, Packet<'_>, SessionOption)> {
     let header = DatagramHeader::from_bytes(Field::read(&mut datagram).ok()?).ok()?;
@@ -155,7 +155,11 @@ fn parse_datagram(mut datagram: &[u8], is_ipv4: bool) -> Option<(u8, Packet<'_>,
         return None;
     }
     let packet = Packet::parse_version(datagram, is_ipv4).ok()?;
-    Some((header.lane, packet, packet.get_session_option().ok()?))
+    Some((
+        get_worker_lane(header.lane),
+        packet,
+        packet.get_session_option().ok()?,
+    ))
 }
 
 /// The underlay address of end `index`. An inside end needs the flow's incarnation and a lease.
@@ -184,6 +188,15 @@ fn find_address<const N: usize>(
         }
         _ => Err(Outcome::NoLease),
     }
+}
+
+/// Returns `value` in a register about which the optimizer knows nothing. A comparison that follows
+/// is then kept, and gives the verifier the bounds of that register.
+#[inline(always)]
+fn hide_value(mut value: usize) -> usize {
+    // SAFETY: the move changes nothing. An empty statement would yield invalid line information.
+    unsafe { core::arch::asm!("{0} = {0}", inout(reg) value, options(nomem, nostack)) };
+    value
 }
 
 /// Under this licence the kernel refuses its GPL-only helpers, such as `bpf_fib_lookup`.

@@ -41,7 +41,7 @@ enum Case {
     Sockets,
     Nftables,
     XdpUdpSend,
-    XdpRawReceive,
+    XdpUdpReceive,
     SocketsAllBundled,
 }
 
@@ -77,7 +77,7 @@ pub fn run(program: &Path) {
 fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     let kind = match case {
         Case::Conntrackd => ContenderKind::Conntrackd,
-        Case::Xdp | Case::XdpUdpSend | Case::XdpRawReceive => ContenderKind::Xdp,
+        Case::Xdp | Case::XdpUdpSend | Case::XdpUdpReceive => ContenderKind::Xdp,
         Case::Haproxy => ContenderKind::Haproxy,
         Case::Nftables => ContenderKind::Nftables,
         Case::Sockets | Case::SocketsAllBundled => ContenderKind::Sockets,
@@ -92,7 +92,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
         common.backends,
         |config| {
             config.xdp.raw_send = case != Case::XdpUdpSend;
-            config.xdp.raw_receive = case == Case::XdpRawReceive;
+            config.xdp.raw_receive = case != Case::XdpUdpReceive;
             if arguments.no_batch_delay {
                 config.max_batch_delay = Duration::ZERO.into();
             }

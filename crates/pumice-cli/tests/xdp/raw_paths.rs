@@ -27,7 +27,9 @@ fn frames_of_any_length_arrive_while_the_ring_wraps() {
             return;
         };
         for length in 0..600 {
-            fixture.renew_lease(0);
+            if length % 50 == 0 {
+                fixture.renew_lease(0);
+            }
             let payload: Vec<_> = (0..length)
                 .map(|index| (index * 37 + length) as u8)
                 .collect();
@@ -68,33 +70,38 @@ fn frame_that_the_device_refuses_is_never_sent_later() {
 }
 
 #[test]
-fn handshakes_take_the_ring_and_the_socket_when_it_is_full() {
-    const BURST_LENGTH: u16 = 1000;
-    for is_ipv6 in [false, true] {
+fn datagrams_take_the_ring_and_the_socket_when_it_is_full() {
+    const BURST_LENGTH: u64 = 2500;
+    for (is_underlay_ipv6, raw_receive) in [(false, true), (true, true), (false, false)] {
         let options = Options {
-            is_underlay_ipv6: is_ipv6,
-            is_inner_ipv6: is_ipv6,
+            is_underlay_ipv6,
             ..Options::default()
         };
-        let Some(mut fixture) = Fixture::start(options, |config| config.xdp.raw_receive = true)
+        let Some(mut fixture) =
+            Fixture::start(options, |config| config.xdp.raw_receive = raw_receive)
         else {
             return;
         };
-        assert_eq!(fixture.get_metric("xdp.queued_handshakes"), 2);
-        let old_count = fixture.get_metric("xdp.passed_not_one_packet");
+        let names = ["event.packet_forwarded", "xdp.raw_received"];
+        let [forwarded_count, ring_count] = names.map(|name| fixture.get_metric(name));
+        assert_eq!(
+            ring_count >= 2,
+            raw_receive,
+            "the handshake takes the rings"
+        );
+        let datagram = fixture.encode(End::Backend, TcpFlags::ACK, &[7; 1000]);
         fixture.cluster.signal_gateway(0, Signal::STOP).unwrap();
         std::thread::sleep(Duration::from_millis(100));
-        (0..BURST_LENGTH).for_each(|_| fixture.send(End::Backend, 0, &fixture.flow.accept));
+        (0..BURST_LENGTH).for_each(|_| fixture.send_to_worker(End::Backend, 0, &datagram));
         fixture.cluster.signal_gateway(0, Signal::CONT).unwrap();
         wait_until("the worker has forwarded the burst", || {
-            fixture.get_metric("event.accept_forwarded") == 1 + u64::from(BURST_LENGTH)
+            fixture.get_metric(names[0]) == forwarded_count + BURST_LENGTH
         });
-        let passed_count = fixture.get_metric("xdp.passed_not_one_packet") - old_count;
-        let queued_count = fixture.get_metric("xdp.queued_handshakes") - 2;
-        assert!(passed_count > 0 && passed_count + queued_count == u64::from(BURST_LENGTH));
-        fixture.discard_received(End::Device);
-        fixture.renew_lease(0);
-        fixture.flow = fixture.open_flow(6000);
-        fixture.wait_for_offload();
+        let expected_counts = if raw_receive {
+            1000..BURST_LENGTH
+        } else {
+            0..1
+        };
+        assert!(expected_counts.contains(&(fixture.get_metric(names[1]) - ring_count)));
     }
 }

@@ -111,7 +111,7 @@ fn removed_entry_is_in_no_slot() {
         anycast_address: None,
         worker_count: 1,
         reports_fins: false,
-        queues_handshakes: false,
+        has_rings: false,
         path_mtu: 1280,
         ipv4_flow_capacity: FLOW_COUNT / 2,
         wide_flow_capacity: 1,

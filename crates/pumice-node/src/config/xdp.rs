@@ -20,9 +20,7 @@ pub struct XdpConfig {
     pub request_unbundled: bool,
     /// Whether workers send whole frames, as the program does, instead of using their UDP sockets.
     pub raw_send: bool,
-    /// Whether the program passes handshakes to the workers in shared memory, which saves about
-    /// a sixth of a short connection's cost (`journal/connection-cost.md`). It is off because new
-    /// connections then bypass netfilter, so turn it on only if no rule has to see them.
+    /// Whether the program passes datagrams to the workers in shared memory, past netfilter.
     pub raw_receive: bool,
 }
 
@@ -35,7 +33,7 @@ impl Default for XdpConfig {
             ipv6_capacity: 250_000,
             request_unbundled: true,
             raw_send: true,
-            raw_receive: false,
+            raw_receive: true,
         }
     }
 }

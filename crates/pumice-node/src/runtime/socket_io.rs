@@ -7,7 +7,7 @@ use std::time::Duration;
 use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
 use pumice_wire::{Instant, Outbox};
 
-use super::xdp::RawSender;
+use super::xdp::{RawSender, ReceiveRing};
 
 /// Messages in one `recvmmsg`. The call's fixed cost is then under 2% of the datagrams' own.
 const RECEIVE_BATCH_SIZE: usize = 32;
@@ -31,6 +31,24 @@ pub(crate) struct SocketCounters {
     pub(crate) queue_capacity_bytes: u64,
 }
 
+/// A queue of received datagrams.
+pub(super) trait DatagramSource {
+    /// As [`ReceiveBatch::receive`].
+    fn fill_batch(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize>;
+}
+
+impl DatagramSource for &UdpSocket {
+    fn fill_batch(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
+        batch.receive(self)
+    }
+}
+
+impl DatagramSource for &mut ReceiveRing {
+    fn fill_batch(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
+        Ok(self.receive(batch))
+    }
+}
+
 pub(super) struct SocketIo {
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
@@ -50,17 +68,17 @@ impl SocketIo {
         }
     }
 
-    /// Passes batches of datagrams to `handle_batch` until `socket` is empty or `work_budget` is spent, and
+    /// Passes batches of datagrams to `handle_batch` until `source` is empty or `work_budget` is spent, and
     /// returns whether more may be queued. `handle_batch` returns the number of packets whose work
     /// it has left to later turns.
     pub(super) fn receive(
         &mut self,
-        socket: &UdpSocket,
+        mut source: impl DatagramSource,
         mut work_budget: usize,
         mut handle_batch: impl FnMut(Instant, &ReceiveBatch) -> usize,
     ) -> io::Result<bool> {
         while work_budget > 0 {
-            let message_count = self.receive_batch.receive(socket)?;
+            let message_count = source.fill_batch(&mut self.receive_batch)?;
             // Read after the call, so that a pause of the process cannot leave a lease looking valid.
             let now = read_clock();
             let deferred_count = handle_batch(now, &self.receive_batch);

@@ -1,6 +1,7 @@
 //! The thread of one worker.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use super::RawPaths;
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
 use super::socket_io::{SocketCounters, SocketIo};
-use super::xdp::HandshakeRing;
+use super::xdp::ReceiveRing;
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
@@ -27,20 +28,24 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 /// An outside SYN is padded to three units, and its connection brings about four more packets. With this
 /// budget they fit that of the next turns.
 const OPENING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 4;
-/// The handshakes of one turn from the XDP program's ring, which is read after the sockets.
-const HANDSHAKE_BUDGET: usize = 512;
 
 /// Those of the data address and of the anycast address.
 const SOCKET_COUNT: usize = 8;
-/// The index, in the order of service, from which the sockets hold only SYNs.
-const FIRST_OPENING_INDEX: usize = 6;
+/// The classes of input in the order of service: the indexes of their sockets, and their work budgets.
+const CLASSES: [(Range<usize>, usize); 3] = [
+    (0..2, PRIORITY_WORK_BUDGET),
+    (2..6, OUTSIDE_WORK_BUDGET),
+    (6..8, OPENING_WORK_BUDGET),
+];
+const OPENING_CLASS: usize = 2;
 
 pub(crate) struct WorkerLoop {
     pub(crate) worker: Worker,
     pub(crate) flow_log: Option<FlowLogWriter>,
     sockets: Sockets,
     io: SocketIo,
-    handshake_ring: Option<HandshakeRing>,
+    /// The XDP program's rings, in the order of [`CLASSES`].
+    rings: Option<[ReceiveRing; CLASSES.len()]>,
     moderator: Moderator,
     busy_poll: BusyPoll,
 }
@@ -52,25 +57,23 @@ struct Sockets {
 }
 
 impl Sockets {
-    /// The sockets in the order of service, each with its work budget.
-    fn get_service_order(&self) -> [(Option<&UdpSocket>, usize); SOCKET_COUNT] {
+    /// The sockets in the order of service.
+    fn get_service_order(&self) -> [Option<&UdpSocket>; SOCKET_COUNT] {
         let (data, anycast) = (&self.data, self.anycast.as_ref());
         [
-            (Some(&data.priority), PRIORITY_WORK_BUDGET),
-            (anycast.map(|group| &group.priority), PRIORITY_WORK_BUDGET),
-            (Some(&data.outside), OUTSIDE_WORK_BUDGET),
-            (anycast.map(|group| &group.outside), OUTSIDE_WORK_BUDGET),
-            (Some(&data.unbundled), OUTSIDE_WORK_BUDGET),
-            (anycast.map(|group| &group.unbundled), OUTSIDE_WORK_BUDGET),
-            (Some(&data.opening), OPENING_WORK_BUDGET),
-            (anycast.map(|group| &group.opening), OPENING_WORK_BUDGET),
+            Some(&data.priority),
+            anycast.map(|group| &group.priority),
+            Some(&data.outside),
+            anycast.map(|group| &group.outside),
+            Some(&data.unbundled),
+            anycast.map(|group| &group.unbundled),
+            Some(&data.opening),
+            anycast.map(|group| &group.opening),
         ]
     }
 
     fn iter(&self) -> impl Iterator<Item = &UdpSocket> {
-        self.get_service_order()
-            .into_iter()
-            .flat_map(|(socket, _)| socket)
+        self.get_service_order().into_iter().flatten()
     }
 
     fn is_queue_half_full(&self) -> bool {
@@ -92,7 +95,7 @@ impl WorkerLoop {
             flow_log: None,
             sockets: Sockets { data, anycast },
             io: SocketIo::new(raw_paths.sender),
-            handshake_ring: raw_paths.handshake_ring,
+            rings: raw_paths.handshake_ring,
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: BusyPoll::new(config.busy_poll.0),
         }
@@ -114,20 +117,22 @@ impl WorkerLoop {
         self.flow_log.as_ref()?.get_retry_time()
     }
 
-    /// Returns which sockets are readable, in the order of service, and then whether the ring is.
-    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOCKET_COUNT + 1]> {
+    /// Returns which sockets are readable, in the order of service, and then which rings are.
+    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOCKET_COUNT + CLASSES.len()]> {
         let deadlines = [self.worker.get_deadline(), self.get_flow_log_retry_time()];
         let now = read_clock();
         let timeout = match self.busy_poll.begin_poll(now) {
             true => Some(Duration::ZERO),
             false => (deadlines.into_iter().flatten().min()).map(|deadline| deadline - now),
         };
-        let mut sources = [None; SOCKET_COUNT + 2];
-        let [waker_source, socket_sources @ .., ring_source] = &mut sources;
-        *waker_source = Some(waker.as_fd());
-        *socket_sources =
-            (self.sockets.get_service_order()).map(|(socket, _)| socket.map(AsFd::as_fd));
-        *ring_source = self.handshake_ring.as_ref().map(AsFd::as_fd);
+        let sockets = (self.sockets.get_service_order()).map(|socket| socket.map(AsFd::as_fd));
+        let rings = self.rings.iter().flatten().map(|ring| Some(ring.as_fd()));
+        let mut sources = [Some(waker.as_fd())]
+            .into_iter()
+            .chain(sockets)
+            .chain(rings);
+        let sources: [_; 1 + SOCKET_COUNT + CLASSES.len()] =
+            std::array::from_fn(|_| sources.next().flatten());
         let [is_woken, readable @ ..] = wait_readable(sources, timeout)?;
         if is_woken {
             waker.reset();
@@ -135,17 +140,25 @@ impl WorkerLoop {
         Ok(readable)
     }
 
-    /// Returns whether more handshakes may be queued.
-    fn receive_handshakes(&mut self) -> bool {
-        let Some(ring) = &mut self.handshake_ring else {
-            return false;
-        };
-        // The clock is read for each, so that a pause of the process cannot leave a lease looking valid.
-        (0..HANDSHAKE_BUDGET).all(|_| {
-            ring.receive(|source, payload| {
-                self.worker.handle_datagram(read_clock(), source, payload)
-            })
-        })
+    /// Serves the rings and the `readable` sockets, and returns whether more may be queued.
+    fn receive_input(&mut self, readable: &[bool]) -> io::Result<bool> {
+        let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
+        let mut handle = |now, batch: &ReceiveBatch| handle_batch(&mut self.worker, now, batch);
+        for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
+            // While established flows wait, new connections get one batch.
+            if class == OPENING_CLASS && has_input {
+                work_budget = 1;
+            }
+            if let Some(rings) = &mut self.rings {
+                has_input |= self
+                    .io
+                    .receive(&mut rings[class], work_budget, &mut handle)?;
+            }
+            for socket in indexes.filter_map(|index| sockets[index].filter(|_| readable[index])) {
+                has_input |= self.io.receive(socket, work_budget, &mut handle)?;
+            }
+        }
+        Ok(has_input)
     }
 }
 
@@ -169,19 +182,7 @@ impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
         let turn_start = read_clock();
-        let mut has_input = false;
-        for (index, entry) in self.sockets.get_service_order().into_iter().enumerate() {
-            if let ((Some(socket), mut work_budget), true) = (entry, readable[index]) {
-                // While established flows wait, new connections get one batch.
-                if index >= FIRST_OPENING_INDEX && has_input {
-                    work_budget = 1;
-                }
-                has_input |= self.io.receive(socket, work_budget, |now, batch| {
-                    handle_batch(&mut self.worker, now, batch)
-                })?;
-            }
-        }
-        has_input |= self.receive_handshakes();
+        let has_input = self.receive_input(&readable)?;
         let now = read_clock();
         if readable.contains(&true) {
             self.busy_poll.record_activity(now);

@@ -14,7 +14,7 @@ use pumice_io::xdp::{
     EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, XdpOptions, XdpProgram,
     attach_program, disable_vlan_stripping,
 };
-pub(super) use pumice_io::xdp::{HandshakeRing, RawSender};
+pub(super) use pumice_io::xdp::{RawSender, ReceiveRing};
 use pumice_io::{Waker, read_clock, wait_readable};
 use pumice_wire::{DatagramFlags, Instant};
 use pumice_xdp::{EndpointEntry, Outcome, PackedIp};
@@ -44,7 +44,7 @@ pub(crate) struct XdpPath {
     /// Those that no worker has taken yet.
     raw_senders: Vec<RawSender>,
     /// Likewise, by lane.
-    handshake_rings: std::vec::IntoIter<HandshakeRing>,
+    rings: std::vec::IntoIter<[ReceiveRing; 3]>,
     raw_sent_count: Arc<AtomicU64>,
     _next_hop_thread: LoopHandle<NextHopLoop>,
     _chunk_thread: LoopHandle<ChunkLoop>,
@@ -66,7 +66,7 @@ impl XdpPath {
             worker_count: config.workers as u8,
             // The flow log records each FIN, with its sender.
             reports_fins: config.flow_log.is_none(),
-            queues_handshakes: config.xdp.raw_receive,
+            has_rings: config.xdp.raw_receive,
             path_mtu: config.path_mtu,
             ipv4_flow_capacity: match data_address {
                 SocketAddr::V4(_) => config.xdp.ipv4_capacity,
@@ -114,7 +114,7 @@ impl XdpPath {
             flags: None,
             next_hops,
             raw_senders,
-            handshake_rings: maps.handshake_rings.into_iter(),
+            rings: maps.rings.into_iter(),
             raw_sent_count,
             _next_hop_thread: LoopHandle::spawn("next-hops".into(), next_hop_loop, exit_sender)?,
             _chunk_thread: LoopHandle::spawn("flow-chunks".into(), chunk_loop, exit_sender)?,
@@ -125,7 +125,7 @@ impl XdpPath {
     pub(super) fn take_raw_paths(&mut self) -> RawPaths {
         RawPaths {
             sender: self.raw_senders.pop(),
-            handshake_ring: self.handshake_rings.next(),
+            handshake_ring: self.rings.next(),
         }
     }
 
@@ -229,3 +229,4 @@ impl EventLoop for NextHopLoop {
         Ok(())
     }
 }
+pub(super) type HandshakeRing = [ReceiveRing; 3];

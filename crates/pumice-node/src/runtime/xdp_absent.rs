@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use pumice_gateway::{Controller, Worker};
-use pumice_io::{SendBatch, SendReport, Transmit, UdpSocket};
+use pumice_io::{ReceiveBatch, SendBatch, SendReport, Transmit, UdpSocket};
 use pumice_wire::Instant;
 
 use super::{ExitSender, RawPaths, XdpSamples};
@@ -51,16 +51,18 @@ impl RawSender {
     }
 }
 
-pub(super) enum HandshakeRing {}
+pub(super) enum ReceiveRing {}
 
-impl HandshakeRing {
-    pub(super) fn receive(&mut self, _: impl FnOnce(SocketAddr, &[u8])) -> bool {
+impl ReceiveRing {
+    pub(super) fn receive(&mut self, _: &mut ReceiveBatch) -> usize {
         match *self {}
     }
 }
 
-impl AsFd for HandshakeRing {
+impl AsFd for ReceiveRing {
     fn as_fd(&self) -> BorrowedFd<'_> {
         match *self {}
     }
 }
+
+pub(super) type HandshakeRing = [ReceiveRing; 3];

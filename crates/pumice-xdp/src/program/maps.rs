@@ -52,9 +52,9 @@ static PARAMETERS: Parameters = unsafe { core::mem::zeroed() };
 #[inline(always)]
 pub(super) fn get_parameters() -> &'static Parameters {
     let mut pointer = &raw const PARAMETERS;
-    // SAFETY: the empty statement only hides the initializer from the optimizer.
+    // SAFETY: the move only hides the initializer from the optimizer.
     unsafe {
-        core::arch::asm!("/* {0} */", inout(reg) pointer, options(pure, readonly, nostack));
+        core::arch::asm!("{0} = {0}", inout(reg) pointer, options(pure, readonly, nostack));
         &*pointer
     }
 }

@@ -5,7 +5,7 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::{finish_checksum, sum_bytes};
 use pumice_wire::sum_valid_packet;
 
-use super::PACKET_OFFSET;
+use super::{PACKET_OFFSET, hide_value};
 use super::maps::get_parameters;
 use crate::headers::{DONT_FRAGMENT, ETHERNET_HEADER_LENGTH, PROTOCOL_UDP};
 use crate::{Headers, IPV6_WORD_COUNT, NextHop, PackedIp, UnderlayAddress};
@@ -87,10 +87,10 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
 
     /// Copies the UDP payload to the start of `buffer` and returns its length, if it fits.
     #[inline(always)]
-    pub fn copy_payload<const N: usize>(&self, buffer: &mut [u8; N]) -> Option<u16> {
+    pub fn copy_payload<const N: usize>(&self, buffer: &mut [u8; N]) -> Option<usize> {
         // The verifier needs both bounds on the register that is passed, so the optimizer must
         // not derive the length from the offset that was compared.
-        let last_offset = core::hint::black_box(self.get_frame_length() - Self::PAYLOAD_OFFSET - 1);
+        let last_offset = hide_value(self.get_frame_length() - Self::PAYLOAD_OFFSET - 1);
         if last_offset >= N {
             return None;
         }
@@ -98,7 +98,7 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         let (offset, target) = (Self::PAYLOAD_OFFSET as u32, buffer.as_mut_ptr().cast());
         // SAFETY: `buffer` has at least `length` bytes.
         let result = unsafe { bpf_xdp_load_bytes(self.context.ctx, offset, target, length) };
-        (result == 0).then_some(length as u16)
+        (result == 0).then_some(length as usize)
     }
 
     /// The whole UDP payload, if it has `min_length` bytes. The verifier refuses a program that

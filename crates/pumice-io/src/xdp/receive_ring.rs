@@ -1,0 +1,66 @@
+//! A ring in which the program passes datagrams to one worker.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use aya::maps::{Map, MapData, RingBuf};
+use pumice_xdp::{PackedIp, RingClass, RingHeader};
+use zerocopy::FromBytes;
+
+use super::convert_map;
+use super::map_commands::{create_map, update_map_of_maps};
+use crate::ReceiveBatch;
+
+const MAP_TYPE_RINGBUF: u32 = 27;
+
+/// It is readable while it has a datagram. When it is full, the sockets get the datagrams.
+pub struct ReceiveRing {
+    ring: RingBuf<MapData>,
+    is_ipv4: bool,
+}
+
+impl ReceiveRing {
+    /// Creates the rings of `worker_count` workers, by lane and [`RingClass`], and enters them in `rings_map`.
+    pub(super) fn create_all(
+        rings_map: &Map,
+        worker_count: u8,
+        is_ipv4: bool,
+    ) -> io::Result<Vec<[Self; 3]>> {
+        let create_ring = |class: RingClass| {
+            let descriptor = create_map(MAP_TYPE_RINGBUF, [0, 0], class.get_capacity_bytes(), 0)?;
+            let data = MapData::from_fd(descriptor).map_err(io::Error::other)?;
+            let ring = convert_map(Map::RingBuf(data))?;
+            io::Result::Ok(Self { ring, is_ipv4 })
+        };
+        let mut rings = Vec::new();
+        for _ in 0..worker_count {
+            let [priority, outside, opening] = RingClass::ALL.map(create_ring);
+            rings.push([priority?, outside?, opening?]);
+        }
+        let Map::ArrayOfMaps(data) = rings_map else {
+            return Err(io::ErrorKind::InvalidInput.into());
+        };
+        let descriptors = rings.as_flattened().iter().map(Self::as_fd);
+        update_map_of_maps(data.fd().as_fd(), (0..).zip(descriptors))?;
+        Ok(rings)
+    }
+
+    /// Like [`ReceiveBatch::receive`], without a system call.
+    #[inline]
+    pub fn receive(&mut self, batch: &mut ReceiveBatch) -> usize {
+        batch.fill_with(|buffer| {
+            let record = self.ring.next()?;
+            let (header, datagram) = RingHeader::ref_from_prefix(&record).ok()?;
+            buffer.get_mut(..datagram.len())?.copy_from_slice(datagram);
+            let ip = PackedIp(header.ip).unpack(self.is_ipv4);
+            Some((SocketAddr::new(ip, header.port as u16), datagram.len()))
+        })
+    }
+}
+
+impl AsFd for ReceiveRing {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.ring.as_fd()
+    }
+}

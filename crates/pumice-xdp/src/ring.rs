@@ -1,0 +1,45 @@
+//! The rings in which the program passes datagrams to the workers.
+
+use zerocopy::{FromBytes, Immutable, KnownLayout};
+
+use crate::IPV6_WORD_COUNT;
+
+/// A worker has one ring of each class, and reads them in this order, as it does its sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RingClass {
+    /// Datagrams with the priority flag.
+    Priority,
+    /// Those of no other class.
+    Outside,
+    /// Those without that flag that hold only a SYN.
+    Opening,
+}
+
+impl RingClass {
+    /// Every class, in the order of service.
+    pub const ALL: [Self; 3] = [Self::Priority, Self::Outside, Self::Opening];
+
+    /// The size of a ring: 10,000 small packets, or 1,700 SYNs. The sockets take what does not fit.
+    pub const fn get_capacity_bytes(self) -> u32 {
+        match self {
+            Self::Priority | Self::Outside => 2 << 20,
+            Self::Opening => 512 << 10,
+        }
+    }
+
+    /// The index of worker `lane`'s ring among all rings.
+    #[inline(always)]
+    pub const fn get_index(self, lane: u8) -> u32 {
+        lane as u32 * Self::ALL.len() as u32 + self as u32
+    }
+}
+
+/// The start of a ring's record. The datagram is the rest.
+#[derive(Clone, Copy, Debug, FromBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct RingHeader {
+    /// The words of the underlay source's [`PackedIp`](crate::PackedIp).
+    pub ip: [u32; IPV6_WORD_COUNT],
+    /// Its port.
+    pub port: u32,
+}
