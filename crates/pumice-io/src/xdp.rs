@@ -11,7 +11,7 @@ mod next_hops;
 mod raw_sender;
 mod receive_ring;
 mod routing_table;
-mod transmit_ring;
+mod transmit_queue;
 
 use std::io;
 use std::net::SocketAddr;

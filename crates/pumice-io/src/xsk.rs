@@ -76,6 +76,23 @@ impl<T: Copy> Ring<T> {
         consumer.store(end, Release);
     }
 
+    /// The entries that have not been consumed.
+    #[cfg(feature = "xdp")]
+    pub fn get_length(&self) -> usize {
+        let [producer, consumer] = self.get_counters().map(|counter| counter.load(Acquire));
+        producer.wrapping_sub(consumer) as usize
+    }
+
+    /// Replaces those entries with `entry`. The kernel must read the ring only in system calls.
+    #[cfg(feature = "xdp")]
+    pub fn overwrite_entries(&mut self, entry: T) {
+        let first = self.get_counters()[1].load(Acquire);
+        for offset in 0..self.get_length() as u32 {
+            // SAFETY: the entry is within the mapping, and the kernel validates it.
+            unsafe { self.get_entry(first.wrapping_add(offset)).write(entry) };
+        }
+    }
+
     fn get_counters(&self) -> [&AtomicU32; 2] {
         // SAFETY: the kernel keeps an aligned 32-bit counter at both offsets of the mapping.
         let get_counter = |offset| unsafe { &*self.memory.as_ptr().add(offset as usize).cast() };

@@ -55,17 +55,32 @@ fn frame_that_the_device_refuses_is_never_sent_later() {
         return;
     };
     let gateway = &fixture.gateway_namespace;
-    gateway.run("tc qdisc add dev outside root pfifo limit 0");
-    let datagram = fixture.encode(End::Backend, TcpFlags::ACK, b"refused");
-    let old_count = fixture.get_metric("event.packet_forwarded");
-    (0..20).for_each(|_| fixture.send_to_worker(End::Backend, 0, &datagram));
-    wait_until("the worker has handled the packets", || {
-        fixture.get_metric("event.packet_forwarded") == old_count + 20
-    });
-    gateway.run("tc qdisc delete dev outside root");
-    for index in 0..300 {
+    // Without carrier the device drops a frame. While it is down, the kernel takes none.
+    for namespace in [&fixture.endpoint_namespace, gateway] {
+        // The kernel would otherwise queue a socket's datagrams while it resolves the router.
+        gateway.run("ip neighbour change 10.1.2.2 dev outside nud permanent");
+        let datagram = fixture.encode(End::Backend, TcpFlags::ACK, b"refused");
+        let old_count = fixture.get_metric("event.packet_forwarded");
         fixture.renew_lease(0);
-        forward_packet(&fixture, End::Backend, format!("packet {index}").as_bytes());
+        namespace.run("ip link set outside down");
+        (0..20).for_each(|_| fixture.send_to_worker(End::Backend, 0, &datagram));
+        wait_until("the worker has handled the packets", || {
+            fixture.get_metric("event.packet_forwarded") == old_count + 20
+        });
+        namespace.run("ip link set outside up");
+        gateway.run("ip route replace default via 10.1.2.2");
+        wait_until("the link has carrier", || {
+            gateway.run("ip link show outside").contains("state UP")
+        });
+        fixture.wait_for_offload();
+        let old_count = fixture.get_metric("xdp.raw_sent");
+        for index in 0..300 {
+            if index % 50 == 0 {
+                fixture.renew_lease(0);
+            }
+            forward_packet(&fixture, End::Backend, format!("packet {index}").as_bytes());
+        }
+        assert!(fixture.get_metric("xdp.raw_sent") > old_count + 150);
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use pumice_wire::Instant;
@@ -12,16 +12,17 @@ use pumice_xdp::{Headers, UnderlayAddress};
 
 use super::XdpOptions;
 use super::next_hops::{NextHopReader, NextHops};
-use super::transmit_ring::TransmitRing;
+use super::transmit_queue::TransmitQueue;
 use crate::packet_socket::find_interface_index;
 use crate::{SendBatch, SendReport, Transmit, UdpSocket};
 
 /// One batch in this period takes the UDP socket, since the kernel verifies only the neighbours that it sends to.
 const SOCKET_PERIOD: Duration = Duration::from_millis(250);
 
-/// One worker's ring on each of the program's interfaces. It uses the program's next hops.
+/// One worker's queue on each of the program's interfaces. It uses the program's next hops.
 pub struct RawSender {
-    rings: Vec<TransmitRing>,
+    /// Each with its interface index. Workers share a queue if the interface has too few.
+    queues: Vec<(u32, Arc<Mutex<TransmitQueue>>)>,
     next_hops: NextHopReader,
     source: SocketAddr,
     path_mtu: usize,
@@ -30,33 +31,36 @@ pub struct RawSender {
 }
 
 impl RawSender {
-    /// It needs `CAP_NET_RAW`. It adds the frames that it sends to `sent_count`.
-    pub fn create(
+    /// The senders of all workers, which add the frames that they send to `sent_count`. It needs `CAP_NET_RAW`.
+    pub fn create_all(
         options: &XdpOptions<'_>,
-        next_hops: NextHopReader,
-        sent_count: Arc<AtomicU64>,
-    ) -> io::Result<Self> {
-        let ether_type = match options.data_address {
-            SocketAddr::V4(_) => libc::ETH_P_IP,
-            SocketAddr::V6(_) => libc::ETH_P_IPV6,
-        };
-        let path_mtu = usize::from(options.path_mtu);
-        let create_ring = |name: &String| {
-            let max_frame_length = libc::ETH_HLEN as usize + path_mtu;
-            TransmitRing::create(
-                find_interface_index(name)?,
-                ether_type as u16,
-                max_frame_length,
-            )
-        };
-        Ok(Self {
-            rings: (options.interfaces.iter().map(create_ring)).collect::<io::Result<_>>()?,
-            next_hops,
+        next_hops: &NextHopReader,
+        sent_count: &Arc<AtomicU64>,
+    ) -> io::Result<Vec<Self>> {
+        let create_sender = |_| Self {
+            queues: Vec::new(),
+            next_hops: next_hops.clone(),
             source: options.data_address,
-            path_mtu,
+            path_mtu: options.path_mtu.into(),
             next_socket_time: Instant::ZERO,
-            sent_count,
-        })
+            sent_count: sent_count.clone(),
+        };
+        let mut senders: Vec<_> = (0..options.worker_count).map(create_sender).collect();
+        for name in options.interfaces {
+            let (interface_index, mut queues) = (find_interface_index(name)?, Vec::new());
+            for number in 0..options.worker_count {
+                match TransmitQueue::bind(interface_index, number.into()) {
+                    Err(error) if number > 0 && error.kind() == io::ErrorKind::InvalidInput => {
+                        break;
+                    }
+                    result => queues.push((interface_index, Arc::new(Mutex::new(result?)))),
+                }
+            }
+            for (sender, queue) in senders.iter_mut().zip(queues.into_iter().cycle()) {
+                sender.queues.push(queue);
+            }
+        }
+        Ok(senders)
     }
 
     /// Like [`SendBatch::send`] from the data address, which is `socket`'s. That takes the
@@ -80,7 +84,7 @@ impl RawSender {
             }
         });
         let report = batch.send(socket, rest);
-        (self.rings.iter_mut()).for_each(|ring| ring.flush(&mut raw_report));
+        (self.queues.iter()).for_each(|(_, queue)| queue.lock().unwrap().flush(&mut raw_report));
         self.sent_count
             .fetch_add(raw_report.sent_count as u64, Relaxed);
         SendReport {
@@ -108,13 +112,16 @@ impl RawSender {
         else {
             return false;
         };
-        let mut rings = self.rings.iter_mut();
-        let Some(ring) = rings.find(|ring| ring.get_interface_index() == hop.interface_index)
+
+        let Some((_, queue)) = self
+            .queues
+            .iter()
+            .find(|(index, _)| *index == hop.interface_index)
         else {
             return false;
         };
         let addresses = [self.source, destination].map(UnderlayAddress::from);
-        ring.push_frame(
+        queue.lock().unwrap().push_frame(
             Headers::<IS_IPV4>::LENGTH + payload.len(),
             report,
             |frame| {

@@ -79,11 +79,11 @@ impl XdpPath {
         tracing::info!(interfaces = ?options.interfaces, "XDP program attached");
         let (next_hops, raw_sent_count) =
             (maps.next_hops.get_reader(), Arc::<AtomicU64>::default());
-        let raw_senders = (0..config.workers)
-            .filter(|_| config.xdp.raw_send)
-            .map(|_| RawSender::create(&options, next_hops.clone(), raw_sent_count.clone()))
-            .collect::<io::Result<_>>()
-            .map_err(NodeError::Xdp)?;
+        let raw_senders = match config.xdp.raw_send {
+            true => RawSender::create_all(&options, &next_hops, &raw_sent_count)
+                .map_err(NodeError::Xdp)?,
+            false => Vec::new(),
+        };
         let next_hop_loop = NextHopLoop {
             table: maps.next_hops,
             interfaces: config.xdp.interfaces.clone(),

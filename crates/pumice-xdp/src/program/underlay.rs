@@ -5,8 +5,8 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::{finish_checksum, sum_bytes};
 use pumice_wire::sum_valid_packet;
 
-use super::{PACKET_OFFSET, hide_value};
 use super::maps::get_parameters;
+use super::{PACKET_OFFSET, hide_value};
 use crate::headers::{DONT_FRAGMENT, ETHERNET_HEADER_LENGTH, PROTOCOL_UDP};
 use crate::{Headers, IPV6_WORD_COUNT, NextHop, PackedIp, UnderlayAddress};
 
