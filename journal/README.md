@@ -38,6 +38,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [own-tcp](own-tcp.md) | Why a TCP of our own, and how does it hold a million connections? |
 | [library-runtime](library-runtime.md) | How does the library drive that TCP, and how fast is one stream? |
 | [adaptive-polling](adaptive-polling.md) | Why is the proxy pair's round trip slow, and when should a process poll? |
+| [tun-accept](tun-accept.md) | How does a flow survive a full accept queue, or a SYN that Linux forgets? |
 | [tun-agent](tun-agent.md) | What changes when Linux's TCP runs above the agent? |
 | [agent-state-file](agent-state-file.md) | How does the TUN agent restart without ending a connection? |
 
@@ -60,6 +61,7 @@ The [manual](../README.md#documentation) has the current ones.
 
 ## Bugs
 
+- [The TUN agent assumed that it had the host to itself](bugs/tun-host-assumptions.md)
 - [After a pause of a month, a cache entry looked new](bugs/cache-entry-from-the-future.md)
 - [Conflict retries cycled through full addresses](bugs/conflict-retries-cycle.md)
 - [Three ways in which endpoints kept a saturated network saturated](bugs/congestion-collapse.md)

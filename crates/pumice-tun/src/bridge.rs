@@ -1,11 +1,12 @@
 //! Joins the kernel's TCP to the [`Agent`]. Its only I/O is the state file.
 
+mod accept;
 mod ack_prompts;
 mod inbound;
 mod lifecycle;
 mod outbound;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::IpAddr;
 
 use pumice_agent::{Agent, FlowId};
@@ -13,7 +14,7 @@ use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Stage};
-use super::records::FlowRecord;
+use super::records::{FlowRecord, FlowTrailer};
 use super::state_file::StateFile;
 
 /// Totals of the TUN side since the process started.
@@ -25,10 +26,14 @@ pub struct TunCounters {
     pub lost_slots: u64,
     /// Sockets that were reset at the start because the state file had no flow for them.
     pub orphaned_sockets: u64,
-    /// Failed writes to the state file. Each resets its flow.
+    /// Failed writes to the state file. Each refuses or resets its flow.
     pub state_file_errors: u64,
-    /// Handshakes repeated toward the kernel because the final ACK came late.
+    /// Handshakes repeated toward the kernel because it had forgotten the SYN.
     pub replayed_handshakes: u64,
+    /// SYNs rejected because their source address is one of this host's.
+    pub local_source_rejections: u64,
+    /// Times that the device, or its addresses, routes or rules, had to be restored.
+    pub host_repairs: u64,
     /// Packets from the kernel that were dropped because they are not plain TCP.
     pub unsupported_packets: u64,
     /// Datagrams and packets that the kernel did not take.
@@ -61,13 +66,37 @@ impl Connections {
     }
 }
 
+/// The largest payload that fits the path, for each IP version.
+#[derive(Clone, Copy, Debug)]
+struct SegmentLimits {
+    ipv4: u16,
+    ipv6: u16,
+}
+
+impl SegmentLimits {
+    #[inline]
+    fn get(self, tuple: &Tuple) -> u16 {
+        if tuple.source.ip.is_ipv4() {
+            self.ipv4
+        } else {
+            self.ipv6
+        }
+    }
+}
+
 /// Each call that takes a `Coalescer` may add packets to it, and datagrams to `agent`.
 #[derive(Debug)]
 pub(super) struct Bridge {
     pub agent: Agent,
     pub state_file: StateFile,
     pub counters: TunCounters,
+    /// The kernel drops a packet whose source is one of these.
+    pub host_addresses: HashSet<IpAddr>,
+    /// Why the last repair of the device and its routing has failed.
+    pub host_error: Option<String>,
     inner_addresses: Vec<IpAddr>,
+    segment_limits: SegmentLimits,
+    held_segments: accept::HeldSegments,
     connections: Connections,
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
@@ -78,8 +107,14 @@ pub(super) struct Bridge {
 
 impl Bridge {
     pub fn new(agent: Agent, state_file: StateFile, inner_addresses: Vec<IpAddr>) -> Self {
+        let [ipv4, ipv6] =
+            [true, false].map(|is_ipv4| get_max_segment_size(agent.get_config().path_mtu, is_ipv4));
         Self {
             agent,
+            host_addresses: HashSet::new(),
+            host_error: None,
+            segment_limits: SegmentLimits { ipv4, ipv6 },
+            held_segments: accept::HeldSegments::default(),
             state_file,
             counters: TunCounters::default(),
             inner_addresses,
@@ -96,13 +131,26 @@ impl Bridge {
         self.connections.get_mut(id)?.origin.as_deref().copied()
     }
 
-    /// The largest payload that fits the path.
-    fn get_segment_limit(&self, tuple: &Tuple) -> u16 {
-        get_max_segment_size(self.agent.get_config().path_mtu, tuple.source.ip.is_ipv4())
+    /// Marks the handshake as complete, and saves that. Returns `false` if the flow has failed.
+    fn confirm_connection(&mut self, now: Instant, id: FlowId) -> bool {
+        if let Some(connection) = self.connections.get_mut(id) {
+            (connection.stage, connection.check_count) = (Stage::Established, 0);
+        }
+        self.schedule_check(id, now + lifecycle::OPEN_CHECK_INTERVAL);
+        self.save_flow(now, id)
     }
 
-    /// Writes a flow to the state file. If that fails it fails the flow and returns `false`.
+    /// Like [`Self::write_flow`], but a failure resets the flow.
     fn save_flow(&mut self, now: Instant, id: FlowId) -> bool {
+        let is_written = self.write_flow(id);
+        if !is_written {
+            self.abort_connection(now, id);
+        }
+        is_written
+    }
+
+    /// Writes a flow to the state file, and returns whether that succeeded.
+    fn write_flow(&mut self, id: FlowId) -> bool {
         let (Some(connection), Some(info)) =
             (self.connections.get_mut(id), self.agent.get_flow_info(id))
         else {
@@ -119,11 +167,15 @@ impl Bridge {
             ),
             origin: connection.origin.as_deref().copied(),
         };
+        let trailer = FlowTrailer {
+            syn_timestamp: connection.handshake.syn.timestamp,
+            syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
+            has_delivered_data: connection.has_delivered_data,
+        };
         let backup = Backup(self.agent.get_backup(id));
-        let result = (self.state_file).write_flow(&mut connection.slot, record, backup);
+        let result = (self.state_file).write_flow(&mut connection.slot, record, backup, trailer);
         if let Err(error) = &result {
             self.count_state_file_error(error);
-            self.abort_connection(now, id);
         }
         result.is_ok()
     }

@@ -28,6 +28,7 @@ impl OpenPacket {
             && self.payload_length + length <= MAX_PAYLOAD_LENGTH
             && (own.flags | header.flags) - TcpFlags::PSH == TcpFlags::ACK
             && (own.acknowledgment, own.window) == (header.acknowledgment, header.window)
+            && own.timestamps == header.timestamps
             && own.sack_blocks == header.sack_blocks
             && self.tuple == *tuple
     }

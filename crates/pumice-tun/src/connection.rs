@@ -1,7 +1,7 @@
 //! What the agent knows of one kernel connection. Sequence numbers are those that the peer sees.
 
 use pumice_agent::FlowId;
-use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, TcpFlags, Tuple};
+use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, TcpFlags, Timestamps, Tuple};
 
 use super::coalescer::Coalescer;
 use super::records::Handshake;
@@ -15,11 +15,10 @@ pub(super) enum Stage {
     /// The kernel has the peer's SYN and has not answered.
     Offered,
     /// The peer has been sent the SYN-ACK. The kernel has had nothing but the SYN.
-    Accepting {
-        /// From this time on the kernel may have forgotten the SYN.
-        replay_time: Instant,
-    },
-    /// The final ACK came late, and the kernel has been given the SYN again.
+    Accepting,
+    /// The kernel has been given the final ACK, and has not shown that it has a socket.
+    Completing,
+    /// The kernel had forgotten the SYN, and has been given it again.
     Replaying,
     Established,
     /// Both FINs are acknowledged. The kernel may be in TIME_WAIT.
@@ -28,6 +27,16 @@ pub(super) enum Stage {
     Failed,
     /// The socket is gone, and another may have the tuple. Nothing reaches the kernel.
     Released,
+}
+
+impl Stage {
+    /// Whether the peer has opened the flow and the kernel may have no socket for it yet.
+    pub fn is_accepting(self) -> bool {
+        matches!(
+            self,
+            Self::Offered | Self::Accepting | Self::Completing | Self::Replaying
+        )
+    }
 }
 
 /// The progress of one direction's close.
@@ -78,6 +87,7 @@ impl Position {
 struct UnacknowledgedSegment {
     sequence: SequenceNumber,
     flags: TcpFlags,
+    urgent_pointer: u16,
     payload: Box<[u8]>,
 }
 
@@ -96,6 +106,14 @@ pub(super) struct Connection {
     /// When to ask whether the socket still exists, and how often that was asked in this stage.
     pub check_time: Instant,
     pub check_count: u8,
+    /// Whether the listener has ignored a valid final ACK, as it does while its queue is full.
+    pub is_accept_deferred: bool,
+    /// Whether the kernel was given the peer's data in [`Stage::Completing`].
+    pub has_delivered_data: bool,
+    /// The sequence number of a reset that the kernel sent without a socket, until the next check.
+    pub pending_reset: Option<SequenceNumber>,
+    /// Those of the kernel's last segment.
+    timestamps: Option<Timestamps>,
     local_fin: Fin,
     remote_fin: Fin,
     /// Unknown from a restart until the kernel's next segment.
@@ -120,6 +138,10 @@ impl Connection {
             queue_index: id.get_index() as u8,
             check_time: Instant::MAX,
             check_count: 0,
+            is_accept_deferred: false,
+            has_delivered_data: false,
+            pending_reset: None,
+            timestamps: None,
             local_fin: Fin::Absent,
             remote_fin: Fin::Absent,
             position: None,
@@ -148,13 +170,14 @@ impl Connection {
         {
             position.send_next = old.send_next;
         }
-        self.position = Some(position);
+        (self.position, self.timestamps) = (Some(position), header.timestamps);
         self.local_fin.record_segment(header, payload.len());
         self.remote_fin.record_acknowledgment(header);
         if header.get_end_sequence(payload.len()) != header.sequence {
             self.unacknowledged_segment = Some(UnacknowledgedSegment {
                 sequence: header.sequence,
                 flags: header.flags,
+                urgent_pointer: header.urgent_pointer,
                 payload: payload.into(),
             });
         }
@@ -168,6 +191,13 @@ impl Connection {
         payload: &[u8],
         output: &mut Coalescer,
     ) {
+        // Linux would accept it without a check for wrapped sequence numbers (RFC 7323, 3.2).
+        if header.timestamps.is_none()
+            && self.handshake.syn_ack.timestamp.is_some()
+            && header.get_end_sequence(payload.len()) != header.sequence
+        {
+            return;
+        }
         self.remote_fin.record_segment(header, payload.len());
         self.local_fin.record_acknowledgment(header);
         self.peer_position = Some(Position::from_segment(header, payload.len()));
@@ -202,24 +232,40 @@ impl Connection {
         end.is_after(self.position?.receive_next).then_some(end)
     }
 
+    /// The sequence number that the kernel last acknowledged, if that is known.
+    pub fn get_receive_next(&self) -> Option<SequenceNumber> {
+        self.position.map(|position| position.receive_next)
+    }
+
     /// Makes the kernel acknowledge at once, unless it has reached `end`, and returns whether it
-    /// had not. A byte that the kernel has acknowledged is discarded whatever its value, and unlike
-    /// an empty probe it is answered without a rate limit.
+    /// had not.
     pub fn prompt_ack(&mut self, end: SequenceNumber, output: &mut Coalescer) -> bool {
         let own = self.position.filter(|own| own.receive_next.is_before(end));
         let (Some(own), Some(peer)) = (own, self.peer_position) else {
             return false;
         };
-        let header = SegmentHeader {
-            window: peer.window,
-            ..build_header(own.receive_next - 1, peer.receive_next, TcpFlags::ACK)
-        };
-        self.repeated_byte = Some(header.sequence);
-        self.write_to_kernel(&header, &[0], output);
+        self.repeat_byte(own.receive_next - 1, peer.receive_next, peer.window, output);
         true
     }
 
-    /// Removes the kernel's report (RFC 2883) of the byte that [`Self::prompt_ack`] has repeated.
+    /// Writes a byte that the kernel has acknowledged. It is discarded whatever its value, and
+    /// unlike an empty probe it is answered without a rate limit.
+    pub fn repeat_byte(
+        &mut self,
+        sequence: SequenceNumber,
+        acknowledgment: SequenceNumber,
+        window: u16,
+        output: &mut Coalescer,
+    ) {
+        let header = SegmentHeader {
+            window,
+            ..build_header(sequence, acknowledgment, TcpFlags::ACK)
+        };
+        self.repeated_byte = Some(sequence);
+        self.write_to_kernel(&header, &[0], output);
+    }
+
+    /// Removes the kernel's report (RFC 2883) of the byte that [`Self::repeat_byte`] has written.
     #[inline]
     pub fn hide_repeated_byte(&self, header: &mut SegmentHeader) {
         if let Some(start) = self.repeated_byte {
@@ -231,12 +277,15 @@ impl Connection {
     /// makes the kernel retransmit all that was lost before it.
     pub fn build_resend(&self) -> Option<(SegmentHeader, &[u8])> {
         let position = self.position?;
-        let (sequence, flags, payload) = match &self.unacknowledged_segment {
+        let segment = self.unacknowledged_segment.as_ref();
+        let (sequence, flags, payload) = match segment {
             Some(segment) => (segment.sequence, segment.flags, &*segment.payload),
             None => (self.peer_position?.receive_next - 1, TcpFlags::ACK, &[][..]),
         };
         let header = SegmentHeader {
             window: position.window,
+            timestamps: self.timestamps,
+            urgent_pointer: segment.map_or(0, |segment| segment.urgent_pointer),
             ..build_header(sequence, position.receive_next, flags)
         };
         Some((header, payload))
@@ -248,7 +297,11 @@ impl Connection {
             None if self.handshake.is_opener => self.handshake.syn.get_end(),
             None => self.handshake.syn_ack.get_end(),
         };
-        build_header(sequence, SequenceNumber(0), TcpFlags::RST)
+        build_header(
+            self.pending_reset.unwrap_or(sequence),
+            SequenceNumber(0),
+            TcpFlags::RST,
+        )
     }
 
     /// Resets the kernel's socket. Linux accepts only the exact sequence number, so a probe follows

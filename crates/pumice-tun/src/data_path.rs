@@ -26,10 +26,13 @@ const MAX_PACKET_LENGTH: usize = OFFLOAD_HEADER_LENGTH + (1 << 16) + 40;
 const MAX_READ_COUNT: usize = 64;
 const READ_BATCH_BYTES: usize = 1 << 16;
 
+/// A deleted device is always readable, so its reader sleeps this long between attempts.
+const DETACHED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+
 pub(super) struct DataPath {
     pub bridge: Mutex<Bridge>,
     socket: UdpSocket,
-    queues: Vec<TunQueue>,
+    pub queues: Vec<TunQueue>,
     /// When the receiver thread runs the timers next, in microseconds. Changed under the lock.
     planned_timeout: AtomicU64,
     timer_waker: Waker,
@@ -37,6 +40,38 @@ pub(super) struct DataPath {
     is_stopping: AtomicBool,
     /// Each thread starts with a copy.
     busy_poll: BusyPoll,
+}
+
+/// The running threads of a [`DataPath`], which stop on drop.
+pub(super) struct Threads {
+    path: Arc<DataPath>,
+    handles: Vec<JoinHandle<io::Result<()>>>,
+}
+
+impl Threads {
+    pub fn is_any_finished(&self) -> bool {
+        self.handles.iter().any(JoinHandle::is_finished)
+    }
+
+    /// Stops the threads, and returns the first error that ended one.
+    pub fn join_all(&mut self) -> io::Result<()> {
+        self.path.stop_threads();
+        (self.handles.drain(..)).try_for_each(|handle| {
+            handle
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.path.stop_threads();
+        // The reason for the drop is the error that matters.
+        self.handles
+            .drain(..)
+            .for_each(|handle| drop(handle.join()));
+    }
 }
 
 /// One thread's pending output.
@@ -74,18 +109,23 @@ impl DataPath {
     }
 
     /// Starts the receiver thread, which also reads a sole queue, and one for each of several.
-    pub fn spawn_threads(self: &Arc<Self>) -> io::Result<Vec<JoinHandle<io::Result<()>>>> {
+    pub fn spawn_threads(self: &Arc<Self>) -> io::Result<Threads> {
         let path = self.clone();
         let builder = Builder::new().name("receiver".into());
-        let mut threads = vec![builder.spawn(move || path.run_receiver())?];
+        let mut threads = Threads {
+            path: self.clone(),
+            handles: vec![builder.spawn(move || path.run_receiver())?],
+        };
         for index in (0..self.queues.len()).filter(|_| self.queues.len() > 1) {
             let (path, builder) = (self.clone(), Builder::new().name(format!("queue-{index}")));
-            threads.push(builder.spawn(move || path.run_queue(index))?);
+            threads
+                .handles
+                .push(builder.spawn(move || path.run_queue(index))?);
         }
         Ok(threads)
     }
 
-    pub fn stop_threads(&self) {
+    fn stop_threads(&self) {
         self.is_stopping.store(true, Ordering::Release);
         self.stop_waker.wake();
     }
@@ -203,7 +243,12 @@ impl DataPath {
         reader: &mut PacketReader,
         output: &mut Output,
     ) -> io::Result<()> {
-        reader.read_batch(&self.queues[index])?;
+        match reader.read_batch(&self.queues[index]) {
+            Err(error) if TunQueue::is_detached(&error) => {
+                std::thread::sleep(DETACHED_RETRY_INTERVAL)
+            }
+            result => result?,
+        }
         self.update_bridge(output, |bridge, now, packets| {
             for range in reader.packets.drain(..) {
                 bridge.handle_packet(now, index as u8, &reader.buffer[range], packets);

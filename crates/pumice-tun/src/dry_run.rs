@@ -9,7 +9,7 @@ use pumice_wire::Instant;
 
 use super::bridge::Bridge;
 use super::coalescer::Coalescer;
-use super::setup::resume_agent;
+use super::setup::create_agent;
 use super::state_file::StateFile;
 use super::{TunCounters, TunError};
 
@@ -28,7 +28,7 @@ pub fn restore_without_device(
         return Ok(None);
     };
     let mut now = START_TIME;
-    let agent = resume_agent(agent_config, &state_file, saved, [0; 32], now);
+    let agent = create_agent(agent_config, &state_file, Some(saved), [0; 32], now);
     let mut bridge = Bridge::new(agent, state_file, Vec::new());
     (bridge.restore_flows(now)).map_err(TunError::describe("read the state file"))?;
     let packets = &mut Coalescer::default();
@@ -36,8 +36,8 @@ pub fn restore_without_device(
         now += delay;
         bridge.handle_timeout(now, packets);
         bridge.handle_notices(now, packets);
-        for id in bridge.take_due_checks(now, usize::MAX).0 {
-            bridge.handle_check_result(now, id, SocketState::Absent, packets);
+        for check in bridge.take_due_checks(now, usize::MAX) {
+            bridge.handle_check_result(now, check.id, SocketState::Absent, packets);
         }
         bridge.agent.flush(|transmits| transmits.for_each(drop));
         packets.flush(|_, _| {});

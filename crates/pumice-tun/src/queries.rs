@@ -54,6 +54,8 @@ pub struct ClientInfo {
 pub struct TunStatus {
     /// `joining`, `ready`, `fenced`, `revoked` or `departed`.
     pub state: String,
+    /// Why the device or its routing cannot be restored. The agent then takes no new flows.
+    pub host_error: Option<String>,
     /// It stays the same while restarts continue the flows.
     pub incarnation: String,
     /// Flows that hold a tuple, those in TIME_WAIT included.
@@ -188,6 +190,7 @@ fn build_status(bridge: &Bridge) -> TunStatus {
     let status = bridge.agent.get_status();
     TunStatus {
         state: format!("{:?}", status.state).to_lowercase(),
+        host_error: bridge.host_error.clone(),
         incarnation: bridge.agent.get_incarnation().to_string(),
         flows: status.flow_count,
         active_flows: status.active_flow_count,

@@ -1,8 +1,10 @@
-//! The contents of the state file's slots. Readers ignore bytes after the fields that they know.
+//! The contents of the state file's slots. Readers ignore bytes after the fields that they know,
+//! and read zeros for fields that an older writer did not know.
 
+use pumice_wire::codec::Field;
 use pumice_wire::{
-    EndpointId, Incarnation, Origin, SegmentHeader, SequenceNumber, SessionId, TcpFlags, Tuple,
-    wire_struct,
+    EndpointId, Incarnation, Origin, ParseError, SegmentHeader, SequenceNumber, SessionId,
+    TcpFlags, Timestamps, Tuple, wire_struct,
 };
 use std::net::SocketAddr;
 
@@ -16,7 +18,7 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// The first slot, which is written once.
+    /// The first slot, which is written at each start.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub(super) struct IdentityRecord {
         pub kernel_id: KernelId,
@@ -24,6 +26,30 @@ wire_struct! {
         pub incarnation: Incarnation,
         pub start_micros: u64,
         pub underlay_address: SocketAddr,
+    }
+}
+
+wire_struct! {
+    /// Follows [`IdentityRecord`]. It lets `pumice agent cleanup` reach the gateways.
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub(super) struct AccessRecord {
+        pub anycast: Option<SocketAddr>,
+        /// Absolute. Empty if there is no credential, or if its path is too long.
+        pub credential_path: arrayvec::ArrayVec<u8, 255>,
+    }
+}
+
+impl AccessRecord {
+    pub fn from_config(config: &pumice::EndpointConfig) -> Self {
+        let path = config
+            .credential
+            .as_ref()
+            .and_then(|path| std::path::absolute(path).ok());
+        let bytes = path.and_then(|path| path.as_os_str().as_encoded_bytes().try_into().ok());
+        Self {
+            anycast: config.anycast,
+            credential_path: bytes.unwrap_or_default(),
+        }
     }
 }
 
@@ -40,15 +66,38 @@ wire_struct! {
     }
 }
 
-wire_struct! {
-    /// A SYN or a SYN-ACK, as the peer sent or received it.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-    pub(super) struct SynFields {
-        pub sequence: u32,
-        pub window: u16,
-        pub max_segment_size: Option<u16>,
-        pub window_scale: Option<u8>,
-        pub sack_permitted: bool,
+/// A SYN or a SYN-ACK, as the peer sent or received it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct SynFields {
+    pub sequence: u32,
+    pub window: u16,
+    pub max_segment_size: Option<u16>,
+    pub window_scale: Option<u8>,
+    pub sack_permitted: bool,
+    /// `TSval`. It is encoded in [`FlowTrailer`].
+    pub timestamp: Option<u32>,
+}
+
+impl Field<'_> for SynFields {
+    fn get_length(&self) -> usize {
+        7 + (self.max_segment_size, self.window_scale).get_length()
+    }
+
+    fn write(&self, output: &mut &mut [u8]) {
+        (self.sequence, self.window).write(output);
+        (self.max_segment_size, self.window_scale).write(output);
+        self.sack_permitted.write(output);
+    }
+
+    fn read(input: &mut &[u8]) -> Result<Self, ParseError> {
+        Ok(Self {
+            sequence: Field::read(input)?,
+            window: Field::read(input)?,
+            max_segment_size: Field::read(input)?,
+            window_scale: Field::read(input)?,
+            sack_permitted: Field::read(input)?,
+            timestamp: None,
+        })
     }
 }
 
@@ -60,7 +109,14 @@ impl SynFields {
             max_segment_size: header.max_segment_size,
             window_scale: header.window_scale,
             sack_permitted: header.sack_permitted,
+            timestamp: header.timestamps.map(|timestamps| timestamps.value),
         }
+    }
+
+    /// Whether `header` agrees on the options that decide how later segments are read.
+    pub fn has_same_options(self, header: &SegmentHeader) -> bool {
+        self.window_scale == header.window_scale
+            && self.timestamp.is_some() == header.timestamps.is_some()
     }
 
     /// The sequence number of the first data byte.
@@ -68,8 +124,16 @@ impl SynFields {
         SequenceNumber(self.sequence) + 1
     }
 
+    fn build_timestamps(self, echo: Option<u32>) -> Option<Timestamps> {
+        Some(Timestamps {
+            value: self.timestamp?,
+            echo: echo?,
+        })
+    }
+
     fn build_header(self) -> SegmentHeader {
         SegmentHeader {
+            timestamps: self.build_timestamps(Some(0)),
             sequence: SequenceNumber(self.sequence),
             flags: TcpFlags::SYN,
             window: self.window,
@@ -88,7 +152,7 @@ wire_struct! {
         pub is_opener: bool,
         pub syn: SynFields,
         pub syn_ack: SynFields,
-        /// Added to the kernel's sequence numbers, if it has answered the SYN a second time.
+        /// Added to the kernel's sequence numbers of an accepted flow. The peer's are random.
         pub sequence_offset: u32,
     }
 }
@@ -102,6 +166,7 @@ impl Handshake {
         SegmentHeader {
             acknowledgment: self.syn.get_end(),
             flags: TcpFlags::SYN | TcpFlags::ACK,
+            timestamps: self.syn_ack.build_timestamps(self.syn.timestamp),
             ..self.syn_ack.build_header()
         }
     }
@@ -113,6 +178,7 @@ impl Handshake {
             acknowledgment: self.syn_ack.get_end(),
             flags: TcpFlags::ACK,
             window: self.syn.window >> scale.unwrap_or(0).min(14),
+            timestamps: self.syn.build_timestamps(self.syn_ack.timestamp),
             ..SegmentHeader::default()
         }
     }
@@ -129,15 +195,26 @@ impl Handshake {
 }
 
 wire_struct! {
-    /// Every further slot that is in use. The flow's backup follows it.
+    /// Every further slot that is in use. The flow's backup and a [`FlowTrailer`] follow it.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub(super) struct FlowRecord {
         pub tuple: Tuple,
         pub session_id: SessionId,
         pub peer_id: EndpointId,
         pub handshake: Handshake,
-        /// Whether a segment without SYN has come from the peer and may have reached the kernel.
+        /// Whether the handshake is known to be complete, in the kernel and at the peer.
         pub is_confirmed: bool,
         pub origin: Option<Origin>,
+    }
+}
+
+wire_struct! {
+    /// The fields that a slot may lack. Zero bytes must encode the default of each.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub(super) struct FlowTrailer {
+        pub syn_timestamp: Option<u32>,
+        pub syn_ack_timestamp: Option<u32>,
+        /// Whether the kernel was given the peer's data before it had shown a socket.
+        pub has_delivered_data: bool,
     }
 }

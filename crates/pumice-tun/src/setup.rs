@@ -5,24 +5,23 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use pumice::underlay::{Underlay, read_wall_clock_millis};
+use pumice::{EndpointConfig, StartError};
 use pumice_agent::{Agent, AgentConfig, Identity, Listener};
 use pumice_io::read_clock;
-use pumice_io::tun::{
-    Device, SocketDiagnostics, TunQueue, find_address_owners, get_namespace_cookie,
-};
+use pumice_io::tun::{Device, SocketDiagnostics, TunQueue, get_namespace_cookie};
 use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
-use super::bridge::Bridge;
-use super::config::find_source;
-use super::records::{IdentityRecord, KernelId};
-use super::state_file::StateFile;
-use super::{TunConfig, TunError, TunInstance};
-use pumice::underlay::read_wall_clock_millis;
+use crate::bridge::Bridge;
+use crate::host::HostSetup;
+use crate::records::{AccessRecord, ClusterRecord, IdentityRecord, KernelId, MAX_SAVED_GATEWAYS};
+use crate::state_file::StateFile;
+use crate::{TunConfig, TunError, TunInstance};
 
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
 const CLAIM_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(super) fn read_kernel_id() -> Result<KernelId, TunError> {
+fn read_kernel_id() -> Result<KernelId, TunError> {
     let read = || {
         let text = fs::read("/proc/sys/kernel/random/boot_id")?;
         Ok(KernelId {
@@ -33,6 +32,43 @@ pub(super) fn read_kernel_id() -> Result<KernelId, TunError> {
     read().map_err(TunError::describe(
         "identify the boot and the network namespace",
     ))
+}
+
+/// The identity in `state_file`, unless its sockets have ended with their boot or network namespace.
+pub(super) fn read_current_identity(
+    state_file: &StateFile,
+) -> Result<Option<IdentityRecord>, TunError> {
+    let kernel_id = read_kernel_id()?;
+    Ok(state_file
+        .read_identity()
+        .filter(|saved| saved.kernel_id == kernel_id))
+}
+
+/// Binds the address of `saved` if `config` allows it and it is free, and otherwise that of `config`.
+pub(super) async fn open_underlay(
+    config: &EndpointConfig,
+    saved: Option<IdentityRecord>,
+) -> Result<Underlay, StartError> {
+    let bind = (saved.map(|saved| saved.underlay_address)).filter(|address| {
+        config
+            .bind
+            .is_none_or(|bind| bind == SocketAddr::new(address.ip(), 0))
+    });
+    if let Some(address) = bind {
+        let saved_config = EndpointConfig {
+            bind,
+            ..config.clone()
+        };
+        let deadline = read_clock() + PREDECESSOR_TIMEOUT;
+        while read_clock() < deadline {
+            match Underlay::open(&saved_config).await {
+                Err(StartError::Bind { .. }) => tokio::time::sleep(PREDECESSOR_TIMEOUT / 10).await,
+                result => return result,
+            }
+        }
+        tracing::warn!(%address, "cannot bind the saved UDP address; using another port");
+    }
+    Underlay::open(config).await
 }
 
 /// The address under which the agent knows the listener on `port`.
@@ -59,10 +95,7 @@ pub(super) fn create_bridge(
         saved.endpoint_id == endpoint_id
             && (endpoint_id.is_inside() || saved.underlay_address == underlay_address)
     });
-    let mut agent = match saved {
-        Some(saved) => resume_agent(agent_config, &state_file, saved, rand::random(), now),
-        None => Agent::new(agent_config, rand::random(), read_wall_clock_millis(), now),
-    };
+    let mut agent = create_agent(agent_config, &state_file, saved, rand::random(), now);
     for listener in &config.listeners {
         let settings = Listener {
             address: get_listener_address(listener.port),
@@ -77,31 +110,40 @@ pub(super) fn create_bridge(
             TunError::InvalidSetting(format!("{name} on port {}: {error}", listener.port))
         })?;
     }
-    if saved.is_none() {
-        let identity = IdentityRecord {
-            kernel_id: read_kernel_id()?,
-            endpoint_id,
-            incarnation: agent.get_incarnation(),
-            start_micros: now.as_micros(),
-            underlay_address,
-        };
-        let result = state_file.reset(&identity);
-        result.map_err(TunError::describe("write the state file"))?;
-    }
+    let identity = IdentityRecord {
+        kernel_id: read_kernel_id()?,
+        endpoint_id,
+        incarnation: agent.get_incarnation(),
+        start_micros: saved.map_or(now.as_micros(), |saved| saved.start_micros),
+        underlay_address,
+    };
+    let result = (saved.map_or_else(|| state_file.clear_all(), |_| Ok(()))).and_then(|()| {
+        state_file.write_identity(identity, AccessRecord::from_config(&config.endpoint))
+    });
+    let seeds = agent.get_config().seeds.iter().copied();
+    let cluster = state_file.read_cluster().unwrap_or_else(|| ClusterRecord {
+        counter: agent.get_counter(),
+        gateways: seeds.take(MAX_SAVED_GATEWAYS).collect(),
+    });
+    let result = result.and_then(|()| state_file.write_cluster(&cluster));
+    result.map_err(TunError::describe("write the state file"))?;
     let mut bridge = Bridge::new(agent, state_file, addresses);
     let result = bridge.restore_flows(now);
     result.map_err(TunError::describe("read the state file"))?;
     Ok(bridge)
 }
 
-/// Creates the agent that continues the incarnation `saved` of `state_file`.
-pub(super) fn resume_agent(
+/// Creates the agent that continues the incarnation `saved` of `state_file`, or starts a new one.
+pub(super) fn create_agent(
     mut agent_config: AgentConfig,
     state_file: &StateFile,
-    saved: IdentityRecord,
+    saved: Option<IdentityRecord>,
     random_seed: [u8; 32],
     now: Instant,
 ) -> Agent {
+    let Some(saved) = saved else {
+        return Agent::new(agent_config, random_seed, read_wall_clock_millis(), now);
+    };
     let cluster = state_file.read_cluster().unwrap_or_default();
     let identity = Identity {
         incarnation: saved.incarnation,
@@ -116,7 +158,7 @@ pub(super) fn resume_agent(
 }
 
 /// The device `name`, if it exists and no process has it open.
-fn find_unused_device(name: &str) -> Result<Option<Device>, TunError> {
+pub(super) fn find_unused_device(name: &str) -> Result<Option<Device>, TunError> {
     match Device::find(name).map_err(TunError::describe(format!("look up the device {name}")))? {
         Some(device) if device.has_carrier() => Err(TunError::DeviceInUse(name.to_owned())),
         device => Ok(device),
@@ -143,51 +185,34 @@ pub(super) async fn claim_instance(
     }
 }
 
-/// Fails if another device than `device` has one of `addresses`, whose traffic the agent would take.
-pub(super) fn check_addresses(
-    addresses: &[IpAddr],
-    device: Option<&Device>,
-) -> Result<(), TunError> {
-    for &ip in addresses {
-        let owners =
-            find_address_owners(ip).map_err(TunError::describe("list the host's addresses"))?;
-        if owners
-            .iter()
-            .any(|index| Some(*index) != device.map(Device::get_index))
-        {
-            return Err(TunError::InvalidSetting(format!(
-                "the inner address {ip} is assigned to another device; expected an unused address"
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Creates the device or attaches to it, and adds the addresses and routes that it lacks.
+/// Creates the device or attaches to it, sets up its routing, and resets the sockets without a flow.
 pub(super) fn open_device(
     config: &TunConfig,
     addresses: &[IpAddr],
-) -> Result<(Vec<TunQueue>, SocketDiagnostics), TunError> {
-    let name = &config.instance.device;
-    let open = || {
-        let queues = (0..config.queue_count).map(|_| TunQueue::open(name));
-        let queues = queues.collect::<io::Result<Vec<_>>>()?;
-        let mut device = Device::find(name)?.ok_or(io::ErrorKind::NotFound)?;
-        device.set_up(config.endpoint.path_mtu)?;
-        Ok((queues, SocketDiagnostics::open(device.get_index())?, device))
-    };
+    bridge: &mut Bridge,
+) -> Result<(Vec<TunQueue>, HostSetup, SocketDiagnostics), TunError> {
+    let (name, now) = (&config.instance.device, read_clock());
+    let queues: io::Result<Vec<_>> = (0..config.queue_count)
+        .map(|_| TunQueue::open(name))
+        .collect();
     let action = format!("open the TUN device {name}, which needs root or CAP_NET_ADMIN");
-    let (queues, diagnostics, mut device) = open().map_err(TunError::describe(action))?;
-    for &ip in addresses {
-        let result = device.add_address(ip);
-        result.map_err(TunError::describe(format!("assign {ip} to {name}")))?;
-    }
-    for route in &config.routes {
-        let result =
-            find_source(addresses, route).map_or(Ok(()), |ip| device.add_route(*route, ip));
-        result.map_err(TunError::describe(format!("route {route} to {name}")))?;
-    }
-    Ok((queues, diagnostics))
+    let queues = queues.map_err(TunError::describe(action))?;
+    let mut host = HostSetup::new(config, addresses)
+        .map_err(TunError::describe("monitor the host's routing"))?;
+    let repair = host
+        .repair(now, &queues)
+        .map_err(TunError::describe(format!("configure {name}")))?;
+    bridge.host_addresses = repair.host_addresses;
+    let diagnostics = SocketDiagnostics::open(repair.device_index).and_then(|mut diagnostics| {
+        bridge
+            .reset_orphaned_sockets(now, &mut diagnostics)
+            .map(|()| diagnostics)
+    });
+    Ok((
+        queues,
+        host,
+        diagnostics.map_err(TunError::describe("list TCP sockets with sock_diag"))?,
+    ))
 }
 
 /// Deletes the device and the query socket, where they exist.
@@ -197,27 +222,4 @@ pub(super) fn delete_device(instance: &TunInstance) -> Result<(), TunError> {
     let name = &instance.device;
     let result = Device::find(name).and_then(|device| device.map_or(Ok(()), Device::delete));
     result.map_err(TunError::describe(format!("delete the device {name}")))
-}
-
-/// Removes all that a killed agent has left: its device, routes, rules and files. Its flows end.
-pub fn remove_instance(instance: &TunInstance) -> Result<(), TunError> {
-    instance.validate_device_name()?;
-    let (name, state_file) = (
-        &instance.device,
-        StateFile::open(&instance.get_state_path())?,
-    );
-    let result = find_unused_device(name).and_then(|device| {
-        // Attaching fails for any other kind of device, which must not be deleted.
-        let queue = device.map(|_| TunQueue::open(name)).transpose();
-        queue.map_err(TunError::describe(format!(
-            "open {name} as the TUN device of an agent"
-        )))?;
-        delete_device(instance)
-    });
-    if result.is_ok() || state_file.read_identity().is_none() {
-        state_file
-            .delete()
-            .map_err(TunError::describe("delete the state file"))?;
-    }
-    result
 }

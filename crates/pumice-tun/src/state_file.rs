@@ -12,7 +12,7 @@ use pumice_wire::Backup;
 use pumice_wire::codec::{Field, read_bytes};
 
 use super::TunError;
-use super::records::{ClusterRecord, FlowRecord, IdentityRecord};
+use super::records::{AccessRecord, ClusterRecord, FlowRecord, FlowTrailer, IdentityRecord};
 
 const SLOT_LENGTH: usize = 512;
 const MAGIC: [u8; 4] = *b"PUMA";
@@ -71,6 +71,11 @@ impl StateFile {
         self.read_record(IDENTITY_SLOT)
     }
 
+    pub fn read_access(&self) -> Option<AccessRecord> {
+        self.read_record(IDENTITY_SLOT)
+            .map(|(_, access): (IdentityRecord, _)| access)
+    }
+
     pub fn read_cluster(&self) -> Option<ClusterRecord> {
         self.read_record(CLUSTER_SLOT)
     }
@@ -79,7 +84,7 @@ impl StateFile {
     /// Returns the number of slots that were damaged or not kept, and frees them.
     pub fn read_flows(
         &mut self,
-        mut restore: impl FnMut(u32, FlowRecord, Backup<'_>) -> bool,
+        mut restore: impl FnMut(u32, FlowRecord, Backup<'_>, FlowTrailer) -> bool,
     ) -> io::Result<usize> {
         let mut file = self.file.try_clone()?;
         let slot_count = u32::try_from(file.metadata()?.len() / SLOT_LENGTH as u64);
@@ -91,7 +96,8 @@ impl StateFile {
             reader.read_exact(&mut bytes)?;
             if bytes == [0; SLOT_LENGTH] {
                 self.free_slots.push(slot);
-            } else if !decode_slot(&bytes).is_some_and(|(flow, backup)| restore(slot, flow, backup))
+            } else if !decode_slot(&mut bytes)
+                .is_some_and(|((flow, backup), trailer)| restore(slot, flow, backup, trailer))
             {
                 lost_count += 1;
                 self.clear_flow(slot)?;
@@ -100,11 +106,14 @@ impl StateFile {
         Ok(lost_count)
     }
 
-    /// Discards the contents, and starts those of `identity`.
-    pub fn reset(&mut self, identity: &IdentityRecord) -> io::Result<()> {
-        self.file.set_len(0)?;
+    /// Discards the contents.
+    pub fn clear_all(&mut self) -> io::Result<()> {
         (self.slot_count, self.free_slots) = (FIRST_FLOW_SLOT, Vec::new());
-        self.write_record(IDENTITY_SLOT, identity)
+        self.file.set_len(0)
+    }
+
+    pub fn write_identity(&self, identity: IdentityRecord, access: AccessRecord) -> io::Result<()> {
+        self.write_record(IDENTITY_SLOT, &(identity, access))
     }
 
     pub fn write_cluster(&self, record: &ClusterRecord) -> io::Result<()> {
@@ -117,6 +126,7 @@ impl StateFile {
         slot: &mut Option<u32>,
         record: FlowRecord,
         backup: Backup<'_>,
+        trailer: FlowTrailer,
     ) -> io::Result<()> {
         let slot = *slot.get_or_insert_with(|| {
             self.free_slots.pop().unwrap_or_else(|| {
@@ -124,7 +134,7 @@ impl StateFile {
                 self.slot_count - 1
             })
         });
-        self.write_record(slot, &(record, backup))
+        self.write_record(slot, &((record, backup), trailer))
     }
 
     pub fn clear_flow(&mut self, slot: u32) -> io::Result<()> {
@@ -140,7 +150,7 @@ impl StateFile {
     fn read_record<T: for<'a> Field<'a>>(&self, slot: u32) -> Option<T> {
         let mut bytes = [0; SLOT_LENGTH];
         self.file.read_exact_at(&mut bytes, get_offset(slot)).ok()?;
-        decode_slot(&bytes)
+        decode_slot(&mut bytes)
     }
 
     fn write_record<'a>(&self, slot: u32, record: &impl Field<'a>) -> io::Result<()> {
@@ -158,14 +168,19 @@ fn get_offset(slot: u32) -> u64 {
     u64::from(slot) * SLOT_LENGTH as u64
 }
 
-fn decode_slot<'a, T: Field<'a>>(bytes: &'a SlotBytes) -> Option<T> {
+/// Clears the bytes after the body, so that the fields that it lacks are read as zeros.
+fn decode_slot<'a, T: Field<'a>>(bytes: &'a mut SlotBytes) -> Option<T> {
     let input = &mut bytes.as_slice();
     let (MAGIC, (VERSION, length)): (_, (_, u16)) = Field::read(input).ok()? else {
         return None;
     };
-    let mut body = read_bytes(input, length.into()).ok()?;
-    let checksum = crc32fast::hash(&bytes[..SLOT_LENGTH - input.len()]);
-    (u32::read(input) == Ok(checksum)).then(|| T::read(&mut body).ok())?
+    let body_start = SLOT_LENGTH - input.len();
+    let body_end = body_start + read_bytes(input, length.into()).ok()?.len();
+    if u32::read(input) != Ok(crc32fast::hash(&bytes[..body_end])) {
+        return None;
+    }
+    bytes[body_end..].fill(0);
+    T::read(&mut &bytes[body_start..]).ok()
 }
 
 #[cfg(test)]
@@ -178,6 +193,12 @@ mod tests {
     use super::*;
 
     const BACKUP: Backup<'_> = Backup(&[7; MAX_BACKUP_LENGTH]);
+
+    const TRAILER: FlowTrailer = FlowTrailer {
+        syn_timestamp: Some(8),
+        syn_ack_timestamp: Some(9),
+        has_delivered_data: true,
+    };
 
     fn get_address() -> SocketAddr {
         "[2001:db8::1]:80".parse().unwrap()
@@ -224,18 +245,20 @@ mod tests {
             start_micros: 5,
             underlay_address: get_address(),
         };
-        file.reset(&identity).unwrap();
+        file.write_identity(identity, AccessRecord::default())
+            .unwrap();
         assert_eq!(file.read_identity(), Some(identity));
         for number in 0..flow_count {
-            file.write_flow(&mut None, build_flow(number), BACKUP)
+            file.write_flow(&mut None, build_flow(number), BACKUP, TRAILER)
                 .unwrap();
         }
         file
     }
 
-    fn read_session_numbers(path: &Path) -> Vec<u64> {
+    fn read_session_numbers(path: &Path, expected_trailer: FlowTrailer) -> Vec<u64> {
         let mut numbers = Vec::new();
-        let restore = |_, flow: FlowRecord, backup: Backup<'_>| {
+        let restore = |_, flow: FlowRecord, backup: Backup<'_>, trailer| {
+            assert_eq!(trailer, expected_trailer);
             assert_eq!((flow, backup), (build_flow(flow.session_id.0), BACKUP));
             numbers.push(flow.session_id.0);
             true
@@ -255,7 +278,7 @@ mod tests {
         let new_file = create_file(&new_path, 2);
         let contents = include_bytes!("../../../golden/v1/agent-state.bin");
         fs::write(&path, contents).unwrap();
-        assert_eq!(read_session_numbers(&path), [0, 1]);
+        assert_eq!(read_session_numbers(&path, FlowTrailer::default()), [0, 1]);
         let file = StateFile::open(&path).unwrap();
         assert_eq!(file.read_identity(), new_file.read_identity());
         assert_eq!(file.read_cluster(), Some(cluster));
@@ -268,13 +291,17 @@ mod tests {
         drop(create_file(&path, 3));
         let intact = fs::read(&path).unwrap();
         let start = get_offset(FIRST_FLOW_SLOT + 1) as usize;
-        for offset in start..start + 12 + (build_flow(1), BACKUP).get_length() {
+        for offset in start..start + 12 + ((build_flow(1), BACKUP), TRAILER).get_length() {
             let mut damaged = intact.clone();
             damaged[offset] ^= 0x10;
             fs::write(&path, damaged).unwrap();
-            assert_eq!(read_session_numbers(&path), [0, 2], "offset {offset}");
+            assert_eq!(
+                read_session_numbers(&path, TRAILER),
+                [0, 2],
+                "offset {offset}"
+            );
             fs::write(&path, &intact[..offset]).unwrap();
-            assert_eq!(read_session_numbers(&path), [0], "length {offset}");
+            assert_eq!(read_session_numbers(&path, TRAILER), [0], "length {offset}");
         }
     }
 
@@ -285,7 +312,7 @@ mod tests {
         let mut file = create_file(&path, 1);
         for number in 1..100 {
             let mut slot = None;
-            file.write_flow(&mut slot, build_flow(number), BACKUP)
+            file.write_flow(&mut slot, build_flow(number), BACKUP, TRAILER)
                 .unwrap();
             file.clear_flow(slot.unwrap()).unwrap();
         }
@@ -297,7 +324,7 @@ mod tests {
         assert_eq!(file.read_cluster(), Some(cluster));
         drop(file);
         assert_eq!(fs::metadata(&path).unwrap().len(), 4 * SLOT_LENGTH as u64);
-        assert_eq!(read_session_numbers(&path), [0]);
+        assert_eq!(read_session_numbers(&path, TRAILER), [0]);
     }
 
     #[test]

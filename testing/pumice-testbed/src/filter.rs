@@ -43,7 +43,8 @@ impl LinkFilter {
         let queue = router.call(|| TunQueue::open("filter")).unwrap();
         router.set_sysctl("net/ipv4/conf/all/rp_filter", "0");
         router.set_sysctl("net/ipv4/conf/filter/rp_filter", "0");
-        router.run("ip link set filter txqueuelen 10000 up");
+        // With one segment a packet, the kernel splits each GSO run before the device.
+        router.run("ip link set filter txqueuelen 10000 gso_max_segs 1 up");
         router.run("ip route add default dev filter table 100");
         router.run("ip rule add priority 1 iif filter lookup main");
         router.run(&format!("ip rule add priority 2 from {host_ip} lookup 100"));

@@ -158,7 +158,13 @@ impl Agent {
 
     /// Removes a flow whose `syn` the transport has refused, so that the gateway tries another
     /// backend or refuses the opener.
-    pub fn reject_flow(&mut self, now: Instant, id: FlowId, syn: &SegmentHeader) {
+    pub fn reject_flow(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        syn: &SegmentHeader,
+        reason: RejectReason,
+    ) {
         if let Some(&Phase::Accepting {
             is_validated,
             attempt,
@@ -180,7 +186,7 @@ impl Agent {
             packet.resize(builder.get_length(), 0);
             builder.write(packet);
             let rejection = Frame::Reject {
-                reason: RejectReason::NotListening,
+                reason,
                 attempt,
                 is_validated,
                 free_port: 0,

@@ -6,7 +6,7 @@ use pumice_wire::Instant;
 
 use super::{Agent, NoticeKind};
 use crate::flow::Phase;
-use crate::{Ending, FlowError};
+use crate::{Ending, FlowError, FlowId};
 
 /// Idle flows have no timers. A scan visits each one this often in a keepalive interval.
 const KEEPALIVE_PASS_COUNT: u32 = 8;
@@ -154,6 +154,16 @@ impl Agent {
                 .deadline
                 .map_or(deadline, |other| other.min(deadline)),
         );
+    }
+
+    /// Sends a keepalive probe on an established flow, which the peer must answer or deny.
+    pub fn probe_flow(&mut self, now: Instant, id: FlowId) {
+        if let Some(flow) = self.flows.get_by_id(id)
+            && matches!(flow.phase, Phase::Established)
+        {
+            let probe = flow.liveness.build_probe();
+            self.send_packet(now, id.index, &probe, [&[], &[]]);
+        }
     }
 
     fn send_keepalives(&mut self, now: Instant) {

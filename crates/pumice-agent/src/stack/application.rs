@@ -139,7 +139,8 @@ impl Stack {
     /// tries another backend.
     pub fn abort(&mut self, now: Instant, id: FlowId) {
         if let Some(syn) = self.sockets.deferred_syns.remove(&id) {
-            self.agent.reject_flow(now, id, &syn);
+            self.agent
+                .reject_flow(now, id, &syn, pumice_wire::RejectReason::NotListening);
             return self.forget(id);
         }
         self.sockets.mark_dirty(id);

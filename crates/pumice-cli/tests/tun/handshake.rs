@@ -11,8 +11,8 @@ use pumice_testbed::{FilterAction, LinkFilter, set_timeouts, wait_until};
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::fixture::{CLIENT_IP, Network, SERVICE_IPV4, accept_stream};
-use crate::streams::{Transfer, assert_reset, exchange_messages};
+use crate::fixture::{CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
+use crate::streams::{Transfer, assert_reset, build_payload, exchange_messages};
 
 /// Drops each datagram on the client's link that has a frame for which `should_drop` holds.
 fn filter_frames(
@@ -80,14 +80,85 @@ fn one_syn_gets_one_syn_ack_and_survives_the_kernel_forgetting_it() {
 
 #[test]
 fn syn_cookies_carry_a_flow() {
-    let Some(mut network) = Network::start(&[]) else {
+    let Some(mut network) = Network::start(&["ss"]) else {
         return;
     };
     network.backend.set_sysctl("net/ipv4/tcp_syncookies", "2");
     let agents = network.start_agents();
-    let transfer = Transfer::start(network.open_pair(&network.listen(), SERVICE_IPV4));
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    let [client_size, server_size] =
+        [&client, &server].map(|stream| SockRef::from(stream).tcp_mss().unwrap());
+    assert_eq!(server_size, client_size);
+    let options = network.backend.run("ss -Htnio");
+    assert!(
+        ["ts ", "sack ", "wscale:"]
+            .iter()
+            .all(|option| options.contains(option)),
+        "{options}"
+    );
+    let transfer = Transfer::start((client, server));
     network.replace_gateways(&agents);
     transfer.finish();
+}
+
+#[test]
+fn cookie_connections_wait_for_room_in_the_accept_queue() {
+    let Some(network) = Network::start(&["nstat"]) else {
+        return;
+    };
+    network.backend.set_sysctl("net/ipv4/tcp_syncookies", "2");
+    let [_client_agent, mut agent] = network.start_agents();
+    let listener = network.listen();
+    SockRef::from(&listener).listen(1).unwrap();
+    // The queue stays empty until every client has its SYN-ACK.
+    let is_blocked = Arc::new(AtomicBool::new(true));
+    let is_filtering = is_blocked.clone();
+    let _filter = filter_frames(&network, move |frame| {
+        matches!(frame, Frame::Packet { .. }) && is_filtering.load(Relaxed)
+    });
+    let clients = [SERVICE_IPV4, SERVICE_IPV6]
+        .repeat(4)
+        .into_iter()
+        .map(|address| network.connect(address).unwrap());
+    let (clients, request): (Vec<_>, _) = (clients.collect(), build_payload(3000));
+    is_blocked.store(false, Relaxed);
+    let send_request = |mut client: &TcpStream| {
+        // A SYN cookie also validates a segment that starts one byte late.
+        client.write_all(&request[..1]).unwrap();
+        client.write_all(&request[1..]).unwrap();
+    };
+    clients[..6].iter().for_each(send_request);
+    wait_until("the accept queue overflows", || {
+        network.backend.run("nstat -as").contains("ListenOverflows")
+    });
+    agent.restart(&network.backend);
+    let servers: Vec<_> = clients.iter().map(|_| accept_stream(&listener)).collect();
+    clients[6..].iter().for_each(send_request);
+    for mut server in servers {
+        let mut received = [0; 3000];
+        server.read_exact(&mut received).unwrap();
+        assert_eq!(received[..], request);
+    }
+}
+
+#[test]
+fn listener_that_defers_accept_gets_the_first_request() {
+    let Some(network) = Network::start(&["python3"]) else {
+        return;
+    };
+    let _agents = network.start_agents();
+    let script = "import socket
+listener = socket.create_server(('', 8000))
+listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
+print('listening', flush=True)
+print(listener.accept()[0].recv(7).decode())";
+    let mut server = network
+        .backend
+        .spawn(std::process::Command::new("python3").args(["-c", script]));
+    server.wait_for_output("listening");
+    let mut client = network.connect(SERVICE_IPV4).unwrap();
+    client.write_all(b"request").unwrap();
+    server.wait_for_output("request");
 }
 
 #[test]

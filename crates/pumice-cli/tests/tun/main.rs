@@ -2,9 +2,11 @@
 
 mod fixture;
 mod handshake;
+mod host;
 mod interoperation;
 mod network;
 mod operation;
 mod programs;
 mod restart;
+mod stale_segments;
 mod streams;

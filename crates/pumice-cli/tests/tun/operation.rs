@@ -72,6 +72,30 @@ fn stop_drains_then_resets_and_removes_everything() {
 }
 
 #[test]
+fn cleanup_resets_both_ends_of_each_connection() {
+    for index in 0..2 {
+        let Some(network) = Network::start(&[]) else {
+            return;
+        };
+        let mut agents = network.start_agents();
+        let listener = network.listen();
+        let pairs =
+            [SERVICE_IPV4, SERVICE_IPV6].map(|address| network.open_pair(&listener, address));
+        for (client, server) in &pairs {
+            exchange_messages(client, server);
+        }
+        agents[index].process.kill();
+        let options = format_instance_options(&agents[index].instance);
+        [&network.client, &network.backend][index]
+            .run(&format!("{PROGRAM} agent cleanup {options}"));
+        for (client, server) in &pairs {
+            assert_reset(client);
+            assert_reset(server);
+        }
+    }
+}
+
+#[test]
 fn running_agent_and_foreign_device_are_left_alone() {
     let Some(network) = Network::start(&[]) else {
         return;
@@ -107,6 +131,10 @@ fn running_agent_and_foreign_device_are_left_alone() {
         (
             format!("{run} --route 10.9.0.0/16 {other_file}"),
             "contains the gateway",
+        ),
+        (
+            format!("{run} --route 10.9.1.0/24 {other_file}"),
+            "overlaps the subnet of this host's address 10.9.1.2/24",
         ),
         (
             format!("{run} --service web=80 {other_file}"),

@@ -168,7 +168,7 @@ fn keepalives_of_restored_flows_are_answered() {
 }
 
 #[test]
-fn drain_does_not_wait_for_a_restored_flow_without_a_socket() {
+fn restored_flow_without_a_socket_frees_its_tuple_and_delays_no_drain() {
     let Some(network) = Network::start(&[]) else {
         return;
     };
@@ -183,5 +183,6 @@ fn drain_does_not_wait_for_a_restored_flow_without_a_socket() {
     drop(server);
     agent.restart(&network.backend);
     assert_eq!(agent.get_status().counters.restored_flows, 1);
+    wait_until("the tuple is free", || agent.get_status().flows == 0);
     agent.stop();
 }

@@ -1,175 +1,266 @@
-//! A network device's addresses, routes and policy rules (`rtnetlink(7)`).
+//! A network device's addresses and routes (`rtnetlink(7)`).
 
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP};
+use netlink_packet_route::AddressFamily;
+use netlink_packet_route::RouteNetlinkMessage::{
+    self, DelLink, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewRoute,
+};
+use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteMessage, RouteMetric, RouteProtocol, RouteScope, RouteType,
+};
 
-use super::netlink::{Netlink, Request, encode_ip, find_attribute, read_array};
+use super::netlink::Netlink;
+use super::policy_rules::{delete_rules, update_rules};
 use crate::socket::check_result;
 
-/// Directly before the main table, so that the administrator's own rules come first.
-const RULE_PRIORITY: u32 = 32_765;
-/// A device's table has this number plus the device's index.
-const FIRST_TABLE: u32 = 0x5055_0000;
-/// From `linux/fib_rules.h`.
-const FRA_SRC: u16 = 2;
-const FRA_PRIORITY: u16 = 6;
-const FRA_TABLE: u16 = 15;
-const FR_ACT_TO_TBL: u8 = 1;
+/// A device's routing table has this number plus the device's index.
+pub(super) const FIRST_TABLE: u32 = 0x5055_0000;
+pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// Packets that wait for the agent. The default of 500 drops ACKs of fast flows.
 const QUEUE_LENGTH: u32 = 4096;
 
-const CREATE_FLAGS: libc::c_int = libc::NLM_F_ACK | libc::NLM_F_CREATE;
+/// The expected configuration of a device.
+#[derive(Clone, Debug)]
+pub struct DeviceSettings {
+    /// The MTU of the device, which IPv6 needs to be at least 1,280.
+    pub mtu: u16,
+    /// The MTU of its IPv4 routes.
+    pub ipv4_mtu: u16,
+    /// At most one of each IP version. Every packet from one to another host uses the device.
+    pub addresses: Vec<IpAddr>,
+    /// The prefixes, without host bits, that the main table routes through the device.
+    pub routes: Vec<IpNet>,
+}
 
-/// A network device. Every change is idempotent, and outlives this value.
+/// A network device, as it was when it was found. Every change outlives this value.
 pub struct Device {
-    netlink: Netlink,
-    index: u32,
-    has_carrier: bool,
+    netlink: Netlink<RouteNetlinkMessage>,
+    link: LinkMessage,
 }
 
 impl Device {
     /// The device called `name`, if there is one.
     pub fn find(name: &str) -> io::Result<Option<Self>> {
-        let mut netlink = Netlink::open(libc::NETLINK_ROUTE)?;
-        let request = Request::new(libc::RTM_GETLINK, 0, &[&[0; 16]])
-            .add_attribute(libc::IFLA_IFNAME, &[name.as_bytes(), &[0]].concat());
-        let answer = match netlink.call(request) {
-            Err(error) if error.raw_os_error() == Some(libc::ENODEV) => return Ok(None),
-            result => result?,
-        };
-        Ok(Some(Self {
-            netlink,
-            index: u32::from_ne_bytes(read_array(&answer, 4)?),
-            has_carrier: i32::from_ne_bytes(read_array(&answer, 8)?) & libc::IFF_LOWER_UP != 0,
-        }))
+        let (mut netlink, mut request) = (Netlink::open()?, LinkMessage::default());
+        request
+            .attributes
+            .push(LinkAttribute::IfName(name.to_owned()));
+        match netlink
+            .send_request(GetLink(request), 0)
+            .map(|mut replies| replies.pop())
+        {
+            Ok(Some(NewLink(link))) => Ok(Some(Self { netlink, link })),
+            Err(error) if error.raw_os_error() != Some(libc::ENODEV) => Err(error),
+            _ => Ok(None),
+        }
     }
 
     /// The interface index.
     pub fn get_index(&self) -> u32 {
-        self.index
+        self.link.header.index
     }
 
-    /// Whether the device had carrier when it was found. A TUN device has while it is open.
+    /// Whether the device has carrier. A TUN device has while it is up and open.
     pub fn has_carrier(&self) -> bool {
-        self.has_carrier
+        self.link.header.flags.contains(LinkFlags::LowerUp)
     }
 
-    /// Sets the MTU and brings the device up.
-    pub fn set_up(&mut self, mtu: u16) -> io::Result<()> {
-        let request = (self.build_link_request(libc::RTM_NEWLINK, libc::IFF_UP))
-            .add_attribute(libc::IFLA_MTU, &u32::from(mtu).to_ne_bytes())
-            .add_attribute(libc::IFLA_TXQLEN, &QUEUE_LENGTH.to_ne_bytes());
-        self.apply_change(request, libc::EEXIST)
-    }
-
-    /// Assigns `ip`, and routes every packet from `ip` to another host through this device.
-    pub fn add_address(&mut self, ip: IpAddr) -> io::Result<()> {
-        let (family, octets) = encode_ip(ip);
-        let fields = [family, 8 * octets.len() as u8, libc::IFA_F_NODAD as u8, 0];
-        let index = self.index.to_ne_bytes();
-        let request = Request::new(libc::RTM_NEWADDR, CREATE_FLAGS, &[&fields, &index]);
-        self.apply_change(
-            request.add_attribute(libc::IFA_LOCAL, &octets),
-            libc::EEXIST,
-        )?;
-        let default_prefix = IpNet::new_assert(ip, 0).trunc();
-        let route = self.build_route(default_prefix, FIRST_TABLE + self.index);
-        self.apply_change(route, libc::EEXIST)?;
-        let rule = self.build_rule(libc::RTM_NEWRULE, CREATE_FLAGS | libc::NLM_F_EXCL, ip);
-        self.apply_change(rule, libc::EEXIST)
-    }
-
-    /// Routes `prefix` through this device in the main table, with `source` as the source address.
-    pub fn add_route(&mut self, prefix: IpNet, source: IpAddr) -> io::Result<()> {
-        let request = (self.build_route(prefix, libc::RT_TABLE_MAIN.into()))
-            .add_attribute(libc::RTA_PREFSRC, &encode_ip(source).1);
-        self.apply_change(request, libc::EEXIST)
+    /// Brings the device up, and adds the addresses, routes and policy rules that it lacks. Returns
+    /// the number of changes.
+    pub fn apply_settings(&mut self, settings: &DeviceSettings) -> io::Result<usize> {
+        let mut requests = Vec::new();
+        let mut link = self.build_link();
+        (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
+        link.attributes = vec![
+            LinkAttribute::Mtu(settings.mtu.into()),
+            LinkAttribute::TxQueueLen(QUEUE_LENGTH),
+        ];
+        if !self.link.header.flags.contains(LinkFlags::Up)
+            || link
+                .attributes
+                .iter()
+                .any(|attribute| !self.link.attributes.contains(attribute))
+        {
+            requests.push(("link".to_owned(), NewLink(link)));
+        }
+        for &ip in &settings.addresses {
+            requests.push((format!("address {ip}"), NewAddress(self.build_address(ip))));
+            let route = self.build_route(settings, IpNet::new_assert(ip, 0), self.get_table());
+            requests.push((format!("route from {ip}"), NewRoute(route)));
+            for &prefix in settings
+                .routes
+                .iter()
+                .filter(|prefix| prefix.addr().is_ipv4() == ip.is_ipv4())
+            {
+                let mut route = self.build_route(settings, prefix, MAIN_TABLE);
+                route.attributes.push(RouteAttribute::PrefSource(ip.into()));
+                requests.push((format!("route {prefix}"), NewRoute(route)));
+            }
+        }
+        let add_context =
+            |name: &str, error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
+        let mut change_count = 0;
+        for (name, request) in requests {
+            let result = self
+                .netlink
+                .apply_change(request, NLM_F_CREATE, libc::EEXIST);
+            change_count += usize::from(result.map_err(|error| add_context(&name, error))?);
+        }
+        let table = self.get_table();
+        let rule_count = update_rules(&mut self.netlink, settings, table);
+        Ok(change_count + rule_count.map_err(|error| add_context("policy rule", error))?)
     }
 
     /// Deletes the device with its addresses, routes and policy rules.
     pub fn delete(mut self) -> io::Result<()> {
-        for family in [libc::AF_INET, libc::AF_INET6] {
-            // Each request deletes one rule that names the table, whatever its source.
-            while (self.netlink)
-                .call(self.build_table_rule(libc::RTM_DELRULE, libc::NLM_F_ACK, family as u8, 0))
-                .is_ok()
-            {}
-        }
-        self.apply_change(self.build_link_request(libc::RTM_DELLINK, 0), libc::ENODEV)
+        let (table, routes) = (self.get_table(), self.list_routes()?);
+        delete_rules(&mut self.netlink, table, &routes)?;
+        self.netlink
+            .apply_change(DelLink(self.build_link()), 0, libc::ENODEV)
+            .map(drop)
     }
 
-    fn apply_change(&mut self, request: Request, ignored_code: libc::c_int) -> io::Result<()> {
-        match self.netlink.call(request) {
-            Err(error) if error.raw_os_error() != Some(ignored_code) => Err(error),
-            _ => Ok(()),
-        }
+    fn get_table(&self) -> u32 {
+        FIRST_TABLE + self.get_index()
     }
 
-    /// `struct ifinfomsg`, which sets `flags`.
-    fn build_link_request(&self, message_type: u16, flags: libc::c_int) -> Request {
-        let (index, flags) = (self.index.to_ne_bytes(), flags.to_ne_bytes());
-        let fields: [&[u8]; 4] = [&[0; 4], &index, &flags, &flags];
-        Request::new(message_type, libc::NLM_F_ACK, &fields)
+    fn list_routes(&mut self) -> io::Result<Vec<IpNet>> {
+        let (output_device, mut prefixes) = (RouteAttribute::Oif(self.get_index()), Vec::new());
+        self.netlink
+            .send_requests([GetRoute(RouteMessage::default())], NLM_F_DUMP, |reply| {
+                if let Ok(NewRoute(route)) = reply
+                    && route.attributes.contains(&output_device)
+                {
+                    prefixes.extend(route.attributes.iter().filter_map(|attribute| {
+                        let ip: IpAddr = match *attribute {
+                            RouteAttribute::Destination(RouteAddress::Inet(ip)) => ip.into(),
+                            RouteAttribute::Destination(RouteAddress::Inet6(ip)) => ip.into(),
+                            _ => return None,
+                        };
+                        IpNet::new(ip, route.header.destination_prefix_length).ok()
+                    }));
+                }
+            })?;
+        Ok(prefixes)
     }
 
-    /// `struct rtmsg`.
-    fn build_route(&self, prefix: IpNet, table: u32) -> Request {
-        let (family, octets) = encode_ip(prefix.network());
-        let fields: [&[u8]; 3] = [
-            &[family, prefix.prefix_len(), 0, 0, libc::RT_TABLE_UNSPEC],
-            &[libc::RTPROT_STATIC, libc::RT_SCOPE_LINK, libc::RTN_UNICAST],
-            &[0; 4],
+    fn build_link(&self) -> LinkMessage {
+        let mut link = LinkMessage::default();
+        link.header.index = self.get_index();
+        link
+    }
+
+    fn build_address(&self, ip: IpAddr) -> AddressMessage {
+        let mut address = AddressMessage::default();
+        address.header.family = get_family(ip);
+        address.header.prefix_len = IpNet::from(ip).prefix_len();
+        address.header.flags = AddressHeaderFlags::NoDad;
+        address.header.index = self.get_index();
+        address.attributes.push(AddressAttribute::Local(ip));
+        address
+    }
+
+    fn build_route(&self, settings: &DeviceSettings, prefix: IpNet, table: u32) -> RouteMessage {
+        let mut route = RouteMessage::default();
+        route.header.address_family = get_family(prefix.addr());
+        route.header.destination_prefix_length = prefix.prefix_len();
+        route.header.protocol = RouteProtocol::Static;
+        route.header.scope = RouteScope::Link;
+        route.header.kind = RouteType::Unicast;
+        route.attributes = vec![
+            RouteAttribute::Table(table),
+            RouteAttribute::Destination(prefix.network().into()),
+            RouteAttribute::Oif(self.get_index()),
         ];
-        Request::new(libc::RTM_NEWROUTE, CREATE_FLAGS, &fields)
-            .add_attribute(libc::RTA_TABLE, &table.to_ne_bytes())
-            .add_attribute(libc::RTA_DST, &octets)
-            .add_attribute(libc::RTA_OIF, &self.index.to_ne_bytes())
-    }
-
-    fn build_rule(&self, message_type: u16, flags: libc::c_int, source: IpAddr) -> Request {
-        let (family, octets) = encode_ip(source);
-        self.build_table_rule(message_type, flags, family, 8 * octets.len() as u8)
-            .add_attribute(FRA_SRC, &octets)
-    }
-
-    /// `struct fib_rule_hdr`, for a rule that selects this device's table.
-    fn build_table_rule(
-        &self,
-        message_type: u16,
-        flags: libc::c_int,
-        family: u8,
-        source_prefix_length: u8,
-    ) -> Request {
-        let fields = [family, 0, source_prefix_length, 0, 0, 0, 0, FR_ACT_TO_TBL];
-        Request::new(message_type, flags, &[&fields, &[0; 4]])
-            .add_attribute(FRA_PRIORITY, &RULE_PRIORITY.to_ne_bytes())
-            .add_attribute(FRA_TABLE, &(FIRST_TABLE + self.index).to_ne_bytes())
+        if prefix.addr().is_ipv4() {
+            route
+                .attributes
+                .push(RouteAttribute::Metrics(vec![RouteMetric::Mtu(
+                    settings.ipv4_mtu.into(),
+                )]));
+        }
+        route
     }
 }
 
-/// The indexes of the devices that have the address `ip`.
-pub fn find_address_owners(ip: IpAddr) -> io::Result<Vec<u32>> {
-    let (family, octets) = encode_ip(ip);
-    // For IPv4, `IFA_ADDRESS` is the peer of a point-to-point link.
-    let attribute_type = if ip.is_ipv4() {
-        libc::IFA_LOCAL
-    } else {
-        libc::IFA_ADDRESS
-    };
-    let request = Request::new(libc::RTM_GETADDR, libc::NLM_F_DUMP, &[&[family], &[0; 7]]);
-    let mut indexes = Vec::new();
-    Netlink::open(libc::NETLINK_ROUTE)?.call_all([request], |answer| match answer {
-        Ok(body) if find_attribute(body, 8, attribute_type) != Some(&octets) => {}
-        _ => indexes.push(
-            answer
-                .and_then(|body| read_array(body, 4))
-                .map(u32::from_ne_bytes),
-        ),
-    })?;
-    indexes.into_iter().collect()
+pub(super) fn get_family(ip: IpAddr) -> AddressFamily {
+    match ip {
+        IpAddr::V4(_) => AddressFamily::Inet,
+        IpAddr::V6(_) => AddressFamily::Inet6,
+    }
+}
+
+/// An address of one of the host's devices.
+#[derive(Clone, Copy, Debug)]
+pub struct HostAddress {
+    /// The interface index.
+    pub device_index: u32,
+    /// The address, with the prefix length of its subnet.
+    pub prefix: IpNet,
+}
+
+/// The IP addresses of all devices.
+pub fn list_host_addresses() -> io::Result<Vec<HostAddress>> {
+    let replies =
+        Netlink::open()?.send_request(GetAddress(AddressMessage::default()), NLM_F_DUMP)?;
+    let addresses = replies.into_iter().filter_map(|reply| {
+        let NewAddress(message) = reply else {
+            return None;
+        };
+        let mut address = None;
+        for attribute in message.attributes {
+            match attribute {
+                AddressAttribute::Local(ip) => address = Some(ip),
+                // Beside `Local`, it is the peer of a point-to-point link.
+                AddressAttribute::Address(ip) => address = address.or(Some(ip)),
+                _ => {}
+            }
+        }
+        Some(HostAddress {
+            device_index: message.header.index,
+            prefix: IpNet::new(address?, message.header.prefix_len).ok()?,
+        })
+    });
+    Ok(addresses.collect())
+}
+
+/// Detects changes to the links, addresses, routes and rules of this thread's network namespace.
+pub struct RoutingMonitor(netlink_sys::Socket);
+
+impl RoutingMonitor {
+    /// Subscribes to the kernel's notifications.
+    pub fn open() -> io::Result<Self> {
+        let groups = [
+            libc::RTNLGRP_LINK,
+            libc::RTNLGRP_IPV4_IFADDR,
+            libc::RTNLGRP_IPV4_ROUTE,
+            libc::RTNLGRP_IPV4_RULE,
+            libc::RTNLGRP_IPV6_IFADDR,
+            libc::RTNLGRP_IPV6_ROUTE,
+            libc::RTNLGRP_IPV6_RULE,
+        ];
+        let group_mask = groups.iter().map(|group| 1 << (group - 1)).sum();
+        let socket = netlink_sys::Socket::new(libc::NETLINK_ROUTE)?;
+        socket.bind(&netlink_sys::SocketAddr::new(0, group_mask))?;
+        Ok(Self(socket))
+    }
+
+    /// Discards the pending notifications, and returns whether there were any or some were lost.
+    pub fn take_changes(&self) -> bool {
+        let is_pending = |_: &usize| {
+            let result = self.0.recv(&mut [0], libc::MSG_DONTWAIT);
+            !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        };
+        // More than the socket's buffer holds, so that a flood of notifications cannot block.
+        (0..1024).take_while(is_pending).count() > 0
+    }
 }
 
 /// The number of this thread's network namespace, which no other has until a reboot (Linux 5.14).

@@ -1,11 +1,15 @@
-//! What the TUN agent needs from Linux: the device, its routes, and the state of TCP sockets.
+//! What the TUN agent needs from Linux: the device, its routing, and the state of TCP connections.
 //! Changing a device needs `CAP_NET_ADMIN`.
 
+mod conntrack;
 mod device;
 mod netlink;
+mod policy_rules;
 mod queue;
 mod socket_diagnostics;
 
-pub use device::{Device, find_address_owners, get_namespace_cookie};
+pub use device::{
+    Device, DeviceSettings, HostAddress, RoutingMonitor, get_namespace_cookie, list_host_addresses,
+};
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
 pub use socket_diagnostics::{SocketDiagnostics, SocketState};

@@ -1,118 +1,173 @@
 //! Synchronous netlink requests (`netlink(7)`).
 
-use std::io::{self, Read};
-use std::net::IpAddr;
+use std::io;
+use std::marker::PhantomData;
 
-use socket2::{Domain, Protocol, Socket, Type};
+use netlink_packet_core::{Emitable, NetlinkMessage, NetlinkPayload};
+use netlink_packet_core_09 as core_09;
+use netlink_packet_netfilter::NetfilterMessage;
+use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_sock_diag::SockDiagMessage;
+use netlink_sys::Socket;
 
-const HEADER_LENGTH: usize = size_of::<libc::nlmsghdr>();
-const ALIGNMENT: usize = 4;
 /// The kernel's largest datagram of a dump.
 const RECEIVE_BUFFER_LENGTH: usize = 32 << 10;
 
-/// One request. Without `NLM_F_ACK` or `NLM_F_DUMP` it must be one that has a single answer.
-pub(super) struct Request(Vec<u8>);
+/// One message from the kernel.
+pub(super) struct Reply<M> {
+    length: u32,
+    /// `None` for an acknowledgment or the end of a dump.
+    result: io::Result<Option<M>>,
+}
 
-impl Request {
-    /// `fields` make up the fixed structure of `message_type`.
-    pub fn new(message_type: u16, flags: libc::c_int, fields: &[&[u8]]) -> Self {
-        let mut bytes = vec![0; HEADER_LENGTH];
-        bytes[4..6].copy_from_slice(&message_type.to_ne_bytes());
-        bytes[6..8].copy_from_slice(&((flags | libc::NLM_F_REQUEST) as u16).to_ne_bytes());
-        bytes.extend(fields.concat());
-        Self(bytes)
-    }
+/// The messages of one netlink protocol.
+pub(super) trait Message: Sized {
+    const PROTOCOL: libc::c_int;
 
-    pub fn add_attribute(mut self, attribute_type: u16, value: &[u8]) -> Self {
-        self.0.extend((4 + value.len() as u16).to_ne_bytes());
-        self.0.extend(attribute_type.to_ne_bytes());
-        self.0.extend(value);
-        self.0.resize(self.0.len().next_multiple_of(ALIGNMENT), 0);
-        self
+    fn encode_request(self, flags: u16, output: &mut Vec<u8>) -> io::Result<()>;
+
+    fn decode_reply(bytes: &[u8]) -> io::Result<Reply<Self>>;
+}
+
+/// The result of an `NLMSG_ERROR` or `NLMSG_DONE` message, whose `code` is 0 or a negated `errno`.
+fn convert_code<M>(code: i32) -> io::Result<Option<M>> {
+    match code {
+        ..0 => Err(io::Error::from_raw_os_error(-code)),
+        _ => Ok(None),
     }
 }
 
-pub(super) struct Netlink {
+impl Message for RouteNetlinkMessage {
+    const PROTOCOL: libc::c_int = libc::NETLINK_ROUTE;
+
+    fn encode_request(self, flags: u16, output: &mut Vec<u8>) -> io::Result<()> {
+        let mut message = NetlinkMessage::new(Default::default(), self.into());
+        message.header.flags = flags;
+        message.emit(output).map_err(io::Error::other)
+    }
+
+    fn decode_reply(bytes: &[u8]) -> io::Result<Reply<Self>> {
+        let message = NetlinkMessage::deserialize(bytes).map_err(io::Error::other)?;
+        Ok(Reply {
+            length: message.header.length,
+            result: match message.payload {
+                NetlinkPayload::InnerMessage(inner) => Ok(Some(inner)),
+                NetlinkPayload::Error(error) => convert_code(error.code),
+                NetlinkPayload::Done(done) => convert_code(done.code.unwrap_or(0)),
+                _ => Ok(None),
+            },
+        })
+    }
+}
+
+/// A protocol whose crate is built on version 0.9 of `netlink-packet-core`.
+pub(super) trait Core09Message:
+    core_09::NetlinkSerializable + core_09::NetlinkDeserializable
+{
+    const PROTOCOL: libc::c_int;
+}
+
+impl Core09Message for SockDiagMessage {
+    const PROTOCOL: libc::c_int = libc::NETLINK_SOCK_DIAG;
+}
+
+impl Core09Message for NetfilterMessage {
+    const PROTOCOL: libc::c_int = libc::NETLINK_NETFILTER;
+}
+
+impl<M: Core09Message> Message for M {
+    const PROTOCOL: libc::c_int = M::PROTOCOL;
+
+    fn encode_request(self, flags: u16, output: &mut Vec<u8>) -> io::Result<()> {
+        let payload = core_09::NetlinkPayload::InnerMessage(self);
+        let mut message = core_09::NetlinkMessage::new(Default::default(), payload);
+        message.header.flags = flags;
+        message.finalize();
+        let start = output.len();
+        output.resize(start + message.buffer_len(), 0);
+        message.serialize(&mut output[start..]);
+        Ok(())
+    }
+
+    fn decode_reply(bytes: &[u8]) -> io::Result<Reply<Self>> {
+        let message = core_09::NetlinkMessage::deserialize(bytes).map_err(io::Error::other)?;
+        Ok(Reply {
+            length: message.header.length,
+            result: match message.payload {
+                core_09::NetlinkPayload::InnerMessage(inner) => Ok(Some(inner)),
+                core_09::NetlinkPayload::Error(error) => convert_code(error.raw_code()),
+                core_09::NetlinkPayload::Done(done) => convert_code(done.code),
+                _ => Ok(None),
+            },
+        })
+    }
+}
+
+pub(super) struct Netlink<M> {
     socket: Socket,
     buffer: Vec<u8>,
+    protocol: PhantomData<M>,
 }
 
-impl Netlink {
-    pub fn open(protocol: libc::c_int) -> io::Result<Self> {
-        let domain = Domain::from(libc::AF_NETLINK);
+impl<M: Message> Netlink<M> {
+    pub fn open() -> io::Result<Self> {
         Ok(Self {
-            socket: Socket::new(domain, Type::RAW, Some(Protocol::from(protocol)))?,
+            socket: Socket::new(M::PROTOCOL)?,
             buffer: vec![0; RECEIVE_BUFFER_LENGTH],
+            protocol: PhantomData,
         })
     }
 
-    /// Sends one request, and returns the body of its answer.
-    pub fn call(&mut self, request: Request) -> io::Result<Vec<u8>> {
-        let mut result = Ok(Vec::new());
-        self.call_all([request], |answer| result = answer.map(<[u8]>::to_vec))?;
-        result
+    /// Sends one request, and returns its replies.
+    pub fn send_request(&mut self, request: M, flags: u16) -> io::Result<Vec<M>> {
+        let mut replies = Vec::new();
+        self.send_requests([request], flags, |reply| replies.push(reply))?;
+        replies.into_iter().collect()
     }
 
-    /// Sends `requests` in one system call, and passes the body of each answer to `handle_answer`,
-    /// in order. The answers to requests other than dumps must fit the socket's receive buffer.
-    pub fn call_all(
+    /// Sends `requests` in one system call, and passes each reply to `handle_reply`, in order.
+    /// Without `NLM_F_ACK` or `NLM_F_DUMP` in `flags`, each request must have exactly one reply.
+    /// The replies to requests other than dumps must fit the socket's receive buffer.
+    pub fn send_requests(
         &mut self,
-        requests: impl IntoIterator<Item = Request>,
-        mut handle_answer: impl FnMut(io::Result<&[u8]>),
+        requests: impl IntoIterator<Item = M>,
+        flags: u16,
+        mut handle_reply: impl FnMut(io::Result<M>),
     ) -> io::Result<()> {
         let (mut bytes, mut pending_count) = (Vec::new(), 0);
-        for Request(request) in requests {
-            bytes.extend((request.len() as u32).to_ne_bytes());
-            bytes.extend(&request[4..]);
+        for request in requests {
+            request.encode_request(flags | netlink_packet_core::NLM_F_REQUEST, &mut bytes)?;
             pending_count += 1;
         }
-        self.socket.send(&bytes)?;
+        self.socket.send(&bytes, 0)?;
         while pending_count > 0 {
-            let length = (&self.socket).read(&mut self.buffer)?;
-            let mut input = &self.buffer[..length];
+            let length = self.socket.recv(&mut self.buffer, 0)?;
+            let mut input = &self.buffer[..length.min(self.buffer.len())];
             while !input.is_empty() {
-                let length = u32::from_ne_bytes(read_array(input, 0)?) as usize;
-                let message_type = u16::from_ne_bytes(read_array(input, 4)?).into();
-                let flags = libc::c_int::from(u16::from_ne_bytes(read_array(input, 6)?));
-                let body = input.get(HEADER_LENGTH..length);
-                let body = body.ok_or(io::ErrorKind::InvalidData)?;
-                if matches!(message_type, libc::NLMSG_ERROR | libc::NLMSG_DONE) {
-                    pending_count -= 1;
-                    if let code @ ..0 = i32::from_ne_bytes(read_array(body, 0)?) {
-                        handle_answer(Err(io::Error::from_raw_os_error(-code)));
-                    }
-                } else {
-                    pending_count -= i32::from(flags & libc::NLM_F_MULTI == 0);
-                    handle_answer(Ok(body));
+                let reply = M::decode_reply(input)?;
+                let is_dump = flags == netlink_packet_core::NLM_F_DUMP;
+                pending_count -= i32::from(!is_dump || !matches!(reply.result, Ok(Some(_))));
+                if let Some(result) = reply.result.transpose() {
+                    handle_reply(result);
                 }
-                input = (input.get(length.next_multiple_of(ALIGNMENT)..)).unwrap_or_default();
+                let length = (reply.length as usize).next_multiple_of(4);
+                input = input.get(length..).unwrap_or_default();
             }
         }
         Ok(())
     }
-}
 
-pub(super) fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> io::Result<[u8; N]> {
-    let array = bytes.get(offset..).and_then(<[u8]>::first_chunk);
-    array.copied().ok_or(io::ErrorKind::InvalidData.into())
-}
-
-/// The value of the first attribute of `attribute_type` from `offset` on.
-pub(super) fn find_attribute(body: &[u8], mut offset: usize, attribute_type: u16) -> Option<&[u8]> {
-    loop {
-        let length = usize::from(u16::from_ne_bytes(read_array(body, offset).ok()?));
-        let value = body.get(offset + 4..offset + length)?;
-        if read_array(body, offset + 2).ok()? == attribute_type.to_ne_bytes() {
-            return Some(value);
+    /// Sends a request that creates or deletes something. Returns `false` if it fails with
+    /// `unchanged_code`, which means that there was nothing to do.
+    pub fn apply_change(
+        &mut self,
+        request: M,
+        flags: u16,
+        unchanged_code: libc::c_int,
+    ) -> io::Result<bool> {
+        match self.send_request(request, flags | netlink_packet_core::NLM_F_ACK) {
+            Err(error) if error.raw_os_error() == Some(unchanged_code) => Ok(false),
+            result => result.map(|_| true),
         }
-        offset += length.next_multiple_of(ALIGNMENT);
-    }
-}
-
-/// The address family and the octets of `ip`.
-pub(super) fn encode_ip(ip: IpAddr) -> (u8, Vec<u8>) {
-    match ip {
-        IpAddr::V4(ip) => (libc::AF_INET as u8, ip.octets().into()),
-        IpAddr::V6(ip) => (libc::AF_INET6 as u8, ip.octets().into()),
     }
 }

@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::OpenOptionsExt;
 
 use crate::socket::check_result;
 
@@ -53,34 +52,32 @@ pub struct TunQueue(File);
 
 impl TunQueue {
     /// Adds a queue to the device `name`, which is created if it does not exist. The device stays
-    /// when its queues are closed.
+    /// when its queues are closed, and only root or `CAP_NET_ADMIN` can then attach to it.
     pub fn open(name: &str) -> io::Result<Self> {
-        let mut options = File::options();
-        options.read(true).write(true);
-        let file = (options.custom_flags(libc::O_NONBLOCK)).open("/dev/net/tun")?;
-        // SAFETY: all bit patterns of `ifreq` are valid.
-        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-        if name.len() >= request.ifr_name.len() {
-            return Err(io::ErrorKind::InvalidInput.into());
-        }
-        for (target, byte) in request.ifr_name.iter_mut().zip(name.bytes()) {
-            *target = byte as libc::c_char;
-        }
-        let flags = libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR | libc::IFF_MULTI_QUEUE;
-        request.ifr_ifru.ifru_flags = flags as libc::c_short;
-        let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6);
-        let descriptor = file.as_raw_fd();
-        // SAFETY: the first call accesses one `ifreq`, and the others take their argument by value.
-        unsafe {
-            check_result(libc::ioctl(descriptor, libc::TUNSETIFF, &raw mut request))?;
-            check_result(libc::ioctl(descriptor, libc::TUNSETOFFLOAD, offloads))?;
-            check_result(libc::ioctl(
-                descriptor,
-                libc::TUNSETPERSIST,
-                1 as libc::c_ulong,
-            ))?;
-        }
-        Ok(Self(file))
+        let builder = tun_rs::DeviceBuilder::new()
+            .name(name)
+            .inherit_enable_state();
+        let device = builder.multi_queue(true).offload(true).build_sync()?;
+        // A user namespace may have no mapping for root.
+        let user_id = rustix::process::geteuid().as_raw().cast_signed();
+        device.user(0).or_else(|_| device.user(user_id))?;
+        device.persist()?;
+        device.set_nonblocking(true)?;
+        Ok(Self(device.as_fd().try_clone_to_owned()?.into()))
+    }
+
+    /// Replaces this queue by a new one of the device `name`, under the same file descriptor.
+    pub fn reopen(&self, name: &str) -> io::Result<()> {
+        let queue = Self::open(name)?;
+        // SAFETY: both descriptors are owned, and `dup3` replaces the second atomically.
+        let result =
+            unsafe { libc::dup3(queue.0.as_raw_fd(), self.0.as_raw_fd(), libc::O_CLOEXEC) };
+        check_result(result).map(drop)
+    }
+
+    /// Whether `error` of a read or a write means that the device has been deleted.
+    pub fn is_detached(error: &io::Error) -> bool {
+        matches!(error.raw_os_error(), Some(libc::EBADFD | libc::EFAULT))
     }
 
     /// Reads one IP packet, or `None` if none is queued. Its TCP checksum may be incomplete, and

@@ -1,18 +1,20 @@
 //! Which tuples have a TCP socket in the kernel (`sock_diag(7)`).
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use netlink_packet_core::NLM_F_DUMP;
+use netlink_packet_sock_diag::SockDiagMessage;
+use netlink_packet_sock_diag::constants::{
+    AF_INET, AF_INET6, IPPROTO_TCP, TCP_LISTEN, TCP_TIME_WAIT,
+};
+use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
 use pumice_wire::{InnerAddress, Tuple};
 
-use super::netlink::{Netlink, Request, encode_ip, read_array};
+use super::conntrack::ConnectionTracker;
+use super::netlink::Netlink;
 
-const SOCK_DIAG_BY_FAMILY: u16 = 20;
-const TCP_SYN_SENT: u8 = 2;
-const TCP_TIME_WAIT: u8 = 6;
-const TCP_LISTEN: u8 = 10;
-/// `TCP_ESTABLISHED` to `TCP_NEW_SYN_RECV`.
-const ALL_STATES: u32 = 0x1ffe;
+/// `INET_DIAG_NOCOOKIE`: a lookup by tuple alone.
+const NO_COOKIE: [u8; 8] = [u8::MAX; 8];
 /// Each answer takes about 1 KiB of a receive buffer whose default size is 208 KiB.
 const BATCH_LENGTH: usize = 64;
 
@@ -29,15 +31,18 @@ pub enum SocketState {
 
 /// Queries the TCP sockets of one network namespace. A tuple's source is its local end.
 pub struct SocketDiagnostics {
-    netlink: Netlink,
-    device_index: u32,
+    netlink: Netlink<SockDiagMessage>,
+    tracker: ConnectionTracker,
+    /// Lookups also find the sockets that are bound to this device.
+    pub device_index: u32,
 }
 
 impl SocketDiagnostics {
-    /// Lookups also find the sockets that are bound to the device `device_index`.
+    /// Opens the netlink sockets in this thread's network namespace.
     pub fn open(device_index: u32) -> io::Result<Self> {
         Ok(Self {
-            netlink: Netlink::open(libc::NETLINK_SOCK_DIAG)?,
+            netlink: Netlink::open()?,
+            tracker: ConnectionTracker::open(),
             device_index,
         })
     }
@@ -47,74 +52,85 @@ impl SocketDiagnostics {
         let mut results = Vec::with_capacity(tuples.len());
         for batch in tuples.chunks(BATCH_LENGTH) {
             let requests = batch.iter().map(|tuple| {
-                let family = encode_ip(tuple.source.ip).0;
-                build_request(0, family, ALL_STATES, &encode_id(tuple, self.device_index))
+                let id = SocketId {
+                    source_port: tuple.source.port,
+                    destination_port: tuple.destination.port,
+                    source_address: tuple.source.ip,
+                    destination_address: tuple.destination.ip,
+                    interface_id: self.device_index,
+                    cookie: NO_COOKIE,
+                };
+                build_request(StateFlags::all(), id)
             });
-            self.netlink.call_all(requests, |answer| {
-                results.push(match answer {
-                    Ok([_, TCP_LISTEN, ..]) => Ok(SocketState::Absent),
-                    Ok([_, TCP_TIME_WAIT, ..]) => Ok(SocketState::TimeWait),
-                    Ok(_) => Ok(SocketState::Open),
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                        Ok(SocketState::Absent)
-                    }
-                    Err(error) => Err(error),
+            self.netlink.send_requests(requests, 0, |reply| {
+                results.push(match reply {
+                    Ok(SockDiagMessage::InetResponse(socket)) => Ok(match socket.header.state {
+                        TCP_LISTEN => SocketState::Absent,
+                        TCP_TIME_WAIT => SocketState::TimeWait,
+                        _ => SocketState::Open,
+                    }),
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+                    _ => Ok(SocketState::Absent),
                 });
             })?;
         }
         results.into_iter().collect()
     }
 
+    /// The state of the connection that the host's own NAT translates to `tuple`. Its socket has
+    /// another tuple, and may be in another network namespace.
+    pub fn find_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
+        self.tracker.find_translated(tuple)
+    }
+
     /// The tuples of all sockets that have received a segment. It fails on a kernel without TCP
     /// diagnostics, where [`find_sockets`](Self::find_sockets) would find none.
     pub fn list_sockets(&mut self) -> io::Result<Vec<Tuple>> {
-        let states = ALL_STATES & !(1 << TCP_LISTEN | 1 << TCP_SYN_SENT);
         let mut tuples = Vec::new();
-        for family in [libc::AF_INET, libc::AF_INET6] {
-            let request = build_request(libc::NLM_F_DUMP, family as u8, states, &[0; 48]);
-            self.netlink.call_all([request], |answer| {
-                tuples.push(answer.and_then(decode_tuple));
-            })?;
+        for id in [SocketId::new_v4(), SocketId::new_v6()] {
+            let states = StateFlags::all() - StateFlags::LISTEN - StateFlags::SYN_SENT;
+            self.netlink.send_requests(
+                [build_request(states, id)],
+                NLM_F_DUMP,
+                |reply| match reply {
+                    Ok(SockDiagMessage::InetResponse(socket)) => {
+                        tuples.push(Ok(convert_id(&socket.header.socket_id)))
+                    }
+                    Ok(_) => {}
+                    Err(error) => tuples.push(Err(error)),
+                },
+            )?;
         }
         tuples.into_iter().collect()
     }
 }
 
-/// `struct inet_diag_req_v2`.
-fn build_request(flags: libc::c_int, family: u8, states: u32, id: &[u8; 48]) -> Request {
-    let fields = [family, libc::IPPROTO_TCP as u8, 0, 0];
-    let fields: [&[u8]; 3] = [&fields, &states.to_ne_bytes(), id];
-    Request::new(SOCK_DIAG_BY_FAMILY, flags, &fields)
-}
-
-/// `struct inet_diag_sockid`, with `INET_DIAG_NOCOOKIE`.
-fn encode_id(tuple: &Tuple, device_index: u32) -> [u8; 48] {
-    let mut id = [0; 48];
-    for (index, address) in [tuple.source, tuple.destination].into_iter().enumerate() {
-        let octets = encode_ip(address.ip).1;
-        id[2 * index..][..2].copy_from_slice(&address.port.to_be_bytes());
-        id[4 + 16 * index..][..octets.len()].copy_from_slice(&octets);
-    }
-    id[36..40].copy_from_slice(&device_index.to_ne_bytes());
-    id[40..].fill(u8::MAX);
-    id
-}
-
-/// The tuple of a `struct inet_diag_msg`. IPv4-mapped addresses become IPv4.
-fn decode_tuple(body: &[u8]) -> io::Result<Tuple> {
-    let decode_address = |index: usize| {
-        let offset = 8 + 16 * index;
-        let ip: IpAddr = match read_array(body, 0)? == [libc::AF_INET as u8] {
-            true => Ipv4Addr::from(read_array::<4>(body, offset)?).into(),
-            false => Ipv6Addr::from(read_array::<16>(body, offset)?).to_canonical(),
-        };
-        let port = u16::from_be_bytes(read_array(body, 4 + 2 * index)?);
-        io::Result::Ok(InnerAddress { ip, port })
-    };
-    Ok(Tuple {
-        source: decode_address(0)?,
-        destination: decode_address(1)?,
+fn build_request(states: StateFlags, socket_id: SocketId) -> SockDiagMessage {
+    SockDiagMessage::InetRequest(InetRequest {
+        family: if socket_id.source_address.is_ipv4() {
+            AF_INET
+        } else {
+            AF_INET6
+        },
+        protocol: IPPROTO_TCP,
+        extensions: ExtensionFlags::empty(),
+        states,
+        socket_id,
     })
+}
+
+/// IPv4-mapped addresses become IPv4.
+fn convert_id(id: &SocketId) -> Tuple {
+    Tuple {
+        source: InnerAddress {
+            ip: id.source_address.to_canonical(),
+            port: id.source_port,
+        },
+        destination: InnerAddress {
+            ip: id.destination_address.to_canonical(),
+            port: id.destination_port,
+        },
+    }
 }
 
 #[cfg(test)]

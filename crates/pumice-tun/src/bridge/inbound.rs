@@ -6,9 +6,10 @@ use pumice_agent::FlowId;
 use pumice_wire::{Instant, Origin, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;
+use super::lifecycle::OPEN_CHECK_INTERVAL;
 use crate::coalescer::Coalescer;
-use crate::connection::{Connection, Stage};
-use crate::records::{Handshake, SynFields};
+use crate::connection::Stage;
+use crate::records::SynFields;
 
 #[derive(Debug)]
 pub(super) struct DeferredSegment {
@@ -67,62 +68,57 @@ impl Bridge {
     fn handle_peer_segment(
         &mut self,
         now: Instant,
-        mut segment: DeferredSegment,
+        segment: DeferredSegment,
         output: &mut Coalescer,
     ) {
-        let (id, limit) = (segment.id, self.get_segment_limit(&segment.tuple));
-        let header = &mut segment.header;
+        let DeferredSegment {
+            id,
+            tuple,
+            mut header,
+            payload,
+            ..
+        } = segment;
+        let limit = self.segment_limits.get(&tuple);
         header.max_segment_size = header.max_segment_size.map(|size| size.min(limit));
         if segment.is_new {
-            // The kernel would answer for its other addresses, or forward, outside the device.
-            if !self.inner_addresses.contains(&segment.tuple.source.ip) {
-                return self.agent.reject_flow(now, id, header);
-            }
-            let handshake = Handshake {
-                syn: SynFields::from_header(header),
-                ..Handshake::default()
-            };
-            let connection = Connection::new(id, segment.tuple, Stage::Offered, handshake);
-            self.connections.insert(connection).origin = segment.origin;
+            self.offer_connection(now, id, tuple, &header, segment.origin);
         }
-        let Some(connection) = self.connections.get_mut(id) else {
-            return;
-        };
-        match (
-            connection.stage,
-            header.flags & (TcpFlags::SYN | TcpFlags::RST | TcpFlags::ACK),
-        ) {
-            (Stage::Failed | Stage::Released, _) => {}
-            (Stage::Closed, flags) if flags.contains(TcpFlags::RST) => {}
-            (_, flags) if flags.contains(TcpFlags::RST) => {
-                connection.write_to_kernel(header, &[], output);
-                self.fail_connection(now, id);
+        match self
+            .connections
+            .get_mut(id)
+            .map(|connection| connection.stage)
+        {
+            Some(stage) if stage.is_accepting() => {
+                self.handle_opener_segment(now, id, (header, payload), output)
             }
-            (_, flags) if flags.contains(TcpFlags::SYN) => {
-                self.handle_peer_syn(now, id, header, output)
+            Some(Stage::Opening) if header.flags.contains(TcpFlags::SYN) => {
+                self.handle_syn_ack(now, id, &header, output)
             }
-            (Stage::Accepting { .. } | Stage::Replaying, TcpFlags::ACK)
-                if header.acknowledgment == connection.handshake.syn_ack.get_end() =>
-            {
-                let is_established = self.handle_final_ack(now, id, header, output);
-                if is_established {
-                    self.deliver_segment(now, id, header, &segment.payload, output);
-                }
-            }
-            (Stage::Unconfirmed, TcpFlags::ACK) => {
-                connection.stage = Stage::Established;
-                if self.save_flow(now, id) {
-                    self.deliver_segment(now, id, header, &segment.payload, output);
-                }
-            }
-            (Stage::Established | Stage::Closed, TcpFlags::ACK) => {
-                self.deliver_segment(now, id, header, &segment.payload, output);
-            }
-            _ => {}
+            _ => self.handle_synchronized_segment(now, id, &header, &payload, output),
         }
     }
 
-    fn deliver_segment(
+    fn handle_syn_ack(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        header: &SegmentHeader,
+        output: &mut Coalescer,
+    ) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.handshake.syn_ack = SynFields::from_header(header);
+            connection.stage = Stage::Unconfirmed;
+        }
+        self.schedule_check(id, now + OPEN_CHECK_INTERVAL);
+        if self.save_flow(now, id)
+            && let Some(connection) = self.connections.get_mut(id)
+        {
+            connection.write_to_kernel(&connection.handshake.build_syn_ack(), &[], output);
+        }
+    }
+
+    /// Handles a segment for a connection whose socket has completed its handshake.
+    pub(super) fn handle_synchronized_segment(
         &mut self,
         now: Instant,
         id: FlowId,
@@ -130,14 +126,31 @@ impl Bridge {
         payload: &[u8],
         output: &mut Coalescer,
     ) {
-        if let Some(connection) = self.connections.get_mut(id) {
+        let stage = self
+            .connections
+            .get_mut(id)
+            .map(|connection| connection.stage);
+        let control = header.flags & (TcpFlags::SYN | TcpFlags::RST | TcpFlags::ACK);
+        let is_deliverable = match (stage, control) {
+            (Some(Stage::Unconfirmed | Stage::Established), _)
+                if control.contains(TcpFlags::RST) =>
+            {
+                return self.handle_peer_reset(now, id, header, output);
+            }
+            (Some(Stage::Unconfirmed), TcpFlags::ACK) => self.confirm_connection(now, id),
+            (Some(Stage::Established | Stage::Closed), TcpFlags::ACK) => true,
+            _ => false,
+        };
+        if let Some(connection) = self.connections.get_mut(id).filter(|_| is_deliverable) {
             connection.deliver_segment(header, payload, output);
             self.ack_timers.start_timer(now, connection);
             self.check_close(now, id);
         }
     }
 
-    fn handle_peer_syn(
+    /// Only the next expected sequence number ends a flow (RFC 5961, 3.2). For any other, the
+    /// kernel decides, and the peer gets a challenge, which it denies or resets if it has aborted.
+    fn handle_peer_reset(
         &mut self,
         now: Instant,
         id: FlowId,
@@ -147,78 +160,12 @@ impl Bridge {
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };
-        let handshake = &mut connection.handshake;
-        match connection.stage {
-            Stage::Offered => {
-                connection.write_to_kernel(&connection.handshake.build_syn(), &[], output)
-            }
-            // One SYN-ACK for each SYN, whatever the kernel remembers.
-            Stage::Accepting { .. } => {
-                (self.agent).send_segment(now, id, &handshake.build_syn_ack(), [&[], &[]]);
-            }
-            Stage::Opening => {
-                handshake.syn_ack = SynFields::from_header(header);
-                connection.stage = Stage::Unconfirmed;
-                self.start_socket_checks(now, id);
-                if self.save_flow(now, id)
-                    && let Some(connection) = self.connections.get_mut(id)
-                {
-                    connection.write_to_kernel(&connection.handshake.build_syn_ack(), &[], output);
-                }
-            }
-            // The agent repeats the final ACK itself.
-            _ => {}
+        connection.write_to_kernel(header, &[], output);
+        if connection.get_receive_next() == Some(header.sequence) {
+            self.fail_connection(now, id);
+        } else {
+            self.agent.probe_flow(now, id);
+            self.schedule_check(id, now);
         }
-    }
-
-    /// Handles a segment that acknowledges the SYN-ACK. Returns whether the kernel can take it.
-    fn handle_final_ack(
-        &mut self,
-        now: Instant,
-        id: FlowId,
-        header: &SegmentHeader,
-        output: &mut Coalescer,
-    ) -> bool {
-        let Some(connection) = self.connections.get_mut(id) else {
-            return false;
-        };
-        let Handshake { syn, syn_ack, .. } = connection.handshake;
-        if matches!(connection.stage, Stage::Accepting { replay_time } if now < replay_time) {
-            return self.complete_accept(now, id, header.sequence != syn.get_end(), output);
-        }
-        // A kernel that has forgotten the SYN would answer this segment with a reset.
-        self.counters.replayed_handshakes += u64::from(connection.stage != Stage::Replaying);
-        connection.stage = Stage::Replaying;
-        let agreed_syn = SegmentHeader {
-            window_scale: syn_ack.window_scale.and(syn.window_scale),
-            sack_permitted: syn_ack.sack_permitted,
-            ..connection.handshake.build_syn()
-        };
-        connection.write_to_kernel(&agreed_syn, &[], output);
-        false
-    }
-
-    /// Saves that the kernel may have a connection, after which the SYN is never replayed. Then
-    /// passes the exact final ACK if `needs_final_ack`. Returns whether the flow was saved.
-    pub(super) fn complete_accept(
-        &mut self,
-        now: Instant,
-        id: FlowId,
-        needs_final_ack: bool,
-        output: &mut Coalescer,
-    ) -> bool {
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.stage = Stage::Established;
-        }
-        self.start_socket_checks(now, id);
-        let is_saved = self.save_flow(now, id);
-        if let Some(connection) = self
-            .connections
-            .get_mut(id)
-            .filter(|_| is_saved && needs_final_ack)
-        {
-            connection.write_to_kernel(&connection.handshake.build_final_ack(), &[], output);
-        }
-        is_saved
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use pumice_agent::{Ending, FlowError, FlowId, NoticeKind, SavedFlow, SavedPhase};
-use pumice_io::tun::SocketState;
+use pumice_io::tun::{SocketDiagnostics, SocketState};
 use pumice_wire::{Instant, Tuple};
 
 use super::Bridge;
@@ -13,64 +13,79 @@ use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
 use crate::records::Handshake;
 
-/// A SYN cookie is valid for up to 128 s, during which a flow may have no socket yet.
-const HANDSHAKE_WINDOW: Duration = Duration::from_secs(130);
 /// Finds the sockets that time out without sending a segment.
-const OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+pub(super) const OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// The wait after the first check of an ended flow. It doubles up to 6.4 s.
 const FIRST_ENDED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 6;
+
+/// A request to find the socket of a flow.
+pub(crate) struct SocketCheck {
+    pub id: FlowId,
+    pub tuple: Tuple,
+    /// Whether the lack of a socket would end a connection that the host's NAT may translate.
+    pub needs_nat_lookup: bool,
+}
 
 impl Bridge {
     /// Continues the flows of the state file.
     pub fn restore_flows(&mut self, now: Instant) -> io::Result<()> {
         let mut restored_ids = Vec::new();
-        let lost_count = self.state_file.read_flows(|slot, record, backup| {
-            let handshake = record.handshake;
-            let (syn_ack, final_ack) = (handshake.build_syn_ack(), handshake.build_final_ack());
-            let (stage, phase) = match (record.is_confirmed, handshake.is_opener) {
-                (true, _) => (Stage::Established, SavedPhase::Established),
-                (false, true) => (Stage::Unconfirmed, SavedPhase::Unconfirmed(&final_ack)),
-                (false, false) => (
-                    Stage::Accepting { replay_time: now },
-                    SavedPhase::Accepting(&syn_ack),
-                ),
-            };
-            let saved = SavedFlow {
-                tuple: record.tuple,
-                session_id: record.session_id,
-                peer_id: record.peer_id,
-                is_opener: handshake.is_opener,
-                flow_key: handshake.syn.sequence,
-                phase,
-                backup,
-            };
-            let Some(id) = self.agent.restore_flow(now, saved) else {
-                return false;
-            };
-            let connection =
-                (self.connections).insert(Connection::new(id, record.tuple, stage, handshake));
-            (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
-            restored_ids.push(id);
-            true
-        })?;
+        let lost_count = self
+            .state_file
+            .read_flows(|slot, record, backup, trailer| {
+                let mut handshake = record.handshake;
+                handshake.syn.timestamp = trailer.syn_timestamp;
+                handshake.syn_ack.timestamp = trailer.syn_ack_timestamp;
+                let (syn_ack, final_ack) = (handshake.build_syn_ack(), handshake.build_final_ack());
+                let (stage, phase) = match (record.is_confirmed, handshake.is_opener) {
+                    (true, _) => (Stage::Established, SavedPhase::Established),
+                    (false, true) => (Stage::Unconfirmed, SavedPhase::Unconfirmed(&final_ack)),
+                    (false, false) => (Stage::Accepting, SavedPhase::Accepting(&syn_ack)),
+                };
+                let saved = SavedFlow {
+                    tuple: record.tuple,
+                    session_id: record.session_id,
+                    peer_id: record.peer_id,
+                    is_opener: handshake.is_opener,
+                    flow_key: handshake.syn.sequence,
+                    phase,
+                    backup,
+                };
+                let Some(id) = self.agent.restore_flow(now, saved) else {
+                    return false;
+                };
+                let connection =
+                    (self.connections).insert(Connection::new(id, record.tuple, stage, handshake));
+                (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
+                connection.has_delivered_data = trailer.has_delivered_data;
+                restored_ids.push(id);
+                true
+            })?;
         self.counters.lost_slots = lost_count as u64;
         self.counters.restored_flows = restored_ids.len() as u64;
         for id in restored_ids {
-            self.start_socket_checks(now, id);
+            self.schedule_check(id, now);
         }
         Ok(())
     }
 
     /// Resets each of the kernel's sockets on an inner address that has no flow, and holds its
     /// tuple until it is gone. A connection within the host does not use the device.
-    pub fn reset_orphaned_sockets(&mut self, now: Instant, tuples: Vec<Tuple>) {
+    pub fn reset_orphaned_sockets(
+        &mut self,
+        now: Instant,
+        diagnostics: &mut SocketDiagnostics,
+    ) -> io::Result<()> {
+        let tuples = diagnostics.list_sockets()?;
         let all_tuples: HashSet<Tuple> = tuples.iter().copied().collect();
         for tuple in tuples {
             if self.inner_addresses.contains(&tuple.source.ip)
                 && !self.inner_addresses.contains(&tuple.destination.ip)
                 && !all_tuples.contains(&tuple.reverse())
                 && self.agent.find_flow_by_tuple(&tuple).is_none()
+                // The table has the tuple of a translated socket in its outbound direction.
+                && diagnostics.find_translated_connection(&tuple.reverse()) == SocketState::Absent
                 && let Ok(id) = self.agent.open_flow(now, tuple, 0)
             {
                 let connection = Connection::new(id, tuple, Stage::Opening, Handshake::default());
@@ -79,6 +94,7 @@ impl Bridge {
                 self.counters.orphaned_sockets += 1;
             }
         }
+        Ok(())
     }
 
     pub fn handle_notices(&mut self, now: Instant, output: &mut Coalescer) {
@@ -109,7 +125,7 @@ impl Bridge {
                     // Only the peer of a local failure does not know of it yet. The opener of a
                     // half-open flow may be a spoofed address, which gets nothing but the SYN-ACK.
                     let is_half_open =
-                        matches!(connection.stage, Stage::Offered | Stage::Accepting { .. });
+                        matches!(connection.stage, Stage::Offered | Stage::Accepting);
                     match error {
                         FlowError::TimedOut | FlowError::Aborted if !is_half_open => {
                             self.abort_connection(now, id)
@@ -126,21 +142,37 @@ impl Bridge {
         }
     }
 
-    /// Removes up to `limit` due checks, and returns their flows and tuples.
-    pub fn take_due_checks(&mut self, now: Instant, limit: usize) -> (Vec<FlowId>, Vec<Tuple>) {
-        let (mut ids, mut tuples) = (Vec::new(), Vec::new());
+    /// Removes and returns up to `limit` due checks.
+    pub fn take_due_checks(&mut self, now: Instant, limit: usize) -> Vec<SocketCheck> {
+        let mut checks = Vec::new();
         while let Some(&(_, id)) = self
             .checks
             .first()
-            .filter(|(time, _)| *time <= now && ids.len() < limit)
+            .filter(|(time, _)| *time <= now && checks.len() < limit)
         {
             self.checks.pop_first();
             if let Some(connection) = self.connections.get_mut(id) {
-                ids.push(id);
-                tuples.push(connection.tuple);
+                connection.check_time = Instant::MAX;
+                checks.push(SocketCheck {
+                    id,
+                    tuple: connection.tuple,
+                    needs_nat_lookup: matches!(
+                        connection.stage,
+                        Stage::Unconfirmed | Stage::Established
+                    ),
+                });
             }
         }
-        (ids, tuples)
+        checks
+    }
+
+    /// Whether a failed flow may still have a socket.
+    pub fn has_pending_resets(&self) -> bool {
+        self.connections
+            .0
+            .iter()
+            .flatten()
+            .any(|connection| connection.stage == Stage::Failed)
     }
 
     /// Takes the result of a check that [`Self::take_due_checks`] has returned.
@@ -155,6 +187,14 @@ impl Bridge {
             return;
         };
         let interval = match connection.stage {
+            // The connection has changed since the lookup, and has another check.
+            _ if connection.check_time != Instant::MAX => return,
+            Stage::Completing | Stage::Replaying => return self.retry_handshake(now, id, output),
+            Stage::Unconfirmed | Stage::Established
+                if state == SocketState::Absent && connection.pending_reset.is_some() =>
+            {
+                return self.abort_connection(now, id);
+            }
             Stage::Unconfirmed | Stage::Established | Stage::Closed | Stage::Failed
                 if state == SocketState::Absent =>
             {
@@ -164,7 +204,10 @@ impl Bridge {
             Stage::Established if state == SocketState::TimeWait => {
                 return self.hold_connection(now, id, Stage::Closed, Ending::TimeWait);
             }
-            Stage::Unconfirmed | Stage::Established => OPEN_CHECK_INTERVAL,
+            Stage::Unconfirmed | Stage::Established => {
+                connection.pending_reset = None;
+                OPEN_CHECK_INTERVAL
+            }
             Stage::Closed | Stage::Failed => {
                 let factor = 1 << connection.check_count.min(MAX_DOUBLING_COUNT);
                 connection.check_count = connection.check_count.wrapping_add(1);
@@ -179,19 +222,15 @@ impl Bridge {
         self.schedule_check(id, now + interval);
     }
 
-    /// Makes every check due, so that a drain does not wait for a flow whose socket has gone
-    /// unseen, as one does that closes just before a restart.
+    /// Makes every check due, so that a drain does not wait for a flow whose socket has
+    /// timed out silently.
     pub fn expedite_checks(&mut self, now: Instant) {
         for (_, id) in std::mem::take(&mut self.checks) {
             self.schedule_check(id, now);
         }
     }
 
-    pub(super) fn start_socket_checks(&mut self, now: Instant, id: FlowId) {
-        self.schedule_check(id, now + HANDSHAKE_WINDOW);
-    }
-
-    fn schedule_check(&mut self, id: FlowId, time: Instant) {
+    pub(super) fn schedule_check(&mut self, id: FlowId, time: Instant) {
         if let Some(connection) = self.connections.get_mut(id) {
             self.checks.remove(&(connection.check_time, id));
             connection.check_time = time;
@@ -223,7 +262,10 @@ impl Bridge {
 
     fn hold_connection(&mut self, now: Instant, id: FlowId, stage: Stage, ending: Ending) {
         if let Some(connection) = self.connections.get_mut(id) {
-            connection.stage = stage;
+            if std::mem::replace(&mut connection.stage, stage).is_accepting() {
+                connection.check_count = 0;
+                self.held_segments.take(id);
+            }
             self.agent.hold_flow(id, ending);
             self.schedule_check(id, now);
         }
@@ -235,7 +277,9 @@ impl Bridge {
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };
-        connection.stage = Stage::Released;
+        if std::mem::replace(&mut connection.stage, Stage::Released).is_accepting() {
+            self.held_segments.take(id);
+        }
         if let Some(Err(error)) =
             (connection.slot.take()).map(|slot| self.state_file.clear_flow(slot))
         {

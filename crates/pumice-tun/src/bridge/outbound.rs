@@ -8,8 +8,6 @@ use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage, build_reset_reply};
 use crate::records::{Handshake, SynFields};
 
-/// With `tcp_synack_retries` at 0, Linux forgets a SYN after 1 s.
-const SYN_LIFETIME: std::time::Duration = std::time::Duration::from_millis(900);
 /// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
 const MIN_SEGMENT_SIZE: usize = 16;
 const EMPTY: [&[u8]; 2] = [&[], &[]];
@@ -41,14 +39,24 @@ impl Bridge {
             });
         let is_handled = match connection.map(|connection| (connection.id, connection.stage)) {
             _ if is_new => self.open_connection(now, packet.tuple, &header, id, queue_index),
-            None | Some((_, Stage::Failed | Stage::Released)) => false,
+            None | Some((_, Stage::Released)) => false,
+            Some((id, Stage::Failed)) => {
+                self.correct_reset(now, id, &header);
+                false
+            }
+            Some((id, stage)) if stage.is_accepting() => {
+                self.handle_acceptor_segment(now, id, &header, packet.payload, output)
+            }
             Some((id, Stage::Unconfirmed | Stage::Established | Stage::Closed))
                 if !header.flags.contains(TcpFlags::SYN) =>
             {
                 self.send_segments(now, id, header, packet.payload);
                 return;
             }
-            Some((id, _)) => self.handle_kernel_handshake(now, id, &header, output),
+            Some((id, _)) => {
+                self.handle_repeated_syn(now, id, &header, output);
+                true
+            }
         };
         if let Some(reset) = build_reset_reply(&header).filter(|_| !is_handled) {
             output.push_segment(queue_index.into(), packet.tuple.reverse(), &reset, &[]);
@@ -57,46 +65,47 @@ impl Bridge {
 
     /// Splits a packet into segments that fit the path and the peer.
     #[inline]
-    fn send_segments(
+    pub(super) fn send_segments(
         &mut self,
         now: Instant,
         id: FlowId,
         mut header: SegmentHeader,
         payload: &[u8],
     ) {
-        let Some(tuple) = self
-            .connections
-            .get_mut(id)
-            .map(|connection| connection.tuple)
-        else {
-            return;
-        };
-        let limit = self.get_segment_limit(&tuple);
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };
+        let limit = self.segment_limits.get(&connection.tuple);
         header.sequence += connection.handshake.sequence_offset;
         connection.hide_repeated_byte(&mut header);
         if header.flags.contains(TcpFlags::RST) {
-            // After a complete close, a reset only answers a duplicate.
-            if connection.stage != Stage::Closed {
+            if connection.stage == Stage::Closed {
+                // After a complete close, a reset only answers a duplicate.
+            } else if header.flags.contains(TcpFlags::ACK) {
                 self.agent.send_segment(now, id, &header, EMPTY);
                 self.fail_connection(now, id);
+            } else {
+                // No socket has sent this. The flow may still have one behind the host's NAT, which
+                // leaves a segment outside the window untranslated.
+                connection.pending_reset = Some(header.sequence);
+                self.schedule_check(id, now);
             }
             return;
         }
         let segment_size = usize::from(limit.min(connection.handshake.get_peer_segment_size()))
-            .saturating_sub(header.get_sack_option_length())
+            .saturating_sub(header.get_option_length())
             .max(MIN_SEGMENT_SIZE);
-        let (last_flags, mut rest) = (header.flags, payload);
-        header.flags -= TcpFlags::FIN | TcpFlags::PSH;
+        let (last_flags, mut rest) = (header.flags & (TcpFlags::FIN | TcpFlags::PSH), payload);
+        header.flags -= last_flags;
         while rest.len() > segment_size {
             let segment;
             (segment, rest) = rest.split_at(segment_size);
             self.agent.send_segment(now, id, &header, [segment, &[]]);
             header.sequence += segment_size as u32;
+            header.urgent_pointer = header.urgent_pointer.saturating_sub(segment_size as u16);
+            header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
         }
-        header.flags = last_flags;
+        header.flags |= last_flags;
         self.agent.send_segment(now, id, &header, [rest, &[]]);
         connection.record_sent(&header, rest);
         if connection.is_closing() {
@@ -138,59 +147,46 @@ impl Bridge {
         true
     }
 
-    /// Handles a segment with SYN, or any before the handshake is complete. Returns `false` if it
-    /// comes from a socket that is not this flow's.
-    fn handle_kernel_handshake(
+    /// Passes on an opener's retransmitted SYN, or answers it if the SYN-ACK has arrived.
+    fn handle_repeated_syn(
         &mut self,
         now: Instant,
         id: FlowId,
         header: &SegmentHeader,
         output: &mut Coalescer,
-    ) -> bool {
-        let Some(connection) = self.connections.get_mut(id) else {
-            return false;
-        };
-        let handshake = &mut connection.handshake;
-        let control = header.flags & (TcpFlags::SYN | TcpFlags::RST);
-        if handshake.is_opener {
-            match connection.stage {
-                _ if header.flags != TcpFlags::SYN => {}
-                Stage::Opening => self.agent.send_segment(now, id, header, EMPTY),
-                _ => connection.write_to_kernel(&connection.handshake.build_syn_ack(), &[], output),
+    ) {
+        match self
+            .connections
+            .get_mut(id)
+            .filter(|_| header.flags == TcpFlags::SYN)
+        {
+            Some(connection) if connection.stage == Stage::Opening => {
+                connection.handshake.syn = SynFields::from_header(header);
+                self.agent.send_segment(now, id, header, EMPTY);
             }
-            return true;
+            Some(connection) => {
+                connection.write_to_kernel(&connection.handshake.build_syn_ack(), &[], output)
+            }
+            None => {}
         }
-        if control.is_empty() || header.acknowledgment != handshake.syn.get_end() {
-            return false;
+    }
+
+    /// Repeats the reset of a restored flow, whose sequence number `header` is the first to show.
+    fn correct_reset(&mut self, now: Instant, id: FlowId, header: &SegmentHeader) {
+        if let Some(connection) = self.connections.get_mut(id)
+            && connection.get_receive_next().is_none()
+            && header.flags == TcpFlags::ACK
+        {
+            let sequence = header.sequence + connection.handshake.sequence_offset;
+            connection.record_sent(
+                &SegmentHeader {
+                    sequence,
+                    ..header.clone()
+                },
+                &[],
+            );
+            self.agent
+                .send_segment(now, id, &connection.build_reset_for_peer(), EMPTY);
         }
-        match (connection.stage, control) {
-            (Stage::Offered, TcpFlags::SYN) => {
-                handshake.syn_ack = SynFields::from_header(header);
-                let replay_time = now + SYN_LIFETIME;
-                connection.stage = Stage::Accepting { replay_time };
-                if self.save_flow(now, id) {
-                    self.agent.send_segment(now, id, header, EMPTY);
-                }
-            }
-            (Stage::Offered, _) => {
-                self.agent.reject_flow(now, id, &handshake.build_syn());
-                self.remove_connection(id);
-            }
-            (Stage::Replaying, TcpFlags::SYN)
-                if header.window_scale == handshake.syn_ack.window_scale =>
-            {
-                handshake.sequence_offset =
-                    (handshake.syn_ack.sequence).wrapping_sub(header.sequence.0);
-                self.complete_accept(now, id, true, output);
-            }
-            (Stage::Replaying, _) => self.abort_connection(now, id),
-            // The listener's queue was full when the final ACK came.
-            (Stage::Established, TcpFlags::SYN) => {
-                connection.write_to_kernel(&connection.handshake.build_final_ack(), &[], output);
-            }
-            // A SYN-ACK that the kernel's timer repeats would amplify a spoofed SYN.
-            _ => {}
-        }
-        true
     }
 }

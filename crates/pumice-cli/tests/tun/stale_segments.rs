@@ -1,0 +1,128 @@
+//! Segments of a live session that its socket must not take: late copies and inexact resets.
+
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use pumice_testbed::{FilterAction, LinkFilter};
+use pumice_wire::{Datagram, Frame, Packet, PacketBuilder, SegmentHeader, TcpFlags};
+
+use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4};
+use crate::streams::assert_reset;
+
+const CLIENT_PORT: u16 = 7500;
+
+/// A connection whose datagrams are captured on the client's link.
+struct CapturedFlow {
+    client: TcpStream,
+    server: TcpStream,
+    datagrams: Receiver<Vec<u8>>,
+    socket: UdpSocket,
+    _filter: LinkFilter,
+    _agents: [Agent; 2],
+}
+
+impl CapturedFlow {
+    fn open(network: &Network) -> Self {
+        let agents = [
+            network.start_client_agent(&format!("--bind {CLIENT_IP}:{CLIENT_PORT}")),
+            network.start_backend_agent(""),
+        ];
+        let (sender, datagrams) = mpsc::channel();
+        let filter = LinkFilter::start(&network.router, CLIENT_IP, move |bytes| {
+            let _ = sender.send(bytes.to_vec());
+            FilterAction::Pass
+        });
+        let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+        let socket = network
+            .client
+            .call(|| UdpSocket::bind((CLIENT_IP, 0)))
+            .unwrap();
+        Self {
+            client,
+            server,
+            datagrams,
+            socket,
+            _filter: filter,
+            _agents: agents,
+        }
+    }
+
+    fn assert_next_bytes(&self, expected: &[u8; 4]) {
+        let mut received = [0; 4];
+        (&self.client).read_exact(&mut received).unwrap();
+        assert_eq!(&received, expected);
+    }
+
+    /// Sends `message` to the client, and returns the datagram that carried it, without later frames.
+    fn send_message(&self, message: &[u8; 4]) -> Vec<u8> {
+        // Linux's timestamps tick every millisecond, and it tolerates one tick of reordering.
+        std::thread::sleep(Duration::from_millis(50));
+        (&self.server).write_all(message).unwrap();
+        self.assert_next_bytes(message);
+        self.datagrams
+            .try_iter()
+            .find_map(|datagram| {
+                let start = datagram.windows(4).position(|bytes| bytes == message)?;
+                Some(datagram[..start + 4].to_vec())
+            })
+            .unwrap()
+    }
+
+    /// Delivers `datagram` to the client's agent again, with its last segment's header changed.
+    fn repeat_datagram(&self, datagram: &[u8], edit_header: impl FnOnce(&mut SegmentHeader)) {
+        let Some(Ok(Frame::Packet { packet: bytes })) =
+            Datagram::parse(datagram).unwrap().iter_frames().last()
+        else {
+            panic!("expected a Packet frame");
+        };
+        let packet = Packet::parse(bytes).unwrap();
+        let mut header = packet.parse_header().unwrap();
+        edit_header(&mut header);
+        let builder = PacketBuilder {
+            tuple: packet.tuple,
+            session: packet.get_session_option().ok(),
+            header: &header,
+            payload: [packet.payload, &[]],
+        };
+        let mut copy = datagram.to_vec();
+        builder.write(&mut copy[datagram.len() - bytes.len()..]);
+        self.socket
+            .send_to(&copy, (CLIENT_IP, CLIENT_PORT))
+            .unwrap();
+    }
+}
+
+/// After 4 GiB an old segment has the expected sequence number again, and only its timestamp is old.
+#[test]
+fn old_segment_at_the_expected_sequence_number_is_discarded() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let flow = CapturedFlow::open(&network);
+    let old_datagram = flow.send_message(b"old ");
+    flow.send_message(b"next");
+    flow.repeat_datagram(&old_datagram, |header| header.sequence += 8);
+    let new_datagram = flow.send_message(b"new ");
+    // The control: with a current timestamp, such a copy is delivered.
+    flow.repeat_datagram(&new_datagram, |header| header.sequence += 4);
+    flow.assert_next_bytes(b"new ");
+}
+
+#[test]
+fn only_a_reset_with_the_exact_sequence_number_ends_a_flow() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let flow = CapturedFlow::open(&network);
+    for distance in [0, 5, 1000, 1 << 31, 4] {
+        flow.repeat_datagram(
+            &flow.send_message(&u32::to_be_bytes(distance ^ 0x5555_5555)),
+            |header| {
+                (header.sequence, header.flags) = (header.sequence + distance, TcpFlags::RST);
+            },
+        );
+    }
+    assert_reset(&flow.client);
+}

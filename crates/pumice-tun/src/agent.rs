@@ -1,0 +1,244 @@
+//! Starting, running and stopping the agent.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pumice::underlay::{Resolver, Underlay};
+use pumice_agent::AgentState;
+use pumice_io::read_clock;
+use pumice_io::tun::SocketDiagnostics;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::data_path::{DataPath, Output, Threads};
+use crate::host::{HostSetup, check_conflicts};
+use crate::records::{ClusterRecord, MAX_SAVED_GATEWAYS};
+use crate::socket_checks::{TICK_INTERVAL, check_sockets, leave_cluster};
+use crate::{TunConfig, TunCounters, TunError, TunListener, queries, setup};
+
+/// A running agent. Dropping it leaves the device and the state file for a successor.
+pub struct TunAgent {
+    config: TunConfig,
+    path: Arc<DataPath>,
+    threads: Threads,
+    host: HostSetup,
+    /// Aborted on drop.
+    _tasks: JoinSet<()>,
+    diagnostics: SocketDiagnostics,
+    output: Output,
+    saved_cluster: ClusterRecord,
+    /// For each listener, its health if it has a check, and its current weight.
+    listener_states: Vec<(Option<watch::Receiver<bool>>, Option<u16>)>,
+    is_draining: bool,
+    has_been_ready: bool,
+}
+
+impl TunAgent {
+    /// Sets up the device, continues the flows of the state file and starts forwarding. It needs
+    /// `CAP_NET_ADMIN`, and a tokio runtime with I/O and time.
+    pub async fn start(config: TunConfig) -> Result<Self, TunError> {
+        let instance = &config.instance;
+        let addresses = config.get_inner_addresses()?;
+        let (state_file, old_device) = setup::claim_instance(instance).await?;
+        check_conflicts(&addresses, &config.routes, old_device.as_ref())?;
+        let saved = setup::read_current_identity(&state_file)?;
+        let Underlay {
+            socket,
+            agent_config,
+            resolver,
+        } = setup::open_underlay(&config.endpoint, saved).await?;
+        config.validate_settings(&agent_config, &addresses)?;
+        let underlay = socket.local_address();
+        let mut bridge = setup::create_bridge(
+            &config,
+            agent_config,
+            state_file,
+            saved,
+            underlay,
+            addresses.clone(),
+        )?;
+
+        let opened = setup::open_device(&config, &addresses, &mut bridge).and_then(|device| {
+            Ok((
+                device,
+                queries::bind_query_socket(&instance.get_socket_path())?,
+            ))
+        });
+        let ((queues, host, diagnostics), query_socket) = opened.inspect_err(|_| {
+            if old_device.is_none() {
+                // The first error is the one to report.
+                let _ = setup::delete_device(instance);
+            }
+        })?;
+        let TunCounters {
+            restored_flows,
+            lost_slots,
+            orphaned_sockets,
+            ..
+        } = bridge.counters;
+        tracing::info!(
+            device = instance.device, ?addresses, %underlay, restored_flows, lost_slots, orphaned_sockets,
+            "the agent has started"
+        );
+
+        let path = DataPath::new(bridge, socket, queues, config.endpoint.create_busy_poll())
+            .map_err(TunError::describe("create an eventfd"))?;
+        let local_addresses = (config.listeners.iter()).flat_map(|listener| {
+            addresses
+                .iter()
+                .map(|ip| SocketAddr::new(*ip, listener.port))
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(queries::serve_queries(
+            query_socket,
+            path.clone(),
+            local_addresses.collect(),
+        ));
+        tasks.spawn(follow_seeds(resolver, path.clone()));
+        let start_check = |listener: &TunListener| {
+            (
+                listener.health_check.clone().map(|check| check.spawn()),
+                None,
+            )
+        };
+        Ok(Self {
+            threads: path
+                .spawn_threads()
+                .map_err(TunError::describe("start a thread"))?,
+            listener_states: config.listeners.iter().map(start_check).collect(),
+            config,
+            path,
+            host,
+            _tasks: tasks,
+            diagnostics,
+            output: Output::default(),
+            saved_cluster: ClusterRecord::default(),
+            is_draining: false,
+            has_been_ready: false,
+        })
+    }
+
+    /// Runs until `stop_count` is 1 and the flows have drained, or until it is 2. Then it resets
+    /// the remaining flows, says goodbye, and removes the device and the state file. It does the
+    /// same when it is fenced or revoked, but after any other error it leaves them in place.
+    pub async fn run(mut self, stop_count: watch::Receiver<u8>) -> Result<(), TunError> {
+        let mut drain_deadline = None;
+        let result = loop {
+            self.run_tick().await?;
+            let status = self.path.bridge.lock().agent.get_status();
+            match status.state {
+                AgentState::Fenced => break Err(TunError::Fenced),
+                AgentState::Revoked => break Err(TunError::Revoked),
+                AgentState::Ready if !std::mem::replace(&mut self.has_been_ready, true) => {
+                    tracing::info!("the agent is ready");
+                }
+                _ => {}
+            }
+            let (stop_count, now) = (*stop_count.borrow(), read_clock());
+            if stop_count > 0 {
+                let deadline = *drain_deadline.get_or_insert_with(|| {
+                    tracing::info!(flows = status.active_flow_count, "draining");
+                    self.path.bridge.lock().expedite_checks(now);
+                    now + self.config.drain_timeout
+                });
+                self.is_draining = true;
+                if stop_count > 1 || status.active_flow_count == 0 || deadline <= now {
+                    break Ok(());
+                }
+            }
+        };
+        // No successor may continue an incarnation that has said goodbye.
+        let deletion = self.path.bridge.lock().state_file.delete();
+        leave_cluster(&self.path, &mut self.diagnostics)?;
+        self.threads
+            .join_all()
+            .map_err(TunError::describe("forward packets"))?;
+        setup::delete_device(&self.config.instance)?;
+        deletion.map_err(TunError::describe("delete the state file"))?;
+        result
+    }
+
+    async fn run_tick(&mut self) -> Result<(), TunError> {
+        tokio::time::sleep(TICK_INTERVAL).await;
+        if self.threads.is_any_finished() {
+            self.threads
+                .join_all()
+                .map_err(TunError::describe("forward packets"))?;
+        }
+        if self.host.is_repair_due(read_clock()) {
+            self.repair_host();
+        }
+        self.update_weights();
+        self.save_cluster();
+        check_sockets(&self.path, &mut self.diagnostics, &mut self.output)
+    }
+
+    fn repair_host(&mut self) {
+        let result = self.host.repair(read_clock(), &self.path.queues);
+        let mut bridge = self.path.bridge.lock();
+        match result {
+            Ok(repair) => {
+                self.diagnostics.device_index = repair.device_index;
+                (bridge.host_addresses, bridge.host_error) = (repair.host_addresses, None);
+                bridge.counters.host_repairs += u64::from(repair.change_count > 0);
+                drop(bridge);
+                if repair.change_count > 0 {
+                    tracing::warn!(
+                        repair.change_count,
+                        "restored the device or its routing, which another program had changed"
+                    );
+                }
+            }
+            Err(error) => {
+                let is_first = bridge.host_error.replace(error.to_string()).is_none();
+                drop(bridge);
+                if is_first {
+                    tracing::error!(%error, "cannot restore the device or its routing; taking no new flows");
+                }
+            }
+        }
+    }
+
+    fn update_weights(&mut self) {
+        let is_available = !self.is_draining && self.path.bridge.lock().host_error.is_none();
+        for (listener, (health, current)) in
+            self.config.listeners.iter().zip(&mut self.listener_states)
+        {
+            let is_open = is_available && health.as_ref().is_none_or(|health| *health.borrow());
+            let weight = if is_open { listener.weight } else { 0 };
+            if current.replace(weight) != Some(weight) {
+                let address = setup::get_listener_address(listener.port);
+                self.path.update_bridge(&mut self.output, |bridge, now, _| {
+                    bridge.agent.set_weight(now, address, weight);
+                });
+            }
+        }
+    }
+
+    fn save_cluster(&mut self) {
+        let mut bridge = self.path.bridge.lock();
+        let cluster = ClusterRecord {
+            counter: bridge.agent.get_counter(),
+            gateways: bridge
+                .agent
+                .iter_gateways()
+                .take(MAX_SAVED_GATEWAYS)
+                .collect(),
+        };
+        if cluster != self.saved_cluster && !cluster.gateways.is_empty() {
+            match bridge.state_file.write_cluster(&cluster) {
+                Ok(()) => self.saved_cluster = cluster,
+                Err(error) => bridge.count_state_file_error(&error),
+            }
+        }
+    }
+}
+
+async fn follow_seeds(mut resolver: Resolver, path: Arc<DataPath>) {
+    loop {
+        let seeds = resolver.wait_for_change().await;
+        path.update_bridge(&mut Output::default(), |bridge, now, _| {
+            bridge.agent.set_seeds(now, &seeds)
+        });
+    }
+}

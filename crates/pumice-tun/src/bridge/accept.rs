@@ -1,0 +1,381 @@
+//! The acceptor's handshake with the kernel.
+//!
+//! The opener is established once it has the SYN-ACK, but Linux may still have no socket: its
+//! accept queue can be full, and it can forget the SYN or answer a copy with another sequence
+//! number. Without a socket it resets any segment but the exact final ACK, or misreads a SYN cookie.
+//! So the bridge completes the handshake itself, and holds the peer's segments until the kernel has
+//! answered a probe from a socket. `journal/tun-accept.md` has the alternatives.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use pumice_agent::FlowId;
+use pumice_wire::{Instant, Origin, RejectReason, SegmentHeader, TcpFlags, Tuple};
+use rand::Rng;
+
+use super::Bridge;
+use crate::coalescer::Coalescer;
+use crate::connection::{Connection, Stage};
+use crate::records::{Handshake, SynFields};
+
+/// The payload and bookkeeping of all held segments. Beyond it they are dropped, and peers resend.
+const MAX_HELD_BYTES: usize = 16 << 20;
+/// Covers the 64 KiB that a SYN-ACK's window allows, in segments of 536 bytes.
+const MAX_HELD_SEGMENT_COUNT: usize = 128;
+/// The probe's acknowledgment number is this far below the final ACK's. Linux reads the difference
+/// as a change of a cookie's 2-bit MSS index, so a smaller one could validate the cookie.
+const PROBE_ACKNOWLEDGMENT_OFFSET: u32 = 8;
+/// The mean wait before the first retry. It doubles up to 1.6 s.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_DOUBLING_COUNT: u8 = 4;
+/// An IPv4 SYN cookie rounds an MSS below this down to 536. The MTU of the device's routes keeps
+/// the kernel's segments within the path.
+const COOKIE_SEGMENT_SIZE: u16 = 1300;
+
+type Segment = (SegmentHeader, Vec<u8>);
+
+/// The peer's segments of each flow whose socket may not exist yet, in order of arrival.
+#[derive(Debug, Default)]
+pub(super) struct HeldSegments {
+    by_flow: HashMap<FlowId, Vec<Segment>>,
+    total_bytes: usize,
+}
+
+impl HeldSegments {
+    fn push(&mut self, id: FlowId, segment: Segment) {
+        let total_bytes = self.total_bytes + get_memory_size(&segment);
+        if total_bytes <= MAX_HELD_BYTES && self.get(id).len() < MAX_HELD_SEGMENT_COUNT {
+            self.total_bytes = total_bytes;
+            self.by_flow.entry(id).or_default().push(segment);
+        }
+    }
+
+    fn get(&self, id: FlowId) -> &[Segment] {
+        self.by_flow.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn take(&mut self, id: FlowId) -> Vec<Segment> {
+        let segments = self.by_flow.remove(&id).unwrap_or_default();
+        self.total_bytes -= segments.iter().map(get_memory_size).sum::<usize>();
+        segments
+    }
+}
+
+fn get_memory_size(segment: &Segment) -> usize {
+    size_of::<Segment>() + segment.1.len()
+}
+
+impl Bridge {
+    /// Creates the connection of a new flow, or rejects the flow.
+    pub(super) fn offer_connection(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        tuple: Tuple,
+        syn: &SegmentHeader,
+        origin: Option<Box<Origin>>,
+    ) {
+        if !self.inner_addresses.contains(&tuple.source.ip) {
+            // The kernel would answer for its other addresses, or forward, outside the device.
+            return self
+                .agent
+                .reject_flow(now, id, syn, RejectReason::NotListening);
+        }
+        if self.host_addresses.contains(&tuple.destination.ip) {
+            self.counters.local_source_rejections += 1;
+            if self.counters.local_source_rejections.is_power_of_two() {
+                tracing::warn!(
+                    address = %tuple.destination.ip,
+                    "a public address is also assigned to this host, which cannot accept connections from it"
+                );
+            }
+            // The gateway then tries its other public addresses.
+            return self.agent.reject_flow(now, id, syn, RejectReason::Conflict);
+        }
+        let handshake = Handshake {
+            syn: SynFields::from_header(syn),
+            ..Handshake::default()
+        };
+        self.connections
+            .insert(Connection::new(id, tuple, Stage::Offered, handshake))
+            .origin = origin;
+    }
+
+    /// Handles a segment from the opener while [`Stage::is_accepting`] holds.
+    pub(super) fn handle_opener_segment(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        (header, payload): Segment,
+        output: &mut Coalescer,
+    ) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        let handshake = connection.handshake;
+        let is_next = header.sequence == handshake.syn.get_end();
+        let control = header.flags & (TcpFlags::SYN | TcpFlags::RST);
+        match (connection.stage, control) {
+            (Stage::Offered, TcpFlags::SYN) => self.write_syn(id, output),
+            // The kernel is not asked again, because it could pick another sequence number.
+            (Stage::Accepting, TcpFlags::SYN) => {
+                (self.agent).send_segment(now, id, &handshake.build_syn_ack(), [&[], &[]]);
+            }
+            (_, TcpFlags::RST) if is_next => {
+                connection.reset_kernel(output);
+                self.fail_connection(now, id);
+            }
+            (Stage::Completing | Stage::Replaying, TcpFlags::RST) => {
+                self.held_segments.push(id, (header, payload));
+            }
+            (stage @ (Stage::Accepting | Stage::Completing | Stage::Replaying), _)
+                if control.is_empty()
+                    && header.flags.contains(TcpFlags::ACK)
+                    && header.acknowledgment == handshake.syn_ack.get_end() =>
+            {
+                let has_content = header.get_end_sequence(payload.len()) != header.sequence;
+                let is_data_awaited = stage == Stage::Completing
+                    && connection.is_accept_deferred
+                    && !connection.has_delivered_data;
+                // Rounding to the window scale accounts for a difference of 1.
+                let is_window_update =
+                    header.window.abs_diff(handshake.build_final_ack().window) > 1;
+                if has_content || !is_next || is_window_update {
+                    self.held_segments.push(id, (header, payload));
+                }
+                if stage == Stage::Accepting || is_data_awaited && has_content && is_next {
+                    self.write_final_ack(now, id, output);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Handles a segment from the kernel while [`Stage::is_accepting`] holds. Returns `false` if it
+    /// comes from a socket that is not this flow's.
+    pub(super) fn handle_acceptor_segment(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        header: &SegmentHeader,
+        payload: &[u8],
+        output: &mut Coalescer,
+    ) -> bool {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return false;
+        };
+        let handshake = &mut connection.handshake;
+        let is_syn_answered = header.flags.contains(TcpFlags::ACK)
+            && header.acknowledgment == handshake.syn.get_end();
+        let relative_sequence =
+            header.sequence + handshake.sequence_offset - handshake.syn_ack.get_end();
+        match (
+            connection.stage,
+            header.flags & (TcpFlags::SYN | TcpFlags::RST),
+        ) {
+            (_, TcpFlags::SYN) if !is_syn_answered => return false,
+            (Stage::Offered, TcpFlags::SYN) => {
+                // With a SYN cookie, a replayed SYN would get the same sequence number again, and
+                // the replayed segments of an ended flow would then be accepted.
+                let sequence = rand::random();
+                handshake.syn_ack = SynFields {
+                    sequence,
+                    ..SynFields::from_header(header)
+                };
+                handshake.sequence_offset = sequence.wrapping_sub(header.sequence.0);
+                let syn_ack = handshake.build_syn_ack();
+                connection.stage = Stage::Accepting;
+                match self.write_flow(id) {
+                    true => self.agent.send_segment(now, id, &syn_ack, [&[], &[]]),
+                    false => self.reject_connection(now, id, RejectReason::Overloaded, output),
+                }
+            }
+            (Stage::Offered, TcpFlags::RST) if is_syn_answered => {
+                self.reject_connection(now, id, RejectReason::NotListening, output);
+            }
+            (Stage::Offered, _) => return false,
+            // A SYN-ACK that the kernel's timer repeats would amplify a spoofed SYN. Any other
+            // segment follows a restart, and the opener repeats its final ACK.
+            (Stage::Accepting, _) => {}
+            (Stage::Replaying, TcpFlags::SYN) if handshake.syn_ack.has_same_options(header) => {
+                handshake.sequence_offset =
+                    handshake.syn_ack.sequence.wrapping_sub(header.sequence.0);
+                handshake.syn_ack.timestamp = SynFields::from_header(header).timestamp;
+                if self.save_flow(now, id) {
+                    self.write_final_ack(now, id, output);
+                }
+            }
+            (_, TcpFlags::SYN) => {}
+            // The socket was accepted and aborted, or the listener is gone.
+            (_, TcpFlags::RST) if header.flags.contains(TcpFlags::ACK) => {
+                self.abort_connection(now, id)
+            }
+            // The kernel has forgotten the SYN. A second connection must not get the same data.
+            (Stage::Completing, TcpFlags::RST) if relative_sequence == 0 => {
+                if connection.has_delivered_data {
+                    self.abort_connection(now, id);
+                } else {
+                    (connection.stage, connection.is_accept_deferred) = (Stage::Replaying, false);
+                    connection.check_count = 0;
+                    self.counters.replayed_handshakes += 1;
+                    self.write_syn(id, output);
+                }
+            }
+            (Stage::Completing, TcpFlags::RST)
+                if relative_sequence == PROBE_ACKNOWLEDGMENT_OFFSET.wrapping_neg() =>
+            {
+                if !std::mem::replace(&mut connection.is_accept_deferred, true)
+                    && !self.held_segments.get(id).is_empty()
+                {
+                    self.write_final_ack(now, id, output);
+                }
+            }
+            (_, TcpFlags::RST) => {}
+            // A new socket can have sent at most the window of the SYN, and a FIN.
+            _ if relative_sequence > 1 << 16 => return false,
+            _ => self.establish_connection(now, id, header, payload, output),
+        }
+        true
+    }
+
+    /// Repeats the step of the handshake that the kernel has not answered.
+    pub(super) fn retry_handshake(&mut self, now: Instant, id: FlowId, output: &mut Coalescer) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        let held = self.held_segments.get(id);
+        let is_reset = held.windows(2).any(|pair| {
+            let [(previous, payload), (last, _)] = pair else {
+                return false;
+            };
+            last.flags.contains(TcpFlags::RST)
+                && !previous.flags.contains(TcpFlags::RST)
+                && last.sequence == previous.get_end_sequence(payload.len())
+        });
+        connection.check_count = (connection.check_count + 1).min(MAX_DOUBLING_COUNT);
+        if is_reset {
+            self.fail_connection(now, id);
+        } else if connection.stage == Stage::Replaying {
+            self.write_syn(id, output);
+            self.schedule_retry(now, id);
+        } else {
+            // Connection tracking can hide the reset that answers the probe.
+            connection.is_accept_deferred |= connection.check_count == MAX_DOUBLING_COUNT;
+            self.write_final_ack(now, id, output);
+        }
+    }
+
+    fn write_syn(&mut self, id: FlowId, output: &mut Coalescer) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        let mut syn = connection.handshake.build_syn();
+        if connection.stage == Stage::Replaying {
+            let agreed = connection.handshake.syn_ack;
+            syn.window_scale = agreed.window_scale.and(syn.window_scale);
+            syn.timestamps = agreed.timestamp.and(syn.timestamps);
+            syn.sack_permitted = agreed.sack_permitted;
+        }
+        let limit = self.segment_limits.get(&connection.tuple);
+        if connection.tuple.source.ip.is_ipv4() && syn.max_segment_size == Some(limit) {
+            syn.max_segment_size = Some(limit.max(COOKIE_SEGMENT_SIZE));
+        }
+        connection.write_to_kernel(&syn, &[], output);
+    }
+
+    /// Writes the final ACK, and a probe that a socket acknowledges and a listener resets. After such
+    /// a reset the ACK is the peer's first data segment, for which `TCP_DEFER_ACCEPT` waits.
+    fn write_final_ack(&mut self, now: Instant, id: FlowId, output: &mut Coalescer) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        connection.stage = Stage::Completing;
+        let mut ack = connection.handshake.build_final_ack();
+        let is_first_data = |(header, payload): &Segment| {
+            header.sequence == ack.sequence
+                && header.get_end_sequence(payload.len()) != ack.sequence
+        };
+        let data_index = (self.held_segments.get(id).iter().position(is_first_data))
+            .filter(|_| connection.is_accept_deferred);
+        if data_index.is_some()
+            && !std::mem::replace(&mut connection.has_delivered_data, true)
+            && !self.save_flow(now, id)
+        {
+            return;
+        }
+        let mut payload = &[][..];
+        if let Some((header, data)) = data_index.map(|index| &self.held_segments.get(id)[index]) {
+            (ack.flags, ack.urgent_pointer, payload) = (header.flags, header.urgent_pointer, data);
+        }
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.deliver_segment(&ack, payload, output);
+            let acknowledgment = ack.acknowledgment - PROBE_ACKNOWLEDGMENT_OFFSET;
+            connection.repeat_byte(ack.sequence - 2, acknowledgment, ack.window, output);
+        }
+        self.schedule_retry(now, id);
+    }
+
+    /// The jitter keeps a burst of connections from overflowing the accept queue at every retry.
+    fn schedule_retry(&mut self, now: Instant, id: FlowId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            let interval = FIRST_RETRY_INTERVAL * (1 << connection.check_count);
+            self.schedule_check(
+                id,
+                now + interval.mul_f32(rand::rng().random_range(0.5..1.5)),
+            );
+        }
+    }
+
+    /// Handles the first segment of the flow's socket, and delivers the held segments.
+    fn establish_connection(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        header: &SegmentHeader,
+        payload: &[u8],
+        output: &mut Coalescer,
+    ) {
+        if !self.confirm_connection(now, id) {
+            return;
+        }
+        if let Some(connection) = self.connections.get_mut(id) {
+            let handshake = connection.handshake;
+            if header.flags == TcpFlags::ACK && payload.is_empty() && !connection.has_delivered_data
+            {
+                // The answer to the probe is of no use to the peer.
+                let sequence = header.sequence + handshake.sequence_offset;
+                connection.record_sent(
+                    &SegmentHeader {
+                        sequence,
+                        ..header.clone()
+                    },
+                    &[],
+                );
+            } else {
+                self.send_segments(now, id, header.clone(), payload);
+            }
+        }
+        for (header, payload) in self.held_segments.take(id) {
+            self.handle_synchronized_segment(now, id, &header, &payload, output);
+        }
+    }
+
+    /// Returns an offered flow to the gateway, which tries another backend or refuses the opener.
+    fn reject_connection(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        reason: RejectReason,
+        output: &mut Coalescer,
+    ) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            if connection.stage == Stage::Accepting {
+                connection.reset_kernel(output);
+            }
+            self.agent
+                .reject_flow(now, id, &connection.handshake.build_syn(), reason);
+        }
+        self.release_connection(now, id);
+        self.remove_connection(id);
+    }
+}

@@ -1,0 +1,124 @@
+//! Creating the device, and keeping it and its routing as configured.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use pumice_io::tun::{Device, DeviceSettings, RoutingMonitor, TunQueue, list_host_addresses};
+use pumice_wire::{Instant, get_max_segment_size};
+
+use crate::{TunConfig, TunError};
+
+/// The least time between two repairs, which bounds their cost on a host whose routes keep changing.
+const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
+/// IPv4 and TCP headers without options.
+const IPV4_HEADERS_LENGTH: u16 = 40;
+
+/// The outcome of a successful [`HostSetup::repair`].
+pub(super) struct Repair {
+    pub change_count: usize,
+    pub device_index: u32,
+    pub host_addresses: HashSet<IpAddr>,
+}
+
+/// The device, addresses, routes and rules that the agent needs.
+pub(super) struct HostSetup {
+    device_name: String,
+    settings: DeviceSettings,
+    monitor: RoutingMonitor,
+    /// The device that the queues are attached to, once a repair has found it.
+    device_index: Option<u32>,
+    next_repair_time: Instant,
+    has_failed: bool,
+}
+
+impl HostSetup {
+    pub fn new(config: &TunConfig, addresses: &[IpAddr]) -> io::Result<Self> {
+        let mtu = config.endpoint.path_mtu;
+        Ok(Self {
+            device_name: config.instance.device.clone(),
+            settings: DeviceSettings {
+                mtu,
+                ipv4_mtu: get_max_segment_size(mtu, true) + IPV4_HEADERS_LENGTH,
+                addresses: addresses.to_vec(),
+                routes: config.routes.iter().map(IpNet::trunc).collect(),
+            },
+            monitor: RoutingMonitor::open()?,
+            device_index: None,
+            next_repair_time: Instant::ZERO,
+            has_failed: false,
+        })
+    }
+
+    /// Whether the host has changed since the last repair, or that repair has failed.
+    pub fn is_repair_due(&self, now: Instant) -> bool {
+        self.next_repair_time <= now && (self.monitor.take_changes() || self.has_failed)
+    }
+
+    /// Restores whatever is missing. If the device has been deleted, `queues` move to a new one.
+    pub fn repair(&mut self, now: Instant, queues: &[TunQueue]) -> io::Result<Repair> {
+        (self.next_repair_time, self.has_failed) = (now + REPAIR_INTERVAL, true);
+        let name = &self.device_name;
+        let is_attached = |device: &Device| {
+            self.device_index
+                .is_none_or(|index| index == device.get_index())
+        };
+        let mut device = match Device::find(name)?.filter(is_attached) {
+            Some(device) => device,
+            None => {
+                queues.iter().try_for_each(|queue| queue.reopen(name))?;
+                Device::find(name)?.ok_or(io::ErrorKind::NotFound)?
+            }
+        };
+        self.device_index = Some(device.get_index());
+        let repair = Repair {
+            change_count: device.apply_settings(&self.settings)?,
+            device_index: device.get_index(),
+            host_addresses: list_host_addresses()?
+                .iter()
+                .map(|address| address.prefix.addr())
+                .collect(),
+        };
+        self.has_failed = false;
+        Ok(repair)
+    }
+}
+
+/// Fails if the agent would take traffic from another device than `own_device`: if that has one of
+/// `addresses`, or a subnet that contains one of `routes`. A route to one neighbour is allowed.
+pub(super) fn check_conflicts(
+    addresses: &[IpAddr],
+    routes: &[IpNet],
+    own_device: Option<&Device>,
+) -> Result<(), TunError> {
+    let assigned =
+        list_host_addresses().map_err(TunError::describe("list the host's addresses"))?;
+    let own_index = own_device.map(Device::get_index);
+    for other in assigned
+        .iter()
+        .filter(|address| Some(address.device_index) != own_index)
+    {
+        let (ip, subnet) = (other.prefix.addr(), other.prefix.trunc());
+        let is_overlapping = |route: &&IpNet| {
+            subnet.contains(*route)
+                && (route.prefix_len() < route.max_prefix_len() || route.addr() == ip)
+        };
+        let cause = if addresses.contains(&ip) {
+            format!(
+                "the inner address {ip} is assigned to another device; expected an unused address"
+            )
+        } else if let Some(route) = routes.iter().find(is_overlapping) {
+            format!(
+                "route {route} overlaps the subnet of this host's address {}, which it would cut off; \
+                 expected a prefix outside that subnet, or single addresses of other hosts",
+                other.prefix
+            )
+        } else {
+            continue;
+        };
+        return Err(TunError::InvalidSetting(cause));
+    }
+    Ok(())
+}

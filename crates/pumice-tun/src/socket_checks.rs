@@ -1,0 +1,62 @@
+//! Asking the kernel whether the sockets of flows still exist.
+
+use std::time::Duration;
+
+use pumice_io::read_clock;
+use pumice_io::tun::{SocketDiagnostics, SocketState};
+
+use crate::TunError;
+use crate::data_path::{DataPath, Output};
+
+/// Sockets are checked in batches of this length, so that the bridge's lock is held briefly.
+const BATCH_LENGTH: usize = 256;
+/// The period of socket checks.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest wait for the kernel's sockets to take their resets before the device is deleted.
+const RESET_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time for the peers' resets and the goodbye, with its repetitions.
+const DEPARTURE_DURATION: Duration = Duration::from_millis(300);
+
+/// Resets every flow and says goodbye. It blocks until the kernel's sockets are gone.
+pub(super) fn leave_cluster(
+    path: &DataPath,
+    diagnostics: &mut SocketDiagnostics,
+) -> Result<(), TunError> {
+    let (mut output, start_time) = (Output::default(), read_clock());
+    path.update_bridge(&mut output, |bridge, now, _| bridge.agent.leave(now));
+    while read_clock() < start_time + DEPARTURE_DURATION
+        || read_clock() < start_time + RESET_TIMEOUT && path.bridge.lock().has_pending_resets()
+    {
+        std::thread::sleep(TICK_INTERVAL);
+        check_sockets(path, diagnostics, &mut output)?;
+    }
+    Ok(())
+}
+
+/// Runs every check that is due.
+pub(super) fn check_sockets(
+    path: &DataPath,
+    diagnostics: &mut SocketDiagnostics,
+    output: &mut Output,
+) -> Result<(), TunError> {
+    let start_time = read_clock();
+    loop {
+        let checks = path.bridge.lock().take_due_checks(start_time, BATCH_LENGTH);
+        if checks.is_empty() {
+            return Ok(());
+        }
+        let tuples: Vec<_> = checks.iter().map(|check| check.tuple).collect();
+        let mut states = (diagnostics.find_sockets(&tuples))
+            .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
+        for (check, state) in checks.iter().zip(&mut states) {
+            if *state == SocketState::Absent && check.needs_nat_lookup {
+                *state = diagnostics.find_translated_connection(&check.tuple);
+            }
+        }
+        path.update_bridge(output, |bridge, now, packets| {
+            for (check, state) in checks.iter().zip(states) {
+                bridge.handle_check_result(now, check.id, state, packets);
+            }
+        });
+    }
+}
