@@ -13,9 +13,6 @@ use crate::keys::KeyedHasher;
 use crate::record::Record;
 use crate::{ClusterKeys, DropReason, Secret, SettingsError};
 
-/// The low bits of a session id, which are a keyed hash of the others.
-const CHECK_MASK: u64 = 0xffff;
-
 /// Room for any backup.
 pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
 
@@ -48,6 +45,11 @@ impl From<SealError> for OpenError {
 }
 
 impl Secret {
+    /// The key of [`SessionId::attach_check`], if this is the cluster secret.
+    pub fn derive_session_check_key(&self) -> MacKey {
+        MacKey(self.derive_key("pumice v1 session check"))
+    }
+
     /// The key with which this secret seals backups.
     pub fn derive_sealing_key(&self) -> SealingKey {
         SealingKey {
@@ -61,7 +63,7 @@ impl Secret {
 /// The expanded keys of a [`ClusterKeys`].
 pub(crate) struct Sealer {
     record_hasher: KeyedHasher,
-    check_hasher: KeyedHasher,
+    check_key: MacKey,
     /// Each key, and the cipher that opens its version 1 backups.
     keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
     sealing_key: SealingKey,
@@ -79,7 +81,7 @@ impl Sealer {
             .ok_or(SettingsError::MissingSealingKey(keys.sealing_key_id))?;
         Ok(Self {
             record_hasher: keys.cluster_secret.derive_hasher("pumice v1 session id"),
-            check_hasher: keys.cluster_secret.derive_hasher("pumice v1 session check"),
+            check_key: keys.cluster_secret.derive_session_check_key(),
             keys: expanded_keys,
             sealing_key,
             sealing_key_id: keys.sealing_key_id,
@@ -87,17 +89,12 @@ impl Sealer {
     }
 
     pub fn compute_session_id(&self, record: &Record) -> SessionId {
-        self.attach_check(self.record_hasher.hash(record))
+        SessionId(self.record_hasher.hash(record)).attach_check(&self.check_key)
     }
 
     /// Whether a gateway may have issued `session_id`. One guess in 65,536 passes.
     pub fn is_plausible(&self, session_id: SessionId) -> bool {
-        self.attach_check(session_id.0) == session_id
-    }
-
-    fn attach_check(&self, bits: u64) -> SessionId {
-        let upper_bits = bits & !CHECK_MASK;
-        SessionId(upper_bits | self.check_hasher.hash(&upper_bits) & CHECK_MASK)
+        session_id.attach_check(&self.check_key) == session_id
     }
 
     pub fn seal<'a>(&self, record: &Record, buffer: &'a mut BackupBuffer) -> Backup<'a> {

@@ -6,7 +6,7 @@ use siphasher::sip128::SipHasher24;
 use subtle::ConstantTimeEq;
 
 use crate::codec::Field;
-use crate::{Claims, Datagram, EndpointId, Incarnation, TRAILER_LENGTH};
+use crate::{Claims, Datagram, EndpointId, Incarnation, SessionId, TRAILER_LENGTH};
 
 pub(crate) const TAG_LENGTH: usize = 16;
 
@@ -34,6 +34,19 @@ impl MacKey {
         (datagram.trailer).is_some_and(|trailer| {
             self.verify_tag(&bytes[..bytes.len() - TAG_LENGTH], &trailer.tag)
         })
+    }
+}
+
+impl SessionId {
+    /// This id with its low 16 bits set to a hash of the others under `key`.
+    #[inline(always)]
+    #[must_use]
+    pub fn attach_check(self, key: &MacKey) -> Self {
+        const CHECK_MASK: u64 = 0xffff;
+        let upper_bits = self.0 & !CHECK_MASK;
+        let hash =
+            siphasher::sip::SipHasher24::new_with_key(&key.0).hash(&upper_bits.to_be_bytes());
+        Self(upper_bits | hash & CHECK_MASK)
     }
 }
 

@@ -12,8 +12,10 @@ use crate::{
 pub const PACKET_FRAME_TYPE: u8 = 1;
 /// The type byte of [`Frame::Open`].
 pub const OPEN_FRAME_TYPE: u8 = 2;
-/// The type byte of [`Frame::Accept`].
-pub const ACCEPT_FRAME_TYPE: u8 = 4;
+/// The type byte of [`Frame::Query`].
+pub const QUERY_FRAME_TYPE: u8 = 8;
+/// The type byte of [`Frame::Backup`].
+pub const BACKUP_FRAME_TYPE: u8 = 9;
 /// The type byte of [`Frame::Heartbeat`].
 pub const HEARTBEAT_FRAME_TYPE: u8 = 19;
 /// The least packet and padding bytes in an outside [`Frame::Open`]: no reply is longer.
@@ -176,7 +178,7 @@ frames! {
         packet: &'a [u8],
     }
     /// Acceptor to gateway, and gateway to opener: the SYN-ACK.
-    Accept = ACCEPT_FRAME_TYPE {
+    Accept = 4 {
         /// The opener's nonce. It is 0 from the acceptor.
         nonce: Nonce,
         backup: Backup<'a>,
@@ -197,9 +199,9 @@ frames! {
     /// Gateway to outside opener: repeat the SYN with this cookie.
     Cookie = 7 { nonce: Nonce, cookie: u64 }
     /// Gateway to endpoint: send your backup of this session.
-    Query = 8 { session_id: SessionId }
+    Query = QUERY_FRAME_TYPE { session_id: SessionId }
     /// Endpoint to gateway: a backup, as an answer or ahead of a packet.
-    Backup = 9 { backup: Backup<'a> }
+    Backup = BACKUP_FRAME_TYPE { backup: Backup<'a> }
     /// Endpoint to gateway: the negative answer to a query or to a segment.
     Deny = 10 {
         session_id: SessionId,

@@ -46,9 +46,9 @@ pub use datagram::{
 };
 pub use error::ParseError;
 pub use frame::{
-    ACCEPT_FRAME_TYPE, DenyReason, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_PADDING,
-    MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, RefuseReason,
-    RejectReason, ResetCause,
+    BACKUP_FRAME_TYPE, DenyReason, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_PADDING,
+    MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, QUERY_FRAME_TYPE,
+    RefuseReason, RejectReason, ResetCause,
 };
 pub use horizon::Horizon;
 pub use identifiers::{
