@@ -82,14 +82,20 @@ impl Listeners {
             .extend(removed.filter_map(|entry| Some((entry.listener.service?, address.port))));
     }
 
-    /// Health does not count here: a gateway picks an unhealthy backend only for lack of another.
+    /// A backend's health does not count here: a gateway picks an unhealthy one only for lack of another.
     pub fn is_accepting(&self, destination: InnerAddress) -> bool {
-        self.entries.iter().any(|Entry { listener, .. }| {
-            let address = listener.address;
-            listener.weight > 0
-                && address.port == destination.port
-                && (address.ip.is_unspecified() || address.ip == destination.ip)
-        })
+        self.entries.iter().any(
+            |Entry {
+                 listener,
+                 is_healthy,
+             }| {
+                let address = listener.address;
+                listener.weight > 0
+                    && (*is_healthy || listener.service.is_some())
+                    && address.port == destination.port
+                    && (address.ip.is_unspecified() || address.ip == destination.ip)
+            },
+        )
     }
 
     /// At most one offer for each service of the credential. `count_flows` takes a local port.

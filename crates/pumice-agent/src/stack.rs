@@ -7,7 +7,7 @@ mod sockets;
 use std::net::SocketAddr;
 
 use pumice_wire::prefetch::{prefetch_value, visit_sessions};
-use pumice_wire::{Incarnation, InnerAddress, Instant, Origin, SessionId};
+use pumice_wire::{Incarnation, InnerAddress, Instant, Origin, ServiceId, SessionId};
 
 use self::sockets::Sockets;
 use crate::{
@@ -194,6 +194,16 @@ impl Stack {
     /// See [`Agent::set_weight`].
     pub fn set_weight(&mut self, now: Instant, address: InnerAddress, weight: u16) {
         self.agent.set_weight(now, address, weight);
+    }
+
+    /// See [`Agent::set_healthy`].
+    pub fn set_healthy(&mut self, now: Instant, address: InnerAddress, is_healthy: bool) {
+        self.agent.set_healthy(now, address, is_healthy);
+    }
+
+    /// See [`Agent::is_service_unknown`].
+    pub fn is_service_unknown(&self, service: ServiceId) -> bool {
+        self.agent.is_service_unknown(service)
     }
 
     /// See [`Agent::stop_listening`].

@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use pumice::offer::{Offer, warn_of_unknown_service};
 use pumice::underlay::{Resolver, Underlay};
 use pumice_agent::AgentState;
 use pumice_io::read_clock;
 use pumice_io::tun::SocketDiagnostics;
+use pumice_wire::ServiceId;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -27,8 +29,8 @@ pub struct TunAgent {
     diagnostics: SocketDiagnostics,
     output: Output,
     saved_cluster: ClusterRecord,
-    /// For each listener, its health if it has a check, and its current weight.
-    listener_states: Vec<(Option<watch::Receiver<bool>>, Option<u16>)>,
+    /// For each listener, its latest offer, and the one that the agent has.
+    listener_states: Vec<(watch::Receiver<Offer>, Option<Offer>)>,
     is_draining: bool,
     has_been_ready: bool,
 }
@@ -95,12 +97,13 @@ impl TunAgent {
             local_addresses.collect(),
         ));
         tasks.spawn(follow_seeds(resolver, path.clone()));
-        let start_check = |listener: &TunListener| {
-            (
-                listener.health_check.clone().map(|check| check.spawn()),
-                None,
-            )
-        };
+        for name in (config.listeners.iter()).filter_map(|listener| listener.service.clone()) {
+            let path = path.clone();
+            tasks.spawn(warn_of_unknown_service(name, move |name| {
+                (path.bridge.lock().agent).is_service_unknown(ServiceId::from_name(name))
+            }));
+        }
+        let start_check = |listener: &TunListener| (listener.offer.clone().spawn(), None);
         Ok(Self {
             threads: path
                 .spawn_threads()
@@ -201,15 +204,16 @@ impl TunAgent {
 
     fn update_weights(&mut self) {
         let is_available = !self.is_draining && self.path.bridge.lock().host_error.is_none();
-        for (listener, (health, current)) in
+        for (listener, (latest, current)) in
             self.config.listeners.iter().zip(&mut self.listener_states)
         {
-            let is_open = is_available && health.as_ref().is_none_or(|health| *health.borrow());
-            let weight = if is_open { listener.weight } else { 0 };
-            if current.replace(weight) != Some(weight) {
+            let mut offer = *latest.borrow();
+            offer.weight *= u16::from(is_available);
+            if current.replace(offer) != Some(offer) {
                 let address = setup::get_listener_address(listener.port);
                 self.path.update_bridge(&mut self.output, |bridge, now, _| {
-                    bridge.agent.set_weight(now, address, weight);
+                    bridge.agent.set_healthy(now, address, offer.is_healthy);
+                    bridge.agent.set_weight(now, address, offer.weight);
                 });
             }
         }

@@ -9,7 +9,7 @@ use pumice_agent::AgentConfig;
 
 use super::TunError;
 use pumice::EndpointConfig;
-use pumice::health::HealthCheck;
+use pumice::offer::OfferSource;
 use pumice::underlay::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6};
 
 /// The device's name and the files that belong to it.
@@ -52,10 +52,8 @@ pub struct TunListener {
     pub port: u16,
     /// The service that it is a backend of. An outside server has none.
     pub service: Option<String>,
-    /// Its share of new flows.
-    pub weight: u16,
-    /// While this check fails, it takes no new flows.
-    pub health_check: Option<HealthCheck>,
+    /// Its weight and its health check.
+    pub offer: OfferSource,
 }
 
 /// The settings of [`TunAgent`](super::TunAgent). `docs/agent.md` describes them.

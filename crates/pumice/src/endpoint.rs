@@ -164,6 +164,15 @@ impl Endpoint {
         Listener::register(&self.shared, &mut state, address, Some(service), weight)
     }
 
+    /// Whether gateways have accepted this endpoint, and none of them has an address for the service `name`.
+    pub fn is_service_unknown(&self, name: &str) -> bool {
+        self.shared
+            .state
+            .lock()
+            .stack
+            .is_service_unknown(ServiceId::from_name(name))
+    }
+
     /// Accepts connections to the inner `address`, as an outside server. An unspecified IP address
     /// matches any. The gateways need a route from `address` to this endpoint's `bind` address.
     pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {

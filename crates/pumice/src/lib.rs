@@ -51,6 +51,7 @@ mod endpoint;
 mod error;
 pub mod health;
 mod listener;
+pub mod offer;
 pub mod proxy;
 mod resolver;
 mod state;

@@ -87,6 +87,14 @@ impl Listener {
         state.apply_weight(self.index);
     }
 
+    /// Reports the health of a backend, which starts as healthy. An unhealthy one gets connections
+    /// only while its service has no healthy one, and an unhealthy outside server gets none.
+    pub fn set_healthy(&self, is_healthy: bool) {
+        let mut state = self.shared.state.lock();
+        (state.stack).set_healthy(read_clock(), self.address.into(), is_healthy);
+        state.wake_driver();
+    }
+
     /// Sets how many waiting connections stop new ones, which then go to other backends or are
     /// refused until half are accepted. Handshakes in progress still complete. The default is 16,384.
     pub fn set_max_backlog_length(&self, length: NonZeroUsize) {

@@ -6,14 +6,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use pumice::DEFAULT_WEIGHT;
 use pumice_config::ConfigDuration;
 use pumice_node::config::Prefix;
 use pumice_tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_runtime::run_with_stop_count;
-use super::health_arguments::HealthArguments;
+use super::offer_arguments::OfferArguments;
 
 #[derive(clap::Args)]
 #[command(
@@ -45,9 +44,6 @@ pub struct Arguments {
     /// An outside endpoint's address on the device [default: 192.0.0.8, 100::8]
     #[arg(long = "inner-address", value_name = "IP")]
     inner_addresses: Vec<IpAddr>,
-    /// This backend's share of new connections
-    #[arg(long, default_value_t = DEFAULT_WEIGHT)]
-    weight: u16,
     /// Queues of the device, each with a thread if there are several. Raise it above about 3 Gbit/s
     #[arg(long, value_name = "COUNT", default_value_t = 1,
           value_parser = clap::value_parser!(u8).range(1..=64))]
@@ -60,7 +56,7 @@ pub struct Arguments {
     #[command(flatten)]
     endpoint: EndpointArguments,
     #[command(flatten)]
-    health: HealthArguments,
+    offer: OfferArguments,
 }
 
 #[derive(clap::Args)]
@@ -160,8 +156,7 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         config.listeners.push(TunListener {
             port: port.get(),
             service,
-            weight: arguments.weight,
-            health_check: arguments.health.clone().build_check(&server, Vec::new()),
+            offer: arguments.offer.clone().build_offer(&server, Vec::new()),
         });
     }
     Ok(config)

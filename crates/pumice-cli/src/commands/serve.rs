@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 use std::process::ExitCode;
 
-use pumice::health::HealthCheck;
+use pumice::HostAddress;
+use pumice::offer::warn_of_unknown_service;
 use pumice::proxy::{ProxySource, ServeProxy, encode_local_header};
-use pumice::{DEFAULT_WEIGHT, HostAddress};
 use pumice_config::ConfigDuration;
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_runtime::{run_proxy, start_endpoint, wait_for_signals};
-use super::health_arguments::HealthArguments;
+use super::offer_arguments::OfferArguments;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -31,9 +31,6 @@ pub struct Arguments {
     /// The local TCP server
     #[arg(long, short, value_name = "HOST:PORT")]
     to: HostAddress,
-    /// This backend's share of new connections
-    #[arg(long, default_value_t = DEFAULT_WEIGHT)]
-    weight: u16,
     /// Start each connection with a PROXY protocol v2 header
     #[arg(long, value_name = "SOURCE", ignore_case = true, num_args = 0..=1, default_missing_value = "client")]
     proxy_protocol: Option<HeaderSource>,
@@ -43,7 +40,7 @@ pub struct Arguments {
     #[command(flatten)]
     endpoint: EndpointArguments,
     #[command(flatten)]
-    health: HealthArguments,
+    offer: OfferArguments,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -61,7 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         HeaderSource::Underlay => ProxySource::Underlay,
     });
     let preamble = proxy_protocol.map_or(Vec::new(), |_| encode_local_header());
-    let health_check = arguments.health.build_check(&arguments.to, preamble);
+    let offer = arguments.offer.build_offer(&arguments.to, preamble);
     if arguments.address.is_some() && config.bind.is_none() {
         let message = "--address needs --bind: the UDP address that the gateways' route names\n";
         clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, message).exit();
@@ -70,15 +67,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let endpoint = start_endpoint(config).await?;
         let listener = match arguments.address {
             Some(address) => endpoint.listen(address)?,
-            None => endpoint.listen_service(&arguments.service.unwrap_or_default(), 0)?,
+            None => {
+                let (name, observed) = (arguments.service.unwrap_or_default(), endpoint.clone());
+                let is_unknown = move |name: &str| observed.is_service_unknown(name);
+                tokio::spawn(warn_of_unknown_service(name.clone(), is_unknown));
+                endpoint.listen_service(&name, 0)?
+            }
         };
         let proxy = ServeProxy {
             endpoint,
             listener,
-            weight: arguments.weight,
             server: arguments.to,
             proxy_protocol,
-            health: health_check.map(HealthCheck::spawn),
+            offer: offer.spawn(),
             drain_timeout: arguments.drain_timeout.0,
         };
         Ok(proxy.run(wait_for_signals(stop_count, 1)).await?)

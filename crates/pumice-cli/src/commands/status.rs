@@ -238,11 +238,11 @@ fn format_endpoint(entry: &EndpointEntry) -> [String; 6] {
         entry.underlay.to_string(),
         format_list(&entry.inner_addresses),
         entry.flow_count.to_string(),
-        format_list(
-            entry
-                .weights
-                .iter()
-                .map(|(name, weight)| format!("{name}={weight}")),
-        ),
+        format_list(entry.weights.iter().map(|(name, weight)| {
+            match entry.unhealthy_services.contains(name) {
+                true => format!("{name}=unhealthy"),
+                false => format!("{name}={weight}"),
+            }
+        })),
     ]
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use pumice::EndpointConfig;
+use pumice_node::admin::{AdminClient, ClusterStatus};
 use pumice_node::config::NodeConfig;
 use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::{Process, set_timeouts, wait_for_value};
@@ -190,4 +191,10 @@ pub fn assert_refused(proxy: SocketAddr) {
 /// An endless stream of bytes that never repeats.
 pub fn generate_bytes(seed: &str) -> blake3::OutputReader {
     blake3::Hasher::new().update(seed.as_bytes()).finalize_xof()
+}
+
+/// The cluster as the first gateway sees it.
+pub fn fetch_cluster(fixture: &Fixture) -> ClusterStatus {
+    let admin = fixture.cluster.gateways()[0].config.admin.clone().unwrap();
+    (AdminClient::new(admin, pumice_testbed::TIMEOUT).fetch_json("/cluster")).unwrap()
 }

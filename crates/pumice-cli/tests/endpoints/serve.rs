@@ -68,7 +68,8 @@ fn http_check_reads_the_whole_response() {
 
 #[test]
 fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
-    let (mut fixture, server, health_server) = (Fixture::start(2), Server::bind(), Server::bind());
+    let mut fixture = Fixture::start_with(2, |config| config.services[0].fail_open = Some(false));
+    let (server, health_server) = (Server::bind(), Server::bind());
     let options = format!(
         "--health-check /health --health-address {} --health-interval 10ms --health-timeout 1m \
          --health-rise 2 --health-fall 3",
@@ -104,6 +105,60 @@ fn unhealthy_backend_keeps_old_connections_and_gets_no_new_ones() {
     [(204, 2), (204, 3)].into_iter().for_each(&mut answer_check);
     let (client, accepted) = server.open_connection(proxy);
     assert_connected(&client, &accepted);
+}
+
+#[test]
+fn only_backend_serves_while_unhealthy_and_follows_its_weight_file() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let weight_path = fixture.cluster.get_config_path(0).with_file_name("weight");
+    let options = format!(
+        "--health-check tcp --health-address {} --weight-file {}",
+        Server::bind().address,
+        weight_path.display()
+    );
+    let serve = fixture.spawn_serve(server.address, &options);
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    serve.wait_for_line("the server is unhealthy");
+    let (client, accepted) = server.open_connection(proxy);
+    for (text, expected_weight) in [("\u{feff}7\r\n", 7), ("0", 0)] {
+        std::fs::write(&weight_path, text).unwrap();
+        pumice_testbed::wait_until("the gateway to have the weight", || {
+            fetch_cluster(&fixture).endpoints[0].weights[SERVICE_NAME] == expected_weight
+        });
+    }
+    std::fs::write(&weight_path, "heavy").unwrap();
+    serve.wait_for_line("expected a number");
+    assert_refused(proxy);
+    assert_connected(&client, &accepted);
+}
+
+#[test]
+fn service_that_no_gateway_knows_draws_warnings_and_has_its_own_flow_count() {
+    let mut fixture = Fixture::start_with(1, |config| {
+        config.services.push(config.services[0].clone());
+        config.services[1].name = "api".into();
+        config.services[1].address.set_port(81);
+    });
+    let names = ["api", "wbe", SERVICE_NAME];
+    let [first, second] =
+        ["a", "b"].map(|name| fixture.cluster.issue_credential(name, &names).unwrap());
+    let serve = fixture.spawn_endpoint("serve --service wbe --to 127.0.0.1:1", Some(&first));
+    serve.wait_for_line("no gateway has this service");
+
+    let runtime = crate::echo::create_runtime();
+    let backend = crate::echo::start_echo_backend(&runtime, fixture.create_config(Some(&second)));
+    let _api_listener = backend.listen_service("api", 1).unwrap();
+    let client = crate::echo::start_endpoint(&runtime, fixture.create_config(None));
+    let _streams = crate::echo::open_streams(&runtime, &client, SERVICE_ADDRESS, 3);
+    let cluster = pumice_testbed::wait_for_value("a heartbeat that counts the flows", || {
+        Some(fetch_cluster(&fixture)).filter(|cluster| cluster.services[1].flow_count == 3)
+    });
+    assert_eq!(cluster.services[0].flow_count, 0);
+    assert!(
+        cluster.problems[0]
+            .to_string()
+            .starts_with("unknown_service 1:")
+    );
 }
 
 #[test]

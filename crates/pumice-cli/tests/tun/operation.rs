@@ -153,7 +153,9 @@ fn running_agent_and_foreign_device_are_left_alone() {
 
 #[test]
 fn unhealthy_backend_keeps_its_flows_and_gets_no_new_ones() {
-    let Some(network) = Network::start(&[]) else {
+    let Some(network) =
+        Network::start_with(&[], |config| config.services[0].fail_open = Some(false))
+    else {
         return;
     };
     let listener = network.listen();

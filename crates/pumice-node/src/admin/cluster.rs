@@ -51,11 +51,11 @@ pub struct ServiceEntry {
     pub name: String,
     /// The inner addresses that clients connect to.
     pub addresses: Vec<SocketAddr>,
-    /// The endpoints in lease that take new flows.
+    /// The healthy endpoints in lease that take new flows.
     pub active_backend_count: usize,
     /// The other endpoints that may serve it and have not departed: unhealthy, draining or silent.
     pub inactive_backend_count: usize,
-    /// The flows that all those endpoints hold, for any service.
+    /// The flows of this service that all those endpoints hold.
     pub flow_count: u64,
 }
 
@@ -76,6 +76,10 @@ pub struct EndpointEntry {
     pub inner_addresses: Vec<IpAddr>,
     /// Its weight in each service that it may serve, before slow start. At 0 it takes no new flows.
     pub weights: BTreeMap<String, u16>,
+    /// The services whose health check it fails.
+    pub unhealthy_services: BTreeSet<String>,
+    /// Whether it offers a service that is not in this gateway's configuration.
+    pub has_unknown_service: bool,
     /// The flows in its latest heartbeat, idle ones included.
     pub flow_count: u32,
     /// The backups under each key in its latest heartbeat.
@@ -207,19 +211,27 @@ fn describe_endpoint(
 ) -> EndpointEntry {
     let claims = &endpoint.claims;
     let is_usable = endpoint.state == EndpointState::Leased && !is_drained;
-    let mut weights = BTreeMap::new();
+    let (mut weights, mut unhealthy_services) = (BTreeMap::new(), BTreeSet::new());
     for service_id in &claims.services {
         let Some(service) = services.get_mut(service_id) else {
             continue;
         };
-        let weight = (endpoint.offers.iter())
+        let (weight, is_healthy) = (endpoint.offers.iter())
             .find(|offer| offer.service_id == *service_id && is_usable)
-            .map_or(0, |offer| offer.weight);
+            .map_or((0, true), |offer| (offer.weight, offer.is_healthy));
         weights.insert(service.name.clone(), weight);
-        service.active_backend_count += usize::from(weight > 0);
+        unhealthy_services.extend((!is_healthy).then(|| service.name.clone()));
+        let is_active = weight > 0 && is_healthy;
+        service.active_backend_count += usize::from(is_active);
         service.inactive_backend_count +=
-            usize::from(weight == 0 && endpoint.state != EndpointState::Departed);
-        service.flow_count += u64::from(endpoint.flow_count);
+            usize::from(!is_active && endpoint.state != EndpointState::Departed);
+    }
+    let mut has_unknown_service = false;
+    for (service_id, flow_count) in &endpoint.service_flow_counts {
+        match services.get_mut(service_id) {
+            Some(service) => service.flow_count += u64::from(*flow_count),
+            None => has_unknown_service = endpoint.state == EndpointState::Leased,
+        }
     }
     let state = match endpoint.state {
         EndpointState::Leased => "leased",
@@ -234,6 +246,8 @@ fn describe_endpoint(
         underlay: endpoint.address,
         inner_addresses: claims.iter_addresses().collect(),
         weights,
+        unhealthy_services,
+        has_unknown_service,
         flow_count: endpoint.flow_count,
         backup_counts: (endpoint.key_usages.iter())
             .map(|usage| (usage.key_id.0, usage.backup_count))

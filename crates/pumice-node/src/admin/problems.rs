@@ -32,6 +32,17 @@ pub(super) fn find_problems(cluster: &ClusterStatus, reports: &ReportStore) -> V
             "the service has no active backend",
         )
     }));
+    let mut misnamed = (cluster.endpoints.iter()).filter(|entry| entry.has_unknown_service);
+    if let Some(first) = misnamed.next() {
+        problems.push(Problem::new(
+            ProblemKind::UnknownService,
+            first.endpoint_id,
+            format!(
+                "it and {} other endpoints offer a service that is not in `services`",
+                misnamed.count()
+            ),
+        ));
+    }
     problems.sort_by_cached_key(|problem| (problem.kind, problem.subject.clone()));
     problems.dedup_by(|left, right| left.kind == right.kind && left.subject == right.subject);
     problems

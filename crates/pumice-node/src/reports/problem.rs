@@ -45,6 +45,8 @@ pub enum ProblemKind {
     NotListening,
     /// A backend answers SYNs much later than the others.
     SlowBackend,
+    /// A backend offers a service that the configuration lacks.
+    UnknownService,
     /// A kind that only a later version knows.
     #[serde(other)]
     Other,

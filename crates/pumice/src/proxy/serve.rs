@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::connections::{ConnectionError, Connections, describe_error};
 use super::protocol_header::{ProxySource, encode_proxy_header};
 use super::relay::{prepare_socket, relay_connection};
+use crate::offer::Offer;
 use crate::{Endpoint, HostAddress, Listener, Stream};
 
 /// Long enough for the kernel to repeat a SYN three times when the server's backlog is full.
@@ -25,16 +26,14 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ServeProxy {
     /// The endpoint of `listener`.
     pub endpoint: Endpoint,
-    /// Its weight is set by the proxy. Create it with 0 if `health` is present.
+    /// Its weight is set by the proxy. Create it with 0.
     pub listener: Listener,
-    /// The weight while the server is healthy.
-    pub weight: u16,
     /// The TCP server.
     pub server: HostAddress,
     /// Starts each connection with a PROXY protocol v2 header that has this source address.
     pub proxy_protocol: Option<ProxySource>,
-    /// Whether the server is healthy, from [`HealthCheck::spawn`](crate::health::HealthCheck::spawn).
-    pub health: Option<watch::Receiver<bool>>,
+    /// The weight and the health, from [`OfferSource::spawn`](crate::offer::OfferSource::spawn).
+    pub offer: watch::Receiver<Offer>,
     /// How long connections may continue after the shutdown request.
     pub drain_timeout: Duration,
 }
@@ -46,18 +45,16 @@ impl ServeProxy {
         self.listener.defer_handshakes();
         let mut connections = Connections::default();
         let (is_draining, _) = watch::channel(false);
-        let mut health = self.health.take().unwrap_or_else(|| watch::channel(true).1);
         let mut shutdown = pin!(shutdown);
-        let mut is_health_changed = true;
+        self.offer.mark_changed();
         loop {
-            if std::mem::take(&mut is_health_changed) {
-                let is_healthy = *health.borrow_and_update();
-                self.listener
-                    .set_weight(if is_healthy { self.weight } else { 0 });
-            }
             tokio::select! {
                 stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &is_draining),
-                Ok(()) = health.changed() => is_health_changed = true,
+                Ok(()) = self.offer.changed() => {
+                    let offer = *self.offer.borrow();
+                    self.listener.set_healthy(offer.is_healthy);
+                    self.listener.set_weight(offer.weight);
+                }
                 () = &mut shutdown => break,
             }
         }

@@ -1,14 +1,23 @@
-//! The health check options of `serve` and `agent`.
+//! The weight and health check options of `serve` and `agent`.
 
 use std::num::NonZeroU32;
+use std::path::PathBuf;
 
+use pumice::DEFAULT_WEIGHT;
 use pumice::HostAddress;
 use pumice::health::{HealthCheck, HttpPath};
+use pumice::offer::OfferSource;
 use pumice_config::ConfigDuration;
 
 #[derive(Clone, clap::Args)]
-#[command(next_help_heading = "Health")]
-pub struct HealthArguments {
+#[command(next_help_heading = "Weight and health")]
+pub struct OfferArguments {
+    /// This backend's share of new connections
+    #[arg(long, default_value_t = DEFAULT_WEIGHT)]
+    weight: u16,
+    /// A file whose number replaces --weight while it exists. It is read every second
+    #[arg(long, value_name = "FILE")]
+    weight_file: Option<PathBuf>,
     /// Take new connections only while the server passes a check: `tcp`, or an HTTP path such as /health
     #[arg(long, value_name = "tcp|PATH", value_parser = parse_check_kind)]
     health_check: Option<CheckKind>,
@@ -59,9 +68,18 @@ fn parse_check_kind(text: &str) -> Result<CheckKind, String> {
     }
 }
 
-impl HealthArguments {
+impl OfferArguments {
+    /// The check is of `server` unless another address is given, and starts with `preamble`.
+    pub fn build_offer(self, server: &HostAddress, preamble: Vec<u8>) -> OfferSource {
+        OfferSource {
+            weight: self.weight,
+            weight_file: self.weight_file.clone(),
+            health_check: self.build_check(server, preamble),
+        }
+    }
+
     /// The configured check. `preamble` is sent only if the check goes to `server`.
-    pub fn build_check(self, server: &HostAddress, preamble: Vec<u8>) -> Option<HealthCheck> {
+    fn build_check(self, server: &HostAddress, preamble: Vec<u8>) -> Option<HealthCheck> {
         let address = self.health_address.unwrap_or_else(|| server.clone());
         Some(HealthCheck {
             http_path: self.health_check?.0,
