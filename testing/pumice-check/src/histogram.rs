@@ -1,57 +1,84 @@
-//! A sparse latency histogram that merges and serializes without loss.
-
-use std::collections::BTreeMap;
+//! A latency histogram that merges and serializes without loss.
 
 use serde::{Deserialize, Serialize};
 
-use crate::Micros;
+use crate::{Micros, NEVER};
 
-/// Significant bits kept of each value, so a percentile is at most 0.8% too high.
-const PRECISION_BITS: u32 = 8;
+/// With two significant digits, a percentile is at most 0.8% too high.
+const SIGNIFICANT_DIGITS: u8 = 2;
 
-/// Counts of latencies, each rounded up to its bucket's limit.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Counts of latencies, and their exact maximum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "SparseHistogram", into = "SparseHistogram")]
 pub struct Histogram {
-    buckets: BTreeMap<Micros, u64>,
+    counts: hdrhistogram::Histogram<u64>,
+    max: Micros,
+}
+
+/// The serialized form: the highest value and the count of each non-empty bucket.
+#[derive(Default, Serialize, Deserialize)]
+struct SparseHistogram {
+    buckets: Vec<(Micros, u64)>,
     max: Micros,
 }
 
 impl Histogram {
     /// Counts `latency`.
     pub fn record(&mut self, latency: Micros) {
-        let rounded_bits = (Micros::BITS - latency.leading_zeros()).saturating_sub(PRECISION_BITS);
-        *self
-            .buckets
-            .entry(latency | ((1 << rounded_bits) - 1))
-            .or_default() += 1;
+        self.record_count(latency, 1);
         self.max = self.max.max(latency);
     }
 
     /// Adds the counts of `other`.
     pub fn merge(&mut self, other: &Self) {
-        for (&limit, count) in &other.buckets {
-            *self.buckets.entry(limit).or_default() += count;
-        }
+        self.counts += &other.counts;
         self.max = self.max.max(other.max);
     }
 
     /// Returns the nearest-rank percentiles.
     pub fn get_percentiles(&self) -> Percentiles {
-        let count: u64 = self.buckets.values().sum();
-        let get_percentile = |per_mille: u64| {
-            let mut cumulative = 0;
-            let bucket = self.buckets.iter().find(|&(_, bucket_count)| {
-                cumulative += bucket_count;
-                cumulative * 1000 >= count * per_mille
-            });
-            to_millis(bucket.map_or(0, |(&limit, _)| limit.min(self.max)))
-        };
+        let get_quantile =
+            |quantile| to_millis(self.counts.value_at_quantile(quantile).min(self.max));
         Percentiles {
-            count,
-            p50: get_percentile(500),
-            p99: get_percentile(990),
-            p999: get_percentile(999),
+            count: self.counts.len(),
+            p50: get_quantile(0.5),
+            p99: get_quantile(0.99),
+            p999: get_quantile(0.999),
             max: to_millis(self.max),
+        }
+    }
+
+    fn record_count(&mut self, latency: Micros, count: u64) {
+        (self.counts.record_n(latency.min(NEVER), count))
+            .expect("the histogram grows to any value");
+    }
+}
+
+impl Default for Histogram {
+    fn default() -> Self {
+        SparseHistogram::default().into()
+    }
+}
+
+impl From<SparseHistogram> for Histogram {
+    fn from(SparseHistogram { buckets, max }: SparseHistogram) -> Self {
+        let counts =
+            hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS).expect("up to 5 digits are valid");
+        let mut histogram = Self { counts, max };
+        for (latency, count) in buckets {
+            histogram.record_count(latency, count);
+        }
+        histogram
+    }
+}
+
+impl From<Histogram> for SparseHistogram {
+    fn from(Histogram { counts, max }: Histogram) -> Self {
+        let buckets = (counts.iter_recorded())
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
+        Self {
+            buckets: buckets.collect(),
+            max,
         }
     }
 }
