@@ -1,10 +1,13 @@
 //! A child process whose output is kept, and which is killed on drop.
 
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdin, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use pumice_io::{Signal, kill_on_parent_exit, send_signal};
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 
 use crate::{TIMEOUT, wait_for_value, wait_until};
 
@@ -16,23 +19,54 @@ const PRINTED_LINE_COUNT: usize = 40;
 pub struct Process {
     child: Child,
     description: String,
-    output_file: NamedTempFile,
+    output_path: PathBuf,
+    /// Deletes the output on drop, unless the caller has named the file.
+    temporary_output: Option<TempPath>,
 }
 
 impl Process {
     /// Starts `command`, which dies with the calling thread.
     pub fn spawn(command: &mut Command) -> Self {
-        let output_file = NamedTempFile::new().unwrap();
+        let output_file = tempfile::Builder::new().append(true).tempfile();
+        let (file, path) = output_file.unwrap().into_parts();
         let description = format!("{command:?}");
-        let clone_file = || output_file.as_file().try_clone().unwrap();
-        command.stdin(Stdio::null());
-        command.stdout(clone_file()).stderr(clone_file());
-        let child = kill_on_parent_exit(command).spawn();
-        Self {
-            child: child.unwrap_or_else(|error| panic!("cannot start {description}: {error}")),
-            description,
-            output_file,
-        }
+        let mut process = Self::try_spawn(
+            command.stdin(Stdio::null()).stdout(file),
+            &description,
+            &path,
+        )
+        .unwrap_or_else(|error| panic!("cannot start {description}: {error}"));
+        process.temporary_output = Some(path);
+        process
+    }
+
+    /// Like [`spawn`](Self::spawn), but redirects only standard error, to a new `output_path`.
+    pub fn try_spawn(
+        command: &mut Command,
+        description: &str,
+        output_path: &Path,
+    ) -> io::Result<Self> {
+        let output_file = File::options()
+            .create(true)
+            .append(true)
+            .open(output_path)?;
+        output_file.set_len(0)?;
+        Ok(Self {
+            child: kill_on_parent_exit(command).stderr(output_file).spawn()?,
+            description: description.into(),
+            output_path: output_path.into(),
+            temporary_output: None,
+        })
+    }
+
+    /// What messages call the process.
+    pub fn get_description(&self) -> &str {
+        &self.description
+    }
+
+    /// Standard input, if it is a pipe.
+    pub fn get_input(&self) -> Option<&ChildStdin> {
+        self.child.stdin.as_ref()
     }
 
     /// The process id.
@@ -42,13 +76,24 @@ impl Process {
 
     /// Standard output and standard error so far, interleaved.
     pub fn read_output(&self) -> String {
-        let bytes = std::fs::read(self.output_file.path()).unwrap_or_default();
+        let bytes = std::fs::read(&self.output_path).unwrap_or_default();
         String::from_utf8_lossy(&bytes).into_owned()
+    }
+
+    /// The last `line_count` lines of the output.
+    pub fn read_last_lines(&self, line_count: usize) -> Vec<String> {
+        let mut lines = Vec::from_iter(self.read_output().lines().map(String::from));
+        lines.split_off(lines.len().saturating_sub(line_count))
+    }
+
+    /// The exit status, if the process has exited.
+    pub fn poll_exit(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().unwrap()
     }
 
     /// Whether the process has not exited.
     pub fn is_running(&mut self) -> bool {
-        self.child.try_wait().unwrap().is_none()
+        self.poll_exit().is_none()
     }
 
     /// Sends `signal`, unless the process has exited.
@@ -119,9 +164,7 @@ impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
         if std::thread::panicking() {
-            let output = self.read_output();
-            let lines: Vec<_> = output.lines().collect();
-            let last_lines = &lines[lines.len().saturating_sub(PRINTED_LINE_COUNT)..];
+            let last_lines = self.read_last_lines(PRINTED_LINE_COUNT);
             eprintln!("--- {}\n{}", self.description, last_lines.join("\n"));
         }
     }

@@ -4,13 +4,12 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::Child;
 use std::time::{Duration, Instant};
 
-use pumice_io::{PortReservation, Signal, send_signal};
+use pumice_io::{PortReservation, Signal};
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::{AdminAddress, NodeConfig};
-use pumice_testbed::TIMEOUT;
+use pumice_testbed::{Process, TIMEOUT};
 use pumice_wire::codec::Padding;
 use pumice_wire::{Datagram, DatagramFlags, DatagramHeader, Frame, GatewayState, Outbox, Route};
 
@@ -20,7 +19,7 @@ use crate::{build_command, create_cluster_directory, expect_exit};
 const WORKER_COUNT: u8 = 3;
 
 struct Gateway {
-    child: Child,
+    process: Process,
     admin_path: PathBuf,
 }
 
@@ -39,8 +38,11 @@ impl Gateway {
             .save(&directory.join(format!("{name}.toml")))
             .unwrap();
         let arguments = format!("gateway --config {name}.toml");
-        let child = build_command(directory, &arguments).spawn().unwrap();
-        Self { child, admin_path }
+        let process = Process::spawn(&mut build_command(directory, &arguments));
+        Self {
+            process,
+            admin_path,
+        }
     }
 
     #[track_caller]
@@ -70,13 +72,6 @@ impl Gateway {
         let mut response = String::new();
         stream.read_to_string(&mut response).unwrap();
         response.split(' ').nth(1).unwrap().into()
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        send_signal(&mut self.child, Signal::KILL).unwrap();
-        self.child.wait().unwrap();
     }
 }
 
@@ -186,8 +181,8 @@ fn cluster_follows_a_restart_a_drain_and_a_kill() {
         gateway.wait_for_members(3);
     }
 
-    send_signal(&mut draining.child, Signal::TERM).unwrap();
-    assert_eq!(draining.child.wait().unwrap().code(), Some(0));
+    draining.process.send_signal(Signal::TERM);
+    assert_eq!(draining.process.wait_for_exit().code(), Some(0));
     assert!(!draining.admin_path.exists());
     observer.wait_for_members(2);
     drop(seed);
@@ -226,12 +221,12 @@ fn readiness_follows_the_state() {
     gateway.wait_for_members(1);
     let codes = ["/live", "/ready", "/unknown"].map(|path| gateway.fetch_status_code(path));
     assert_eq!(codes, ["200", "200", "404"]);
-    send_signal(&mut gateway.child, Signal::TERM).unwrap();
+    gateway.process.send_signal(Signal::TERM);
     gateway.wait_for_status(|status| status.state == GatewayState::Draining);
     assert_eq!(gateway.fetch_status_code("/ready"), "503");
     assert_eq!(gateway.fetch_status_code("/live"), "200");
-    send_signal(&mut gateway.child, Signal::INT).unwrap();
-    assert_eq!(gateway.child.wait().unwrap().code(), Some(0));
+    gateway.process.send_signal(Signal::INT);
+    assert_eq!(gateway.process.wait_for_exit().code(), Some(0));
 }
 
 #[test]
@@ -240,7 +235,7 @@ fn sigpipe_ends_a_status_command_but_not_its_gateway() {
     let mut gateway = Gateway::start(directory.path(), "first", |_| {});
     gateway.wait_for_members(1);
     // A write to a closed socket raises this signal.
-    send_signal(&mut gateway.child, Signal::PIPE).unwrap();
+    gateway.process.send_signal(Signal::PIPE);
     for command in ["status", "status --watch 1s", "flows", "reload"] {
         expect_quiet_exit(directory.path(), &format!("{command} --config first.toml"));
     }

@@ -10,11 +10,12 @@ use std::thread::{self, JoinHandle};
 use anyhow::Context as _;
 use pumice_check::{Action, Micros, NEVER, SECOND, Scenario, StreamEntry};
 use pumice_io::{ReceiveBatch, Signal, SocketOptions, UdpSocket, Waker, read_clock, wait_readable};
+use pumice_testbed::Process;
 use pumice_workload::{Life, SocketId, StrayDetector};
 
-use super::child::ChildProcess;
+use super::child::{create_error, spawn_child};
 use super::{Context, Input};
-use crate::message::{Instruction, WorkerStatus};
+use crate::message::{Instruction, WorkerStatus, write_message};
 use crate::spec::{get_process_name, get_stream_file_name};
 use crate::trunk::iter_packets;
 
@@ -22,7 +23,7 @@ use crate::trunk::iter_packets;
 const EXIT_TIMEOUT: Micros = 60 * SECOND;
 
 struct Running {
-    process: ChildProcess,
+    process: Process,
     generation: u32,
     /// The life of a process of its own.
     life: Option<Life>,
@@ -52,26 +53,24 @@ impl EndpointSlot {
 
     /// Sends the signal of `action` to a process of its own. A process ends its own life, for
     /// which it must be running.
-    pub fn apply_action(&mut self, action: Action) -> anyhow::Result<()> {
+    pub fn apply_action(&mut self, action: Action) {
         let signal = match action {
-            Action::Isolate | Action::Heal => return Ok(()),
+            Action::Isolate | Action::Heal => return,
             Action::Pause => Signal::STOP,
             _ => Signal::CONT,
         };
         if let Some(running) = &mut self.running {
-            running.process.send_signal(signal)?;
+            running.process.send_signal(signal);
         }
-        Ok(())
     }
 
     /// Sends `instruction`. A stopped process is continued to finish; it then sends nothing, since
     /// it also follows the schedule's pauses by itself.
-    pub fn send_instruction(&mut self, instruction: Instruction) -> anyhow::Result<()> {
+    pub fn send_instruction(&mut self, instruction: Instruction) {
         if let Some(running) = &mut self.running {
-            running.process.send_instruction(instruction);
-            running.process.send_signal(Signal::CONT)?;
+            write_instruction(&running.process, instruction);
+            running.process.send_signal(Signal::CONT);
         }
-        Ok(())
     }
 
     /// Whether every worker of the running process, if there is one, meets `condition`.
@@ -96,12 +95,12 @@ impl EndpointSlot {
     /// an exit.
     pub fn reconcile(&mut self, context: &mut Context) -> anyhow::Result<bool> {
         if let Some(Running { process, life, .. }) = &mut self.running {
-            let status = process.poll_exit()?;
+            let status = process.poll_exit();
             let (time, end) = (context.get_time(), life.map_or(NEVER, |life| life.end));
             let is_ending = context.is_finishing || time >= end;
             match status {
                 None if time > end + EXIT_TIMEOUT => {
-                    return Err(process.create_error("did not exit"));
+                    return Err(create_error(process, "did not exit"));
                 }
                 None => return Ok(is_ending),
                 Some(status)
@@ -109,7 +108,10 @@ impl EndpointSlot {
                         && (status.success() || status.signal() == Some(Signal::KILL.as_raw())) => {
                 }
                 Some(status) => {
-                    return Err(process.create_error(format_args!("ended unexpectedly ({status})")));
+                    return Err(create_error(
+                        process,
+                        format_args!("ended unexpectedly ({status})"),
+                    ));
                 }
             }
             if let Some(life) = self.running.take().and_then(|running| running.life) {
@@ -151,16 +153,19 @@ impl EndpointSlot {
         }
         let name = get_process_name(&context.placement.groups[self.group].get_name(), generation);
         let file_name = get_stream_file_name(&name);
-        let mut process = ChildProcess::spawn(&mut command, name, &context.spec.history_directory)?;
+        let process = spawn_child(&mut command, &name, &context.spec.history_directory)?;
         // A process writes all of its records before it is killed.
         context.log.streams.push(StreamEntry {
             file_name,
             was_killed: false,
         });
         if let Some(load_start) = context.load_start {
-            process.send_instruction(Instruction::Start {
-                clock_micros: load_start.as_micros(),
-            });
+            write_instruction(
+                &process,
+                Instruction::Start {
+                    clock_micros: load_start.as_micros(),
+                },
+            );
         }
         self.running = Some(Running {
             process,
@@ -169,6 +174,13 @@ impl EndpointSlot {
         });
         Ok(())
     }
+}
+
+/// A process that has exited misses the instruction, and [`EndpointSlot::reconcile`] reports that.
+fn write_instruction(process: &Process, instruction: Instruction) {
+    let _ = process
+        .get_input()
+        .map(|input| write_message(input, &instruction));
 }
 
 fn iter_life_sockets(context: &Context, life: Life) -> impl Iterator<Item = SocketId> + use<> {

@@ -10,11 +10,12 @@ use pumice_check::{Action, Counter, Micros, Record, Role, Schedule, Target, to_m
 use pumice_io::{Signal, SocketOptions, UdpSocket, read_clock};
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::{AdminAddress, NodeConfig};
+use pumice_testbed::Process;
 use pumice_testbed::cpu::{CpuMeter, iter_threads, set_affinity};
 use pumice_wire::GatewayState;
 use pumice_workload::{Life, Notice};
 
-use super::child::ChildProcess;
+use super::child::{create_error, spawn_child};
 use super::cores::AffinityGuard;
 use super::gateway_config::{get_admin_address, write_gateway_config};
 use super::{Context, Input};
@@ -28,7 +29,7 @@ const STARTING_STATUS_INTERVAL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Running {
-    process: ChildProcess,
+    process: Process,
     life: Life,
     /// Empty until the process is ready, and so has all of its threads.
     cpu_meter: CpuMeter,
@@ -81,7 +82,7 @@ impl GatewaySlot {
     }
 
     /// Sends the signals of `action`. [`Self::reconcile`] starts any successor.
-    pub fn apply_action(&mut self, action: Action) -> anyhow::Result<()> {
+    pub fn apply_action(&mut self, action: Action) {
         let signals: &[Signal] = match action {
             Action::Pause => &[Signal::STOP],
             Action::Resume => &[Signal::CONT],
@@ -92,9 +93,8 @@ impl GatewaySlot {
         if let Some(running) = &mut self.running {
             signals
                 .iter()
-                .try_for_each(|&signal| running.process.send_signal(signal))?;
+                .for_each(|&signal| running.process.send_signal(signal));
         }
-        Ok(())
     }
 
     /// Reaps a process that has exited, and starts the life that is due. Returns whether it awaits
@@ -104,12 +104,15 @@ impl GatewaySlot {
             let end_event = life
                 .end_event
                 .filter(|&event| event < context.applied_event_count);
-            let Some(status) = process.poll_exit()? else {
+            let Some(status) = process.poll_exit() else {
                 return Ok(end_event.is_some());
             };
             let is_failure = status.code().is_some_and(|code| code != 0);
             let Some(event) = end_event.filter(|_| !is_failure) else {
-                return Err(process.create_error(format_args!("ended unexpectedly ({status})")));
+                return Err(create_error(
+                    process,
+                    format_args!("ended unexpectedly ({status})"),
+                ));
             };
             if life.is_drained {
                 context.fault_log.note_stopped(Notice {
@@ -186,10 +189,10 @@ impl GatewaySlot {
             let cores = context.gateway_cores.get(&self.target.index);
             let _affinity = cores.map(|cores| AffinityGuard::new(cores)).transpose()?;
             let _namespace = self.network.as_ref().map(GatewayNetwork::connect_gateway);
-            ChildProcess::spawn(&mut command, name, &context.spec.history_directory)?
+            spawn_child(&mut command, &name, &context.spec.history_directory)?
         };
         if context.is_paused(self.target) {
-            process.send_signal(Signal::STOP)?;
+            process.send_signal(Signal::STOP);
         }
         let (monitor, stop_receiver) = channel();
         let (address, inputs) = (self.admin_address.clone(), context.input_sender.clone());

@@ -113,7 +113,7 @@ impl<'a> Supervisor<'a> {
         self.context.load_start = Some(load_start);
         self.send_instruction(Instruction::Start {
             clock_micros: load_start.as_micros(),
-        })?;
+        });
         self.run_load()?;
         if let Some(peers) = &mut self.context.peers {
             peers.announce(Observation::Finished);
@@ -127,7 +127,7 @@ impl<'a> Supervisor<'a> {
             );
         }
         self.context.is_finishing = true;
-        self.send_instruction(Instruction::Finish)?;
+        self.send_instruction(Instruction::Finish);
         self.reconcile_slots()?;
         let resources = &mut self.context.log.resources;
         for network in std::mem::take(&mut self.gateways)
@@ -367,11 +367,11 @@ impl<'a> Supervisor<'a> {
             if let Some(slot) =
                 (self.own_groups.get(&target)).and_then(|group| self.endpoints.get_mut(group))
             {
-                slot.apply_action(action)?;
+                slot.apply_action(action);
             } else if target.role == Role::Gateway
                 && let Some(slot) = self.gateways.get_mut(&target.index)
             {
-                slot.apply_action(action)?;
+                slot.apply_action(action);
             } else {
                 continue;
             }
@@ -394,8 +394,8 @@ impl<'a> Supervisor<'a> {
         Ok(())
     }
 
-    fn send_instruction(&mut self, instruction: Instruction) -> anyhow::Result<()> {
-        (self.endpoints.values_mut()).try_for_each(|slot| slot.send_instruction(instruction))
+    fn send_instruction(&mut self, instruction: Instruction) {
+        (self.endpoints.values_mut()).for_each(|slot| slot.send_instruction(instruction));
     }
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {

@@ -31,7 +31,10 @@ struct NextHop {
 #[derive(Default)]
 struct SenderStatistics {
     datagram_count: u64,
-    max_sequence: u64,
+    /// The sender may have started before this socket was bound.
+    first_sequence: Option<u64>,
+    /// The datagrams that were sent from `first_sequence` to the highest one.
+    sent_count: u64,
     /// The least and the greatest difference between this clock and the sender's timestamp.
     delay_range: Option<(i64, i64)>,
 }
@@ -142,7 +145,10 @@ impl TrunkSocket {
                 let (min, max) = sender.delay_range.unwrap_or((delay, delay));
                 sender.delay_range = Some((min.min(delay), max.max(delay)));
                 sender.datagram_count += 1;
-                sender.max_sequence = sender.max_sequence.max(u64::from_be_bytes(*sequence));
+                let sequence = u64::from_be_bytes(*sequence);
+                let offset =
+                    sequence.saturating_sub(*sender.first_sequence.get_or_insert(sequence));
+                sender.sent_count = sender.sent_count.max(offset.saturating_add(1));
             }
         }
         Ok(iter_packets(batch))
@@ -155,7 +161,7 @@ impl TrunkSocket {
             let (min, max) = sender.delay_range.unwrap_or_default();
             usage.add(&TrunkUsage {
                 datagrams: sender.datagram_count,
-                lost_datagrams: sender.max_sequence.saturating_sub(sender.datagram_count),
+                lost_datagrams: sender.sent_count.saturating_sub(sender.datagram_count),
                 max_delay_ms: max.abs_diff(min) as f64 / 1e3,
                 ..TrunkUsage::default()
             });
