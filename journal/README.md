@@ -48,6 +48,7 @@ The [manual](../README.md#documentation) has the current ones.
 |---|---|
 | [checker](checker.md) | How does one checker judge the lab, many hosts and the simulator? |
 | [load-generator](load-generator.md) | How is a storm generated beside the gateways under test? |
+| [trunk](trunk.md) | How does the lab outrun an XDP gateway, and a network that is limited in datagrams? |
 | [multi-host-lab](multi-host-lab.md) | How does one scenario run on many machines with no remote shell? |
 | [real-machines](real-machines.md) | What do real partitions, power losses and a soak show? |
 | [full-size](full-size.md) | What happened at 13 million flows and 400,000 connections a second? |
