@@ -1,6 +1,4 @@
 //! The `pumice` command.
-//!
-//! The exit status is 0 on success, 1 on failure, and 2 for bad arguments or a bad input file.
 
 mod closed_stdout;
 mod commands;
@@ -10,12 +8,16 @@ mod table;
 use std::process::ExitCode;
 
 use clap::Parser;
+use pumice::{FlowError, get_flow_error};
 use pumice_config::ConfigError;
+use pumice_tun::TunError;
 
 use crate::logging::{LogFormat, finish_logging, init_logging};
 
 /// The status that clap uses for bad arguments.
 const EXIT_BAD_INPUT: u8 = 2;
+/// A supervisor must not restart such an endpoint, since it would fence its successor.
+const EXIT_CREDENTIAL_LOST: u8 = 3;
 
 /// A layer-4 load balancer and source NAT whose flows survive the loss of any gateway.
 #[derive(Parser)]
@@ -24,7 +26,8 @@ const EXIT_BAD_INPUT: u8 = 2;
     version,
     after_help = "\
 Logs go to standard error. Set PUMICE_LOG to error, warn, info (default) or debug.
-The exit status is 0 on success, 1 on failure, and 2 for bad arguments or a bad input file.
+The exit status is 0 on success, 1 on failure, 2 for bad arguments or a bad input file,
+and 3 for an endpoint that is fenced or revoked.
 
 Examples:
   pumice demo
@@ -59,10 +62,21 @@ fn main() -> ExitCode {
     result.unwrap_or_else(|error| {
         if error.chain().any(|cause| cause.is::<ConfigError>()) {
             ExitCode::from(EXIT_BAD_INPUT)
+        } else if is_credential_lost(&error) {
+            ExitCode::from(EXIT_CREDENTIAL_LOST)
         } else {
             ExitCode::FAILURE
         }
     })
+}
+
+fn is_credential_lost(error: &anyhow::Error) -> bool {
+    let flow_error = error.downcast_ref().and_then(get_flow_error);
+    matches!(flow_error, Some(FlowError::Fenced | FlowError::Revoked))
+        || matches!(
+            error.downcast_ref(),
+            Some(TunError::Fenced | TunError::Revoked)
+        )
 }
 
 #[cfg(test)]

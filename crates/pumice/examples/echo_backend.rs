@@ -16,7 +16,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let stream = listener.accept().await?;
         tokio::spawn(async move {
             let client = stream.client_address();
-            let (mut reader, mut writer) = tokio::io::split(stream);
+            let (mut reader, mut writer) = stream.into_split();
             let echo = async {
                 let byte_count = tokio::io::copy(&mut reader, &mut writer).await?;
                 writer.shutdown().await.map(|()| byte_count)

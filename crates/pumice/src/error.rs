@@ -7,8 +7,6 @@ use pumice_agent::{ConnectError, FlowError};
 use pumice_config::ConfigError;
 use pumice_wire::RefuseReason;
 
-use crate::HostAddress;
-
 /// Why an endpoint did not start.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -24,9 +22,6 @@ pub enum StartError {
     /// The credential file cannot be read or is invalid.
     #[error("cannot load the credential")]
     Credential(#[from] ConfigError),
-    /// No gateway name has an address. The value is the first of them.
-    #[error("cannot resolve {0} or any other gateway name")]
-    Unresolved(HostAddress),
     /// The UDP socket cannot be opened.
     #[error("cannot bind the UDP address {address}")]
     Bind {

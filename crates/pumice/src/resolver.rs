@@ -103,10 +103,7 @@ impl Resolver {
     /// Repeats the lookups every interval until they change, and returns the new addresses.
     pub async fn wait_for_change(&mut self) -> Vec<SocketAddr> {
         let previous_addresses = self.get_addresses();
-        let is_resolved = self
-            .hosts
-            .iter()
-            .all(|(_, addresses)| !addresses.is_empty());
+        let is_resolved = self.is_complete();
         let mut delay = if is_resolved {
             self.interval
         } else {
@@ -124,6 +121,11 @@ impl Resolver {
                 return addresses;
             }
         }
+    }
+
+    /// Whether every host has an address.
+    pub(crate) fn is_complete(&self) -> bool {
+        (self.hosts.iter()).all(|(_, addresses)| !addresses.is_empty())
     }
 
     fn get_addresses(&self) -> Vec<SocketAddr> {

@@ -40,13 +40,11 @@ impl Underlay {
             .transpose()?;
         let mut resolver = Resolver::new(&config.gateways, config.resolve_interval.0);
         let seeds = resolver.resolve().await;
-        if seeds.is_empty() && !config.gateways.is_empty() {
-            return Err(StartError::Unresolved(config.gateways[0].clone()));
-        }
         let gateways = seeds.iter().chain(&config.anycast).map(SocketAddr::ip);
-        let address = config
-            .bind
-            .unwrap_or_else(|| (choose_bind_ip(gateways), 0).into());
+        let address = config.bind.unwrap_or_else(|| match resolver.is_complete() {
+            true => (choose_bind_ip(gateways), 0).into(),
+            false => (choose_wildcard_ip(), 0).into(),
+        });
         let options = SocketOptions {
             enable_gro: true,
             ..SocketOptions::default()
@@ -90,6 +88,14 @@ fn choose_bind_ip(gateways: impl Iterator<Item = IpAddr> + Clone) -> IpAddr {
         true => Ipv6Addr::LOCALHOST.into(),
         false if ipv4_count == gateways.count() => Ipv4Addr::UNSPECIFIED.into(),
         false => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}
+
+/// The wildcard that reaches every IP version that the kernel has.
+fn choose_wildcard_ip() -> IpAddr {
+    match socket2::Socket::new(socket2::Domain::IPV6, socket2::Type::DGRAM, None) {
+        Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+        Err(_) => Ipv4Addr::UNSPECIFIED.into(),
     }
 }
 

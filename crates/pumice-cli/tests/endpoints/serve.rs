@@ -212,7 +212,7 @@ fn second_process_with_one_credential_stops_the_first() {
     let arguments = format!("serve --service {SERVICE_NAME} --to {}", server.address);
     let mut first = fixture.spawn_endpoint(&arguments, Some(&credential));
     let mut second = fixture.spawn_endpoint(&arguments, Some(&credential));
-    assert_eq!(first.wait_for_exit().code(), Some(1));
+    assert_eq!(first.wait_for_exit().code(), Some(3));
     let message = pumice::FlowError::Fenced.to_string();
     wait_for_value("the cause", || first.read_output().find(&message));
     assert!(second.is_running());
