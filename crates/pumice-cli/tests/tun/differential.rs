@@ -1,0 +1,156 @@
+//! Applications observe the same through every pair of endpoints as on a plain Linux connection.
+
+mod script;
+
+use std::net::SocketAddr;
+
+use pumice::{Endpoint, Listener};
+use pumice_testbed::{Namespace, Process, TIMEOUT, wait_for_value};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
+
+use self::script::{Socket, run_script};
+use crate::fixture::{Network, PROGRAM, SERVER_PORT, SERVICE_IPV4};
+
+const PROXY_ADDRESS: &str = "127.0.0.1:8080";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    /// Linux's TCP over the underlay, without Pumice.
+    Plain,
+    Library,
+    Proxy,
+    Tun,
+}
+
+struct Endpoints<'a> {
+    network: &'a Network,
+    runtime: &'a Runtime,
+    client: Endpoint,
+    kernel_listener: TcpListener,
+    library_listener: Option<Listener>,
+}
+
+impl Endpoints<'_> {
+    /// Returns `None` if the connection is refused, as it is until the gateways know the backend.
+    fn try_open_pair(&mut self, client_kind: Kind) -> Option<[Socket; 2]> {
+        let (runtime, _guard) = (self.runtime, self.network.client.enter());
+        let open = async {
+            let address: SocketAddr = match client_kind {
+                Kind::Plain => ([10, 9, 2, 2], SERVER_PORT).into(),
+                Kind::Proxy => PROXY_ADDRESS.parse().unwrap(),
+                Kind::Library | Kind::Tun => SERVICE_IPV4.parse().unwrap(),
+            };
+            if client_kind == Kind::Library {
+                let client = self.client.connect(address).await.ok()?;
+                return Some([Socket::Library(client), self.accept(client_kind).await]);
+            }
+            let client = TcpStream::connect(address).await.ok()?;
+            let server = tokio::select! {
+                server = self.accept(client_kind) => server,
+                _ = client.readable() => return None,
+            };
+            Some([Socket::from_kernel(client), server])
+        };
+        runtime
+            .block_on(async { timeout(TIMEOUT, open).await })
+            .unwrap()
+    }
+
+    async fn accept(&mut self, client_kind: Kind) -> Socket {
+        match self
+            .library_listener
+            .as_mut()
+            .filter(|_| client_kind != Kind::Plain)
+        {
+            Some(listener) => Socket::Library(listener.accept().await.unwrap()),
+            None => Socket::from_kernel(self.kernel_listener.accept().await.unwrap().0),
+        }
+    }
+}
+
+fn start_proxy(network: &Network, namespace: &Namespace, arguments: &str) -> Process {
+    let gateway = network.cluster.get_data_addresses()[0];
+    let process = namespace.start(&format!("{PROGRAM} {arguments} --gateway {gateway}"));
+    process.wait_for_line("the endpoint is ready");
+    process
+}
+
+/// `PUMICE_DIFFERENTIAL_SEED_COUNT` lengthens the test.
+fn compare_with_linux(backend_kind: Kind) {
+    let Some(network) = &Network::start(&[]) else {
+        return;
+    };
+    let seed_count =
+        std::env::var("PUMICE_DIFFERENTIAL_SEED_COUNT").map_or(64, |count| count.parse().unwrap());
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = &runtime.worker_threads(2).enable_all().build().unwrap();
+    let builder = Endpoint::builder().gateway(network.cluster.get_data_addresses()[0].into());
+
+    let _client_agent = network.start_client_agent("");
+    let arguments = format!("connect --listen {PROXY_ADDRESS} --to {SERVICE_IPV4}");
+    let _connect = start_proxy(network, &network.client, &arguments);
+    let _backend_agent = (backend_kind == Kind::Tun).then(|| network.start_backend_agent(""));
+    let _serve = (backend_kind == Kind::Proxy).then(|| {
+        let credential = network.get_credential_option("backend");
+        let arguments = format!("serve {credential} --service web --to 127.0.0.1:{SERVER_PORT}");
+        start_proxy(network, &network.backend, &arguments)
+    });
+    let bind = || runtime.block_on(TcpListener::bind(("0.0.0.0", SERVER_PORT)));
+    let mut endpoints = Endpoints {
+        network,
+        runtime,
+        client: (network
+            .client
+            .call(|| runtime.block_on(builder.clone().start())))
+        .unwrap(),
+        kernel_listener: network.backend.call(bind).unwrap(),
+        library_listener: (backend_kind == Kind::Library).then(|| {
+            let start = builder
+                .credential(network.get_path("backend.credential"))
+                .start();
+            let backend = network.backend.call(|| runtime.block_on(start)).unwrap();
+            backend.listen_service("web", 1).unwrap()
+        }),
+    };
+
+    let runs = [Kind::Plain, Kind::Library, Kind::Proxy, Kind::Tun].map(|kind| {
+        let start_script = |seed| {
+            let sockets = wait_for_value("a connection", || endpoints.try_open_pair(kind));
+            runtime.spawn(async move { timeout(TIMEOUT, run_script(seed, sockets)).await })
+        };
+        (kind, (0..seed_count).map(start_script).collect::<Vec<_>>())
+    });
+    let [(_, expected), others @ ..] = runs.map(|(kind, tasks)| {
+        let results = tasks
+            .into_iter()
+            .map(|task| runtime.block_on(task).unwrap());
+        (kind, results.collect::<Vec<_>>())
+    });
+    for ending in [Ok(0), Err(std::io::ErrorKind::ConnectionReset)] {
+        let mut observations = expected.iter().flat_map(|result| result.as_ref().unwrap());
+        assert!(observations.any(|observation| *observation == ("read the ending", ending)));
+    }
+    for (client_kind, actual) in others {
+        for (seed, (actual, expected)) in actual.iter().zip(&expected).enumerate() {
+            assert!(expected.is_ok(), "seed {seed} timed out on Linux's TCP");
+            assert_eq!(actual, expected, "seed {seed}, {client_kind:?} client");
+        }
+    }
+}
+
+#[test]
+fn library_backend_matches_linux() {
+    compare_with_linux(Kind::Library);
+}
+
+#[test]
+fn proxy_backend_matches_linux() {
+    compare_with_linux(Kind::Proxy);
+}
+
+#[test]
+fn tun_backend_matches_linux() {
+    compare_with_linux(Kind::Tun);
+}
