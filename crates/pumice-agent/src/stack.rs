@@ -150,6 +150,11 @@ impl Stack {
         Some(Event { flow, token, kind })
     }
 
+    /// Sets whether flushes hold back bulk data, because the host's own link has a queue.
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        self.sockets.is_throttled = is_throttled;
+    }
+
     /// Passes the datagrams that are ready to `send`, unless there are none.
     pub fn flush(
         &mut self,

@@ -148,6 +148,14 @@ impl Connection {
         }
     }
 
+    /// Sets whether the following polls hold back bulk data, because the host's own link has a queue.
+    #[inline]
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        if let Some(sender) = &mut self.sender {
+            sender.is_throttled = is_throttled;
+        }
+    }
+
     /// The free space of the send buffer.
     pub fn get_writable_length(&self, config: &Config) -> usize {
         config

@@ -7,11 +7,14 @@ use pumice_wire::{Instant, SackBlock, SequenceNumber};
 
 use crate::byte_queue::ByteQueue;
 use crate::congestion::{CongestionController, INITIAL_WINDOW};
+use crate::pacer::TIMER_GRANULARITY_SECONDS;
 use crate::path_model::Acknowledgment;
 use crate::rtt::RttEstimator;
 use crate::scoreboard::{MAX_SEGMENT_COUNT, Scoreboard, SentSegment, Transmission};
 
 const DUPLICATE_THRESHOLD: u32 = 3;
+/// A throttled sender keeps this many segments in flight, which draws ACKs without delay.
+const THROTTLED_WINDOW: u32 = 2;
 
 /// What a connection knows about its path, and keeps while it is idle.
 #[derive(Debug)]
@@ -63,10 +66,12 @@ pub(crate) struct Sender {
     pub scoreboard: Scoreboard,
     /// When an overtaken segment has used up the reordering window.
     pub loss_deadline: Option<Instant>,
-    /// When the pacer admits the next segment, if that is all that it waits for.
+    /// When to poll again for a segment that only the pacer or the throttle holds back.
     pub pacing_deadline: Option<Instant>,
     /// When data was last acknowledged, or the application closed the connection.
     pub last_progress_time: Instant,
+    /// See [`Connection::set_throttled`](crate::Connection::set_throttled).
+    pub is_throttled: bool,
     /// Window probes since the peer's window closed.
     pub window_probe_count: u8,
     /// The serial of the newest delivered transmission, and its round-trip time.
@@ -201,6 +206,11 @@ impl Sender {
         // The loss window is one full segment (RFC 5681, 3.1), which several small ones may share.
         let is_tiny = flight_count < INITIAL_WINDOW && self.bytes.len() <= path.segment_size.into();
         if flight_count >= path.get_window() && !is_tiny {
+            return false;
+        }
+        if self.is_throttled && flight_count >= THROTTLED_WINDOW {
+            let delay = Duration::from_secs_f64(TIMER_GRANULARITY_SECONDS);
+            self.pacing_deadline = Some(now + delay.max(path.rtt.get_smoothed() / 16));
             return false;
         }
         self.pacing_deadline = (self.controller.as_mut()).and_then(|controller| {

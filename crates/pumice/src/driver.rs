@@ -10,7 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pumice_agent::{AgentState, FlowError, Stack};
 use pumice_io::{
-    BusyPoll, ReadReadiness, ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock,
+    BusyPoll, ReadReadiness, ReceiveBatch, SendBatch, Transmit, UdpSocket, get_send_queue_length,
+    read_clock,
 };
 use pumice_wire::Instant;
 use tokio::sync::watch;
@@ -18,6 +19,7 @@ use tokio::time::Sleep;
 
 use crate::resolver::Resolver;
 use crate::state::State;
+use crate::uplink::UplinkMonitor;
 
 /// Messages of one turn. With GRO each holds up to 64 KiB, so a turn handles at most 1 MiB.
 const RECEIVE_MESSAGE_COUNT: usize = 16;
@@ -42,6 +44,7 @@ pub(crate) struct Driver {
     readiness: ReadReadiness,
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
+    uplink: UplinkMonitor,
     timer: Pin<Box<Sleep>>,
     /// The value of `timer`, which is only moved earlier until it fires.
     timer_deadline: Instant,
@@ -65,6 +68,7 @@ impl Driver {
             socket,
             receive_batch: ReceiveBatch::for_gro(RECEIVE_MESSAGE_COUNT),
             send_batch: SendBatch::new(),
+            uplink: UplinkMonitor::default(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             timer_deadline: Instant::ZERO,
             busy_poll,
@@ -165,9 +169,13 @@ impl Driver {
 
     /// Returns whether the stack had anything to send.
     fn transmit(&mut self, stack: &mut Stack, now: Instant) -> bool {
+        let get_queued_bytes = || get_send_queue_length(&self.socket).unwrap_or(0);
+        stack.set_throttled(self.uplink.check_congestion(now, get_queued_bytes));
         let mut has_sent = false;
         stack.flush(now, |transmits| {
             has_sent = true;
+            let transmits =
+                transmits.inspect(|transmit| self.uplink.record_sent(transmit.bytes.len()));
             let transmits = transmits.map(|transmit| Transmit {
                 destination: transmit.destination,
                 payload: transmit.bytes,

@@ -57,6 +57,7 @@ mod resolver;
 mod state;
 mod stream;
 pub mod underlay;
+mod uplink;
 
 pub use config::{EndpointBuilder, EndpointConfig};
 pub use endpoint::Endpoint;

@@ -90,6 +90,7 @@ pub(super) struct Sockets {
     pub deferred_syns: hashbrown::HashMap<FlowId, SegmentHeader>,
     /// See [`Stack::get_undelivered_count`](super::Stack::get_undelivered_count).
     pub undelivered_count: usize,
+    pub is_throttled: bool,
 }
 
 impl Sockets {
@@ -111,6 +112,7 @@ impl Sockets {
             deferred_ports: Vec::new(),
             deferred_syns: hashbrown::HashMap::new(),
             undelivered_count: 0,
+            is_throttled: false,
         }
     }
 
@@ -395,6 +397,7 @@ impl Sockets {
                     socket.connection.is_orphan() || socket.error == Some(FlowError::Aborted);
                 self.undelivered_count += usize::from(is_unreported);
             }
+            socket.connection.set_throttled(self.is_throttled);
             while let Some(segment) = socket.connection.poll_segment(config, now) {
                 agent.send_segment(now, id, &segment.header, segment.payload);
             }

@@ -70,7 +70,7 @@ impl Endpoints<'_> {
     }
 }
 
-fn start_proxy(network: &Network, namespace: &Namespace, arguments: &str) -> Process {
+pub fn start_proxy(network: &Network, namespace: &Namespace, arguments: &str) -> Process {
     let gateway = network.cluster.get_data_addresses()[0];
     let process = namespace.start(&format!("{PROGRAM} {arguments} --gateway {gateway}"));
     process.wait_for_line("the endpoint is ready");

@@ -9,5 +9,6 @@ mod network;
 mod operation;
 mod programs;
 mod restart;
+mod slow_uplink;
 mod stale_segments;
 mod streams;

@@ -74,6 +74,17 @@ fn small_writes_fill_the_window_and_are_then_coalesced() {
 }
 
 #[test]
+fn throttled_sender_keeps_two_segments_in_flight_and_polls_again() {
+    let mut script = Script::in_established();
+    script.write(5000);
+    script.connection.set_throttled(true);
+    script.expect_data(0..2);
+    assert_eq!(script.expire_timer(), 1);
+    script.connection.set_throttled(false);
+    script.expect_data(2..5);
+}
+
+#[test]
 fn only_heavy_loss_stops_the_growth_of_the_window() {
     for (lost_count, expected_count) in [(1, 19), (4, 10)] {
         let mut script = Script::in_established();
