@@ -36,6 +36,8 @@ The [manual](../README.md#documentation) has the current ones.
 | [monitoring](monitoring.md) | How is a gateway observed without slowing its workers? |
 | [flow-log](flow-log.md) | How does the flow log stay complete when a gateway dies? |
 | [own-tcp](own-tcp.md) | Why a TCP of our own, and how does it hold a million connections? |
+| [sequence-wrap](sequence-wrap.md) | How is a segment from before a wrap recognized, at any delay? |
+| [pacing](pacing.md) | How does the built-in TCP tolerate loss and leave queues short? |
 | [library-runtime](library-runtime.md) | How does the library drive that TCP, and how fast is one stream? |
 | [adaptive-polling](adaptive-polling.md) | Why is the proxy pair's round trip slow, and when should a process poll? |
 | [tun-accept](tun-accept.md) | How does a flow survive a full accept queue, or a SYN that Linux forgets? |
@@ -77,6 +79,9 @@ The [manual](../README.md#documentation) has the current ones.
 - [A late zero window delayed a failover](bugs/late-zero-window-delays-failover.md)
 - [An older process displaced its successor](bugs/older-process-displaces-its-successor.md)
 - [The soak's endpoint processes grew](bugs/soak-memory-growth.md)
+- [An ending overtook the data before it](bugs/ending-overtakes-data.md)
+- [A dead server attracted connections](bugs/proxy-accepts-before-its-server.md)
+- [Endpoints exited for harmless reasons, and stayed down](bugs/endpoint-exits-needlessly.md)
 - [A closed flow kept its tuple until the keepalive](bugs/orphan-waits-for-ever.md)
 - [An outside endpoint lost a cluster whose addresses had all changed](bugs/outside-endpoint-loses-the-cluster.md)
 - [An overload that sustained itself](bugs/overload-sustains-itself.md)

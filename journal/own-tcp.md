@@ -4,7 +4,7 @@
 
 One process must hold a million mostly idle connections, and one stream must reach several Gbit/s. When a gateway dies,
 a flow must restart one round trip after it has moved, whatever its backoff. The session option takes 16 option bytes,
-which leaves two SACK blocks and no timestamps.
+which leaves two SACK blocks and no timestamps. That choice [corrupted streams](sequence-wrap.md), and CUBIC with its undo [was replaced](pacing.md).
 
 smoltcp was ruled out in the design (no custom options, no per-connection entry point, a 1 s minimum RTO) and was not
 measured. Linux TCP remains an endpoint through TUN, so ours has to interoperate with it.

@@ -59,4 +59,6 @@ Timestamps and the controller together cost a little CPU. On a 32-core VM whose 
 - **A window of one segment after a timeout.** In bytes it had admitted a second small message, which was one more attempt. Without that, a flow timed out in `overload_of_shallow_queues_drains`.
   Small segments may now share one MSS there.
 
+CUBIC's undo went with it. With 3 ms of jitter, a simulated transfer that needs 2.0 s now takes 2.44 s instead of 2.14 s.
+
 Not measured: fairness against CUBIC flows at a shared bottleneck.
