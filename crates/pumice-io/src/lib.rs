@@ -58,6 +58,6 @@ pub use readiness::ReadReadiness;
 pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use send::{SendBatch, SendReport, Transmit};
 pub use send_queue::get_send_queue_length;
-pub use socket::{ReceiveQueueStatus, SocketOptions, UdpSocket};
+pub use socket::{ReceiveQueueStatus, SocketOptions, SourceTable, UdpSocket};
 pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, WorkerSockets, bind_socket_group};
 pub use xsk::FrameReceiver;

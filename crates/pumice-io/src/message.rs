@@ -1,6 +1,6 @@
 //! The C structures that `sendmmsg` and `recvmmsg` share.
 
-use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6};
 
 /// A `sockaddr_in` or `sockaddr_in6`: 28 bytes, where a `sockaddr_storage` takes 128.
 #[repr(C)]
@@ -52,22 +52,88 @@ impl RawAddress {
     }
 }
 
-/// A buffer for exactly one control message whose data is a `T`.
-#[repr(C)]
-#[derive(Clone, Copy)]
-pub(crate) struct ControlMessage<T> {
-    pub(crate) header: libc::cmsghdr,
-    pub(crate) value: T,
+const CONTROL_HEADER_LENGTH: usize = size_of::<libc::cmsghdr>();
+
+/// `CMSG_SPACE`.
+const fn get_control_space(value_length: usize) -> usize {
+    CONTROL_HEADER_LENGTH + value_length.next_multiple_of(size_of::<usize>())
 }
 
-impl<T> ControlMessage<T> {
-    pub(crate) fn new(level: libc::c_int, kind: libc::c_int, value: T) -> Self {
+/// The control messages of one datagram: at most two integers and one local address.
+#[repr(C, align(8))]
+#[derive(Clone, Copy)]
+pub(crate) struct ControlBuffer {
+    pub(crate) bytes: [u8; Self::CAPACITY],
+    pub(crate) length: usize,
+}
+
+impl ControlBuffer {
+    pub(crate) const CAPACITY: usize = 2 * get_control_space(size_of::<libc::c_int>())
+        + get_control_space(size_of::<libc::in6_pktinfo>());
+    pub(crate) const EMPTY: Self = Self {
+        bytes: [0; Self::CAPACITY],
+        length: 0,
+    };
+
+    /// Appends a message. Panics if it does not fit.
+    #[inline]
+    pub(crate) fn push_message(&mut self, level: libc::c_int, kind: libc::c_int, value: &[u8]) {
         // SAFETY: `cmsghdr` holds only integers.
         let mut header: libc::cmsghdr = unsafe { std::mem::zeroed() };
-        header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<T>()) as _;
-        header.cmsg_level = level;
-        header.cmsg_type = kind;
-        Self { header, value }
+        header.cmsg_len = (CONTROL_HEADER_LENGTH + value.len()) as _;
+        (header.cmsg_level, header.cmsg_type) = (level, kind);
+        let (header_bytes, rest) = self.bytes[self.length..].split_at_mut(CONTROL_HEADER_LENGTH);
+        // SAFETY: `header_bytes` has the size of a `cmsghdr`, which has no padding.
+        unsafe { (header_bytes.as_mut_ptr().cast::<libc::cmsghdr>()).write_unaligned(header) };
+        rest[..value.len()].copy_from_slice(value);
+        self.length += get_control_space(value.len());
+    }
+
+    /// Appends an `in_pktinfo` or `in6_pktinfo` that selects the source `ip` on any interface.
+    #[inline]
+    pub(crate) fn push_source(&mut self, ip: IpAddr) {
+        match ip {
+            IpAddr::V4(ip) => {
+                let value = [[0; 4], ip.octets(), [0; 4]];
+                self.push_message(libc::IPPROTO_IP, libc::IP_PKTINFO, value.as_flattened());
+            }
+            IpAddr::V6(ip) => {
+                let mut value = [0; size_of::<libc::in6_pktinfo>()];
+                value[..16].copy_from_slice(&ip.octets());
+                self.push_message(libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, &value);
+            }
+        }
+    }
+
+    /// The first `N` bytes of the message with `level` and `kind`.
+    #[inline]
+    pub(crate) fn find_value<const N: usize>(
+        &self,
+        level: libc::c_int,
+        kind: libc::c_int,
+    ) -> Option<[u8; N]> {
+        let mut bytes = self.bytes.get(..self.length)?;
+        loop {
+            let (header, rest) = bytes.split_at_checked(CONTROL_HEADER_LENGTH)?;
+            // SAFETY: `header` has the size of a `cmsghdr`, which holds only integers.
+            let header = unsafe { header.as_ptr().cast::<libc::cmsghdr>().read_unaligned() };
+            if (header.cmsg_level, header.cmsg_type) == (level, kind) {
+                return rest.first_chunk().copied();
+            }
+            #[allow(clippy::unnecessary_cast, reason = "musl declares a 32-bit length")]
+            let value_length = (header.cmsg_len as usize).checked_sub(CONTROL_HEADER_LENGTH)?;
+            bytes = bytes.get(get_control_space(value_length)..)?;
+        }
+    }
+
+    /// The address at which a datagram has arrived, if its socket asks for that.
+    #[inline]
+    pub(crate) fn find_local_ip(&self) -> Option<IpAddr> {
+        match self.find_value(libc::IPPROTO_IP, libc::IP_PKTINFO) {
+            Some::<[u8; 8]>([_, _, _, _, octets @ ..]) => Some(octets.into()),
+            None => (self.find_value::<16>(libc::IPPROTO_IPV6, libc::IPV6_PKTINFO))
+                .map(|octets| IpAddr::from(octets).to_canonical()),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
-use crate::message::{ControlMessage, EMPTY_HEADER, EMPTY_VECTOR, RawAddress, Scratch};
+use crate::message::{ControlBuffer, EMPTY_HEADER, EMPTY_VECTOR, RawAddress, Scratch};
 use crate::socket::{UdpSocket, check_result};
 
 /// Enough for any UDP datagram, and for any run of datagrams that GRO merges.
@@ -24,7 +24,7 @@ pub struct ReceiveBatch {
 struct Slot {
     vector: Scratch<libc::iovec>,
     source: RawAddress,
-    control: ControlMessage<libc::c_int>,
+    control: ControlBuffer,
     length: usize,
     /// The length of each datagram in the message but the last. At least 1.
     segment_length: usize,
@@ -37,7 +37,7 @@ impl ReceiveBatch {
         let slot = Slot {
             vector: EMPTY_VECTOR,
             source: RawAddress::ZERO,
-            control: ControlMessage::new(0, 0, 0),
+            control: ControlBuffer::EMPTY,
             length: 0,
             segment_length: 1,
         };
@@ -71,8 +71,8 @@ impl ReceiveBatch {
             header.msg_namelen = RawAddress::LENGTH;
             header.msg_iov = &raw mut slot.vector.0;
             header.msg_iovlen = 1;
-            header.msg_control = (&raw mut slot.control).cast();
-            header.msg_controllen = size_of_val(&slot.control) as _;
+            header.msg_control = slot.control.bytes.as_mut_ptr().cast();
+            header.msg_controllen = ControlBuffer::CAPACITY as _;
         }
         // SAFETY: each header points to its own slot and buffer, with their true lengths.
         let result = unsafe {
@@ -99,15 +99,21 @@ impl ReceiveBatch {
             } else {
                 header.msg_len as usize
             };
-            let is_merged = header.msg_hdr.msg_controllen != 0
-                && slot.control.header.cmsg_level == libc::SOL_UDP
-                && slot.control.header.cmsg_type == libc::UDP_GRO;
-            slot.segment_length = if is_merged {
-                slot.control.value as usize
-            } else {
-                slot.length
+            slot.control.length = header.msg_hdr.msg_controllen as _;
+            slot.segment_length = (slot.control.find_value(libc::SOL_UDP, libc::UDP_GRO))
+                .map_or(slot.length, |value| {
+                    libc::c_int::from_ne_bytes(value) as usize
+                })
+                .max(1);
+        }
+        if let Some(mut table) = socket.lock_source_table() {
+            let slots = self.slots[..self.message_count].iter();
+            for (slot, buffer) in slots.zip(self.buffer.chunks_exact(self.message_bytes)) {
+                if let Some(local_ip) = slot.control.find_local_ip() {
+                    let payloads = buffer[..slot.length].chunks(slot.segment_length);
+                    table.record_arrival(slot.source.decode().ip(), local_ip, payloads);
+                }
             }
-            .max(1);
         }
         Ok(self.message_count)
     }

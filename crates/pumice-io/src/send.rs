@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 
 use pumice_wire::DatagramHeader;
 
-use crate::message::{ControlMessage, EMPTY_HEADER, RawAddress, Scratch};
+use crate::message::{ControlBuffer, EMPTY_HEADER, RawAddress, Scratch};
 use crate::socket::{UdpSocket, check_result};
 use crate::socket_group::has_same_socket;
 
@@ -54,17 +54,15 @@ pub struct SendBatch {
 
 struct Message {
     destination: RawAddress,
-    control: ControlMessages,
+    control: ControlBuffer,
+    /// The length of `control` without a source address and a segment length.
+    unpinned_control_length: usize,
+    /// The length of `control` without a segment length.
+    unsegmented_control_length: usize,
+    segment_length: u16,
     datagram_count: usize,
     /// Indices into `SendBatch::vectors`. Each vector holds one or more whole datagrams.
     vector_range: Range<usize>,
-}
-
-/// A message passes either or both to the kernel.
-#[repr(C)]
-struct ControlMessages {
-    hop_limit: ControlMessage<libc::c_int>,
-    segment_length: ControlMessage<u16>,
 }
 
 /// The last message, while further datagrams can join it.
@@ -155,16 +153,16 @@ impl SendBatch {
             IpAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_TTL),
             IpAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_HOPLIMIT),
         };
+        let mut control = ControlBuffer::EMPTY;
+        if hop_limit != BASE_HOP_LIMIT {
+            control.push_message(level, kind, &hop_limit.to_ne_bytes());
+        }
         self.messages.push(Message {
             destination: RawAddress::encode(transmit.destination),
-            control: ControlMessages {
-                hop_limit: ControlMessage::new(level, kind, hop_limit),
-                segment_length: ControlMessage::new(
-                    libc::SOL_UDP,
-                    libc::UDP_SEGMENT,
-                    segment_length,
-                ),
-            },
+            control,
+            unpinned_control_length: control.length,
+            unsegmented_control_length: control.length,
+            segment_length,
             datagram_count: 1,
             vector_range: self.vectors.len()..self.vectors.len() + 1,
         });
@@ -176,12 +174,35 @@ impl SendBatch {
         self.headers.clear();
     }
 
+    fn finish_control_messages(&mut self, socket: &UdpSocket) {
+        if !self.messages.is_empty()
+            && let Some(mut table) = socket.lock_source_table()
+        {
+            let now = crate::read_clock();
+            for message in &mut self.messages {
+                if let Some(ip) = table.select_source(now, message.destination.decode().ip()) {
+                    message.control.push_source(ip);
+                    message.unsegmented_control_length = message.control.length;
+                }
+            }
+        }
+        for message in self
+            .messages
+            .iter_mut()
+            .filter(|message| message.datagram_count > 1)
+        {
+            let value = message.segment_length.to_ne_bytes();
+            (message.control).push_message(libc::SOL_UDP, libc::UDP_SEGMENT, &value);
+        }
+    }
+
     fn flush(&mut self, socket: &UdpSocket, report: &mut SendReport) {
+        self.finish_control_messages(socket);
         self.headers.extend(self.messages.iter().map(|message| {
             build_header(
                 message,
                 &self.vectors[message.vector_range.clone()],
-                message.datagram_count > 1,
+                &message.control,
             )
         }));
         let mut index = 0;
@@ -206,7 +227,8 @@ impl SendBatch {
     }
 
     /// Sends a refused run one datagram at a time, since GSO fails where plain sends work: on a
-    /// device without checksum offload, or above the route's MTU.
+    /// device without checksum offload, or above the route's MTU. If the host has lost the source address,
+    /// the routing table chooses another.
     #[cold]
     fn handle_failure(
         &self,
@@ -216,12 +238,14 @@ impl SendBatch {
         report: &mut SendReport,
     ) {
         let vectors = &self.vectors[message.vector_range.clone()];
-        if message.datagram_count == 1 || error.kind() == io::ErrorKind::WouldBlock {
+        if message.control.length == message.unpinned_control_length
+            || error.kind() == io::ErrorKind::WouldBlock
+        {
             report.dropped_count += message.datagram_count;
             report.last_error = Some(error);
             return;
         }
-        let segment_length = usize::from(message.control.segment_length.value);
+        let segment_length = usize::from(message.segment_length).max(1);
         let datagrams = vectors.iter().flat_map(|Scratch(vector)| {
             (0..vector.iov_len)
                 .step_by(segment_length)
@@ -233,8 +257,21 @@ impl SendBatch {
                 })
         });
         for vector in datagrams {
-            // SAFETY: as in `flush`, the only caller.
-            match unsafe { send_messages(socket, &mut [build_header(message, &vector, false)]) } {
+            let send_datagram = |length| {
+                let control = ControlBuffer {
+                    length,
+                    ..message.control
+                };
+                // SAFETY: as in `flush`, the only caller.
+                unsafe { send_messages(socket, &mut [build_header(message, &vector, &control)]) }
+            };
+            let mut result = send_datagram(message.unsegmented_control_length);
+            if result.is_err()
+                && message.unpinned_control_length < message.unsegmented_control_length
+            {
+                result = send_datagram(message.unpinned_control_length);
+            }
+            match result {
                 Ok(_) => report.sent_count += 1,
                 Err(error) => {
                     report.dropped_count += 1;
@@ -249,7 +286,7 @@ impl SendBatch {
 fn build_header(
     message: &Message,
     vectors: &[Scratch<libc::iovec>],
-    is_segmented: bool,
+    control: &ControlBuffer,
 ) -> Scratch<libc::mmsghdr> {
     let mut result = EMPTY_HEADER;
     let header = &mut result.0.msg_hdr;
@@ -257,17 +294,9 @@ fn build_header(
     header.msg_namelen = RawAddress::LENGTH;
     header.msg_iov = vectors.as_ptr().cast_mut().cast();
     header.msg_iovlen = vectors.len() as _;
-    let control = &message.control;
-    if is_segmented {
-        header.msg_control = (&raw const control.segment_length).cast_mut().cast();
-        header.msg_controllen = size_of_val(&control.segment_length) as _;
-    }
-    if control.hop_limit.value != BASE_HOP_LIMIT {
-        header.msg_control = std::ptr::from_ref(control).cast_mut().cast();
-        header.msg_controllen = match is_segmented {
-            true => size_of_val(control),
-            false => size_of_val(&control.hop_limit),
-        } as _;
+    if control.length > 0 {
+        header.msg_control = control.bytes.as_ptr().cast_mut().cast();
+        header.msg_controllen = control.length as _;
     }
     result
 }

@@ -1,10 +1,15 @@
 //! A non-blocking UDP socket.
 
+mod source_table;
+
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use socket2::{Domain, Socket, Type};
+
+pub use self::source_table::SourceTable;
 
 /// How [`UdpSocket::bind`] configures a socket.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +50,7 @@ pub struct ReceiveQueueStatus {
 pub struct UdpSocket {
     socket: Socket,
     local_address: SocketAddr,
+    source_table: Option<Mutex<SourceTable>>,
 }
 
 impl UdpSocket {
@@ -84,12 +90,43 @@ impl UdpSocket {
         Ok(Self {
             socket,
             local_address: bound_address.unwrap_or(address),
+            source_table: None,
         })
     }
 
     /// The bound address, with the port that the kernel picked.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Lets `table` choose the source of each datagram, unless the socket is bound to one address.
+    pub fn set_source_table(&mut self, table: SourceTable) -> io::Result<()> {
+        if self.local_address.ip().is_unspecified() {
+            let (level, name) = match self.local_address {
+                SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_PKTINFO),
+                SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO),
+            };
+            set_option::<libc::c_int>(&self.socket, level, name, &1)?;
+            self.source_table = Some(Mutex::new(table));
+        }
+        Ok(())
+    }
+
+    /// The table of [`Self::set_source_table`], if it is in force.
+    #[inline]
+    pub fn lock_source_table(&self) -> Option<MutexGuard<'_, SourceTable>> {
+        Some((self.source_table.as_ref()?.lock()).unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// The source that the routing table now gives a datagram to `destination`.
+    pub fn find_routed_source(&self, destination: SocketAddr) -> io::Result<SocketAddr> {
+        let socket = std::net::UdpSocket::bind((self.local_address.ip(), 0))?;
+        socket.connect(destination)?;
+        Ok((
+            socket.local_addr()?.ip().to_canonical(),
+            self.local_address.port(),
+        )
+            .into())
     }
 
     /// Reads the state of the receive queue with one system call.

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use pumice_agent::AgentConfig;
 use pumice_config::load_credential;
-use pumice_io::{SocketOptions, UdpSocket};
+use pumice_io::{SocketOptions, SourceTable, UdpSocket};
 
 pub use crate::resolver::Resolver;
 use crate::{EndpointConfig, StartError};
@@ -50,6 +50,10 @@ impl Underlay {
             ..SocketOptions::default()
         };
         let socket = UdpSocket::bind(address, options)
+            .and_then(|mut socket| {
+                socket.set_source_table(SourceTable::new(credential.is_some()))?;
+                Ok(socket)
+            })
             .map_err(|source| StartError::Bind { address, source })?;
         let agent_config = AgentConfig {
             credential,

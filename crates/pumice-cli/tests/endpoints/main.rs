@@ -1,5 +1,6 @@
 //! The library, the proxy pair and `pumice up`, against real gateway processes.
 
+mod addresses;
 mod agreement;
 mod dissector;
 mod download;
