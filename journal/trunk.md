@@ -28,7 +28,10 @@ The AF_XDP rings are 100 lines of our own, shared with the gateway's sender. No 
 
 - **Padding each frame to the MTU,** for a card's tailroom, made a quarter of the adapter's profile the kernel zeroing pages. Frames are now padded to 512 bytes.
 - **Ordinary priority.** `storm --xdp` has over 60 busy threads on 32 cores. An adapter and its NAPI thread then each wait a time slice for every 256 frames, and the trunk delayed
-  packets by up to 736 ms in the runs below. Both stand for things that preempt: hardware and a softirq. They now have real-time priority.
+  packets by up to 736 ms in the runs below. Both stand for things that preempt: hardware and a softirq. Both got real-time priority.
+- **Real-time priority for the NAPI thread** was too much. On an overloaded one-core gateway it took the whole core: the worker read 0.7 of 20 million datagrams, and no connection completed. A softirq
+  yields to `ksoftirqd` there. The thread now has ordinary weight and the shortest time slice, so it preempts until it has had its share.
+- **A 32 MiB socket at the adapter** put 1.3 s of queue before the heartbeats of that gateway, which no switch would. It is now 4 MiB.
 
 ## What it does not emulate
 

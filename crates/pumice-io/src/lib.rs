@@ -51,7 +51,7 @@ pub use poll::{Poller, Waker, wait_readable};
 pub use port_reservation::PortReservation;
 pub use process::{
     ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,
-    release_free_memory, send_signal, set_realtime_priority,
+    release_free_memory, send_signal, set_realtime_priority, set_shortest_time_slice,
 };
 #[cfg(feature = "tokio")]
 pub use readiness::ReadReadiness;

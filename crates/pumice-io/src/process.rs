@@ -44,6 +44,20 @@ pub fn set_realtime_priority(thread_id: u32) -> io::Result<()> {
         .map(drop)
 }
 
+/// Gives thread `thread_id` the shortest time slice. From Linux 6.12 on it then preempts others when
+/// it wakes, unless it has had more than its fair share of the core.
+pub fn set_shortest_time_slice(thread_id: u32) -> io::Result<()> {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_runtime: 100_000,
+        // SAFETY: `sched_attr` holds only integers.
+        ..unsafe { std::mem::zeroed() }
+    };
+    // SAFETY: the kernel only reads `attributes.size` bytes.
+    check_result(unsafe { libc::syscall(libc::SYS_sched_setattr, thread_id, &attributes, 0) } as _)
+        .map(drop)
+}
+
 /// Raises this process's soft limit of open files to the hard limit.
 pub fn raise_open_file_limit() -> io::Result<()> {
     let mut limit = process::getrlimit(Resource::Nofile);

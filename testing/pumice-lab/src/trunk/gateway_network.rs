@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow, ensure};
 use pumice_check::Resources;
-use pumice_io::{FrameInjector, FrameReceiver, set_realtime_priority};
+use pumice_io::{FrameInjector, FrameReceiver, set_shortest_time_slice};
 use pumice_testbed::cpu::{CpuMeter, list_napi_threads};
 use pumice_testbed::{Namespace, NamespaceGuard};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
@@ -70,14 +70,8 @@ impl GatewayNetwork {
         if napi_threads.is_empty() {
             eprintln!("warning: kernel threads are not visible, so gateway CPU excludes receiving");
         }
-        // A card's softirq preempts the workers. Waiting for a time slice would fill the ring.
-        if let Err(error) = napi_threads
-            .iter()
-            .copied()
-            .try_for_each(set_realtime_priority)
-        {
-            eprintln!("warning: the gateway's receive threads have ordinary priority: {error}");
-        }
+        // Like a softirq, they preempt the workers, and under overload share the core with them.
+        (napi_threads.iter().copied()).try_for_each(set_shortest_time_slice)?;
         Ok(Some(Self {
             namespace,
             napi_meter: CpuMeter::start(napi_threads.clone()),

@@ -16,6 +16,8 @@ use pumice_wire::Instant;
 use super::{NodeAddress, Topology, TrunkOptions, TrunkPacket};
 
 const HEADER_LENGTH: usize = 16;
+/// An adapter's socket stands for the buffers of a switch port and a card: about 25,000 packets.
+const ADAPTER_BUFFER_BYTES: usize = 4 << 20;
 
 struct NextHop {
     address: SocketAddr,
@@ -57,13 +59,23 @@ impl TrunkSocket {
         address_index: usize,
     ) -> anyhow::Result<Self> {
         let address = topology.get_addresses(node)[address_index];
-        Self::bind(address, topology.options, topology.iter_next_hops(node))
+        let mut socket_options = SocketOptions::default();
+        if topology.is_gateway(node) {
+            socket_options.buffer_bytes = ADAPTER_BUFFER_BYTES;
+        }
+        Self::bind(
+            address,
+            socket_options,
+            topology.options,
+            topology.iter_next_hops(node),
+        )
     }
 
     pub(super) fn bind_relay(topology: &Topology, machine: usize) -> anyhow::Result<Self> {
         let address = topology.get_relay_address(machine);
         Self::bind(
             address,
+            SocketOptions::default(),
             topology.options,
             topology.iter_relay_next_hops(machine),
         )
@@ -71,6 +83,7 @@ impl TrunkSocket {
 
     fn bind(
         local_address: SocketAddr,
+        socket_options: SocketOptions,
         options: TrunkOptions,
         next_hop_addresses: impl Iterator<Item = SocketAddr>,
     ) -> anyhow::Result<Self> {
@@ -89,7 +102,7 @@ impl TrunkSocket {
             })
         });
         Ok(Self {
-            socket: UdpSocket::bind(local_address, SocketOptions::default())
+            socket: UdpSocket::bind(local_address, socket_options)
                 .with_context(|| format!("cannot bind {local_address} for the trunk"))?,
             send_batch: SendBatch::new(),
             datagram_bytes: options.datagram_bytes.into(),

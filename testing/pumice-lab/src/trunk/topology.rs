@@ -101,6 +101,10 @@ impl Topology {
         self.nodes.len()
     }
 
+    pub(super) fn is_gateway(&self, node: usize) -> bool {
+        self.nodes[node].is_gateway
+    }
+
     pub fn get_addresses(&self, node: usize) -> &[SocketAddr] {
         &self.nodes[node].addresses
     }
