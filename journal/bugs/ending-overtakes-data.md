@@ -20,3 +20,7 @@ A stream that ended with a FIN is complete, and waits for its reader without a l
 
 **The test** for the whole kind is `differential` in the `tun` suite. It runs 64 seeded scripts on a plain Linux connection and on all nine pairs of endpoint kinds, and compares every result.
 A script waits for each effect that a later step depends on, since Linux's own outcome is otherwise a race.
+With the FIN rule removed, it fails for every kind of backend.
+
+It passed at once with 64 seeds. With 600, which keep `serve` busy, it found two more faults, both between the server's `accept` and the return of the proxy's `connect`.
+Urgent bytes arrived before `SO_OOBINLINE` was set, and one was lost. A server that wrote and reset at once counted as a refusal, since tokio's `connect` reads `SO_ERROR`.

@@ -1,11 +1,13 @@
 //! Addresses written as `HOST:PORT`, and their DNS lookups.
 
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpStream, lookup_host};
 
 /// While a name has no address, as early in a boot, the delay between lookups doubles from this.
@@ -20,7 +22,39 @@ pub struct HostAddress(String);
 impl HostAddress {
     /// Opens a kernel TCP connection to the first of the host's addresses that accepts one.
     pub(crate) async fn connect_tcp(&self, timeout: Duration) -> io::Result<TcpStream> {
-        tokio::time::timeout(timeout, TcpStream::connect(&self.0)).await?
+        let connect = async {
+            let mut result = Err(io::Error::other(format!("{self} has no address")));
+            for address in lookup_host(&self.0).await? {
+                result = connect_address(address).await;
+                if result.is_ok() {
+                    break;
+                }
+            }
+            result
+        };
+        tokio::time::timeout(timeout, connect).await?
+    }
+}
+
+async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    // Without this from the start, a second urgent byte discards an unread first one.
+    socket.set_out_of_band_inline(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+        _ => {}
+    }
+    let socket = TcpStream::from_std(socket.into())?;
+    socket.writable().await?;
+    // Tokio's `connect` reads `SO_ERROR`, which loses the data of a server that has already sent a
+    // message and reset. A peek reports the error only if no data precedes it.
+    match SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]) {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Ok(socket),
     }
 }
 
@@ -154,6 +188,28 @@ mod tests {
         ] {
             assert!(text.parse::<HostAddress>().is_err(), "{text}");
         }
+    }
+
+    #[tokio::test]
+    async fn data_of_a_server_that_resets_during_the_connect_is_readable() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let serve = async {
+            let socket = Socket::from(listener.accept().unwrap().0);
+            socket.set_tcp_nodelay(true).unwrap();
+            socket.set_linger(Some(Duration::ZERO)).unwrap();
+            for byte in [b"a", b"b"] {
+                socket.send_out_of_band(byte).unwrap();
+            }
+        };
+        let connect = connect_address(listener.local_addr().unwrap());
+        let (socket, ()) = tokio::join!(biased; connect, serve);
+        let mut bytes = Vec::new();
+        let result =
+            std::io::Read::read_to_end(&mut socket.unwrap().into_std().unwrap(), &mut bytes);
+        assert_eq!(
+            (&bytes[..], result.unwrap_err().kind()),
+            (&b"ab"[..], io::ErrorKind::ConnectionReset)
+        );
     }
 
     #[tokio::test]

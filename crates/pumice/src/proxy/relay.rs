@@ -42,13 +42,12 @@ enum Failure {
     Stream(io::Error),
 }
 
-/// Disables Nagle's algorithm, keeps urgent bytes in the stream, and makes every close of `socket`
+/// Disables Nagle's algorithm, enables keepalives, and makes every close of `socket`
 /// a reset until [`relay_connection`] has succeeded: on an error, on cancellation, and if the
 /// process is killed.
 pub(super) fn prepare_socket(socket: &TcpStream) -> Result<(), ConnectionError> {
     let socket = SockRef::from(socket);
     (socket.set_tcp_nodelay(true))
-        .and_then(|()| socket.set_out_of_band_inline(true))
         .and_then(|()| socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL)))
         .and_then(|()| socket.set_linger(Some(Duration::ZERO)))
         .map_err(describe_error(LOCAL_SIDE))
