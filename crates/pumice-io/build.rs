@@ -6,8 +6,10 @@ use std::process::Command;
 
 /// Version 3 has 32-bit arithmetic. Without misaligned access, headers are read a byte at a time
 /// and the program's stack exceeds 512 bytes. The loader needs type information for a map of maps.
+/// The inline threshold specializes the hash functions for their constant lengths.
 const RUST_FLAGS: &str = "-Ctarget-cpu=v3 -Cdebuginfo=2 -Clink-arg=--btf \
-    -Clink-arg=--cpu-features=+alu32,+allows-misaligned-mem-access";
+    -Clink-arg=--cpu-features=+alu32,+allows-misaligned-mem-access \
+    -Clink-arg=--llvm-args=-inline-threshold=10000";
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");

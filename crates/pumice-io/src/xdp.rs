@@ -11,6 +11,7 @@ mod next_hops;
 mod raw_sender;
 mod receive_ring;
 mod routing_table;
+mod sealing_keys;
 mod transmit_queue;
 
 use std::io;
@@ -21,10 +22,10 @@ use aya::maps::{Array, Map, MapData, PerCpuArray};
 use aya::programs::links::FdLink;
 use aya::programs::{Xdp, XdpMode};
 use aya::{Ebpf, EbpfLoader};
-use pumice_wire::DatagramFlags;
+use pumice_wire::{DatagramFlags, MacKey};
 use pumice_xdp::{
-    FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome, PROBE_COUNT, PackedIp,
-    Parameters, RingClass, WideFlowEntry,
+    ENDPOINT_HINT_COUNT, FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome,
+    PROBE_COUNT, PackedIp, Parameters, RecoveryTable, RingClass, WideFlowEntry,
 };
 
 pub use self::chunks::ChunkDirectory;
@@ -36,6 +37,7 @@ use self::mapped_array::MappedArray;
 pub use self::next_hops::{NextHopReader, NextHopTable, NextHops};
 pub use self::raw_sender::RawSender;
 pub use self::receive_ring::ReceiveRing;
+pub use self::sealing_keys::SealingKeyTable;
 
 /// The verifier's log has a line for each instruction, and the cause is at its end.
 const VERIFIER_LINE_COUNT: usize = 10;
@@ -59,6 +61,8 @@ pub struct XdpOptions<'a> {
     pub reports_fins: bool,
     /// Whether the program passes datagrams in [`XdpMaps::rings`].
     pub has_rings: bool,
+    /// The key of the check bits of session ids.
+    pub session_check_key: MacKey,
     /// Longer IP packets are left to the kernel's stack.
     pub path_mtu: u16,
     /// The buckets of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 2^28.
@@ -90,8 +94,23 @@ pub struct XdpMaps {
     pub fin_reports: FinReports,
     /// By lane and [`RingClass`], or empty.
     pub rings: Vec<[ReceiveRing; 3]>,
+    /// The keys that open backups.
+    pub sealing_keys: SealingKeyTable,
+    /// The flows that the program is recovering.
+    pub recoveries: RecoveryTables,
     /// The copy of the kernel's routes and neighbours.
     pub next_hops: NextHopTable,
+}
+
+/// The [`RecoveryTable`] of each worker.
+pub struct RecoveryTables(MappedArray<RecoveryTable>);
+
+impl RecoveryTables {
+    /// The table of worker `lane`.
+    #[inline]
+    pub fn get_table(&self, lane: u8) -> &RecoveryTable {
+        &self.0[usize::from(lane)]
+    }
 }
 
 /// Marks a type of `pumice-xdp` as plain data.
@@ -122,6 +141,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         worker_count,
         reports_fins: options.reports_fins.into(),
         has_rings: options.has_rings.into(),
+        session_check_key: options.session_check_key,
     });
     let report_slot_count = worker_count * FIN_REPORT_SLOT_COUNT;
     let endpoint_slot_count = options.endpoint_capacity + PROBE_COUNT;
@@ -139,6 +159,8 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         )
         .map_max_entries("WIDE_CHUNKS", worker_count * wide_layout.chunk_count)
         .map_max_entries("ENDPOINTS", endpoint_slot_count)
+        .map_max_entries("ENDPOINT_KEYS", endpoint_slot_count)
+        .map_max_entries("RECOVERIES", worker_count)
         .map_max_entries("RINGS", worker_count * RingClass::ALL.len() as u32)
         .map_max_entries("FIN_REPORTS", report_slot_count)
         .map_max_entries("NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
@@ -159,7 +181,16 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         ipv4_flows,
         wide_flows,
         flow_roots: [ipv4_root, wide_root],
-        endpoints: EndpointTable::new(endpoint_slots),
+        endpoints: EndpointTable::new(
+            endpoint_slots,
+            MappedArray::from_map(&take_map("ENDPOINT_KEYS"), endpoint_slot_count)?,
+            MappedArray::from_map(&take_map("ENDPOINT_HINTS"), ENDPOINT_HINT_COUNT)?,
+        ),
+        sealing_keys: SealingKeyTable(convert_map(take_map("SEALING_KEYS"))?),
+        recoveries: RecoveryTables(MappedArray::from_map(
+            &take_map("RECOVERIES"),
+            worker_count,
+        )?),
         fin_reports: FinReports(report_slots),
         rings: match options.has_rings {
             true => ReceiveRing::create_all(&take_map("RINGS"), options.worker_count, is_ipv4)?,

@@ -2,6 +2,8 @@
 
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use pumice_wire::{Credential, MacKey};
+
 use crate::{FlowTableLayout, Slot, SlotValue};
 
 /// The address width of flows whose inner and underlay addresses are all IPv4.
@@ -66,6 +68,36 @@ pub struct EndpointEntry {
 // SAFETY: the fields are integers that fill 32 bytes.
 unsafe impl SlotValue for EndpointEntry {}
 
+/// The keys of the endpoint whose entry has the same index. They are written before that entry.
+#[derive(Clone, Copy)]
+#[repr(C, align(8))]
+pub struct EndpointKeys {
+    /// Authenticates its datagrams.
+    pub endpoint_key: MacKey,
+    /// Signs datagrams to it.
+    pub gateway_key: MacKey,
+}
+
+impl EndpointKeys {
+    /// The keys of `credential`.
+    pub fn new(credential: &Credential) -> Self {
+        Self {
+            endpoint_key: credential.endpoint_key,
+            gateway_key: credential.gateway_key,
+        }
+    }
+
+    /// The value as it is in memory.
+    pub fn to_words(&self) -> [u64; 4] {
+        zerocopy::transmute!([self.endpoint_key.0, self.gateway_key.0])
+    }
+}
+
+/// A hint is the identifier of the endpoint that last renewed its lease from an address with that hash.
+pub const ENDPOINT_HINT_COUNT: u32 = 1 << 18;
+/// The program has at most this many sealing keys, the newest.
+pub const SEALING_KEY_COUNT: u32 = 16;
+
 /// Where the frames for a prefix go. It is the value of a longest-prefix-match map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
@@ -101,18 +133,25 @@ pub struct Parameters {
     pub reports_fins: u32,
     /// 1 if the program copies datagrams to the workers' rings, and 0 if they take the sockets.
     pub has_rings: u32,
+    /// The key of the check bits of session ids.
+    pub session_check_key: MacKey,
 }
 
 /// The FIN report slots of each worker. A slot is a session id, or 0 while it is vacant.
 pub const FIN_REPORT_SLOT_COUNT: u32 = 8192;
 
-/// What the program did with a datagram for the gateway. It passes all but the first to a worker.
+/// What the program did with a datagram for the gateway. From [`Self::NotOnePacket`] on, these
+/// are reasons to pass it to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// It was translated and sent.
     Forwarded,
-    /// It was passed in a ring, for one of the following reasons, which counts it too.
+    /// It was passed in a ring, for one of those reasons, which counts it too.
     RawReceived,
+    /// It was a miss, and became the query to the packet's holder.
+    Queried,
+    /// It had a backup that the program opened. The packet that it became is counted too.
+    Recovered,
     /// It is not one unauthenticated `Packet` frame: a bundle, a handshake or a control message.
     NotOnePacket,
     /// The packet has SYN or RST, or a FIN that the program cannot report.
@@ -127,9 +166,11 @@ pub enum Outcome {
 
 impl Outcome {
     /// Every variant, in the order of the counters, with its metric label.
-    pub const ALL: [(Self, &'static str); 7] = [
+    pub const ALL: [(Self, &'static str); 9] = [
         (Self::Forwarded, "forwarded"),
         (Self::RawReceived, "raw_received"),
+        (Self::Queried, "queried"),
+        (Self::Recovered, "recovered"),
         (Self::NotOnePacket, "passed_not_one_packet"),
         (Self::ControlFlag, "passed_control_flag"),
         (Self::FlowMiss, "passed_flow_miss"),

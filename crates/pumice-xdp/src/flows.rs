@@ -11,6 +11,8 @@ use crate::{IPV4_WORD_COUNT, IPV6_WORD_COUNT, PackedIp, Slot, SlotValue, get_fir
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// The most entries of a table for each bucket. The workers keep further flows on the heap.
 pub const MAX_LOAD_FACTOR: u32 = 4;
+/// The most chunks that a region allocates ahead of its entries.
+pub const MAX_HEADROOM_CHUNK_COUNT: u32 = 3;
 /// The program passes a packet whose entry is further down its chain. New entries come first.
 pub const MAX_CHAIN_LENGTH: u32 = 8;
 const IPV4_BIT: u8 = 2;
@@ -34,8 +36,9 @@ impl FlowTableLayout {
         let bucket_count = capacity.div_ceil(worker_count);
         Self {
             bucket_count,
-            // A region has up to two chunks beyond its full ones.
-            chunk_count: 2 * (bucket_count * MAX_LOAD_FACTOR / V::CHUNK_LENGTH + 2),
+            // A region has up to two chunks beyond its full ones and its headroom.
+            chunk_count: 2
+                * (bucket_count * MAX_LOAD_FACTOR / V::CHUNK_LENGTH + 2 + MAX_HEADROOM_CHUNK_COUNT),
         }
     }
 

@@ -20,6 +20,26 @@ pub struct UnderlayAddress {
     pub port: u16,
 }
 
+impl UnderlayAddress {
+    /// The index of the hint that names the endpoint at this address.
+    #[inline(always)]
+    pub fn get_hint_index(&self) -> u32 {
+        let [a, b, c, d] = self.ip.0;
+        let key = u64::from(a ^ c) << 32 ^ u64::from(b ^ d) << 16 ^ u64::from(self.port);
+        crate::get_first_index(key, crate::ENDPOINT_HINT_COUNT)
+    }
+}
+
+impl From<&crate::EndpointEntry> for UnderlayAddress {
+    #[inline(always)]
+    fn from(entry: &crate::EndpointEntry) -> Self {
+        Self {
+            ip: entry.ip,
+            port: entry.port as u16,
+        }
+    }
+}
+
 impl From<core::net::SocketAddr> for UnderlayAddress {
     #[inline]
     fn from(address: core::net::SocketAddr) -> Self {

@@ -1,4 +1,4 @@
-//! The XDP program that forwards cache hits, and the layout of the maps that the gateway writes.
+//! The XDP program that forwards cache hits and recovers flows, and the layout of the maps that the gateway writes.
 //!
 //! For the host this crate is only the layout, and needs no special toolchain. The program is
 //! compiled for `bpfel-unknown-none` by the build script of `pumice-io`, with the feature `xdp`.
@@ -12,17 +12,22 @@ mod flows;
 mod headers;
 #[cfg(target_arch = "bpf")]
 mod program;
+mod recovery;
 mod ring;
 mod slot;
 
 pub use entries::{
-    EndpointEntry, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT, IPV6_WORD_COUNT, NextHop, Outcome,
-    PackedIp, Parameters,
+    ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT,
+    IPV6_WORD_COUNT, NextHop, Outcome, PackedIp, Parameters, SEALING_KEY_COUNT,
 };
 pub use flows::{
     CHUNK_BYTES, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout, FlowValue,
-    Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, MAX_LOAD_FACTOR, WideFlowEntry,
+    Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR,
+    WideFlowEntry,
 };
 pub use headers::{Headers, UnderlayAddress};
+pub use recovery::{
+    ParkedDatagram, Phase, RECOVERY_SLOT_COUNT, RecoverySlot, RecoveryTable, SlotLock,
+};
 pub use ring::{RingClass, RingHeader};
 pub use slot::{PROBE_COUNT, Slot, SlotValue, get_first_index};

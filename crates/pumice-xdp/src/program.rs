@@ -1,31 +1,43 @@
-//! The program: the same decision as a worker's for a cache hit. Workers get the rest.
+//! The program. It forwards hits and recovers flows, and passes everything else to a worker.
 //!
-//! It is stricter than a worker in one way: the sender needs a lease too. Without that, a paused
-//! gateway would keep forwarding toward outside ends by a directory that nothing updates.
+//! Each step is a function of its own, since the stack frames of one call chain share 512 bytes.
 
+pub(crate) mod atomic;
+mod backups;
+mod forwarding;
 mod maps;
+mod queries;
+mod record;
 mod rings;
 mod underlay;
 
 use aya_ebpf::bindings::xdp_action;
-use aya_ebpf::helpers::{bpf_ktime_get_ns, bpf_redirect};
+use aya_ebpf::helpers::bpf_ktime_get_ns;
 use aya_ebpf::macros::xdp;
 use aya_ebpf::programs::XdpContext;
-use pumice_wire::codec::Field;
-use pumice_wire::{
-    AddressCounter, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, HEADER_LENGTH,
-    PACKET_FRAME_TYPE, Packet, SessionOption, TcpFlags, get_base_header_length, translate_packet,
-};
+use pumice_wire::{EndpointId, FRAME_HEADER_LENGTH, HEADER_LENGTH, SessionId};
 
-pub(crate) use self::maps::{AtomicU32, AtomicU64};
-use self::maps::{FlowTable, get_parameters};
+use self::maps::get_parameters;
 use self::underlay::Underlay;
-use crate::{FlowContainer, Outcome, UnderlayAddress};
+use crate::Outcome;
 
-/// The offset of the inner packet in a datagram of one frame.
+/// The offset of the first frame's body in a datagram.
 const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;
-/// A flow's time of use may be this old, so that a busy flow's cache line is rarely written.
-const USE_INTERVAL_MILLIS: i32 = 64;
+
+/// What the steps for one frame pass on. A BPF function can return only one integer.
+#[repr(C)]
+struct Dispatch {
+    now_nanos: u64,
+    session_id: SessionId,
+    /// The receiver that a packet names, or the authenticated sender of a backup.
+    peer_id: EndpointId,
+    /// What the driver does with the frame.
+    action: u32,
+    /// The lane of the frame's worker.
+    lane: u8,
+    /// Whether the frame is a packet that has no entry, and that a backup would let pass.
+    is_recoverable: bool,
+}
 
 /// The entry point of a gateway with an IPv4 data address.
 #[xdp]
@@ -41,153 +53,43 @@ pub fn pumice_ipv6(context: XdpContext) -> u32 {
 
 #[inline(always)]
 fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
-    let Some(mut underlay) = Underlay::<IS_IPV4>::parse(context) else {
+    if Underlay::<IS_IPV4>::parse(context).is_none() {
         return xdp_action::XDP_PASS;
+    }
+    let dispatch = &mut Dispatch {
+        // SAFETY: the helper has no precondition.
+        now_nanos: unsafe { bpf_ktime_get_ns() },
+        session_id: SessionId(0),
+        peer_id: EndpointId::OUTSIDE,
+        action: xdp_action::XDP_PASS,
+        lane: 0,
+        is_recoverable: false,
     };
-    let (outcome, action) = match forward_datagram(&mut underlay) {
-        Ok(action) => (Outcome::Forwarded, action),
-        Err(outcome) => (outcome, rings::pass_to_worker(&mut underlay)),
-    };
+    let mut outcome = forwarding::forward_frame::<IS_IPV4>(context, dispatch);
+    if dispatch.is_recoverable && queries::query_holder::<IS_IPV4>(context, dispatch).is_some() {
+        outcome = Outcome::Queried;
+    }
+    if outcome == Outcome::NotOnePacket
+        && backups::handle_backup::<IS_IPV4>(context, dispatch).is_some()
+    {
+        // The kernel's stack would refuse the rebuilt frame.
+        dispatch.action = xdp_action::XDP_DROP;
+        outcome = forwarding::forward_frame::<IS_IPV4>(context, dispatch);
+    }
     maps::count_outcome(outcome);
-    action
-}
-
-/// Selects the code for the inner IP version, in which every offset is a constant.
-#[inline(always)]
-fn forward_datagram<const IS_IPV4: bool>(underlay: &mut Underlay<IS_IPV4>) -> Result<u32, Outcome> {
-    let datagram = (underlay.get_payload(PACKET_OFFSET + 1)).ok_or(Outcome::NotOnePacket)?;
-    match datagram[PACKET_OFFSET] >> 4 {
-        4 if IS_IPV4 => forward_packet(underlay, true, maps::get_ipv4_table()),
-        4 => forward_packet(underlay, true, maps::get_wide_table()),
-        6 => forward_packet(underlay, false, maps::get_wide_table()),
-        _ => Err(Outcome::NotOnePacket),
+    if !matches!(outcome, Outcome::Forwarded | Outcome::Queried)
+        && rings::push_datagram::<IS_IPV4>(context).is_some()
+    {
+        maps::count_outcome(Outcome::RawReceived);
+        return xdp_action::XDP_DROP;
     }
-}
-
-#[inline(always)]
-fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, const LENGTH: usize>(
-    underlay: &mut Underlay<IS_IPV4>,
-    is_inner_ipv4: bool,
-    table: FlowTable<V, LENGTH>,
-) -> Result<u32, Outcome> {
-    let header_length = PACKET_OFFSET + get_base_header_length(is_inner_ipv4);
-    let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
-    let (lane, packet, option) =
-        parse_datagram(datagram, is_inner_ipv4).ok_or(Outcome::NotOnePacket)?;
-    let tcp_flags = packet.get_flags();
-    if tcp_flags.intersects(TcpFlags::SYN | TcpFlags::RST) {
-        return Err(Outcome::ControlFlag);
-    }
-    let session_id = option.session_id;
-    let slot = (table.find_slot(lane, session_id.0)).ok_or(Outcome::FlowMiss)?;
-    let value = slot.read(session_id.0).ok_or(Outcome::FlowMiss)?;
-    let flow = value.get_flow();
-    let sender_index = if flow.is_sender(0, &packet.tuple, option.endpoint_id) {
-        0
-    } else if flow.is_sender(1, &packet.tuple, option.endpoint_id) {
-        1
-    } else {
-        return Err(Outcome::FlowMiss);
-    };
-    let address_counter = AddressCounter::read_from_packet(packet.as_bytes(), is_inner_ipv4);
-    if address_counter.is_after(flow.header.address_counter) {
-        return Err(Outcome::FlowMiss);
-    }
-
-    // SAFETY: the helper has no precondition.
-    let now_nanos = unsafe { bpf_ktime_get_ns() };
-    if !underlay.has_source(&find_address(&value, sender_index, now_nanos)?) {
-        return Err(Outcome::FlowMiss);
-    }
-    let destination = find_address(&value, 1 - sender_index, now_nanos)?;
-    let next_hop = maps::find_next_hop(&destination.ip)
-        .filter(|hop| u32::from(underlay.get_ip_length()) <= hop.mtu.min(get_parameters().path_mtu))
-        .ok_or(Outcome::NoNextHop)?;
-    let flags = maps::get_datagram_flags().ok_or(Outcome::NoLease)?;
-    let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
-    let (header, frame) = (datagram.split_first_chunk_mut()).ok_or(Outcome::NotOnePacket)?;
-    // The worker must learn of the end of a flow, to shorten its timeout.
-    if tcp_flags.contains(TcpFlags::FIN) && !maps::report_fin(lane, session_id.0) {
-        return Err(Outcome::ControlFlag);
-    }
-    *header = DatagramHeader {
-        flags,
-        lane,
-        lane_count: get_parameters().worker_count as u8,
-    }
-    .to_bytes();
-    let option = SessionOption {
-        endpoint_id: flow.get_endpoint_id(sender_index),
-        session_id,
-    };
-    let tuple = flow
-        .get_sent_tuple(1 - sender_index, is_inner_ipv4)
-        .reverse();
-    translate_packet(&mut frame[FRAME_HEADER_LENGTH..], &tuple, option);
-    let payload_sum = underlay::sum_datagram(datagram, is_inner_ipv4);
-    underlay.write_headers(next_hop, &destination, payload_sum);
-    let now_millis = (now_nanos / 1_000_000) as u32;
-    if now_millis.wrapping_sub(slot.get_last_use()).cast_signed() >= USE_INTERVAL_MILLIS {
-        slot.record_use(now_millis);
-    }
-    if next_hop.interface_index as usize == underlay.get_context().ingress_ifindex() {
-        return Ok(xdp_action::XDP_TX);
-    }
-    // SAFETY: the helper has no precondition.
-    Ok(unsafe { bpf_redirect(next_hop.interface_index, 0) } as u32)
+    dispatch.action
 }
 
 /// The lane of the worker that handles datagrams with `lane`.
 #[inline(always)]
 fn get_worker_lane(lane: u8) -> u8 {
     (lane.checked_rem(get_parameters().worker_count as u8)).unwrap_or(0)
-}
-
-/// The worker's lane and the packet of a datagram that has no other frame and no trailer.
-#[inline(always)]
-fn parse_datagram(mut datagram: &[u8], is_ipv4: bool) -> Option<(u8, Packet<'_>, SessionOption)> {
-    let header = DatagramHeader::from_bytes(Field::read(&mut datagram).ok()?).ok()?;
-    let (frame_type, body_length) = <(u8, u16)>::read(&mut datagram).ok()?;
-    if header.flags.contains(DatagramFlags::AUTHENTICATED)
-        || frame_type != PACKET_FRAME_TYPE
-        || usize::from(body_length) != datagram.len()
-    {
-        return None;
-    }
-    let packet = Packet::parse_version(datagram, is_ipv4).ok()?;
-    Some((
-        get_worker_lane(header.lane),
-        packet,
-        packet.get_session_option().ok()?,
-    ))
-}
-
-/// The underlay address of end `index`. An inside end needs the flow's incarnation and a lease.
-#[inline(always)]
-fn find_address<const N: usize>(
-    value: &impl FlowContainer<N>,
-    index: usize,
-    now_nanos: u64,
-) -> Result<UnderlayAddress, Outcome> {
-    let flow = value.get_flow();
-    let end = &flow.ends[index];
-    if flow.header.is_outside(index) {
-        return Ok(UnderlayAddress {
-            ip: value.get_outside_ip(end),
-            port: end.id_or_port as u16,
-        });
-    }
-    match maps::find_endpoint(end.id_or_port) {
-        Some(entry)
-            if entry.incarnation == end.incarnation && now_nanos < entry.lease_end_nanos =>
-        {
-            Ok(UnderlayAddress {
-                ip: entry.ip,
-                port: entry.port as u16,
-            })
-        }
-        _ => Err(Outcome::NoLease),
-    }
 }
 
 /// Returns `value` in a register about which the optimizer knows nothing. A comparison that follows

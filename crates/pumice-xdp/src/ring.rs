@@ -1,8 +1,10 @@
 //! The rings in which the program passes datagrams to the workers.
 
+use core::net::SocketAddr;
+
 use zerocopy::{FromBytes, Immutable, KnownLayout};
 
-use crate::IPV6_WORD_COUNT;
+use crate::{IPV6_WORD_COUNT, PackedIp, UnderlayAddress};
 
 /// A worker has one ring of each class, and reads them in this order, as it does its sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,8 +40,26 @@ impl RingClass {
 #[derive(Clone, Copy, Debug, FromBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct RingHeader {
-    /// The words of the underlay source's [`PackedIp`](crate::PackedIp).
+    /// The words of the underlay source's [`PackedIp`].
     pub ip: [u32; IPV6_WORD_COUNT],
     /// Its port.
     pub port: u32,
+}
+
+impl RingHeader {
+    /// The source, which has the version that `is_ipv4` names.
+    #[inline]
+    pub fn get_source(&self, is_ipv4: bool) -> SocketAddr {
+        SocketAddr::new(PackedIp(self.ip).unpack(is_ipv4), self.port as u16)
+    }
+}
+
+impl From<UnderlayAddress> for RingHeader {
+    #[inline(always)]
+    fn from(source: UnderlayAddress) -> Self {
+        Self {
+            ip: source.ip.0,
+            port: source.port.into(),
+        }
+    }
 }

@@ -7,10 +7,10 @@
 use core::mem::MaybeUninit;
 use core::sync::atomic::Ordering::Relaxed;
 #[cfg(not(target_arch = "bpf"))]
-use core::sync::atomic::{AtomicU32, AtomicU64};
+pub(crate) use core::sync::atomic::{AtomicU32, AtomicU64};
 
 #[cfg(target_arch = "bpf")]
-use crate::program::{AtomicU32, AtomicU64};
+pub(crate) use crate::program::atomic::{AtomicU32, AtomicU64};
 
 /// An endpoint is in one of this many consecutive slots, so the directory has that many beyond its capacity.
 pub const PROBE_COUNT: u32 = 8;
@@ -78,7 +78,7 @@ impl<V: SlotValue> Slot<V> {
     }
 
     /// Replaces the key and the value.
-    #[cfg(not(target_arch = "bpf"))]
+    #[inline(always)]
     pub fn write(&self, key: u64, value: &V) {
         let mut hash = mix_word(MULTIPLIER, key);
         for (index, target) in self.get_words().iter().enumerate() {

@@ -9,8 +9,8 @@ use crate::comparison::{CommonArguments, FlowCountArgument, name_cases};
 use crate::forwarding::pin_threads;
 use crate::{Contender, ContenderKind, CpuMeter, Load, LoadOptions, Topology, Workload};
 
-/// A flow's acknowledgment and its successor's request share a veth's ring, which holds 256 frames.
-const WINDOW: u64 = 120;
+/// A flow's acknowledgment and its successor's request share a veth's ring, which holds 256 frames, with 32 heartbeats.
+const WINDOW: u64 = 104;
 
 /// Restarts a gateway, and sends a request, a response and an ACK on each flow, twice. It uses eight cores.
 #[derive(Parser)]

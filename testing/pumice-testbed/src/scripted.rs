@@ -106,7 +106,8 @@ pub fn encode_open(header: DatagramHeader, tuple: Tuple, number: u32) -> Vec<u8>
 pub struct ScriptedBackend {
     /// Signs its datagrams.
     pub signer: Signer,
-    credential: Credential,
+    /// Its claims and keys.
+    pub credential: Credential,
     start: Instant,
 }
 

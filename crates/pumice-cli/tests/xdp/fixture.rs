@@ -21,7 +21,7 @@ const IPV6_SERVICE_ADDRESS: &str = "[2001:db8::80]:80";
 /// An empty frame of an unknown type. A worker skips it, and the program passes its datagram.
 const UNKNOWN_FRAME: [u8; 3] = [200, 0, 0];
 /// With two workers, this is worker 1.
-const LANE: u8 = 3;
+pub const LANE: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -43,6 +43,7 @@ pub struct Flow {
     pub session_id: SessionId,
     /// The `Accept` of the flow, which makes any gateway cache it.
     pub accept: Vec<u8>,
+    pub backup: Vec<u8>,
     /// The tuple that each [`End`] sends.
     pub tuples: [Tuple; 2],
 }
@@ -112,6 +113,7 @@ impl Fixture {
             flow: Flow {
                 session_id: SessionId(0),
                 accept: Vec::new(),
+                backup: Vec::new(),
                 tuples: [tuple; 2],
             },
             sockets,
@@ -127,6 +129,16 @@ impl Fixture {
 
     /// Opens a flow that differs from [`Self::flow`] in the device's inner `port`.
     pub fn open_flow(&self, port: u16) -> Flow {
+        let flow = self.send_syn(port);
+        self.send(End::Backend, 0, &flow.accept);
+        self.receive(End::Device, |_, frame| {
+            matches!(frame, Frame::Accept { .. }).then_some(())
+        });
+        flow
+    }
+
+    /// Like [`Self::open_flow`], without the `Accept` from which the gateway would cache the flow.
+    pub fn send_syn(&self, port: u16) -> Flow {
         let mut opener_tuple = self.flow.tuples[0];
         opener_tuple.source.port = port;
         self.send(
@@ -134,25 +146,18 @@ impl Fixture {
             0,
             &encode_open(create_device_header(LANE), opener_tuple, 1),
         );
-        let (accept, tuple, option) = self.receive(End::Backend, |header, frame| match frame {
-            Frame::Syn { packet, .. } => {
-                let (accept, syn) = (
-                    self.backend.answer_frame(header.lane, frame)?,
-                    Packet::parse(packet).ok()?,
-                );
-                Some((accept, syn.tuple.reverse(), syn.get_session_option().ok()?))
-            }
-            _ => None,
-        });
-        self.send(End::Backend, 0, &accept);
-        self.receive(End::Device, |_, frame| {
-            matches!(frame, Frame::Accept { .. }).then_some(())
-        });
-        Flow {
-            session_id: option.session_id,
-            accept,
-            tuples: [opener_tuple, tuple],
-        }
+        self.receive(End::Backend, |header, frame| {
+            let Frame::Syn { packet, backup, .. } = frame else {
+                return None;
+            };
+            let syn = Packet::parse(packet).ok()?;
+            Some(Flow {
+                session_id: syn.get_session_option().ok()?.session_id,
+                accept: self.backend.answer_frame(header.lane, frame)?,
+                backup: backup.0.to_vec(),
+                tuples: [opener_tuple, syn.tuple.reverse()],
+            })
+        })
     }
 
     pub fn wait_for_offload(&self) {

@@ -6,5 +6,6 @@ mod lab_run;
 mod lifetime;
 mod links;
 mod raw_paths;
+mod recovery;
 mod table;
 mod translation;

@@ -73,6 +73,14 @@ impl KeyReports {
 }
 
 impl Controller {
+    /// The keys of a registered endpoint, for a forwarder outside the workers.
+    pub fn find_credential(
+        &self,
+        endpoint_id: pumice_wire::EndpointId,
+    ) -> Option<&pumice_wire::Credential> {
+        Some(&self.registry.directory.get(endpoint_id)?.credential)
+    }
+
     /// The reports of this gateway and of the other members.
     pub fn get_key_reports(&self, now: Instant) -> ClusterKeyReports {
         let mut cluster = ClusterKeyReports {

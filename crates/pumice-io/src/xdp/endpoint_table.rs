@@ -1,21 +1,38 @@
 //! The program's directory: an open-addressing table of fixed size.
 
+use std::sync::atomic::{
+    AtomicU32, AtomicU64,
+    Ordering::{Relaxed, Release},
+    fence,
+};
+
 use pumice_wire::{EndpointId, Instant};
-use pumice_xdp::{EndpointEntry, PROBE_COUNT, Slot, get_first_index};
+use pumice_xdp::{
+    EndpointEntry, EndpointKeys, PROBE_COUNT, Slot, UnderlayAddress, get_first_index,
+};
 
 use super::mapped_array::MappedArray;
 
 /// The leases, which one thread writes while the program reads them.
 pub struct EndpointTable {
     slots: MappedArray<Slot<EndpointEntry>>,
+    /// The words of the [`EndpointKeys`] of each slot.
+    keys: MappedArray<[AtomicU64; 4]>,
+    hints: MappedArray<AtomicU32>,
     entry_count: usize,
 }
 
 impl EndpointTable {
     /// `slots` has the capacity and [`PROBE_COUNT`] more.
-    pub(super) fn new(slots: MappedArray<Slot<EndpointEntry>>) -> Self {
+    pub(super) fn new(
+        slots: MappedArray<Slot<EndpointEntry>>,
+        keys: MappedArray<[AtomicU64; 4]>,
+        hints: MappedArray<AtomicU32>,
+    ) -> Self {
         Self {
             slots,
+            keys,
+            hints,
             entry_count: 0,
         }
     }
@@ -27,12 +44,18 @@ impl EndpointTable {
 
     /// The kernel memory of the table, which does not depend on the entry count.
     pub fn get_allocated_bytes(&self) -> usize {
-        size_of_val(&*self.slots)
+        size_of_val(&*self.slots) + size_of_val(&*self.keys) + size_of_val(&*self.hints)
     }
 
     /// Sets the entry of `endpoint_id`, which is not 0. If all of its slots are occupied, it
     /// displaces an entry whose lease has ended. Returns whether the table has the entry.
-    pub fn insert(&mut self, now: Instant, endpoint_id: EndpointId, entry: &EndpointEntry) -> bool {
+    pub fn insert(
+        &mut self,
+        now: Instant,
+        endpoint_id: EndpointId,
+        entry: &EndpointEntry,
+        keys: &EndpointKeys,
+    ) -> bool {
         let (key, window) = (endpoint_id.0.into(), self.get_window(endpoint_id));
         let find_key = |key| window.iter().find(|slot| slot.get_key() == key);
         let has_expired = |slot: &&Slot<EndpointEntry>| {
@@ -44,7 +67,14 @@ impl EndpointTable {
             return false;
         };
         let is_vacant = slot.get_key() == 0;
+        let index = (self.slots.element_offset(slot)).expect("the window is part of `slots`");
+        for (target, word) in self.keys[index].iter().zip(keys.to_words()) {
+            target.store(word, Relaxed);
+        }
+        fence(Release);
         slot.write(key, entry);
+        self.hints[UnderlayAddress::from(entry).get_hint_index() as usize]
+            .store(endpoint_id.0, Relaxed);
         self.entry_count += usize::from(is_vacant);
         true
     }
@@ -67,13 +97,22 @@ impl EndpointTable {
 
 #[cfg(test)]
 mod tests {
-    use pumice_xdp::PackedIp;
+    use pumice_wire::MacKey;
+    use pumice_xdp::{ENDPOINT_HINT_COUNT, PackedIp};
 
     use super::*;
 
     #[test]
     fn full_window_displaces_only_an_expired_entry() {
-        let mut table = EndpointTable::new(MappedArray::create_anonymous(1 + PROBE_COUNT));
+        let mut table = EndpointTable::new(
+            MappedArray::create_anonymous(1 + PROBE_COUNT),
+            MappedArray::create_anonymous(1 + PROBE_COUNT),
+            MappedArray::create_anonymous(ENDPOINT_HINT_COUNT),
+        );
+        let keys = EndpointKeys {
+            endpoint_key: MacKey([0; 16]),
+            gateway_key: MacKey([0; 16]),
+        };
         let mut insert = |now_micros, number, end_micros: u64| {
             let entry = EndpointEntry {
                 lease_end_nanos: end_micros * 1000,
@@ -81,7 +120,12 @@ mod tests {
                 port: 3,
                 incarnation: 4,
             };
-            table.insert(Instant::from_micros(now_micros), EndpointId(number), &entry)
+            table.insert(
+                Instant::from_micros(now_micros),
+                EndpointId(number),
+                &entry,
+                &keys,
+            )
         };
         assert!((1..=8).all(|number| insert(0, number, 10)));
         assert!(!insert(5, 9, 30));

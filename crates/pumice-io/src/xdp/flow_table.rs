@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use aya::maps::Map;
 use pumice_wire::prefetch::prefetch_value;
-use pumice_xdp::{CHUNK_BYTES, FlowTableLayout, FlowValue, Link, MAX_LOAD_FACTOR, Slot};
+use pumice_xdp::{
+    CHUNK_BYTES, FlowTableLayout, FlowValue, Link, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR, Slot,
+};
 
 use super::chunks::ChunkDirectory;
 use super::mapped_array::MappedArray;
@@ -50,9 +52,6 @@ pub struct FlowTable<V> {
 }
 
 impl<V: FlowValue> FlowTable<V> {
-    /// A chunk is allocated this many slots before it is needed, so that it is published by then.
-    const HEADROOM: u32 = V::CHUNK_LENGTH / 4;
-
     /// The parts of `worker_count` workers, each with one published chunk in each region.
     pub(super) fn create_parts(
         [heads, chunks]: [Map; 2],
@@ -147,10 +146,13 @@ impl<V: FlowValue> FlowTable<V> {
         self.root.entry_count.fetch_sub(1, Relaxed);
     }
 
-    /// Frees chunks until each region has less than two chunks of vacant slots.
+    /// Frees chunks until each region has less than two vacant ones beyond its headroom.
     pub fn release_chunks(&mut self) {
         for (region_number, region) in (0..).zip(&mut self.regions) {
-            while region.chunks.len() as u32 >= region.length.div_ceil(V::CHUNK_LENGTH) + 2 {
+            let needed_length = region.length + get_headroom::<V>(region.length);
+            while region.chunks.len() as u32
+                >= (needed_length - V::CHUNK_LENGTH / 4).div_ceil(V::CHUNK_LENGTH) + 2
+            {
                 region.chunks.pop();
                 let number = region.chunks.len() as u32;
                 let index = (self.root.layout).get_chunk_index(self.lane, region_number, number);
@@ -169,7 +171,9 @@ impl<V: FlowValue> FlowTable<V> {
     }
 
     fn reserve_headroom(&mut self, region: u32) -> io::Result<()> {
-        if self.get_capacity(region) < self.get_length(region) + Self::HEADROOM {
+        if self.get_capacity(region)
+            < self.get_length(region) + get_headroom::<V>(self.get_length(region))
+        {
             let chunks = &mut self.regions[region as usize].chunks;
             let index = (self.root.layout).get_chunk_index(self.lane, region, chunks.len() as u32);
             chunks.push(self.root.chunks.add_chunk(index)?);
@@ -219,4 +223,13 @@ impl<V: FlowValue> FlowTable<V> {
             }
         }
     }
+}
+
+/// The vacant slots that a region of `length` keeps, so that a chunk is published before it is used.
+/// That takes up to 20 ms, in which a storm fills more than one.
+fn get_headroom<V: FlowValue>(length: u32) -> u32 {
+    (length / 8).clamp(
+        V::CHUNK_LENGTH / 4,
+        MAX_HEADROOM_CHUNK_COUNT * V::CHUNK_LENGTH,
+    )
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use aya::maps::Map;
 use memmap2::{MmapOptions, MmapRaw};
-use pumice_xdp::{Slot, SlotValue};
+use pumice_xdp::{RecoveryTable, Slot, SlotValue};
 
 /// An element that the program may access at any time.
 ///
@@ -21,6 +21,10 @@ pub(super) unsafe trait SharedElement {}
 unsafe impl SharedElement for AtomicU32 {}
 // SAFETY: an atomic integer.
 unsafe impl SharedElement for AtomicU64 {}
+// SAFETY: an array has only its elements.
+unsafe impl<T: SharedElement, const N: usize> SharedElement for [T; N] {}
+// SAFETY: it has only integers, which are atomic or behind an atomic lock.
+unsafe impl SharedElement for RecoveryTable {}
 // SAFETY: a slot accesses its fields as atomic integers.
 unsafe impl<V: SlotValue> SharedElement for Slot<V> {}
 

@@ -1,11 +1,10 @@
 //! A ring in which the program passes datagrams to one worker.
 
 use std::io;
-use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use aya::maps::{Map, MapData, RingBuf};
-use pumice_xdp::{PackedIp, RingClass, RingHeader};
+use pumice_xdp::{RingClass, RingHeader};
 use zerocopy::FromBytes;
 
 use super::convert_map;
@@ -53,8 +52,7 @@ impl ReceiveRing {
             let record = self.ring.next()?;
             let (header, datagram) = RingHeader::ref_from_prefix(&record).ok()?;
             buffer.get_mut(..datagram.len())?.copy_from_slice(datagram);
-            let ip = PackedIp(header.ip).unpack(self.is_ipv4);
-            Some((SocketAddr::new(ip, header.port as u16), datagram.len()))
+            Some((header.get_source(self.is_ipv4), datagram.len()))
         })
     }
 }

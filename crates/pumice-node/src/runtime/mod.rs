@@ -45,7 +45,8 @@ pub(crate) struct XdpSamples {
 #[derive(Default)]
 struct RawPaths {
     sender: Option<xdp::RawSender>,
-    handshake_ring: Option<xdp::HandshakeRing>,
+    rings: Option<[xdp::ReceiveRing; 3]>,
+    recoveries: Option<xdp::ProgramRecoveries>,
 }
 
 /// The threads of a gateway. They end when this is dropped.
@@ -95,7 +96,15 @@ impl Node {
             .map(|lane| controller.create_worker(lane, now))
             .collect();
         let mut xdp = (config.xdp.is_enabled())
-            .then(|| xdp::XdpPath::start(config, data_address, &mut worker_states, exit_sender))
+            .then(|| {
+                xdp::XdpPath::start(
+                    config,
+                    data_address,
+                    &controller,
+                    &mut worker_states,
+                    exit_sender,
+                )
+            })
             .transpose()?;
         let flow_log_retention = (config.flow_log.as_ref())
             .map(|flow_log| Retention::start(flow_log, config.workers))

@@ -15,7 +15,7 @@ use super::RawPaths;
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
 use super::socket_io::{SocketCounters, SocketIo};
-use super::xdp::ReceiveRing;
+use super::xdp::{ProgramRecoveries, ReceiveRing};
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
@@ -46,6 +46,7 @@ pub(crate) struct WorkerLoop {
     io: SocketIo,
     /// The XDP program's rings, in the order of [`CLASSES`].
     rings: Option<[ReceiveRing; CLASSES.len()]>,
+    recoveries: Option<ProgramRecoveries>,
     moderator: Moderator,
     busy_poll: BusyPoll,
 }
@@ -95,7 +96,8 @@ impl WorkerLoop {
             flow_log: None,
             sockets: Sockets { data, anycast },
             io: SocketIo::new(raw_paths.sender),
-            rings: raw_paths.handshake_ring,
+            rings: raw_paths.rings,
+            recoveries: raw_paths.recoveries,
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: BusyPoll::new(config.busy_poll.0),
         }
@@ -119,7 +121,13 @@ impl WorkerLoop {
 
     /// Returns which sockets are readable, in the order of service, and then which rings are.
     fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOCKET_COUNT + CLASSES.len()]> {
-        let deadlines = [self.worker.get_deadline(), self.get_flow_log_retry_time()];
+        let deadlines = [
+            self.worker.get_deadline(),
+            self.get_flow_log_retry_time(),
+            self.recoveries
+                .as_ref()
+                .and_then(ProgramRecoveries::get_deadline),
+        ];
         let now = read_clock();
         let timeout = match self.busy_poll.begin_poll(now) {
             true => Some(Duration::ZERO),
@@ -143,7 +151,9 @@ impl WorkerLoop {
     /// Serves the rings and the `readable` sockets, and returns whether more may be queued.
     fn receive_input(&mut self, readable: &[bool]) -> io::Result<bool> {
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
-        let mut handle = |now, batch: &ReceiveBatch| handle_batch(&mut self.worker, now, batch);
+        let mut handle = |now, batch: &ReceiveBatch| {
+            handle_batch(&mut self.worker, &mut self.recoveries, now, batch)
+        };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
             // While established flows wait, new connections get one batch.
             if class == OPENING_CLASS && has_input {
@@ -163,7 +173,12 @@ impl WorkerLoop {
 }
 
 /// Returns the number of frames that only joined the backlog, or repeated one in it.
-fn handle_batch(worker: &mut Worker, now: Instant, batch: &ReceiveBatch) -> usize {
+fn handle_batch(
+    worker: &mut Worker,
+    recoveries: &mut Option<ProgramRecoveries>,
+    now: Instant,
+    batch: &ReceiveBatch,
+) -> usize {
     let count_deferred = |worker: &Worker| {
         let counters = worker.get_counters();
         counters.get_event(Event::MissDeferred)
@@ -173,7 +188,10 @@ fn handle_batch(worker: &mut Worker, now: Instant, batch: &ReceiveBatch) -> usiz
     let old_count = count_deferred(worker);
     worker.prefetch_sessions(batch.iter().map(|(_, payload)| payload));
     for (source, payload) in batch.iter() {
-        worker.handle_datagram(now, source, payload);
+        match recoveries {
+            Some(recoveries) => recoveries.handle_datagram(worker, now, source, payload),
+            None => worker.handle_datagram(now, source, payload),
+        }
     }
     (count_deferred(worker) - old_count) as usize
 }
@@ -184,6 +202,9 @@ impl EventLoop for WorkerLoop {
         let turn_start = read_clock();
         let has_input = self.receive_input(&readable)?;
         let now = read_clock();
+        if let Some(recoveries) = &mut self.recoveries {
+            recoveries.poll_table(&mut self.worker, now);
+        }
         if readable.contains(&true) {
             self.busy_poll.record_activity(now);
         }

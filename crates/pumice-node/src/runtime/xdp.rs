@@ -1,6 +1,7 @@
 //! Connects the controller and the workers to the XDP program's maps.
 
 mod flow_store;
+mod recoveries;
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,17 +10,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use pumice_gateway::{Controller, Worker};
+use pumice_gateway::{ClusterKeys, Controller, Worker};
 use pumice_io::xdp::{
-    EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, XdpOptions, XdpProgram,
-    attach_program, disable_vlan_stripping,
+    EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, SealingKeyTable, XdpOptions,
+    XdpProgram, attach_program, disable_vlan_stripping,
 };
 pub(super) use pumice_io::xdp::{RawSender, ReceiveRing};
 use pumice_io::{Waker, read_clock, wait_readable};
 use pumice_wire::{DatagramFlags, Instant};
-use pumice_xdp::{EndpointEntry, Outcome, PackedIp};
+use pumice_xdp::{EndpointEntry, EndpointKeys, Outcome, PackedIp};
 
 use self::flow_store::{FlowStore, LaneFinReports};
+pub(super) use self::recoveries::ProgramRecoveries;
 use super::event_loop::{EventLoop, LoopHandle};
 use super::{ExitSender, RawPaths, XdpSamples};
 use crate::NodeError;
@@ -38,6 +40,9 @@ pub(crate) struct XdpPath {
     program: XdpProgram,
     flow_roots: [Arc<FlowTableRoot>; 2],
     endpoints: EndpointTable,
+    sealing_keys: SealingKeyTable,
+    /// Those that `sealing_keys` has.
+    keys: Option<ClusterKeys>,
     is_underlay_ipv4: bool,
     flags: Option<DatagramFlags>,
     next_hops: NextHopReader,
@@ -45,6 +50,7 @@ pub(crate) struct XdpPath {
     raw_senders: Vec<RawSender>,
     /// Likewise, by lane.
     rings: std::vec::IntoIter<[ReceiveRing; 3]>,
+    recoveries: std::vec::IntoIter<ProgramRecoveries>,
     raw_sent_count: Arc<AtomicU64>,
     _next_hop_thread: LoopHandle<NextHopLoop>,
     _chunk_thread: LoopHandle<ChunkLoop>,
@@ -55,6 +61,7 @@ impl XdpPath {
     pub(super) fn start(
         config: &NodeConfig,
         data_address: SocketAddr,
+        controller: &Controller,
         workers: &mut [Worker],
         exit_sender: &ExitSender,
     ) -> Result<Self, NodeError> {
@@ -67,6 +74,8 @@ impl XdpPath {
             // The flow log records each FIN, with its sender.
             reports_fins: config.flow_log.is_none(),
             has_rings: config.xdp.raw_receive,
+            session_check_key: (controller.get_settings().keys.cluster_secret)
+                .derive_session_check_key(),
             path_mtu: config.path_mtu,
             ipv4_flow_capacity: match data_address {
                 SocketAddr::V4(_) => config.xdp.ipv4_capacity,
@@ -105,16 +114,23 @@ impl XdpPath {
             let reports = reports.clone();
             worker.set_fin_source(Box::new(LaneFinReports { reports, lane }));
         }
+        let recovery_tables = Arc::new(maps.recoveries);
+        let recoveries: Vec<_> = (0..maps.rings.len() as u8)
+            .map(|lane| ProgramRecoveries::new(recovery_tables.clone(), lane, is_underlay_ipv4))
+            .collect();
         let chunk_loop = ChunkLoop(maps.flow_roots.clone());
         Ok(Self {
             program,
             flow_roots: maps.flow_roots,
             endpoints: maps.endpoints,
+            sealing_keys: maps.sealing_keys,
+            keys: None,
             is_underlay_ipv4,
             flags: None,
             next_hops,
             raw_senders,
             rings: maps.rings.into_iter(),
+            recoveries: recoveries.into_iter(),
             raw_sent_count,
             _next_hop_thread: LoopHandle::spawn("next-hops".into(), next_hop_loop, exit_sender)?,
             _chunk_thread: LoopHandle::spawn("flow-chunks".into(), chunk_loop, exit_sender)?,
@@ -125,7 +141,8 @@ impl XdpPath {
     pub(super) fn take_raw_paths(&mut self) -> RawPaths {
         RawPaths {
             sender: self.raw_senders.pop(),
-            handshake_ring: self.rings.next(),
+            rings: self.rings.next(),
+            recoveries: self.recoveries.next(),
         }
     }
 
@@ -140,16 +157,25 @@ impl XdpPath {
         if self.flags.replace(flags) != Some(flags) {
             self.program.set_flags(flags)?;
         }
+        let keys = &controller.get_settings().keys;
+        if self.keys.as_ref() != Some(keys) {
+            let newest_keys = keys.sealing_keys.iter().rev();
+            (self.sealing_keys)
+                .set_keys(newest_keys.map(|(&id, key)| (id, key.derive_sealing_key())))?;
+            self.keys = Some(keys.clone());
+        }
         for (endpoint_id, lease) in controller.iter_lease_changes() {
-            match lease.filter(|lease| self.is_supported(lease.address)) {
-                Some(lease) => {
+            let lease = lease.filter(|lease| self.is_supported(lease.address));
+            match lease.zip(controller.find_credential(endpoint_id)) {
+                Some((lease, credential)) => {
+                    let keys = EndpointKeys::new(credential);
                     let entry = EndpointEntry {
                         lease_end_nanos: lease.end.as_micros().saturating_mul(1000),
                         ip: PackedIp::pack(lease.address.ip()),
                         port: lease.address.port().into(),
                         incarnation: lease.incarnation.0,
                     };
-                    self.endpoints.insert(now, endpoint_id, &entry);
+                    self.endpoints.insert(now, endpoint_id, &entry, &keys);
                 }
                 None => self.endpoints.remove(endpoint_id),
             }
@@ -229,4 +255,3 @@ impl EventLoop for NextHopLoop {
         Ok(())
     }
 }
-pub(super) type HandshakeRing = [ReceiveRing; 3];

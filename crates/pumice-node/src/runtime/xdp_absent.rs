@@ -19,6 +19,7 @@ impl XdpPath {
     pub(super) fn start(
         _: &NodeConfig,
         _: SocketAddr,
+        _: &Controller,
         _: &mut [Worker],
         _: &ExitSender,
     ) -> Result<Self, NodeError> {
@@ -65,4 +66,18 @@ impl AsFd for ReceiveRing {
     }
 }
 
-pub(super) type HandshakeRing = [ReceiveRing; 3];
+pub(super) enum ProgramRecoveries {}
+
+impl ProgramRecoveries {
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        match *self {}
+    }
+
+    pub(super) fn handle_datagram(&mut self, _: &mut Worker, _: Instant, _: SocketAddr, _: &[u8]) {
+        match *self {}
+    }
+
+    pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant) {
+        match *self {}
+    }
+}

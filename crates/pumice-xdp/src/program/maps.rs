@@ -1,18 +1,19 @@
 //! The maps. The loader finds them by name, and sets the lengths of the tables.
 
-use core::cell::UnsafeCell;
 use core::sync::atomic::Ordering;
 
 use aya_ebpf::bindings::{BPF_F_MMAPABLE, BPF_F_NO_PREALLOC};
 use aya_ebpf::btf_maps::{self, ArrayOfMaps};
 use aya_ebpf::macros::{btf_map, map};
-use aya_ebpf::maps::{Array, LpmTrie, PerCpuArray, lpm_trie::Key};
-use pumice_wire::DatagramFlags;
+use aya_ebpf::maps::{Array, HashMap, LpmTrie, PerCpuArray, lpm_trie::Key};
+use pumice_wire::{DatagramFlags, DatagramHeader, KeyId, SealingKey};
 
+use super::atomic::{AtomicU32, AtomicU64};
 use crate::{
-    EndpointEntry, FIN_REPORT_SLOT_COUNT, FlowTableLayout, FlowValue, IPV6_WORD_COUNT,
-    Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, NextHop, Outcome, PROBE_COUNT, PackedIp, Parameters,
-    Slot, WideFlowEntry, get_first_index,
+    ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT, FlowTableLayout,
+    FlowValue, IPV6_WORD_COUNT, Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, NextHop, Outcome,
+    PROBE_COUNT, PackedIp, Parameters, Phase, RecoverySlot, RecoveryTable, RingHeader,
+    SEALING_KEY_COUNT, Slot, UnderlayAddress, WideFlowEntry, get_first_index,
 };
 
 const IPV4_CHUNK_LENGTH: usize = Ipv4FlowEntry::CHUNK_LENGTH as usize;
@@ -22,6 +23,13 @@ const WIDE_CHUNK_LENGTH: usize = WideFlowEntry::CHUNK_LENGTH as usize;
 type Heads = Array<[AtomicU32; 2]>;
 type Chunks<V, const LENGTH: usize> =
     ArrayOfMaps<btf_maps::Array<Slot<V>, LENGTH, { BPF_F_MMAPABLE as usize }>, 1>;
+
+/// A copy of a datagram and its source. A driver's frame is at most one page.
+#[repr(C)]
+pub(super) struct RingRecord {
+    pub header: RingHeader,
+    pub datagram: [u8; 4096],
+}
 
 #[map]
 static IPV4_HEADS: Heads = Array::with_max_entries(1, BPF_F_MMAPABLE);
@@ -33,6 +41,19 @@ static WIDE_HEADS: Heads = Array::with_max_entries(1, BPF_F_MMAPABLE);
 static WIDE_CHUNKS: Chunks<WideFlowEntry, WIDE_CHUNK_LENGTH> = ArrayOfMaps::new();
 #[map]
 static ENDPOINTS: Array<Slot<EndpointEntry>> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[map]
+static ENDPOINT_KEYS: Array<EndpointKeys> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[map]
+static ENDPOINT_HINTS: Array<[AtomicU32; 2]> =
+    Array::with_max_entries(ENDPOINT_HINT_COUNT / 2, BPF_F_MMAPABLE);
+/// Without preallocation, a removed value stays intact for the programs that are reading it.
+#[map]
+static SEALING_KEYS: HashMap<u32, SealingKey> =
+    HashMap::with_max_entries(SEALING_KEY_COUNT, BPF_F_NO_PREALLOC);
+#[map]
+static RECOVERIES: Array<RecoveryTable> = Array::with_max_entries(1, BPF_F_MMAPABLE);
+#[map]
+static RECORD_BUFFER: PerCpuArray<RingRecord> = PerCpuArray::with_max_entries(1, 0);
 #[map]
 static NEXT_HOPS: LpmTrie<[u32; IPV6_WORD_COUNT], NextHop> =
     LpmTrie::with_max_entries(1, BPF_F_NO_PREALLOC);
@@ -64,6 +85,7 @@ pub(super) struct FlowTable<V: 'static, const LENGTH: usize> {
     heads: &'static Heads,
     chunks: &'static Chunks<V, LENGTH>,
     layout: &'static FlowTableLayout,
+    select_entry: fn(&RecoverySlot) -> &Slot<V>,
 }
 
 #[inline(always)]
@@ -72,6 +94,7 @@ pub(super) fn get_ipv4_table() -> FlowTable<Ipv4FlowEntry, IPV4_CHUNK_LENGTH> {
         heads: &IPV4_HEADS,
         chunks: &IPV4_CHUNKS,
         layout: &get_parameters().ipv4_layout,
+        select_entry: |slot| &slot.ipv4_entry,
     }
 }
 
@@ -81,10 +104,19 @@ pub(super) fn get_wide_table() -> FlowTable<WideFlowEntry, WIDE_CHUNK_LENGTH> {
         heads: &WIDE_HEADS,
         chunks: &WIDE_CHUNKS,
         layout: &get_parameters().wide_layout,
+        select_entry: |slot| &slot.wide_entry,
     }
 }
 
 impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
+    /// The entry of `session_id` that worker `lane` has not adopted yet.
+    #[inline(always)]
+    pub fn find_recovered_slot(&self, lane: u8, session_id: u64) -> Option<&'static Slot<V>> {
+        let table = get_recovery_table(lane)?;
+        let index = table.find_index(session_id, Phase::Recovered)?;
+        Some((self.select_entry)(table.get_slot(index)))
+    }
+
     /// Worker `lane`'s first slot with `session_id`.
     #[inline(always)]
     pub fn find_slot(&self, lane: u8, session_id: u64) -> Option<&'static Slot<V>> {
@@ -107,15 +139,15 @@ impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
     }
 }
 
-/// A consistent copy of the directory's entry for `endpoint_id`.
+/// A consistent copy of the directory's entry for `endpoint_id`, and its index.
 #[inline(always)]
-pub(super) fn find_endpoint(endpoint_id: u32) -> Option<EndpointEntry> {
+pub(super) fn find_endpoint(endpoint_id: u32) -> Option<(EndpointEntry, u32)> {
     let key = endpoint_id.into();
     let first_index = get_first_index(key, get_parameters().endpoint_capacity);
     for offset in 0..PROBE_COUNT {
         let slot = ENDPOINTS.get(first_index + offset)?;
         if slot.get_key() == key {
-            return slot.read(key);
+            return Some((slot.read(key)?, first_index + offset));
         }
     }
     None
@@ -141,8 +173,44 @@ pub(super) fn report_fin(lane: u8, session_id: u64) -> bool {
 }
 
 #[inline(always)]
-pub(super) fn get_datagram_flags() -> Option<DatagramFlags> {
-    FLAGS.get(0).copied().map(DatagramFlags::from_bits_retain)
+pub(super) fn get_endpoint_keys(index: u32) -> Option<&'static EndpointKeys> {
+    ENDPOINT_KEYS.get(index)
+}
+
+/// The identifier of an endpoint that may be at `address`.
+#[inline(always)]
+pub(super) fn get_endpoint_hint(address: &UnderlayAddress) -> Option<u32> {
+    let index = address.get_hint_index();
+    Some(ENDPOINT_HINTS.get(index / 2)?[index as usize % 2].load(Ordering::Relaxed))
+}
+
+#[inline(always)]
+pub(super) fn find_sealing_key(key_id: KeyId) -> Option<&'static SealingKey> {
+    // SAFETY: the kernel frees a value only after every running program has ended.
+    unsafe { SEALING_KEYS.get(u32::from(key_id.0)) }
+}
+
+/// Without rings the program recovers nothing, since the frames that it rebuilds cannot take the sockets.
+#[inline(always)]
+pub(super) fn get_recovery_table(lane: u8) -> Option<&'static RecoveryTable> {
+    (RECOVERIES.get(lane.into())).filter(|_| get_parameters().has_rings != 0)
+}
+
+/// This CPU's buffer. No caller may hold it across a call to another one.
+#[inline(always)]
+pub(super) fn get_record_buffer() -> Option<&'static mut RingRecord> {
+    // SAFETY: the value belongs to this CPU, on which the program does not nest.
+    Some(unsafe { &mut *RECORD_BUFFER.get_ptr_mut(0)? })
+}
+
+/// The header of the datagrams that worker `lane` sends.
+#[inline(always)]
+pub(super) fn get_datagram_header(lane: u8) -> Option<DatagramHeader> {
+    Some(DatagramHeader {
+        flags: DatagramFlags::from_bits_retain(*FLAGS.get(0)?),
+        lane,
+        lane_count: get_parameters().worker_count as u8,
+    })
 }
 
 #[inline(always)]
@@ -158,28 +226,4 @@ pub(super) fn count_outcome(outcome: Outcome) {
 pub(super) fn find_next_hop(ip: &PackedIp<IPV6_WORD_COUNT>) -> Option<&'static NextHop> {
     let key = Key::new(8 * size_of_val(ip) as u32, ip.0);
     (NEXT_HOPS.get(&key)).filter(|next_hop| next_hop.interface_index != 0)
-}
-
-/// The relaxed operations of the standard atomic integers, which this target cannot compile.
-#[repr(transparent)]
-pub(crate) struct Atomic<T>(UnsafeCell<T>);
-
-// SAFETY: every access is one load or one store.
-unsafe impl<T: Send> Sync for Atomic<T> {}
-
-pub(crate) type AtomicU32 = Atomic<u32>;
-pub(crate) type AtomicU64 = Atomic<u64>;
-
-impl<T: Copy> Atomic<T> {
-    #[inline(always)]
-    pub fn load(&self, _: Ordering) -> T {
-        // SAFETY: an aligned access of up to 64 bits is one instruction.
-        unsafe { self.0.get().read_volatile() }
-    }
-
-    #[inline(always)]
-    pub fn store(&self, value: T, _: Ordering) {
-        // SAFETY: as in `load`.
-        unsafe { self.0.get().write_volatile(value) }
-    }
 }

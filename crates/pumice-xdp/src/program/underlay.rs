@@ -1,6 +1,9 @@
 //! The Ethernet, IP and UDP headers around a datagram.
 
-use aya_ebpf::helpers::bpf_xdp_load_bytes;
+use aya_ebpf::bindings::xdp_action;
+use aya_ebpf::helpers::{
+    bpf_redirect, bpf_xdp_adjust_head, bpf_xdp_adjust_tail, bpf_xdp_load_bytes, bpf_xdp_store_bytes,
+};
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::{finish_checksum, sum_bytes};
 use pumice_wire::sum_valid_packet;
@@ -8,7 +11,7 @@ use pumice_wire::sum_valid_packet;
 use super::maps::get_parameters;
 use super::{PACKET_OFFSET, hide_value};
 use crate::headers::{DONT_FRAGMENT, ETHERNET_HEADER_LENGTH, PROTOCOL_UDP};
-use crate::{Headers, IPV6_WORD_COUNT, NextHop, PackedIp, UnderlayAddress};
+use crate::{Headers, IPV6_WORD_COUNT, NextHop, PackedIp, RingHeader, UnderlayAddress};
 
 /// An unfragmented UDP datagram, without IP options, for the data or the anycast address.
 pub(super) struct Underlay<'a, const IS_IPV4: bool> {
@@ -21,17 +24,20 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
     const UDP_OFFSET: usize = Headers::<IS_IPV4>::UDP_OFFSET;
     const PAYLOAD_OFFSET: usize = Headers::<IS_IPV4>::LENGTH;
 
+    /// The frame of `context`, which [`Self::parse`] has accepted.
     #[inline(always)]
-    pub fn parse(context: &'a XdpContext) -> Option<Self> {
+    pub fn load(context: &'a XdpContext) -> Option<Self> {
         let (start, end) = (context.data(), context.data_end());
-        if start + Self::PAYLOAD_OFFSET > end {
-            return None;
-        }
-        let underlay = Self {
+        (start + Self::PAYLOAD_OFFSET <= end).then_some(Self {
             context,
             start,
             end,
-        };
+        })
+    }
+
+    #[inline(always)]
+    pub fn parse(context: &'a XdpContext) -> Option<Self> {
+        let underlay = Self::load(context)?;
         let ip_header = &underlay.get_headers()[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
         let read_ip_field = |offset| underlay.read_u16(ETHERNET_HEADER_LENGTH + offset);
         let is_udp = underlay.read_u16(12) == Headers::<IS_IPV4>::ETHER_TYPE
@@ -54,11 +60,6 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
                 )
         };
         (is_udp && (is_destination(0) || is_destination(1))).then_some(underlay)
-    }
-
-    #[inline(always)]
-    pub fn get_context(&self) -> &XdpContext {
-        self.context
     }
 
     #[inline(always)]
@@ -107,7 +108,9 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
     pub fn get_payload(&mut self, min_length: usize) -> Option<&mut [u8]> {
         let length = self.get_frame_length().wrapping_sub(Self::PAYLOAD_OFFSET);
         // The first comparison is for the verifier, and the second for the compiler.
-        if self.start + Self::PAYLOAD_OFFSET + min_length > self.end || length < min_length {
+        if hide_value(self.start + Self::PAYLOAD_OFFSET + min_length) > self.end
+            || length < min_length
+        {
             return None;
         }
         let pointer = (self.start + Self::PAYLOAD_OFFSET) as *mut u8;
@@ -115,23 +118,78 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         Some(unsafe { core::slice::from_raw_parts_mut(pointer, length) })
     }
 
-    /// Writes the headers that a worker's socket would, for a payload with `payload_sum`.
+    /// Gives the payload `length` bytes, and leaves the contents of the frame undefined. If it
+    /// returns `None`, the frame is unchanged.
     #[inline(always)]
-    pub fn write_headers(
+    pub fn resize_payload(self, length: usize) -> Option<Self> {
+        let growth = (Self::PAYLOAD_OFFSET + length).wrapping_sub(self.get_frame_length()) as i32;
+        let context = self.context.ctx;
+        // SAFETY: the helpers invalidate the pointers of `self`, which is consumed. A frame that
+        // was made from an `sk_buff` has headroom but may have no tailroom.
+        let is_resized = unsafe {
+            bpf_xdp_adjust_tail(context, growth) == 0 || bpf_xdp_adjust_head(context, -growth) == 0
+        };
+        is_resized
+            .then_some(())
+            .and_then(|()| Self::load(self.context))
+    }
+
+    /// Makes the frame the first `length` of `bytes`, as if they had come from `source`, but with
+    /// no valid MAC address or UDP checksum. If it returns `None`, the frame is unchanged.
+    #[inline(never)]
+    pub fn replace_datagram<const N: usize>(
+        context: &'a XdpContext,
+        source: &RingHeader,
+        bytes: &[u8; N],
+        length: usize,
+    ) -> Option<()> {
+        let last_offset = hide_value(length.wrapping_sub(1));
+        if last_offset >= N {
+            return None;
+        }
+        let mut underlay = Self::load(context)?.resize_payload(length)?;
+        let (offset, length) = (Self::PAYLOAD_OFFSET as u32, last_offset as u32 + 1);
+        // SAFETY: the helper only reads `length` of the `bytes`.
+        unsafe {
+            bpf_xdp_store_bytes(
+                context.ctx,
+                offset,
+                bytes.as_ptr().cast_mut().cast(),
+                length,
+            )
+        };
+        let source = UnderlayAddress {
+            ip: PackedIp(source.ip),
+            port: source.port as u16,
+        };
+        underlay.write_headers(&NextHop::default(), [&source, &get_data_address()], 0);
+        Some(())
+    }
+
+    /// Writes the headers that a worker's socket would, for a payload with `payload_sum`, and
+    /// returns the action that sends the frame.
+    #[inline(always)]
+    pub fn send_frame(
         &mut self,
         hop: &NextHop,
         destination: &UnderlayAddress,
         payload_sum: u64,
-    ) {
-        let source = UnderlayAddress {
-            ip: get_parameters().ips[0],
-            port: get_parameters().ports[0],
-        };
+    ) -> u32 {
+        self.write_headers(hop, [&get_data_address(), destination], payload_sum);
+        if hop.interface_index as usize == self.context.ingress_ifindex() {
+            return xdp_action::XDP_TX;
+        }
+        // SAFETY: the helper has no precondition.
+        unsafe { bpf_redirect(hop.interface_index, 0) as u32 }
+    }
+
+    #[inline(always)]
+    fn write_headers(&mut self, hop: &NextHop, addresses: [&UnderlayAddress; 2], payload_sum: u64) {
         let length = (self.get_frame_length() - Self::PAYLOAD_OFFSET) as u16;
         // SAFETY: `parse` checked the length, and `self` is borrowed exclusively.
         let headers =
             unsafe { core::slice::from_raw_parts_mut(self.start as *mut u8, Self::PAYLOAD_OFFSET) };
-        Headers::<IS_IPV4>::write(headers, hop, [&source, destination], length, payload_sum);
+        Headers::<IS_IPV4>::write(headers, hop, addresses, length, payload_sum);
     }
 
     #[inline(always)]
@@ -161,6 +219,14 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         let (words, _) = self.get_headers()[offset..].as_chunks();
         (0..Headers::<IS_IPV4>::IP_WORD_COUNT)
             .all(|index| u32::from_ne_bytes(words[index]) == ip.0[index])
+    }
+}
+
+#[inline(always)]
+fn get_data_address() -> UnderlayAddress {
+    UnderlayAddress {
+        ip: get_parameters().ips[0],
+        port: get_parameters().ports[0],
     }
 }
 

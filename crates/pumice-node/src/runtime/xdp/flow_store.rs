@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pumice_gateway::{FinSource, Locator, Position, Region, Session, SessionStore};
 use pumice_io::xdp::{FinReports, FlowTable};
 use pumice_wire::{EndpointId, Incarnation, SessionId};
-use pumice_xdp::{FlowContainer, FlowEnd, FlowEntry, FlowHeader, Link, PackedIp};
+use pumice_xdp::{FlowContainer, FlowEnd, FlowEntry, FlowHeader, Link, PackedIp, Slot};
 
 /// Of two sessions with one id, the program matches only the later.
 pub(super) struct FlowStore<const N: usize, V> {
@@ -45,33 +45,51 @@ impl<const N: usize, V: FlowContainer<N>> FlowStore<N, V> {
         let flow = FlowEntry::new(header, ends, tuples);
         let value = V::new(flow, PackedIp::pack(outside_address.ip()));
         let has_width = N > 1 || header.is_ipv4() && self.is_underlay_ipv4;
-        (has_width && self.unpack_session(session.session_id, &value) == *session).then_some(value)
+        (has_width && unpack_session(session.session_id, &value, self.is_underlay_ipv4) == *session)
+            .then_some(value)
     }
+}
 
-    #[inline]
-    fn unpack_session(&self, session_id: SessionId, value: &V) -> Session {
-        let flow = value.get_flow();
-        let [opener, acceptor] = [0, 1].map(|index| {
-            let end = flow.ends[index];
-            if flow.header.is_outside(index) {
-                let ip = value.get_outside_ip(&end).unpack(self.is_underlay_ipv4);
-                return Locator::Outside(SocketAddr::new(ip, end.id_or_port as u16));
-            }
-            Locator::Inside {
-                endpoint_id: EndpointId(end.id_or_port),
-                incarnation: Incarnation(end.incarnation),
-            }
-        });
-        let is_ipv4 = flow.header.is_ipv4();
-        Session {
-            session_id,
-            opener_tuple: flow.get_sent_tuple(0, is_ipv4),
-            public_tuple: flow.get_sent_tuple(1, is_ipv4).reverse(),
-            opener,
-            acceptor,
-            address_counter: flow.header.address_counter,
-            flags: flow.header.flags,
+/// The session in `slot`, which no other thread is writing.
+#[inline]
+pub(super) fn read_session<const N: usize>(
+    slot: &Slot<impl FlowContainer<N>>,
+    is_underlay_ipv4: bool,
+) -> Session {
+    unpack_session(
+        SessionId(slot.get_key()),
+        &slot.read_unverified(),
+        is_underlay_ipv4,
+    )
+}
+
+#[inline]
+fn unpack_session<const N: usize>(
+    session_id: SessionId,
+    value: &impl FlowContainer<N>,
+    is_underlay_ipv4: bool,
+) -> Session {
+    let flow = value.get_flow();
+    let [opener, acceptor] = [0, 1].map(|index| {
+        let end = flow.ends[index];
+        if flow.header.is_outside(index) {
+            let ip = value.get_outside_ip(&end).unpack(is_underlay_ipv4);
+            return Locator::Outside(SocketAddr::new(ip, end.id_or_port as u16));
         }
+        Locator::Inside {
+            endpoint_id: EndpointId(end.id_or_port),
+            incarnation: Incarnation(end.incarnation),
+        }
+    });
+    let is_ipv4 = flow.header.is_ipv4();
+    Session {
+        session_id,
+        opener_tuple: flow.get_sent_tuple(0, is_ipv4),
+        public_tuple: flow.get_sent_tuple(1, is_ipv4).reverse(),
+        opener,
+        acceptor,
+        address_counter: flow.header.address_counter,
+        flags: flow.header.flags,
     }
 }
 
@@ -91,7 +109,7 @@ impl<const N: usize, V: FlowContainer<N>> SessionStore for FlowStore<N, V> {
 
     fn get_session(&self, position: Position) -> Session {
         let slot = self.table.get_slot(convert_position(position));
-        self.unpack_session(SessionId(slot.get_key()), &slot.read_unverified())
+        read_session(slot, self.is_underlay_ipv4)
     }
 
     fn get_last_use(&self, position: Position) -> u32 {
@@ -109,8 +127,7 @@ impl<const N: usize, V: FlowContainer<N>> SessionStore for FlowStore<N, V> {
     ) -> Option<Position> {
         let link = self.table.iter_chain(session_id.0).find(|&link| {
             let slot = self.table.get_slot(link);
-            slot.get_key() == session_id.0
-                && is_match(self.unpack_session(session_id, &slot.read_unverified()))
+            slot.get_key() == session_id.0 && is_match(read_session(slot, self.is_underlay_ipv4))
         })?;
         let (region, index) = link.split();
         Some(Position::new(Region::ALL[region as usize], index as usize))

@@ -1,0 +1,224 @@
+//! Opens a backup, and turns its frame into the packet that waited for it or that follows it.
+
+use core::sync::atomic::Ordering::Relaxed;
+
+use aya_ebpf::programs::XdpContext;
+use pumice_wire::codec::Field;
+use pumice_wire::{
+    AddressCounter, BACKUP_FRAME_TYPE, BACKUP_OVERHEAD, BACKUP_VERSION, DatagramFlags,
+    DatagramHeader, EndpointId, HEADER_LENGTH, KeyId, PACKET_FRAME_TYPE, SEAL_OVERHEAD, SessionId,
+    TRAILER_LENGTH,
+};
+
+use super::forwarding::find_address;
+use super::maps;
+use super::record::{get_record_length, read_record};
+use super::underlay::Underlay;
+use super::{Dispatch, PACKET_OFFSET, get_worker_lane, hide_value};
+use crate::recovery::MAX_PARKED_LENGTH;
+use crate::{FlowContainer, Phase, RecoverySlot, RingHeader, Slot};
+
+/// The offset of the backup in a datagram that starts with one, after its length byte.
+const BACKUP_OFFSET: usize = PACKET_OFFSET + 1;
+const MIN_DATAGRAM_LENGTH: usize = BACKUP_OFFSET + BACKUP_OVERHEAD + TRAILER_LENGTH;
+const MAX_DATAGRAM_LENGTH: usize = 768;
+const CHECKSUM_LENGTH: usize = 4;
+
+type Datagram = [u8; MAX_DATAGRAM_LENGTH];
+type Envelope = ((u8, KeyId), (SessionId, AddressCounter));
+
+/// Handles a datagram of one `Backup`, or of one `Backup` and one `Packet`. Afterwards the frame is
+/// a datagram of one packet, or unchanged if the result is `None`.
+#[inline(never)]
+pub(super) fn handle_backup<const IS_IPV4: bool>(
+    context: &XdpContext,
+    dispatch: &mut Dispatch,
+) -> Option<()> {
+    let mut underlay = Underlay::<IS_IPV4>::load(context)?;
+    let mut input: &[u8] = underlay.get_payload(MIN_DATAGRAM_LENGTH)?;
+    let mut header = DatagramHeader::from_bytes(Field::read(&mut input).ok()?).ok()?;
+    let ((frame_type, body_length), backup_length) = <((u8, u16), u8)>::read(&mut input).ok()?;
+    if frame_type != BACKUP_FRAME_TYPE || body_length != 1 + u16::from(backup_length) {
+        return None;
+    }
+    let (_, (session_id, _)) = Envelope::read(&mut input).ok()?;
+    (dispatch.session_id, dispatch.lane) = (session_id, get_worker_lane(header.lane));
+    let table = maps::get_recovery_table(dispatch.lane)?;
+    let buffer = maps::get_record_buffer()?;
+    buffer.header = RingHeader::from(underlay.read_source());
+    let datagram: &mut Datagram = buffer.datagram.first_chunk_mut()?;
+    let mut length = underlay.copy_payload(datagram)?;
+    dispatch.peer_id = EndpointId::OUTSIDE;
+    if header.flags.contains(DatagramFlags::AUTHENTICATED) {
+        length = length.checked_sub(TRAILER_LENGTH)?;
+    }
+    let backup_end = BACKUP_OFFSET + usize::from(backup_length);
+    let is_answer = length == backup_end;
+    if !is_answer {
+        let next_frame = <(u8, u16)>::read(&mut &datagram[backup_end..]).ok()?;
+        if (next_frame.0, backup_end + 3 + usize::from(next_frame.1)) != (PACKET_FRAME_TYPE, length)
+        {
+            return None;
+        }
+    }
+
+    if is_answer || !has_entry::<IS_IPV4>(dispatch, backup_length) {
+        let old_phase = if is_answer {
+            Phase::Parked
+        } else {
+            Phase::Vacant
+        };
+        if !is_answer && dispatch.now_nanos >= table.permit_end_nanos.load(Relaxed) {
+            return None;
+        }
+        let mut lock = table.lock_slot(session_id.0, old_phase)?;
+        if header.flags.contains(DatagramFlags::AUTHENTICATED)
+            && authenticate(datagram, length, dispatch).is_none()
+            || open_backup::<IS_IPV4>(context, datagram, dispatch, lock.slot).is_none()
+        {
+            lock.unlock(old_phase);
+            return None;
+        }
+        let mut latency_nanos = 0;
+        if is_answer {
+            latency_nanos = (dispatch.now_nanos).saturating_sub(lock.slot.time_nanos.load(Relaxed));
+            let parked = lock.get_datagram();
+            let length = parked.length as usize;
+            if Underlay::<IS_IPV4>::replace_datagram(context, &parked.source, &parked.bytes, length)
+                .is_none()
+            {
+                lock.unlock(Phase::Parked);
+                return None;
+            }
+            (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
+        }
+        lock.slot.time_nanos.store(latency_nanos, Relaxed);
+        lock.unlock(Phase::Recovered);
+        maps::count_outcome(crate::Outcome::Recovered);
+        if is_answer {
+            return Some(());
+        }
+    }
+    header.flags.remove(DatagramFlags::AUTHENTICATED);
+    let start = backup_end - HEADER_LENGTH;
+    let rest: &mut [u8; MAX_PARKED_LENGTH] = buffer.datagram[start..].first_chunk_mut()?;
+    *rest.first_chunk_mut()? = header.to_bytes();
+    Underlay::<IS_IPV4>::replace_datagram(context, &buffer.header, rest, length.wrapping_sub(start))
+}
+
+/// Verifies the trailer at `trailer_offset`, and stores its endpoint as `dispatch.peer_id`.
+#[inline(never)]
+fn authenticate(datagram: &Datagram, trailer_offset: usize, dispatch: &mut Dispatch) -> Option<()> {
+    let trailer_offset = hide_value(trailer_offset);
+    if trailer_offset > MAX_DATAGRAM_LENGTH - TRAILER_LENGTH {
+        return None;
+    }
+    let (message, tag) = datagram[..trailer_offset + TRAILER_LENGTH].split_last_chunk()?;
+    let (endpoint_id, incarnation) = <(u32, u32)>::read(&mut &message[trailer_offset..]).ok()?;
+    let (endpoint, index) = maps::find_endpoint(endpoint_id)?;
+    let key = &maps::get_endpoint_keys(index)?.endpoint_key;
+    dispatch.peer_id = EndpointId(endpoint_id);
+    (endpoint.incarnation == incarnation && key.verify_tag(message, tag)).then_some(())
+}
+
+const fn get_backup_length(is_inner_ipv4: bool, is_outside_ipv4: Option<bool>) -> usize {
+    BACKUP_OVERHEAD + get_record_length(is_inner_ipv4, is_outside_ipv4) + SEAL_OVERHEAD
+}
+
+/// Whether the session of `dispatch` has an entry in the table that a backup of `backup_length` is for.
+#[inline(never)]
+fn has_entry<const IS_IPV4: bool>(dispatch: &Dispatch, backup_length: u8) -> bool {
+    let (lane, session_id) = (dispatch.lane, dispatch.session_id.0);
+    match IS_IPV4 && usize::from(backup_length) <= get_backup_length(true, None) {
+        true => maps::get_ipv4_table().find_slot(lane, session_id).is_some(),
+        false => maps::get_wide_table().find_slot(lane, session_id).is_some(),
+    }
+}
+
+/// Selects the code for the kind of flow that the backup's length implies.
+#[inline(always)]
+fn open_backup<const IS_IPV4: bool>(
+    context: &XdpContext,
+    datagram: &mut Datagram,
+    dispatch: &Dispatch,
+    slot: &RecoverySlot,
+) -> Option<()> {
+    let length = usize::from(datagram[PACKET_OFFSET]);
+    if length == get_backup_length(true, Some(IS_IPV4)) {
+        decrypt_record::<IS_IPV4, true, true>(datagram)?;
+        store_entry::<IS_IPV4, true>(context, datagram, dispatch, slot)
+    } else if length == get_backup_length(true, None) {
+        decrypt_record::<IS_IPV4, true, false>(datagram)?;
+        store_entry::<IS_IPV4, true>(context, datagram, dispatch, slot)
+    } else if length == get_backup_length(false, Some(IS_IPV4)) {
+        decrypt_record::<IS_IPV4, false, true>(datagram)?;
+        store_entry::<IS_IPV4, false>(context, datagram, dispatch, slot)
+    } else if length == get_backup_length(false, None) {
+        decrypt_record::<IS_IPV4, false, false>(datagram)?;
+        store_entry::<IS_IPV4, false>(context, datagram, dispatch, slot)
+    } else {
+        None
+    }
+}
+
+/// Verifies the seal, and leaves the record's plaintext in `datagram`. The tag covers all that the CRC does.
+#[inline(never)]
+fn decrypt_record<const IS_IPV4: bool, const IS_INNER_IPV4: bool, const HAS_OUTSIDE_END: bool>(
+    datagram: &mut Datagram,
+) -> Option<()> {
+    let length = get_backup_length(IS_INNER_IPV4, HAS_OUTSIDE_END.then_some(IS_IPV4));
+    let body = &mut datagram[BACKUP_OFFSET..][..length - CHECKSUM_LENGTH];
+    let ((BACKUP_VERSION, key_id), _) = Envelope::read(&mut &*body).ok()? else {
+        return None;
+    };
+    maps::find_sealing_key(key_id)?
+        .open_backup(body)
+        .ok()
+        .map(drop)
+}
+
+/// Writes the entry of the decrypted record to `slot`, if the datagram's sender is one of its ends.
+#[inline(never)]
+fn store_entry<const IS_IPV4: bool, const IS_INNER_IPV4: bool>(
+    context: &XdpContext,
+    datagram: &Datagram,
+    dispatch: &Dispatch,
+    slot: &RecoverySlot,
+) -> Option<()> {
+    let underlay = Underlay::<IS_IPV4>::load(context)?;
+    match IS_IPV4 && IS_INNER_IPV4 {
+        true => store_value(
+            &underlay,
+            datagram,
+            IS_INNER_IPV4,
+            dispatch,
+            &slot.ipv4_entry,
+        ),
+        false => store_value(
+            &underlay,
+            datagram,
+            IS_INNER_IPV4,
+            dispatch,
+            &slot.wide_entry,
+        ),
+    }
+}
+
+#[inline(always)]
+fn store_value<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>>(
+    underlay: &Underlay<IS_IPV4>,
+    datagram: &Datagram,
+    is_inner_ipv4: bool,
+    dispatch: &Dispatch,
+    entry: &Slot<V>,
+) -> Option<()> {
+    let mut input = &datagram[BACKUP_OFFSET..];
+    let (_, (session_id, address_counter)) = Envelope::read(&mut input).ok()?;
+    let value: V = read_record(input, address_counter, is_inner_ipv4, IS_IPV4).ok()?;
+    let is_sender = |index| {
+        value.get_flow().get_endpoint_id(index) == dispatch.peer_id
+            && find_address(&value, index, dispatch.now_nanos)
+                .is_ok_and(|address| underlay.has_source(&address))
+    };
+    (is_sender(0) || is_sender(1)).then(|| entry.write(session_id.0, &value))
+}

@@ -1,0 +1,193 @@
+//! The table in which the program recovers flows, beside one worker's cache.
+//!
+//! The program never writes that cache. It keeps a recovered entry here, and forwards by it until
+//! the worker has adopted it. The worker also takes every packet whose answer the program missed.
+//!
+//! ```text
+//! Vacant --miss--> Parked --Backup--> Recovered --worker--> Vacant
+//!    |               '--worker--> Vacant   ^
+//!    '-----------attached Backup-----------'
+//! ```
+//!
+//! Each arrow passes through [`Phase::Locked`], which one compare-and-swap acquires. Nobody waits for a lock.
+
+use core::cell::UnsafeCell;
+use core::sync::atomic::Ordering::{AcqRel, Relaxed};
+
+use crate::slot::AtomicU64;
+use crate::{Ipv4FlowEntry, RingHeader, Slot, WideFlowEntry, get_first_index};
+
+/// 16 ms of recoveries at one core's rate. A miss whose bucket is full goes to the worker.
+pub const RECOVERY_SLOT_COUNT: usize = BUCKET_COUNT * WAY_COUNT;
+/// A longer datagram goes to the worker.
+pub(crate) const MAX_PARKED_LENGTH: usize = 544;
+const BUCKET_COUNT: usize = 512;
+/// The states of a bucket are one cache line.
+const WAY_COUNT: usize = 8;
+/// Holders share this many query windows, by a hash of their identifiers.
+const WINDOW_COUNT: usize = 1024;
+const PHASE_MASK: u64 = 3;
+
+/// The low bits of a slot's state. The others are those of its session id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// The slot has nothing, and its whole state is 0.
+    Vacant,
+    /// One thread is changing the slot.
+    Locked,
+    /// The slot has a datagram, and its holder has been queried.
+    Parked,
+    /// The slot has an entry.
+    Recovered,
+}
+
+impl Phase {
+    #[inline(always)]
+    const fn to_state(self, session_id: u64) -> u64 {
+        match self {
+            Self::Vacant => 0,
+            _ => session_id & !PHASE_MASK | self as u64,
+        }
+    }
+}
+
+/// A datagram of one packet that waits for its backup.
+#[repr(C)]
+pub struct ParkedDatagram {
+    /// Its underlay source.
+    pub source: RingHeader,
+    /// The endpoint that was queried.
+    pub holder_id: u32,
+    /// Its length.
+    pub length: u32,
+    /// The datagram, and then stale bytes.
+    pub bytes: [u8; MAX_PARKED_LENGTH],
+}
+
+/// One recovery. At most one of the entries has a key.
+#[repr(C)]
+pub struct RecoverySlot {
+    /// The entry, if all addresses of the flow are IPv4.
+    pub ipv4_entry: Slot<Ipv4FlowEntry>,
+    /// While parked, the time of the miss. Once recovered, how long that took. In nanoseconds.
+    pub time_nanos: AtomicU64,
+    datagram: UnsafeCell<ParkedDatagram>,
+    /// The entry of any other flow.
+    pub wide_entry: Slot<WideFlowEntry>,
+}
+
+/// The recoveries of one lane. Shared memory holds the only instances.
+#[repr(C)]
+pub struct RecoveryTable {
+    states: [AtomicU64; RECOVERY_SLOT_COUNT],
+    /// The parked datagrams of the holders of each window.
+    query_counts: [AtomicU64; WINDOW_COUNT],
+    /// The program starts recoveries until this time, in nanoseconds of `CLOCK_MONOTONIC`. The
+    /// worker extends it only while it polls the table and has no deep queue of its own.
+    pub permit_end_nanos: AtomicU64,
+    _padding: [u64; 7],
+    slots: [RecoverySlot; RECOVERY_SLOT_COUNT],
+}
+
+// SAFETY: only the owner of a slot's lock accesses its datagram, and the rest is atomic.
+unsafe impl Sync for RecoveryTable {}
+
+impl RecoveryTable {
+    /// The index of a slot in the bucket of `session_id` that has `phase` for that session.
+    #[inline(always)]
+    pub fn find_index(&self, session_id: u64, phase: Phase) -> Option<usize> {
+        let bucket = get_first_index(session_id, BUCKET_COUNT as u32) as usize;
+        for way in 0..WAY_COUNT {
+            let index = bucket * WAY_COUNT + way;
+            if self.states[index].load(Relaxed) == phase.to_state(session_id) {
+                return Some(index);
+            }
+        }
+        None
+    }
+
+    /// The slot at `index`.
+    #[inline(always)]
+    pub fn get_slot(&self, index: usize) -> &RecoverySlot {
+        &self.slots[index % RECOVERY_SLOT_COUNT]
+    }
+
+    /// The number of parked datagrams in the window of `holder_id`.
+    #[inline(always)]
+    pub fn get_query_count(&self, holder_id: u32) -> &AtomicU64 {
+        &self.query_counts[get_first_index(holder_id.into(), WINDOW_COUNT as u32) as usize]
+    }
+
+    /// Locks the slot that [`Self::find_index`] finds.
+    #[inline(always)]
+    pub fn lock_slot(&self, session_id: u64, phase: Phase) -> Option<SlotLock<'_>> {
+        self.lock_index(self.find_index(session_id, phase)?, session_id, phase)
+    }
+
+    #[inline(always)]
+    fn lock_index(&self, index: usize, session_id: u64, phase: Phase) -> Option<SlotLock<'_>> {
+        let state = &self.states[index % RECOVERY_SLOT_COUNT];
+        let (old, new) = (
+            phase.to_state(session_id),
+            Phase::Locked.to_state(session_id),
+        );
+        state.compare_exchange(old, new, AcqRel, Relaxed).ok()?;
+        Some(SlotLock {
+            state,
+            slot: self.get_slot(index),
+        })
+    }
+
+    /// Locks each slot that is recovered, or was parked before `min_time_nanos`, and passes it with
+    /// that phase to `handle_slot`. Returns whether other slots are in use.
+    pub fn lock_due_slots(
+        &self,
+        min_time_nanos: u64,
+        mut handle_slot: impl FnMut(SlotLock<'_>, Phase),
+    ) -> bool {
+        let mut has_others = false;
+        for (index, (state, slot)) in self.states.iter().zip(&self.slots).enumerate() {
+            let state = state.load(Relaxed);
+            let phase = if state == 0 {
+                continue;
+            } else if state == Phase::Recovered.to_state(state) {
+                Phase::Recovered
+            } else {
+                Phase::Parked
+            };
+            let is_due =
+                phase == Phase::Recovered || slot.time_nanos.load(Relaxed) < min_time_nanos;
+            match is_due
+                .then(|| self.lock_index(index, state, phase))
+                .flatten()
+            {
+                Some(lock) => handle_slot(lock, phase),
+                None => has_others = true,
+            }
+        }
+        has_others
+    }
+}
+
+/// A slot in [`Phase::Locked`].
+#[must_use]
+pub struct SlotLock<'a> {
+    state: &'a AtomicU64,
+    /// The slot.
+    pub slot: &'a RecoverySlot,
+}
+
+impl SlotLock<'_> {
+    /// The slot's datagram, which is stale unless the slot was parked.
+    #[inline(always)]
+    pub fn get_datagram(&mut self) -> &mut ParkedDatagram {
+        // SAFETY: the lock is exclusive, and any bits are a valid `ParkedDatagram`.
+        unsafe { &mut *self.slot.datagram.get() }
+    }
+
+    /// Gives the slot `phase`.
+    #[inline(always)]
+    pub fn unlock(self, phase: Phase) {
+        (self.state).swap(phase.to_state(self.state.load(Relaxed)), AcqRel);
+    }
+}
