@@ -72,6 +72,9 @@ fn full_backlog_refuses_new_streams_and_resets_none() {
         for _ in 0..4 {
             streams.push(connect_service(&endpoints.client, SERVICE_ADDRESS).await);
         }
+        while endpoints.listener.get_backlog_length() < streams.len() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
         let error = endpoints.client.connect(SERVICE_ADDRESS).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::ConnectionRefused);
         for _ in &streams {
