@@ -244,7 +244,7 @@ local frames = {
         define_integer("sequence", 1), read_lease_nonce, define_integer("nonce_credit_millis", 4),
         define_list(define_integer("rank", 8)), define_integer("moved_at_millis", 8), define_integer("is_leased", 1),
         define_list(read_key_summary),
-        define_integer("is_goodbye", 1), define_integer("shed_share", 1), define_integer("flow_count", 4),
+        define_integer("is_goodbye", 1), define_integer("flow_count", 4),
         define_list(define_group("offer", {
             read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
             define_integer("flow_count", 4),
@@ -298,10 +298,11 @@ local read_extension = define_rest("frame.extension", "bytes")
 local read_trailer = define_group("trailer", { read_endpoint_id, read_incarnation, define_fixed("tag", 16, "bytes") })
 local flag_fields = {}
 for index, name in ipairs({
-    "authenticated", "priority", "unbundled", "anycast", "not_ready", "large_cluster", "congested",
+    "authenticated", "priority", "unbundled", "anycast", "not_ready",
 }) do
     flag_fields[index] = define_field("flags." .. name, "bool", 8, nil, bit.lshift(1, index - 1))
 end
+table.insert(flag_fields, define_field("flags.horizon", "uint8", base.DEC, nil, 0xe0))
 
 -- Returns the frame's name.
 local function read_frame(cursor, tree)

@@ -1,17 +1,15 @@
 //! The agent's fields, and the calls of the transport above it.
 
 mod acceptor;
-mod backoff;
 mod backups;
 mod cluster;
-mod failover;
+mod discovery;
 mod input;
 mod opener;
 mod output;
-mod path;
+mod resends;
 mod restore;
-mod shedding;
-mod silence;
+mod steering;
 mod timers;
 
 use std::collections::VecDeque;
@@ -20,21 +18,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    DEFAULT_PATH_MTU, DatagramFlags, DatagramHeader, EndpointId, Incarnation, Instant, Origin,
-    SegmentHeader, SessionId, Signer, Tuple,
+    DEFAULT_PATH_MTU, DatagramHeader, EndpointId, Incarnation, Instant, Origin, SegmentHeader,
+    SessionId, Signer, Tuple,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use slab::Slab;
 
 pub use self::restore::{Identity, SavedFlow, SavedPhase};
 use crate::backup_store::KeyUsages;
+use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, RefreshTimer, TokenCodec};
 use crate::flow::{Flow, Phase};
 use crate::flow_table::FlowTable;
+use crate::host::{Host, LOCAL_HOST};
 use crate::link::{Link, Target};
 use crate::listeners::Listeners;
-use crate::queue_monitor::QueueMonitor;
 use crate::registration::Registration;
-use crate::steering::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, View};
 use crate::timer_queue::TimerQueue;
 use crate::tombstones::Tombstones;
 use crate::{
@@ -122,67 +121,35 @@ pub struct Agent {
     key_usages: KeyUsages,
     reseal: backups::Reseal,
     timers: TimerQueue,
+    /// No flow times out earlier, because this process was paused.
+    grace_end: Instant,
     keepalive: timers::Scan,
     pub(crate) notices: VecDeque<Notice>,
 
     io: Io,
-    view: View,
-    monitor: QueueMonitor,
-    /// Each deferred connection moves this later, up to a limit ahead of the present.
-    deferral_budget_end: Instant,
-    /// The worker count behind the anycast address, as last seen.
-    anycast_lane_count: u8,
-    /// When any flow last had an answer, which shows that the routers' gateway for this host works.
-    last_progress_time: Option<Instant>,
-    /// Flows on a suspected gateway that wait for their turn to move.
-    move_queue: VecDeque<FlowId>,
-    next_move_time: Instant,
+    hosts: Slab<Host>,
+    host_timers: TimerQueue,
+    last_fetched_list: Arc<GatewayList>,
     registration: Option<Registration>,
-    discovery: cluster::Discovery,
 }
 
-impl Arrival {
-    #[inline]
-    fn is_congested(&self) -> bool {
-        self.header.flags.contains(DatagramFlags::CONGESTED)
-    }
-}
-
-/// The part of the agent that sends, apart so that it can be borrowed beside a flow and a view.
+/// The part of the agent that sends, apart so that it can be borrowed beside a flow and a host.
 #[derive(Debug)]
 struct Io {
     link: Link,
     seeds: Arc<GatewayList>,
     codec: TokenCodec,
-    /// Set while gateways report a large cluster.
-    probe_limit: Option<usize>,
     handshake_packet: Vec<u8>,
 }
 
 impl Io {
-    fn get_prober(&mut self, now: Instant, device: Option<(u32, u64)>) -> Prober<'_> {
+    fn get_prober(&mut self, now: Instant, host_index: u32) -> Prober<'_> {
         Prober {
             now,
             link: &mut self.link,
             seeds: &self.seeds,
             codec: &self.codec,
-            probe_limit: self.probe_limit.unwrap_or(usize::MAX),
-            device,
-        }
-    }
-
-    /// The view of the flow at `index`, which is its own or `shared_view`, and that view's prober.
-    #[inline]
-    fn get_view<'a>(
-        &'a mut self,
-        now: Instant,
-        shared_view: &'a mut View,
-        flow: &'a mut Flow,
-        index: u32,
-    ) -> (&'a mut View, Prober<'a>) {
-        match &mut flow.view {
-            Some(view) => (view, self.get_prober(now, Some((index, flow.token)))),
-            None => (shared_view, self.get_prober(now, None)),
+            host_index,
         }
     }
 }
@@ -215,7 +182,6 @@ impl Agent {
         now: Instant,
     ) -> Self {
         config.path_mtu = config.path_mtu.max(DEFAULT_PATH_MTU);
-        config.is_device_per_flow &= config.credential.is_none();
         let incarnation = identity.incarnation;
         let credential = config.credential.as_ref();
         let signer = credential.map(|credential| Signer {
@@ -224,6 +190,8 @@ impl Agent {
             key: credential.endpoint_key,
         });
         let seeds = build_seed_list(&config.seeds);
+        // An inside endpoint uses only the gateways that have accepted it.
+        let host = Host::new(credential.map_or_else(|| seeds.clone(), |_| Arc::default()));
         let mut agent = Self {
             endpoint_id: signer.map_or(EndpointId::OUTSIDE, |signer| signer.endpoint_id),
             incarnation,
@@ -235,23 +203,18 @@ impl Agent {
             key_usages: KeyUsages::default(),
             reseal: backups::Reseal::default(),
             timers: TimerQueue::default(),
+            grace_end: now,
             keepalive: timers::Scan::default(),
             notices: VecDeque::new(),
-            // An inside endpoint uses only the gateways that have accepted it.
-            view: View::new_shared(credential.map_or_else(|| seeds.clone(), |_| Arc::default())),
+            hosts: Slab::from_iter([(LOCAL_HOST as usize, host)]),
+            host_timers: TimerQueue::default(),
+            last_fetched_list: seeds.clone(),
             io: Io {
                 link: Link::new(&config, signer),
                 seeds,
                 codec: TokenCodec(rng.random()),
-                probe_limit: None,
                 handshake_packet: Vec::new(),
             },
-            monitor: QueueMonitor::new(),
-            deferral_budget_end: now,
-            anycast_lane_count: 0,
-            last_progress_time: None,
-            move_queue: VecDeque::new(),
-            next_move_time: now,
             registration: credential.map(|credential| {
                 Registration::new(
                     identity.start_time,
@@ -259,11 +222,10 @@ impl Agent {
                     identity.counter,
                 )
             }),
-            discovery: cluster::Discovery::default(),
             rng,
             config,
         };
-        agent.restart_discovery(now);
+        agent.start_discovery(now, LOCAL_HOST);
         agent
     }
 
@@ -284,7 +246,8 @@ impl Agent {
 
     /// The state, gauges and counters.
     pub fn get_status(&self) -> Status {
-        let listed_count = self.view.get_list().len();
+        let host = &self.hosts[LOCAL_HOST as usize];
+        let listed_count = host.gateways.get_list().len();
         let (gateway_count, accepted_gateway_count) = match &self.registration {
             Some(registration) => (registration.get_gateway_count(), listed_count),
             None => (listed_count, 0),
@@ -302,6 +265,7 @@ impl Agent {
             tombstone_count: self.tombstones.len(),
             buffer_bytes: 0,
             gateway_count,
+            has_heard_gateway: host.horizon.is_some() || accepted_gateway_count > 0,
             accepted_gateway_count,
             counters: self.counters,
         }
@@ -332,8 +296,10 @@ impl Agent {
     /// The addresses and identifiers of a flow.
     pub fn get_flow_info(&self, id: FlowId) -> Option<FlowInfo> {
         let flow = self.flows.get_by_id(id)?;
-        let view = flow.view.as_ref().unwrap_or(&self.view);
-        let gateway = view.get_list().find(flow.gateway);
+        let gateway = self.hosts[flow.host_index as usize]
+            .gateways
+            .get_list()
+            .find(flow.gateway);
         Some(FlowInfo {
             tuple: flow.tuple,
             session_id: flow.has_session.then_some(flow.session_id),
@@ -362,14 +328,14 @@ impl Agent {
     /// most `user_timeout` for the peer's.
     pub fn orphan_flow(&mut self, id: FlowId) {
         if self.flows.get_by_id(id).is_some() {
-            self.flows[id.index].liveness.mark_orphan();
+            self.flows[id.index].sequences.mark_orphan();
             self.schedule_flow(id.index);
         }
     }
 
     /// Whether the flow has sent something that its peer has not answered.
     pub fn is_awaiting_answer(&self, id: FlowId) -> bool {
-        (self.flows.get_by_id(id)).is_some_and(|flow| flow.liveness.is_waiting())
+        (self.flows.get_by_id(id)).is_some_and(|flow| flow.sequences.is_answer_required())
     }
 
     /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
@@ -388,16 +354,21 @@ impl Agent {
             Some(Phase::Ended { ending, .. }) => *ending,
             Some(_) => ending,
         };
-        self.flows
-            .set_phase(id.index, Phase::Ended { ending, deadline });
+        self.set_phase(id.index, Phase::Ended { ending, deadline });
         self.schedule_flow(id.index);
     }
 
     /// Drops a flow in any phase, with its tuple and backup, and sends nothing.
     pub fn remove_flow(&mut self, id: FlowId) {
-        if self.flows.get_by_id(id).is_some() {
+        if let Some(host_index) = self.flows.get_by_id(id).map(|flow| flow.host_index) {
             self.expire_flow(id.index);
+            self.schedule_flow(id.index);
             self.flows.remove(id.index);
+            if host_index != LOCAL_HOST {
+                let mut host = self.hosts.remove(host_index as usize);
+                self.host_timers
+                    .schedule(&mut host.timer, host_index, Instant::MAX);
+            }
         }
     }
 
@@ -406,10 +377,23 @@ impl Agent {
         self.flows.insert(flow)
     }
 
+    fn set_phase(&mut self, index: u32, phase: Phase) {
+        let flow = &mut self.flows[index];
+        let host = &mut self.hosts[flow.host_index as usize];
+        host.connect_limiter.handshake_count -= u32::from(flow.is_opening());
+        match phase {
+            Phase::Established => flow.is_peer_connected = true,
+            // An emulated device is a process that leaves when its connection ends.
+            _ if flow.host_index != LOCAL_HOST => host.refresh_timer = RefreshTimer::STOPPED,
+            _ => {}
+        }
+        self.flows.set_phase(index, phase);
+    }
+
     fn expire_flow(&mut self, index: u32) {
         if !matches!(self.flows[index].phase, Phase::Expired) {
             self.key_usages.delete(&mut self.flows[index].backup);
-            self.flows.set_phase(index, Phase::Expired);
+            self.set_phase(index, Phase::Expired);
         }
     }
 
@@ -420,7 +404,8 @@ impl Agent {
                 ending: Ending::Aborted,
                 deadline: Instant::MAX,
             };
-            self.flows.set_phase(index, phase);
+            self.set_phase(index, phase);
+            self.flows[index].is_peer_connected = false;
             self.notify(index, NoticeKind::Failed(error));
         }
     }
@@ -433,7 +418,17 @@ impl Agent {
     #[inline]
     fn schedule_flow(&mut self, index: u32) {
         let flow = &mut self.flows[index];
-        let deadline = flow.get_deadline(self.config.user_timeout);
+        let final_deadline = flow.get_final_deadline(self.config.user_timeout, self.grace_end);
+        let deadline = final_deadline
+            .min(flow.get_resend_deadline())
+            .min(flow.get_linger_deadline());
         self.timers.schedule(&mut flow.timer, index, deadline);
+    }
+
+    fn schedule_host(&mut self, host_index: u32) {
+        let host = &mut self.hosts[host_index as usize];
+        let deadline = host.get_deadline();
+        self.host_timers
+            .schedule(&mut host.timer, host_index, deadline);
     }
 }

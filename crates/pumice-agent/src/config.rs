@@ -14,18 +14,14 @@ pub struct AgentConfig {
     pub seeds: Vec<SocketAddr>,
     /// If set, all flows go to this address and routers choose the gateway.
     pub anycast: Option<SocketAddr>,
-    /// Whether each opened flow acts as a separate outside device, with its own datagrams and its
-    /// own knowledge of gateways. Load generators use it.
-    pub is_device_per_flow: bool,
     /// Whether each [`Transmit`](crate::Transmit) names its flows.
     pub is_tracing: bool,
     /// How long a flow's segments may go unanswered before it fails.
     pub user_timeout: Duration,
     /// How long a flow may be silent before the agent probes its peer.
     pub keepalive_interval: Duration,
-    /// How often an outside endpoint asks one gateway and one seed whether the list has changed, even while
-    /// idle. With `None` it is silent while idle, and needs a seed or its peer's traffic to find a
-    /// cluster whose addresses have all changed.
+    /// How often an idle outside endpoint asks a seed whether the gateway list has changed. With `None`
+    /// the cluster decides.
     pub list_refresh_interval: Option<Duration>,
     /// Whether a flow's backup goes with its retransmissions and with its first segment after a
     /// silence. It saves a gateway's query, and is off because it lengthens those segments on cache
@@ -50,7 +46,6 @@ impl Default for AgentConfig {
             credential: None,
             seeds: Vec::new(),
             anycast: None,
-            is_device_per_flow: false,
             is_tracing: false,
             user_timeout: Duration::from_secs(120),
             keepalive_interval: Duration::from_secs(2 * 3600),

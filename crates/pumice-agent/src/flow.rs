@@ -4,13 +4,21 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::prefetch::prefetch_bytes;
-use pumice_wire::{EndpointId, Instant, SessionId, Tuple};
+use pumice_wire::{EndpointId, Instant, SegmentHeader, SessionId, TcpFlags, Tuple};
 
 use crate::backup_store::StoredBackup;
+use crate::discovery::GatewayKey;
+use crate::failover::ResendTimer;
+use crate::host::LOCAL_HOST;
 use crate::link::Target;
-use crate::liveness::Liveness;
-use crate::steering::{GatewayKey, View};
+use crate::sequence_tracker::{Observation, SentKind, SequenceTracker};
 use crate::timer_queue::Timer;
+
+/// A zero window over content in flight counts as an answer after this many timeouts, which are those
+/// of a failover.
+const SHRUNK_WINDOW_TIMEOUT_COUNT: u8 = 4;
+/// The resend interval while the peer answers with such a window.
+const SHRUNK_WINDOW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A handle of a flow. After the flow is removed, the handle matches no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,8 +64,6 @@ pub(crate) enum Phase {
     Opening {
         cookie: u64,
         syn_count: u8,
-        /// Whether the first SYN is held back, because the host is congested.
-        is_deferred: bool,
     },
     /// The acceptor waits for the final ACK.
     Accepting {
@@ -68,7 +74,8 @@ pub(crate) enum Phase {
         reply_target: Option<Box<Target>>,
     },
     Established,
-    /// The connection is gone, but the flow keeps its tuple and backup until `deadline`.
+    /// The connection is gone, but the flow keeps its tuple and backup until `deadline`. That is
+    /// [`Instant::ZERO`] once the tuple is free and only an RST is left to deliver.
     Ended {
         ending: Ending,
         deadline: Instant,
@@ -86,10 +93,11 @@ pub(crate) struct Flow {
     pub is_opener: bool,
     /// Whether `session_id` is the session's id and no longer the opener's nonce.
     pub has_session: bool,
-    /// Whether the last ACK, such as the handshake's final one, is repeated until a segment arrives.
-    pub is_unconfirmed: bool,
-    /// Whether the flow has changed its gateway during the current silence.
-    pub has_moved: bool,
+    /// Whether the peer may hold an established connection that only this end's RST would end.
+    pub is_peer_connected: bool,
+    /// Whether the resend timer replaces TCP's retransmissions, which have no jitter and would double
+    /// the load. Any segment from the peer ends this.
+    pub is_suppressing_retransmissions: bool,
     /// From the local end to the remote one.
     pub tuple: Tuple,
     pub session_id: SessionId,
@@ -98,12 +106,12 @@ pub(crate) struct Flow {
     pub flow_key: u32,
     pub token: u64,
     pub gateway: GatewayKey,
-    /// A device's own knowledge of gateways. Other flows use the agent's.
-    pub view: Option<View>,
-    pub liveness: Liveness,
+    pub sequences: SequenceTracker,
+    pub resend_timer: ResendTimer,
     pub timer: Timer,
-    /// The epoch of the view in which `gateway` was chosen.
-    pub view_epoch: u32,
+    pub host_index: u32,
+    /// The epoch of the host's gateway table in which `gateway` was chosen.
+    pub gateway_epoch: u32,
     pub backup: StoredBackup,
 }
 
@@ -114,18 +122,19 @@ impl Flow {
             serial: 0,
             is_opener: matches!(phase, Phase::Opening { .. }),
             has_session: !matches!(phase, Phase::Opening { .. }),
+            is_peer_connected: matches!(phase, Phase::Established),
             phase,
-            is_unconfirmed: false,
-            has_moved: false,
+            is_suppressing_retransmissions: false,
             tuple,
             session_id,
             peer_id: EndpointId::OUTSIDE,
             flow_key: 0,
             token: 0,
             gateway: GatewayKey::NONE,
-            view_epoch: 0,
-            view: None,
-            liveness: Liveness::new(now),
+            gateway_epoch: 0,
+            host_index: LOCAL_HOST,
+            sequences: SequenceTracker::new(now),
+            resend_timer: ResendTimer::default(),
             timer: Timer::STOPPED,
             backup: StoredBackup::EMPTY,
         }
@@ -167,35 +176,128 @@ impl Flow {
         )
     }
 
-    /// Whether the flow waits for an answer and may repeat a segment to get it.
-    pub fn can_resend(&self) -> bool {
-        matches!(self.phase, Phase::Opening { .. } | Phase::Established)
-            && self.liveness.is_waiting()
-    }
-
-    /// When the unanswered flow fails.
+    /// Records a transmission, and returns whether the peer must answer it.
     #[inline]
-    pub fn get_failure_deadline(&self, user_timeout: Duration) -> Instant {
-        if let Some(deadline) = self.liveness.get_orphan_deadline(user_timeout) {
-            return deadline;
+    pub fn handle_sent(&mut self, now: Instant, header: &SegmentHeader, length: usize) -> bool {
+        let (was_waiting, was_required) = (
+            self.sequences.is_waiting(),
+            self.sequences.is_answer_required(),
+        );
+        let is_reply = self.sequences.is_new_acknowledgment(header);
+        let kind = self.sequences.handle_sent(header, length);
+        match kind {
+            SentKind::Original if !was_required => {
+                self.resend_timer.restart(now);
+                self.resend_timer.is_sample_valid = true;
+                self.resend_timer.is_peer_waiting = is_reply && !self.is_opener;
+            }
+            SentKind::Retransmission => self.resend_timer.is_sample_valid = false,
+            SentKind::Unanswered
+                if header.flags.contains(TcpFlags::RST) && self.is_peer_connected =>
+            {
+                self.is_peer_connected = false;
+                self.sequences.set_reset_unconfirmed(true);
+                self.resend_timer.restart(now);
+            }
+            SentKind::Unanswered if !was_waiting && self.sequences.is_waiting() => {
+                self.resend_timer.restart(now)
+            }
+            _ => {}
         }
-        // A delayed SYN-ACK may establish the opener just before its connect times out, and it
-        // then has a whole timeout for its final ACK.
-        let factor = 1 + u32::from(matches!(self.phase, Phase::Accepting { .. }));
-        self.liveness
-            .get_deadline_after(user_timeout.saturating_mul(factor))
+        kind != SentKind::Unanswered
+    }
+
+    /// Records a segment. If it has progress, [`Self::handle_answer`] must follow.
+    #[inline]
+    pub fn handle_received(
+        &mut self,
+        now: Instant,
+        header: &SegmentHeader,
+        length: usize,
+    ) -> Observation {
+        self.is_suppressing_retransmissions = false;
+        if header.flags.contains(TcpFlags::RST) {
+            self.handle_peer_reset(now);
+        }
+        let is_zero_window_trusted = self.resend_timer.timeout_count >= SHRUNK_WINDOW_TIMEOUT_COUNT;
+        (self.sequences).handle_received(now, header, length, is_zero_window_trusted)
     }
 
     #[inline]
-    pub fn get_deadline(&self, user_timeout: Duration) -> Instant {
+    pub fn handle_answer(&mut self, now: Instant) {
+        self.resend_timer.handle_answer(now);
+        if self.sequences.is_window_shrunk() {
+            self.resend_timer.set_deadline(now + SHRUNK_WINDOW_INTERVAL);
+        }
+    }
+
+    /// Records that the peer has no connection left, so that it needs no RST.
+    pub fn handle_peer_reset(&mut self, now: Instant) {
+        self.is_peer_connected = false;
+        if let Phase::Ended { deadline, .. } = &mut self.phase {
+            *deadline = now.max(*deadline);
+            self.sequences.set_reset_unconfirmed(false);
+        }
+    }
+
+    /// Repeats the last ACK, with a probe, until a segment without SYN arrives.
+    pub fn expect_confirmation(&mut self, now: Instant) {
+        self.sequences.expect_confirmation();
+        self.resend_timer.restart(now);
+    }
+
+    /// Whether TCP's own timer will repeat the awaited segment about as soon as a second timeout would.
+    pub fn has_prompt_retransmission(&self) -> bool {
+        self.sequences.is_content_awaited()
+            && !self.is_opening()
+            && self.resend_timer.get_base_timeout() < SHRUNK_WINDOW_INTERVAL / 2
+    }
+
+    /// Whether the flow waits for an answer and may repeat a segment to get it.
+    #[inline]
+    pub fn can_resend(&self) -> bool {
         match self.phase {
-            Phase::Opening { .. } | Phase::Established => self
-                .get_failure_deadline(user_timeout)
-                .min(self.liveness.get_resend_deadline())
-                .min(self.view.as_ref().map_or(Instant::MAX, View::get_deadline)),
-            Phase::Accepting { .. } => self.get_failure_deadline(user_timeout),
+            Phase::Opening { .. } | Phase::Established => self.sequences.is_waiting(),
+            Phase::Ended { .. } => self.sequences.is_reset_unconfirmed(),
+            Phase::Accepting { .. } | Phase::Expired => false,
+        }
+    }
+
+    /// When the unanswered flow fails, which is not before `grace_end`, or the ended one expires.
+    #[inline]
+    pub fn get_final_deadline(&self, user_timeout: Duration, grace_end: Instant) -> Instant {
+        let wait_end = grace_end.max(self.resend_timer.wait_start + user_timeout);
+        match self.phase {
+            Phase::Ended { deadline, .. } if self.can_resend() => deadline.max(wait_end),
             Phase::Ended { deadline, .. } => deadline,
             Phase::Expired => Instant::MAX,
+            // A delayed SYN-ACK may establish the opener just before its connect times out, and it
+            // then has a whole timeout for its final ACK.
+            Phase::Accepting { .. } if self.sequences.is_waiting() => {
+                wait_end.max(self.resend_timer.wait_start + user_timeout + user_timeout)
+            }
+            _ => match self.sequences.get_orphan_deadline(user_timeout) {
+                Some(deadline) => deadline.max(grace_end),
+                None if self.sequences.is_waiting() => wait_end,
+                None => Instant::MAX,
+            },
+        }
+    }
+
+    /// When the ended flow frees its tuple.
+    #[inline]
+    pub fn get_linger_deadline(&self) -> Instant {
+        match self.phase {
+            Phase::Ended { deadline, .. } if deadline != Instant::ZERO => deadline,
+            _ => Instant::MAX,
+        }
+    }
+
+    #[inline]
+    pub fn get_resend_deadline(&self) -> Instant {
+        match self.can_resend() {
+            true => self.resend_timer.get_deadline(),
+            false => Instant::MAX,
         }
     }
 }

@@ -7,17 +7,18 @@
 mod agent;
 mod backup_store;
 mod config;
+mod discovery;
 mod error;
+mod failover;
 mod flow;
 mod flow_table;
+mod host;
 mod link;
 mod listeners;
-mod liveness;
-mod queue_monitor;
 mod registration;
+mod sequence_tracker;
 mod stack;
 mod status;
-mod steering;
 mod timer_queue;
 mod tombstones;
 

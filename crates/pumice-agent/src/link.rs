@@ -6,7 +6,7 @@ use pumice_wire::{
     Backup, DatagramFlags, DatagramHeader, Frame, Outbox, PacketBuilder, Route, Signer,
 };
 
-/// A flow that has a segment or a probe in a datagram.
+/// A flow that has a segment in a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trace {
     /// The application's token for the flow.
@@ -35,6 +35,19 @@ pub(crate) struct Target {
     pub lane: u8,
 }
 
+impl Target {
+    /// The worker of the flow `flow_key`. Reducing the lane modulo `lane_count`, if that is known, lets
+    /// the flows of one worker share datagrams.
+    #[inline]
+    pub fn for_flow(address: SocketAddr, lane_count: u8, flow_key: u32) -> Self {
+        let lane = flow_key as u8;
+        Self {
+            address,
+            lane: lane.checked_rem(lane_count).unwrap_or(lane),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Link {
     outbox: Outbox,
@@ -54,7 +67,6 @@ impl Link {
     pub fn new(config: &crate::AgentConfig, signer: Option<Signer>) -> Self {
         let mut flags = DatagramFlags::empty();
         flags.set(DatagramFlags::PRIORITY, signer.is_some());
-        flags.set(DatagramFlags::UNBUNDLED, config.is_device_per_flow);
         Self {
             outbox: Outbox::new(pumice_wire::get_datagram_limit(config.path_mtu)),
             signer,
@@ -65,6 +77,11 @@ impl Link {
             indexed_traces: Vec::new(),
             sorted_traces: Vec::new(),
         }
+    }
+
+    /// From now on, each frame has its own datagram in both directions.
+    pub fn stop_bundling(&mut self) {
+        self.flags.insert(DatagramFlags::UNBUNDLED);
     }
 
     #[inline]

@@ -14,8 +14,8 @@ use rand::Rng;
 
 use self::lease::Lease;
 use crate::AgentState;
+use crate::discovery::{Gateway, GatewayKey, GatewayList};
 use crate::link::Link;
-use crate::steering::{Gateway, GatewayKey, GatewayList};
 
 const MAX_PERIOD: Duration = Duration::from_secs(60);
 const LEASE_PERIOD_COUNT: u32 = 3;
@@ -32,19 +32,7 @@ const STARTING_INTERVAL: Duration = Duration::from_millis(200);
 const PASSES_PER_PERIOD: u32 = 16;
 /// A routine heartbeat follows the last one after at least this share of a period.
 const MIN_PERIOD_SHARE: f32 = 0.85;
-/// In a large cluster, a lease holder repeats a heartbeat after this fraction of a period at the earliest.
-const LARGE_CLUSTER_RETRY_DIVISOR: u32 = 3;
 const MAX_GOODBYE_COUNT: u8 = 4;
-
-/// How much a heartbeat that is not routine would harm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Load {
-    Light,
-    /// A storm delays the answers of all endpoints at once, so a lease holder retries late.
-    LargeCluster,
-    /// The answers wait in a queue, so there is one heartbeat a period.
-    Congested,
-}
 
 #[derive(Debug)]
 pub(crate) struct Registration {
@@ -318,7 +306,7 @@ impl Registration {
         now: Instant,
         link: &mut Link,
         mut heartbeat: Heartbeat,
-        load: Load,
+        horizon: Duration,
     ) {
         self.deadline = Instant::MAX;
         self.leases.retain(|_, lease| {
@@ -326,11 +314,6 @@ impl Registration {
                 lease.unanswered_count == 0 && now - lease.last_sent > lease.period / 2;
             let lead_time =
                 lease.period / PASSES_PER_PERIOD * u32::from(is_routine && !self.is_leaving);
-            if load == Load::Congested && !self.is_leaving {
-                lease.next_heartbeat = lease
-                    .next_heartbeat
-                    .max(lease.last_sent + lease.period.mul_f32(MIN_PERIOD_SHARE));
-            }
             if lease.next_heartbeat <= now + lead_time {
                 // Unanswered heartbeats are the evidence: this process may itself have been paused.
                 let is_silent = lease.unanswered_count > 1;
@@ -359,12 +342,15 @@ impl Registration {
                 link.push_heartbeat(lease.info.data_address, &body);
                 let mut retry_interval =
                     FIRST_RETRY_INTERVAL * (1 << lease.unanswered_count.min(10));
-                if load != Load::Light && lease.accepted_until.is_some() && !self.is_leaving {
-                    retry_interval = retry_interval.max(lease.period / LARGE_CLUSTER_RETRY_DIVISOR);
+                // A storm delays the answers of all endpoints at once, so a lease holder retries late.
+                if lease.accepted_until.is_some() && !self.is_leaving {
+                    retry_interval = retry_interval.max(horizon / 5);
                 }
                 lease.last_sent = now;
-                lease.next_heartbeat =
-                    now + retry_interval.clamp(lease.get_min_interval(), lease.period / 2);
+                lease.next_heartbeat = now
+                    + retry_interval
+                        .min(lease.period / 2)
+                        .max(lease.get_min_interval());
                 lease.unanswered_count = lease.unanswered_count.saturating_add(1);
             }
             self.deadline = self.deadline.min(lease.next_heartbeat);

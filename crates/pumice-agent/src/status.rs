@@ -50,7 +50,7 @@ pub struct Counters {
     pub conflict_count: u64,
     /// SYNs rejected for any other reason.
     pub rejection_count: u64,
-    /// New connections, in either direction, that this host refused or ignored because of a standing queue.
+    /// Connections that this host refused to open, because its handshakes were waiting in a queue.
     pub shed_count: u64,
     /// Segments repeated ahead of TCP's own timer.
     pub resend_count: u64,
@@ -75,6 +75,8 @@ pub struct Status {
     pub buffer_bytes: usize,
     /// Known gateways.
     pub gateway_count: usize,
+    /// Whether any gateway has answered since the agent started.
+    pub has_heard_gateway: bool,
     /// Gateways that have accepted this inside endpoint within a lease.
     pub accepted_gateway_count: usize,
     /// The totals.

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
 
 use pumice_wire::Instant;
 
@@ -130,14 +131,17 @@ impl TimerQueue {
         entries
     }
 
-    /// The entries due by `limit`, stale ones included, ordered only by their block.
-    pub fn iter_until(&self, limit: Instant) -> impl Iterator<Item = Entry> {
-        let last_tick = limit.as_micros() / TICK_MICROS;
-        let blocks = (self.blocks.iter()).take_while(move |block| block.0 <= last_tick);
-        (self.near_entries.iter().map(|Reverse(entry)| entry))
-            .chain(blocks.flat_map(|block| &block.1))
-            .copied()
-            .filter(move |(timer, _)| timer.0 <= last_tick)
+    /// Those of `indexes` whose latest deadline is finite.
+    pub fn iter_running(&self, indexes: Range<u32>) -> impl Iterator<Item = u32> {
+        (indexes.start / u64::BITS..indexes.end.div_ceil(u64::BITS))
+            .map_while(|word_index| Some((word_index, self.bits.get(word_index as usize)?)))
+            .filter(|(_, bits)| bits.armed != 0)
+            .flat_map(|(word_index, bits)| {
+                let bit_indexes =
+                    (0..u64::BITS).filter(|bit_index| bits.armed >> bit_index & 1 == 1);
+                bit_indexes.map(move |bit_index| word_index * u64::BITS + bit_index)
+            })
+            .filter(move |index| indexes.contains(index))
     }
 }
 

@@ -3,7 +3,6 @@
 mod acks;
 mod backend_pools;
 mod catch_up;
-mod congestion;
 mod heartbeat;
 mod key_conflict;
 mod key_reports;
@@ -21,12 +20,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo, GatewayState, Instant, Outbox,
-    ServiceId, get_datagram_limit, is_heartbeat_datagram,
+    Datagram, DatagramFlags, EndpointId, Frame, GatewayInfo, GatewayState, Horizon, Instant,
+    Outbox, ServiceId, get_datagram_limit, is_heartbeat_datagram,
 };
 
 use self::catch_up::CatchUp;
-use self::congestion::CongestionDetector;
 pub use self::key_conflict::KeyConflict;
 use self::key_reports::KeyReports;
 pub use self::leases::compute_min_lease;
@@ -39,6 +37,7 @@ pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
 use crate::policy::Policy;
+use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
 use crate::{Counters, DropReason, GatewayConfig, Lease, Secret, Settings, SettingsError, Worker};
 
@@ -75,8 +74,8 @@ pub struct Controller {
     heartbeat_period: Duration,
     /// As of the latest pass over the directory.
     leased_count: u32,
-    is_cluster_large: bool,
-    congestion: CongestionDetector,
+    horizon: Horizon,
+    recovery_rate: Arc<RecoveryRate>,
     next_lease_check_at: Instant,
     next_status_at: Instant,
     next_catch_up_at: Instant,
@@ -115,7 +114,6 @@ impl Controller {
                 key_agreement: Default::default(),
                 gateway_list: Arc::default(),
                 datagram_flags: DatagramFlags::empty(),
-                deferral_end: now,
                 state,
                 first_lease_end,
             })),
@@ -134,8 +132,8 @@ impl Controller {
             first_lease_end,
             heartbeat_period: config.heartbeat_period,
             leased_count: 0,
-            is_cluster_large: false,
-            congestion: CongestionDetector::default(),
+            horizon: config.min_horizon,
+            recovery_rate: Arc::default(),
             next_lease_check_at: now,
             next_status_at: now,
             next_catch_up_at: now,
@@ -160,6 +158,7 @@ impl Controller {
             &self.config,
             index,
             subscriber,
+            RateMeter::new(Arc::clone(&self.recovery_rate)),
             self.seed_hasher.hash(&index),
         )
     }
@@ -257,7 +256,6 @@ impl Controller {
             return;
         }
         if self.next_lease_check_at <= now {
-            self.congestion.detect_pause(now, self.next_lease_check_at);
             self.next_lease_check_at = now + self.config.heartbeat_period / LEASE_CHECKS_PER_PERIOD;
             if self.peers.expire_reports(now) {
                 self.rebuild_gateway_list();
@@ -304,7 +302,6 @@ impl Controller {
                 key_agreement: self.key_reports.agreement.clone(),
                 gateway_list: Arc::clone(&self.gateway_list),
                 datagram_flags: flags,
-                deferral_end: self.congestion.deferral.end,
                 state: self.state,
                 first_lease_end: self.first_lease_end,
             });
@@ -336,15 +333,7 @@ impl Controller {
         let mut flags = DatagramFlags::empty();
         flags.set(DatagramFlags::NOT_READY, self.state != GatewayState::Ready);
         flags.set(DatagramFlags::UNBUNDLED, self.config.requests_unbundled);
-        flags.set(DatagramFlags::LARGE_CLUSTER, self.is_cluster_large);
-        flags.set(DatagramFlags::CONGESTED, self.is_congested());
-        flags
-    }
-
-    /// Whether heartbeats show a saturated network. In a small cluster the cause is a few bulk flows
-    /// or a bad path, and deferring connections would cure neither.
-    pub fn is_congested(&self) -> bool {
-        self.is_cluster_large && self.congestion.is_congested
+        flags | self.horizon.to_flags()
     }
 
     /// Takes an authenticated membership message, with the control address that sent it.

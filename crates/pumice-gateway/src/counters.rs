@@ -37,11 +37,11 @@ labelled_enum! {
         QuerySent = "query_sent",
         /// A query was sent again.
         QueryRetried = "query_retried",
-        /// A query waited because its holder's window was full.
+        /// A query waited for a window, or for the next turn.
         QueryQueued = "query_queued",
-        /// A missed packet waited in the backlog, for a turn in which its recovery could start.
+        /// A missed packet waited so long that its sender was sent `Queued`.
         MissDeferred = "miss_deferred",
-        /// An outside SYN, probe or list request waited behind the backlog of misses.
+        /// A SYN waited behind queries, or for a window.
         RequestDeferred = "request_deferred",
         /// A SYN was offered to an acceptor.
         SynForwarded = "syn_forwarded",
@@ -163,9 +163,9 @@ labelled_enum! {
         RecoveryFull = "recovery_full",
         /// The memory for held packets, or the share of this holder, source or session, is full.
         HoldFull = "hold_full",
-        /// It repeats a packet that waits in the backlog of misses, or has just left it.
+        /// It repeats a segment that a recovery holds, or a SYN that is queued.
         SpuriousRetransmission = "spurious_retransmission",
-        /// It is a SYN, and the worker has a backlog that may end before the opener gives up.
+        /// It is the SYN-ACK of another gateway's SYN, and this worker is saturated.
         OpenDeferred = "open_deferred",
         /// It was held, and its recovery did not succeed.
         RecoveryFailed = "recovery_failed",

@@ -3,14 +3,13 @@
 use std::hash::{BuildHasher, Hash};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use pumice_wire::{Credential, EndpointId, Incarnation, Instant, Signer};
 
 use crate::Locator;
-use crate::overload::DEFERRAL_TIME;
 
 /// A change copies 1/128 of the directory, and a snapshot copies 128 pointers for each map.
 const SHARD_COUNT: usize = 128;
@@ -43,10 +42,8 @@ pub(crate) struct Endpoint {
     pub lease_end: AtomicInstant,
     /// From then on, new flows prefer other backends.
     pub overdue_at: AtomicInstant,
-    /// The share of new flows that it asks to be spared, in 256ths.
-    shed_share: AtomicU8,
-    /// Until then, a connection that it sheds is only deferred.
-    pub deferral_end: AtomicInstant,
+    /// Written by workers: until then, it counts as having a standing queue.
+    pub saturated_until: AtomicInstant,
     /// Written by workers: until then, an outside opener needs a cookie.
     pub cookie_required_until: AtomicInstant,
     /// Written by workers: 1 above the highest counter seen in another incarnation's record.
@@ -69,8 +66,7 @@ impl Endpoint {
             is_departed: false,
             lease_end: AtomicInstant::default(),
             overdue_at: AtomicInstant::default(),
-            shed_share: AtomicU8::new(0),
-            deferral_end: AtomicInstant::default(),
+            saturated_until: AtomicInstant::default(),
             cookie_required_until: AtomicInstant::default(),
             required_counter: AtomicU64::new(0),
         }
@@ -91,21 +87,9 @@ impl Endpoint {
         }
     }
 
-    pub fn set_shed_share(&self, now: Instant, share: u8) {
-        if share > 0 && !self.is_shedding() {
-            self.deferral_end.advance(now + DEFERRAL_TIME);
-        }
-        self.shed_share.store(share, Ordering::Release);
-    }
-
     #[inline]
-    pub fn get_shed_share(&self) -> u8 {
-        self.shed_share.load(Ordering::Acquire)
-    }
-
-    /// Whether it has a standing queue, or has just had one.
-    pub fn is_shedding(&self) -> bool {
-        self.get_shed_share() > 0
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        now < self.saturated_until.load()
     }
 
     #[inline]

@@ -5,7 +5,7 @@
 //! Workers read that snapshot without locks and share no session state. Given the same seed and
 //! the same calls, both produce the same datagrams.
 
-mod backlog;
+mod admission;
 mod balancer;
 mod controller;
 mod counters;
@@ -14,13 +14,14 @@ mod flow_events;
 mod gateway_list;
 mod keys;
 mod offload;
-mod overload;
 mod policy;
 mod pool_use;
 mod prefix_map;
 mod record;
 mod recovery;
+mod recovery_rate;
 mod rotation;
+mod scheduler;
 mod sealer;
 mod session_cache;
 mod settings;
@@ -36,7 +37,6 @@ pub use counters::{Counters, DropReason, Event};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{ClusterKeys, Secret, issue_credential};
 pub use offload::{FinSource, Lease};
-pub use overload::Admission;
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, RotationBlocker};

@@ -1,7 +1,6 @@
-//! One worker's recoveries in progress: their limits, held packets, query windows and timers.
+//! One worker's recoveries in progress: their limits, held packets and timers.
 
 mod held_packets;
-mod query_window;
 mod quota;
 mod state;
 
@@ -12,12 +11,11 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashSet, HashTable};
-use pumice_wire::{EndpointId, Instant, SessionId};
+use hashbrown::{HashSet, HashTable};
+use pumice_wire::{EndpointId, Instant, Packet, SessionId};
 use slab::Slab;
 
 use self::held_packets::{BLOCK_SIZE, HeldPackets, PacketQueue};
-use self::query_window::QueryWindow;
 use self::quota::{Accounts, Quota};
 pub(crate) use self::state::{
     Generation, HolderAnswer, Phase, Purpose, Recovery, SenderCopy, Source,
@@ -35,8 +33,6 @@ const SHEDDING_PERCENT: usize = 90;
 const SENDER_WAIT_PERCENT: usize = 25;
 /// The memory of a storm is released once no recovery has started for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(10);
-/// Bounds the windows of identifiers that have left the directory.
-const MAX_WINDOW_COUNT: usize = 1 << 17;
 
 /// Names a recovery, and nothing once that has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,9 +48,6 @@ struct Storage {
     index: HashTable<(SessionId, RecoveryId)>,
     /// An item is stale unless it has its recovery's `deadline`.
     timers: BinaryHeap<Reverse<(Instant, RecoveryId)>>,
-    windows: HashMap<EndpointId, QueryWindow>,
-    /// The holders whose window has opened while queries were queued.
-    scheduled_holders: Vec<EndpointId>,
     /// The latest recoveries that asked their sender, oldest first. They may have ended since.
     sender_waits: VecDeque<RecoveryId>,
     /// Hashes of the sessions that a holder has denied. It is emptied at the recovery limit.
@@ -133,8 +126,10 @@ impl RecoveryTable {
         let index = self.storage.recoveries.insert(Recovery {
             purpose,
             source,
-            missed_at: now,
             started_at: now,
+            last_segment: None,
+            slot: None,
+            has_queued_notice: false,
             holder_answer: None,
             sender_copy: None,
             is_key_unknown: false,
@@ -157,8 +152,8 @@ impl RecoveryTable {
     }
 
     /// Ends a recovery. The caller empties its `packets` with [`Self::pop_packet`].
-    pub fn remove(&mut self, now: Instant, id: RecoveryId) -> Option<Recovery> {
-        self.set_phase(now, id, Phase::New)?;
+    pub fn remove(&mut self, id: RecoveryId) -> Option<Recovery> {
+        self.get_mut(id)?;
         let recovery = self.storage.recoveries.remove(id.index as usize);
         let hash = self.hasher.hash_one(recovery.purpose.get_session_id());
         if let Ok(entry) = self
@@ -174,14 +169,20 @@ impl RecoveryTable {
         Some(recovery)
     }
 
-    pub fn hold_packet(&mut self, id: RecoveryId, packet: &[u8]) -> Result<(), DropReason> {
+    pub fn hold_packet(&mut self, id: RecoveryId, packet: &Packet<'_>) -> Result<(), DropReason> {
         let Storage {
             recoveries,
             held_packets,
             ..
         } = &mut self.storage;
         let recovery = get_recovery(recoveries, id).ok_or(DropReason::RecoveryFailed)?;
-        let block_count = HeldPackets::count_blocks(packet);
+        // A repeated segment would draw a second reply. A repeated ACK signals loss, so it is held.
+        let segment = (!packet.payload.is_empty())
+            .then(|| (packet.get_sequence(), packet.payload.len() as u16));
+        if segment.is_some() && segment == recovery.last_segment {
+            return Err(DropReason::SpuriousRetransmission);
+        }
+        let block_count = HeldPackets::count_blocks(packet.as_bytes());
         if recovery.packets.block_count + block_count > MAX_BLOCKS_PER_RECOVERY
             || !self.block_quota.try_charge(
                 recovery.accounts,
@@ -191,54 +192,14 @@ impl RecoveryTable {
         {
             return Err(DropReason::HoldFull);
         }
-        held_packets.push(&mut recovery.packets, packet);
+        held_packets.push(&mut recovery.packets, packet.as_bytes());
+        recovery.last_segment = segment.or(recovery.last_segment);
         Ok(())
     }
 
     /// Appends the oldest packet of a removed recovery to `output`. Returns whether there was one.
     pub fn pop_packet(&mut self, recovery: &mut Recovery, output: &mut Vec<u8>) -> bool {
         self.storage.held_packets.pop(&mut recovery.packets, output)
-    }
-
-    /// Enters `phase` unless the recovery is in it, and keeps the windows in step.
-    pub fn set_phase(
-        &mut self,
-        now: Instant,
-        id: RecoveryId,
-        phase: Phase,
-    ) -> Option<&mut Recovery> {
-        let Storage {
-            recoveries,
-            windows,
-            scheduled_holders,
-            ..
-        } = &mut self.storage;
-        let recovery = get_recovery(recoveries, id)?;
-        if recovery.phase == phase {
-            return Some(recovery);
-        }
-        if let Phase::AskingHolder(holder_id) = recovery.phase
-            && let Some(window) = windows.get_mut(&holder_id)
-        {
-            window.in_flight_count -= 1;
-            if !window.queue.is_empty() && !std::mem::replace(&mut window.is_scheduled, true) {
-                scheduled_holders.push(holder_id);
-            }
-        }
-        match phase {
-            Phase::AskingHolder(holder_id) => {
-                windows.entry(holder_id).or_default().in_flight_count += 1
-            }
-            Phase::Queued(holder_id) => windows.entry(holder_id).or_default().queue.push_back(id),
-            _ => {}
-        }
-        if phase == Phase::Blocked {
-            recovery.blocked_at = recovery.blocked_at.min(now);
-        }
-        recovery.phase = phase;
-        recovery.phase_started_at = now;
-        recovery.query_count = 0;
-        Some(recovery)
     }
 
     /// Notes that `holder_id` does not have `session_id`.
@@ -273,54 +234,6 @@ impl RecoveryTable {
         waits.push_back(id);
         let oldest_id = (waits.len() > limit).then(|| waits.pop_front())??;
         (self.get_mut(oldest_id)?.phase == Phase::AskingSender).then_some(oldest_id)
-    }
-
-    pub fn get_window(&mut self, holder_id: EndpointId) -> &QueryWindow {
-        if self.storage.windows.len() > MAX_WINDOW_COUNT {
-            (self.storage.windows)
-                .retain(|_, window| window.in_flight_count + window.queue.len() > 0);
-        }
-        self.storage.windows.entry(holder_id).or_default()
-    }
-
-    /// Whether a new query to `holder_id` may go out without waiting in its queue.
-    pub fn can_query(&mut self, holder_id: EndpointId) -> bool {
-        let window = self.get_window(holder_id);
-        window.has_capacity() && window.queue.is_empty()
-    }
-
-    /// Takes a round-trip sample if the recovery was waiting for its holder.
-    pub fn record_answer(&mut self, now: Instant, id: RecoveryId) {
-        if let Some(recovery) = get_recovery(&mut self.storage.recoveries, id)
-            && let Phase::AskingHolder(holder_id) = recovery.phase
-            && let Some(window) = self.storage.windows.get_mut(&holder_id)
-        {
-            window.record_answer(now, recovery.phase_started_at);
-        }
-    }
-
-    /// Moves one queued recovery whose window has capacity to [`Phase::AskingHolder`].
-    pub fn poll_queued(&mut self, now: Instant) -> Option<RecoveryId> {
-        loop {
-            let holder_id = *self.storage.scheduled_holders.last()?;
-            let window = self.storage.windows.entry(holder_id).or_default();
-            let Some(id) = window
-                .has_capacity()
-                .then(|| window.queue.pop_front())
-                .flatten()
-            else {
-                window.is_scheduled = false;
-                self.storage.scheduled_holders.pop();
-                continue;
-            };
-            if self
-                .get_mut(id)
-                .is_some_and(|recovery| recovery.phase == Phase::Queued(holder_id))
-            {
-                self.set_phase(now, id, Phase::AskingHolder(holder_id));
-                return Some(id);
-            }
-        }
     }
 
     pub fn set_timer(&mut self, id: RecoveryId, deadline: Instant) {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, InnerAddress, KeyId, ServiceId};
+use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, KeyId, ServiceId};
 
 use crate::ClusterKeys;
 
@@ -200,9 +200,10 @@ pub struct GatewayConfig {
     /// The most directory entries. At it, departed and lapsed entries make room, and if there are
     /// none, heartbeats of new identifiers are dropped.
     pub max_endpoint_count: usize,
-    /// From this many flows at all inside endpoints, the gateway limits its endpoints' probes, and
-    /// reports congestion. If every flow probes every gateway, each gets this many datagrams.
-    pub large_cluster_flow_count: u64,
+    /// The gateway advertises at least this horizon. A scaled-down model of a cluster raises it.
+    pub min_horizon: Horizon,
+    /// The queries and SYNs that a worker may have unanswered before it has measured any delay.
+    pub initial_query_window: u16,
     /// The longest that a starting gateway waits for its peers' directory and those endpoints.
     pub catch_up_timeout: Duration,
     /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
@@ -225,7 +226,8 @@ impl GatewayConfig {
             max_recovery_count: 1 << 20,
             max_held_bytes: 256 << 20,
             max_endpoint_count: 100_000,
-            large_cluster_flow_count: 20_000,
+            min_horizon: Horizon::MIN,
+            initial_query_window: 1024,
             catch_up_timeout: Duration::from_secs(2),
             expects_peers: false,
             requests_unbundled: false,

@@ -47,8 +47,6 @@ pub(crate) struct Snapshot {
     pub gateway_list: Arc<GatewayList>,
     /// The flags of every datagram that a worker sends.
     pub datagram_flags: DatagramFlags,
-    /// Under congestion, new connections are deferred until then, and afterwards refused.
-    pub deferral_end: Instant,
     pub state: GatewayState,
     /// Until then, a missing backend may only be missing from this gateway's directory.
     pub first_lease_end: Instant,
@@ -69,10 +67,6 @@ impl Snapshot {
     /// Whether other gateways can open what this one seals.
     pub fn can_seal(&self) -> bool {
         !self.key_agreement.has_conflict
-    }
-
-    pub fn is_congested(&self) -> bool {
-        self.datagram_flags.contains(DatagramFlags::CONGESTED)
     }
 }
 

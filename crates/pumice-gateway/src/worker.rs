@@ -1,43 +1,42 @@
 //! The data path of one thread.
 
 mod answers;
-mod deferral;
 mod dispatch;
 mod forwarding;
 mod handshake;
 mod input;
 mod inspection;
+mod offer;
 mod outcomes;
 mod output;
 mod placement;
 mod queries;
 mod rejection;
+mod scheduling;
 mod steering;
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use pumice_wire::prefetch::visit_sessions;
 use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;
-use crate::backlog::Backlog;
+use self::offer::Offer;
+use self::scheduling::Request;
+use crate::admission::AdmissionController;
 use crate::flow_events::FlowEvents;
-use crate::overload::{Admission, OverloadDetector};
 use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
+use crate::recovery_rate::RateMeter;
+use crate::scheduler::Scheduler;
 use crate::session_cache::SessionCache;
 use crate::snapshot::{Snapshot, Subscriber};
 use crate::token_bucket::TokenBucket;
 use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, SessionStore};
 
-/// The most recovery timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
+/// The most timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
 const MAX_TIMERS_PER_TURN: usize = 1024;
-/// About 170,000 small packets, which is 2 s of work.
-const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// Misses that have waited this long count like a half-full socket.
-const DEEP_BACKLOG_AGE: Duration = Duration::from_millis(500);
 const MAX_LATENCY_MICROS: u64 = 10_000_000;
 
 /// Forwards, opens and recovers flows. [`Controller::create_worker`](crate::Controller::create_worker) makes one.
@@ -59,7 +58,7 @@ pub struct WorkerGauges {
     pub cache_bytes: usize,
     /// The recoveries in progress.
     pub recovery_count: usize,
-    /// The packets that wait for them, or in the backlog of misses.
+    /// The packets that wait for them.
     pub held_packet_count: usize,
     /// The memory of those packets.
     pub held_bytes: usize,
@@ -69,9 +68,9 @@ struct WorkerState {
     config: GatewayConfig,
     lane: u8,
     cache: SessionCache,
-    backlog: Backlog,
-    /// Reused for a packet on its way out of the backlog.
-    backlog_buffer: Vec<u8>,
+    scheduler: Scheduler<Request>,
+    rate_meter: RateMeter,
+    admission: AdmissionController<Offer>,
     recoveries: RecoveryTable,
     outbox: Outbox,
     /// Reused for a packet on its way out of a recovery.
@@ -82,7 +81,7 @@ struct WorkerState {
     pool_use: PoolUse,
     /// Limits the retries of SYNs that many backends have rejected.
     backend_retry_budget: TokenBucket,
-    overload: OverloadDetector,
+    is_refusing: bool,
 }
 
 /// One call into a worker, with one reading of the clock and one snapshot.
@@ -93,17 +92,21 @@ struct Turn<'a> {
 }
 
 impl Worker {
-    pub(crate) fn new(config: &GatewayConfig, lane: u8, subscriber: Subscriber, seed: u64) -> Self {
+    pub(crate) fn new(
+        config: &GatewayConfig,
+        lane: u8,
+        subscriber: Subscriber,
+        rate_meter: RateMeter,
+        seed: u64,
+    ) -> Self {
         let cache_capacity = config.get_worker_share(config.cache_capacity);
         let state = WorkerState {
             config: config.clone(),
             lane,
             cache: SessionCache::new(cache_capacity, config.cache_idle_timeout, seed),
-            backlog: Backlog::new(
-                MAX_BACKLOG_BYTES.min(config.get_worker_share(config.max_held_bytes)),
-                seed,
-            ),
-            backlog_buffer: Vec::new(),
+            scheduler: Scheduler::new(config.initial_query_window),
+            rate_meter,
+            admission: AdmissionController::default(),
             recoveries: RecoveryTable::new(
                 config.get_worker_share(config.max_recovery_count),
                 config.get_worker_share(config.max_held_bytes),
@@ -117,7 +120,7 @@ impl Worker {
             flow_events: FlowEvents::default(),
             pool_use: PoolUse::new(seed),
             backend_retry_budget: TokenBucket::default(),
-            overload: OverloadDetector::default(),
+            is_refusing: false,
         };
         Self { subscriber, state }
     }
@@ -141,20 +144,21 @@ impl Worker {
 
     /// Handles one UDP payload that reached the data address. Any `bytes` are safe.
     pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
-        let mut turn = self.start_turn(now);
-        if !turn.try_defer_request(source, bytes) {
-            turn.handle_datagram(source, bytes, false);
-        }
+        self.start_turn(now).handle_datagram(source, bytes, false);
     }
 
     /// Does a bounded amount of the work that is due: retries, timeouts and idle eviction.
     pub fn handle_timeout(&mut self, now: Instant) {
         let mut turn = self.start_turn(now);
+        turn.state.scheduler.handle_timeout(now);
         for _ in 0..MAX_TIMERS_PER_TURN {
-            let Some(id) = turn.state.recoveries.poll_expired(now) else {
+            let expired_id = turn.state.recoveries.poll_expired(now);
+            if let Some(id) = expired_id {
+                turn.advance_recovery(id);
+            }
+            if !turn.expire_offer() && expired_id.is_none() {
                 break;
-            };
-            turn.advance_recovery(id);
+            }
         }
         let evicted_count = self.state.cache.sweep(now);
         self.state
@@ -164,22 +168,24 @@ impl Worker {
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
     pub fn get_deadline(&self) -> Option<Instant> {
+        let max_class = self.state.admission.get_max_class();
+        let can_send =
+            (self.state.scheduler.get_sendable_class()).is_some_and(|class| class <= max_class);
         let deadlines = [
-            self.state.backlog.get_deadline(),
+            can_send.then_some(Instant::ZERO),
+            self.state.scheduler.get_deadline(),
+            self.state.admission.get_deadline(),
             self.state.recoveries.get_deadline(),
             self.state.cache.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
 
-    /// Ends a turn: adds the queued queries that now fit their windows, and handles a bounded part
-    /// of the backlog of misses. The caller finishes, sends and clears the returned outbox.
+    /// Ends a turn: adds the queued queries and SYNs that now fit their windows. The caller
+    /// finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
-        let mut turn = self.start_turn(now);
-        while let Some(id) = turn.state.recoveries.poll_queued(now) {
-            turn.advance_recovery(id);
-        }
-        turn.serve_backlog();
+        self.start_turn(now).send_queued_requests();
+        (self.state.rate_meter).record_turn(now, self.state.scheduler.finish_turn());
         self.state.recoveries.discard_stale_timers();
         &mut self.state.outbox
     }
@@ -194,35 +200,26 @@ impl Worker {
         self.state.cache.set_fin_source(source);
     }
 
-    /// Decides on new connections at the end of a turn, and returns whether work is left for the next.
-    /// `has_input` says whether the turn left datagrams in a socket.
-    pub fn record_turn(
-        &mut self,
-        now: Instant,
-        has_input: bool,
-        is_socket_half_full: impl FnOnce() -> bool,
-    ) -> bool {
-        let oldest_time = self.state.backlog.get_oldest_time();
-        let has_backlog = has_input || oldest_time.is_some();
-        self.state.overload.record_turn(now, has_backlog, || {
-            oldest_time.is_some_and(|time| now - time >= DEEP_BACKLOG_AGE) || is_socket_half_full()
-        });
-        has_backlog
+    /// Records, before [`Self::flush`], whether this turn has left datagrams in a socket. While
+    /// turns do, new connections get a bounded share of the worker.
+    pub fn set_unread_input(&mut self, has_input: bool) {
+        self.state.admission.record_turn(has_input);
     }
 
-    /// What the worker does with new connections because of its own backlog.
-    pub fn get_admission(&self) -> Admission {
-        self.state.overload.admission
+    /// Whether a lasting backlog makes the worker refuse some new connections.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.state.admission.is_overloaded(now) || self.state.recoveries.is_nearly_full()
     }
 
-    /// Overrides that until the next [`Self::record_turn`]. Fault tests use it.
-    pub fn set_admission(&mut self, admission: Admission) {
-        self.state.overload.admission = admission;
+    /// Makes the worker refuse every new connection, for fault injection.
+    #[doc(hidden)]
+    pub fn set_refusing(&mut self, is_refusing: bool) {
+        self.state.is_refusing = is_refusing;
     }
 
-    /// Whether the controller reports a saturated network, so that new connections are shed.
+    /// Whether the answers of all holders are late, so that the worker paces queries and SYNs.
     pub fn is_congested(&self) -> bool {
-        self.subscriber.load_shared().is_congested()
+        self.state.scheduler.is_congested()
     }
 
     /// The totals since the worker was created.
@@ -237,8 +234,8 @@ impl Worker {
             cached_flow_count: self.state.cache.len(),
             cache_bytes: self.state.cache.get_allocated_bytes(),
             recovery_count: self.state.recoveries.len(),
-            held_packet_count: held_packets.get_packet_count() + self.state.backlog.len(),
-            held_bytes: held_packets.get_used_bytes() + self.state.backlog.get_used_bytes(),
+            held_packet_count: held_packets.get_packet_count(),
+            held_bytes: held_packets.get_used_bytes(),
         }
     }
 
@@ -271,18 +268,12 @@ impl Worker {
 
 impl Turn<'_> {
     fn is_congested(&self) -> bool {
-        self.get_datagram_flags().contains(DatagramFlags::CONGESTED)
+        self.state.scheduler.is_congested()
     }
 
     #[inline]
     fn get_datagram_flags(&self) -> DatagramFlags {
-        let flags = self.snapshot.datagram_flags;
-        match self.now < self.state.overload.backoff_end
-            && flags.contains(DatagramFlags::LARGE_CLUSTER)
-        {
-            true => flags | DatagramFlags::CONGESTED,
-            false => flags,
-        }
+        self.snapshot.datagram_flags
     }
 
     fn count_event(&mut self, event: Event) {

@@ -132,8 +132,6 @@ wire_struct! {
         pub cluster_keys: Option<KeySummary>,
         /// Whether this incarnation has ended for good.
         pub is_goodbye: bool,
-        /// The share of new connections that the endpoint asks to be spared, in 256ths.
-        pub shed_share: u8,
         /// The number of flows that the endpoint holds.
         pub flow_count: u32,
         /// The services that the endpoint listens for.
@@ -156,7 +154,6 @@ impl Heartbeat {
             precedence: Precedence::default(),
             cluster_keys: None,
             is_goodbye: false,
-            shed_share: 0,
             flow_count: 0,
             offers: ArrayVec::new(),
             key_usages: ArrayVec::new(),

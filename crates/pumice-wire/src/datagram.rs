@@ -43,10 +43,8 @@ bitflags::bitflags! {
         const ANYCAST = 0x08;
         /// From a gateway: it is starting or draining, so flows should use another one.
         const NOT_READY = 0x10;
-        /// From a gateway: the cluster has so many flows that each may probe only a few gateways.
-        const LARGE_CLUSTER = 0x20;
-        /// From a gateway: its network has a long queue or drops packets, so resends must back off.
-        const CONGESTED = 0x40;
+        /// From a gateway: the bits of its [`Horizon`](crate::Horizon).
+        const HORIZON = 0xe0;
     }
 }
 

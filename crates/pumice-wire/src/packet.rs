@@ -152,6 +152,12 @@ impl<'a> Packet<'a> {
         TcpFlags::from_bits_truncate(self.tcp_header[13])
     }
 
+    /// The sequence number.
+    #[inline]
+    pub fn get_sequence(&self) -> SequenceNumber {
+        SequenceNumber(u32::from_be_bytes(self.tcp_header.as_chunks().0[1]))
+    }
+
     /// The session option, which must be the first one.
     #[inline]
     pub fn get_session_option(&self) -> Result<SessionOption, ParseError> {

@@ -223,21 +223,19 @@ impl Plan {
         })
     }
 
-    /// Returns the product's defaults with the scenario's overrides, for `host` started at `time`.
-    pub fn get_agent_config(
-        &self,
-        host: HostId,
-        credential: Option<Credential>,
-        time: Micros,
-    ) -> AgentConfig {
+    /// Whether each flow of `host` comes from a device of its own.
+    pub fn is_emulating_devices(&self, host: HostId) -> bool {
+        host.endpoint.target.role == Role::Device && !self.get_link(host).shared_hosts
+    }
+
+    /// Returns the product's defaults with the scenario's overrides, for a host started at `time`.
+    pub fn get_agent_config(&self, credential: Option<Credential>, time: Micros) -> AgentConfig {
         let scenario = self.schedule.scenario();
-        let is_device = host.endpoint.target.role == Role::Device;
         AgentConfig {
             credential,
             seeds: self.get_seeds(time),
             anycast: (scenario.cluster.steering != Steering::Endpoint)
                 .then_some(self.options.anycast),
-            is_device_per_flow: is_device && !self.get_link(host).shared_hosts,
             is_tracing: true,
             attach_backup: scenario.cluster.attach_backup,
             user_timeout: scenario.get_user_timeout(),

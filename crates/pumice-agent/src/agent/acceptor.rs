@@ -1,8 +1,8 @@
 //! The acceptor's side of the handshake, where public tuples are arbitrated.
 
 use pumice_wire::{
-    Frame, InnerAddress, Instant, PacketBuilder, RejectReason, SegmentHeader, SessionOption,
-    TcpFlags, Tuple,
+    Backup, Frame, InnerAddress, Instant, PacketBuilder, RejectReason, SegmentHeader,
+    SessionOption, TcpFlags, Tuple,
 };
 
 use super::input::{Deliver, DropReason, Segment};
@@ -25,6 +25,8 @@ impl Agent {
             .map(|credential| &credential.claims);
         self.listeners.insert(listener, claims)?;
         self.announce_offers(now);
+        // An outside acceptor answers only through listed gateways.
+        self.refresh_gateways(now);
         Ok(())
     }
 
@@ -83,8 +85,9 @@ impl Agent {
                 self.key_usages
                     .store(&mut flow.backup, backup, Some(key_id));
             }
-            flow.liveness.restart_wait(arrival.now);
+            flow.resend_timer.restart(arrival.now);
             self.deliver_segment(arrival, index, &segment, None, deliver);
+            self.acknowledge_syn(arrival, backup);
             return Ok(());
         }
         if self.tombstones.contains(session_id) {
@@ -92,21 +95,7 @@ impl Agent {
         }
 
         let tuple = segment.packet.tuple.reverse();
-        let is_inside = self.endpoint_id.is_inside();
-        // Gateways shed for a backend once its next heartbeat has told them to.
-        let is_shed = self.should_shed_connection(arrival.now, session_id)
-            && (!is_inside || self.monitor.is_congested(arrival.now));
-        self.counters.shed_count += u64::from(is_shed);
-        // A rejection would send a backend's SYN on to others, which may be as busy. It would refuse a
-        // server's connection, which only needs to wait for the end of a storm.
-        if is_shed && (is_inside || arrival.now < self.monitor.admission.storm_end) {
-            return Ok(());
-        }
-        let reason = match is_shed {
-            true => Some(RejectReason::Overloaded),
-            false => self.check_admission(&segment, is_validated),
-        };
-        if let Some(reason) = reason {
+        if let Some(reason) = self.check_admission(&segment, is_validated) {
             let mut free_port = None;
             if reason == RejectReason::Conflict {
                 self.counters.conflict_count += 1;
@@ -135,7 +124,6 @@ impl Agent {
             return Ok(());
         }
 
-        self.monitor.admission.count_connection();
         let phase = Phase::Accepting {
             is_validated,
             attempt,
@@ -145,7 +133,7 @@ impl Agent {
         flow.peer_id = segment.session.endpoint_id;
         flow.flow_key = segment.header.sequence.0;
         // Makes this SYN new data, whatever its sequence number.
-        flow.liveness
+        flow.sequences
             .set_last_acknowledgment(segment.header.sequence);
         self.key_usages
             .store(&mut flow.backup, backup, Some(key_id));
@@ -153,7 +141,16 @@ impl Agent {
         // Anyone can send a SYN to an outside acceptor, so its origin would prove nothing.
         let origin = origin.as_ref().filter(|_| self.endpoint_id.is_inside());
         self.deliver_segment(arrival, index, &segment, Some(origin), deliver);
+        self.acknowledge_syn(arrival, backup);
         Ok(())
+    }
+
+    /// Frees the SYN's slot in the query window of the worker that delivered it, if routers may take the
+    /// SYN-ACK to another.
+    fn acknowledge_syn(&mut self, arrival: &Arrival, backup: Backup<'_>) {
+        if self.config.anycast.is_some() && self.endpoint_id.is_inside() {
+            (self.io.link).push_frame(arrival.sender, &Frame::Backup { backup });
+        }
     }
 
     /// Removes a flow whose `syn` the transport has refused, so that the gateway tries another

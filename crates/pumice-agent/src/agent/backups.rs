@@ -13,7 +13,6 @@ use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
 use crate::backup_store::check_backup;
 use crate::link::Target;
-use crate::steering::Evidence;
 
 /// With the interval below, an endpoint reseals 25,600 backups a second.
 const RESEAL_BATCH_LENGTH: u32 = 256;
@@ -56,8 +55,7 @@ impl Agent {
         let index = index.filter(|&index| !self.is_peer_unproven(index));
         let reason = match index {
             Some(index) => {
-                self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
-                self.note_flow_reached_gateway(arrival, index);
+                self.note_gateway_contact(arrival, index);
                 let flow = &self.flows[index];
                 if let Some(backup) = flow.backup.get_intact(session_id) {
                     self.counters.answer_count += 1;

@@ -1,18 +1,19 @@
 //! Received datagrams: authentication, dispatch, segments and resets.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use pumice_wire::{
-    Datagram, DatagramFlags, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError,
-    ResetCause, SegmentHeader, SessionId, SessionOption, TcpFlags,
+    Datagram, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError, ResetCause,
+    SegmentHeader, SessionId, SessionOption, TcpFlags,
 };
 use rand::Rng;
 
 use super::{Agent, Arrival, Delivery};
+use crate::discovery::{GatewayKey, ListPage};
 use crate::flow::Phase;
+use crate::host::LOCAL_HOST;
 use crate::link::Target;
-use crate::steering::Candidates;
-use crate::steering::{GatewayKey, ListPage};
 use crate::{Ending, FlowError};
 
 /// Why a frame was dropped.
@@ -77,11 +78,6 @@ impl Agent {
         let Ok(datagram) = Datagram::parse(bytes) else {
             return self.count_drop(DropReason::Malformed);
         };
-        let mut header = datagram.header;
-        // A queue that all traffic shares calls for the same restraint as congested gateways.
-        if self.monitor.is_congested(now) {
-            header.flags |= DatagramFlags::CONGESTED;
-        }
         let arrival = Arrival {
             now,
             sender: Target {
@@ -89,18 +85,12 @@ impl Agent {
                 lane: datagram.header.lane,
             },
             key: GatewayKey::from_address(source),
-            header,
+            header: datagram.header,
         };
         if let Some(registration) = &mut self.registration {
             registration.record_datagram(now, arrival.key);
         }
         let trust = self.authenticate_datagram(&datagram);
-        // Only data addresses set the flags of the cluster.
-        let flags = datagram.header.flags;
-        if trust == Trust::Full && flags.contains(DatagramFlags::LARGE_CLUSTER) {
-            self.monitor.admission.is_shed_by_gateways =
-                flags.contains(DatagramFlags::CONGESTED) && self.endpoint_id.is_inside();
-        }
         for frame in datagram.iter_frames() {
             let result = match frame {
                 Ok(frame) if trust == Trust::Full || !frame.requires_authentication() => {
@@ -167,8 +157,18 @@ impl Agent {
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
             Frame::Repair { backup } => self.handle_repair(backup),
-            Frame::Reset { session_id, cause } => self.handle_reset(session_id, cause, deliver),
+            Frame::Reset { session_id, cause } => {
+                self.handle_reset(arrival.now, session_id, cause, deliver)
+            }
             Frame::Unreachable { session_id } => self.handle_unreachable(arrival, session_id),
+            Frame::Queued {
+                session_id,
+                wait_millis,
+            } => self.handle_queued(
+                arrival,
+                session_id,
+                Duration::from_millis(wait_millis.into()),
+            ),
             Frame::ProbeReply {
                 token,
                 list_version,
@@ -218,10 +218,10 @@ impl Agent {
                 ending: Ending::Aborted,
                 ..
             } => return self.deny_segment(arrival, &segment),
-            Phase::Accepting { .. } if flow.liveness.is_fully_acknowledged_by(&segment.header) => {
-                self.flows.set_phase(index, Phase::Established);
+            Phase::Accepting { .. } if flow.sequences.is_fully_acknowledged_by(&segment.header) => {
+                self.set_phase(index, Phase::Established);
             }
-            _ => flow.is_unconfirmed = false,
+            _ => {}
         }
         self.deliver_segment(arrival, index, &segment, None, deliver);
         Ok(())
@@ -239,9 +239,7 @@ impl Agent {
     ) {
         let flow = &mut self.flows[index];
         let payload = segment.packet.payload;
-        let observation =
-            flow.liveness
-                .handle_received(arrival.now, &segment.header, payload.len());
+        let observation = flow.handle_received(arrival.now, &segment.header, payload.len());
         deliver(Delivery {
             flow: flow.get_id(index),
             token: flow.token,
@@ -277,12 +275,12 @@ impl Agent {
         let reason = self.get_deny_reason(session_id);
         self.deny_session(arrival, session_id, endpoint_id, reason);
         // The peer has missed the last ACK, so the path to this gateway may be broken one way.
-        if reason == DenyReason::Closed && self.config.anycast.is_none() && !arrival.is_congested()
-        {
+        if reason == DenyReason::Closed && self.config.anycast.is_none() {
             let choice = self.rng.random();
-            let other = (self.view).select_other(choice, arrival.key, 0, Candidates::All);
+            let gateways = &self.hosts[LOCAL_HOST as usize].gateways;
+            let other = gateways.select_any(choice, arrival.key, 0);
             if let Some(sender) =
-                (self.view.get_target(other, choice)).filter(|_| other != arrival.key)
+                (gateways.get_target(other, choice)).filter(|_| other != arrival.key)
             {
                 self.deny_session(
                     &Arrival { sender, ..*arrival },
@@ -329,6 +327,7 @@ impl Agent {
 
     fn handle_reset(
         &mut self,
+        now: Instant,
         session_id: SessionId,
         cause: ResetCause,
         deliver: &mut Deliver<'_>,
@@ -336,10 +335,18 @@ impl Agent {
         let index = self
             .flows
             .find_by_session(session_id)
-            .filter(|index| self.flows[*index].is_active() && !self.flows[*index].is_opening())
+            .filter(|index| {
+                let flow = &self.flows[*index];
+                flow.has_session && (flow.is_active() || flow.can_resend())
+            })
             .ok_or(DropReason::Unexpected)?;
-        let flow = &self.flows[index];
-        match flow.liveness.build_last_ack_of_peer() {
+        let flow = &mut self.flows[index];
+        if !flow.is_active() {
+            flow.handle_peer_reset(now);
+            self.schedule_flow(index);
+            return Ok(());
+        }
+        match flow.sequences.build_last_ack_of_peer() {
             Some(header) if cause == ResetCause::Closed => deliver(Delivery {
                 flow: flow.get_id(index),
                 token: flow.token,

@@ -8,9 +8,10 @@ use rand::Rng;
 use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
+use crate::discovery::RefreshTimer;
+use crate::failover::Evidence;
 use crate::flow::{Flow, Phase};
-use crate::steering::Evidence;
-use crate::steering::View;
+use crate::host::{Host, LOCAL_HOST};
 use crate::{AgentState, ConnectError, FlowId};
 
 const EPHEMERAL_PORTS: RangeInclusive<u16> = 1024..=u16::MAX;
@@ -20,6 +21,41 @@ impl Agent {
     pub fn open_flow(
         &mut self,
         now: Instant,
+        tuple: Tuple,
+        token: u64,
+    ) -> Result<FlowId, ConnectError> {
+        self.open_host_flow(now, LOCAL_HOST, tuple, token)
+    }
+
+    /// Like [`Self::open_flow`], from an emulated device: a new outside host that starts from the seeds,
+    /// learns everything else by itself, and ends with the flow. Load generators use it.
+    pub fn open_device_flow(
+        &mut self,
+        now: Instant,
+        tuple: Tuple,
+        token: u64,
+    ) -> Result<FlowId, ConnectError> {
+        debug_assert!(!self.endpoint_id.is_inside(), "a device has no credential");
+        // Separate hosts could not share a datagram.
+        self.io.link.stop_bundling();
+        // The agent's own host would be one device too many.
+        self.hosts[LOCAL_HOST as usize].refresh_timer = RefreshTimer::STOPPED;
+        let host_index = self.hosts.insert(Host::new(self.io.seeds.clone()));
+        let result = self.open_host_flow(now, host_index as u32, tuple, token);
+        match result {
+            Ok(id) => {
+                self.hosts[host_index].flow_indexes = id.index..id.index + 1;
+                self.start_discovery(now, host_index as u32);
+            }
+            Err(_) => drop(self.hosts.remove(host_index)),
+        }
+        result
+    }
+
+    fn open_host_flow(
+        &mut self,
+        now: Instant,
+        host_index: u32,
         mut tuple: Tuple,
         token: u64,
     ) -> Result<FlowId, ConnectError> {
@@ -52,19 +88,19 @@ impl Agent {
             self.flows.free_tuple(index);
         }
         let nonce = SessionId(self.rng.random());
-        if self.try_refuse_connection(now, nonce) {
+        let limiter = &mut self.hosts[host_index as usize].connect_limiter;
+        if !limiter.is_admitting(now) {
+            self.counters.shed_count += 1;
             return Err(ConnectError::Overloaded);
         }
+        limiter.handshake_count += 1;
         let phase = Phase::Opening {
             cookie: 0,
             syn_count: 0,
-            is_deferred: false,
         };
         let mut flow = Flow::new(now, phase, tuple, nonce);
         flow.token = token;
-        if self.config.is_device_per_flow {
-            flow.view = Some(View::new_device(self.io.seeds.clone()));
-        }
+        flow.host_index = host_index;
         Ok(self.insert_flow(now, flow))
     }
 
@@ -86,7 +122,7 @@ impl Agent {
             Phase::Opening { cookie, .. } if *cookie != new_cookie => *cookie = new_cookie,
             _ => return Err(DropReason::Unexpected),
         }
-        self.note_gateway_heard(arrival, Some(index), Evidence::Repeatable);
+        self.note_gateway_heard(arrival, index, Evidence::None);
         self.request_resend(index);
         Ok(())
     }
@@ -115,7 +151,7 @@ impl Agent {
         let key_id = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
         let flow = &self.flows[index];
         if flow.tuple != segment.packet.tuple.reverse()
-            || !flow.liveness.is_fully_acknowledged_by(&segment.header)
+            || !flow.sequences.is_fully_acknowledged_by(&segment.header)
         {
             return Err(DropReason::Unexpected);
         }
@@ -127,18 +163,41 @@ impl Agent {
             self.request_resend(index);
             return Ok(());
         }
+        let is_first = self.hosts[self.flows[index].host_index as usize]
+            .connect_limiter
+            .is_first_handshake_pending();
         self.flows.set_session_id(index, session_id);
-        self.flows.set_phase(index, Phase::Established);
+        self.set_phase(index, Phase::Established);
         let flow = &mut self.flows[index];
         flow.peer_id = segment.session.endpoint_id;
         flow.has_session = true;
-        flow.is_unconfirmed = true;
+        // An answer through the gateway that the SYN last moved to says nothing about a queue.
+        let timer = &flow.resend_timer;
+        let is_duration_valid =
+            timer.timeout_count == 0 || timer.is_queued || arrival.key != flow.gateway;
+        let (host, duration) = (
+            &mut self.hosts[flow.host_index as usize],
+            arrival.now - flow.resend_timer.wait_start,
+        );
+        host.connect_limiter
+            .handle_completion(arrival.now, duration);
+        if is_first {
+            // A short connection that a queue delays should still end before the first fetch.
+            host.refresh_timer.postpone(arrival.now + 16 * duration);
+        }
         self.key_usages
             .store(&mut flow.backup, backup, Some(key_id));
         self.deliver_segment(arrival, index, &segment, None, deliver);
-        self.flows[index]
-            .liveness
-            .expect_confirmation(arrival.now, &segment.header);
+        let flow = &mut self.flows[index];
+        flow.sequences
+            .set_last_acknowledgment(segment.header.sequence + 1);
+        flow.expect_confirmation(arrival.now);
+        flow.resend_timer.is_sample_valid = true;
+        // One sample says little about the variance, so the first timeout is that of RFC 6298.
+        let timeout = (3 * duration * is_duration_valid.into())
+            .min(self.hosts[flow.host_index as usize].get_horizon() / 8);
+        flow.resend_timer
+            .set_deadline(flow.resend_timer.get_deadline().max(arrival.now + timeout));
         self.schedule_flow(index);
         Ok(())
     }

@@ -32,9 +32,9 @@ impl Agent {
             return;
         };
         let is_syn = header.flags.contains(TcpFlags::SYN);
-        if flow
-            .liveness
-            .is_withheld(header, payload[0].len() + payload[1].len())
+        let length = payload[0].len() + payload[1].len();
+        if flow.is_suppressing_retransmissions
+            && flow.sequences.is_unrequested_retransmission(header, length)
         {
             return;
         }
@@ -57,13 +57,18 @@ impl Agent {
         header: &SegmentHeader,
         payload: [&[u8]; 2],
     ) {
-        let flow = &mut self.flows[index];
-        let was_waiting = flow.liveness.is_waiting();
+        let flow = &self.flows[index];
+        let was_waiting = flow.sequences.is_waiting();
         let length = payload[0].len() + payload[1].len();
-        if self.config.anycast.is_some() && flow.liveness.is_own_retransmission(header, length) {
-            flow.liveness.yield_to_retransmission(now);
+        if flow.resend_timer.timeout_count == 1
+            && flow.sequences.is_unrequested_retransmission(header, length)
+        {
+            self.yield_to_retransmission(now, index);
         }
-        let expects_reply = flow.liveness.handle_sent(now, header, length);
+        let expects_reply = self.flows[index].handle_sent(now, header, length);
+        if self.flows[index].sequences.is_waiting() {
+            self.schedule_flow(index);
+        }
         let Some(target) = self.route_segment(now, index, expects_reply) else {
             return;
         };
@@ -79,8 +84,8 @@ impl Agent {
         };
         let is_attached = self.config.attach_backup
             && expects_reply
-            && (flow.liveness.resend_count > 0
-                || !was_waiting && flow.liveness.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
+            && (flow.resend_timer.timeout_count > 0
+                || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
         if is_attached && let Some(backup) = flow.backup.get_intact(flow.session_id) {
             self.io
                 .link
@@ -94,16 +99,14 @@ impl Agent {
     /// Sends a SYN or a SYN-ACK, with its MSS clamped to the path.
     fn send_syn(&mut self, now: Instant, index: u32, header: &SegmentHeader) {
         let flow = &mut self.flows[index];
-        if !flow.liveness.is_waiting() {
-            flow.liveness.set_initial_sequence(header.sequence);
+        if !flow.sequences.is_waiting() {
+            flow.sequences.set_initial_sequence(header.sequence);
             if flow.is_opener {
                 flow.flow_key = header.sequence.0;
             }
         }
-        flow.liveness.handle_sent(now, header, 0);
-        if self.try_defer_syn(now, index) {
-            return;
-        }
+        flow.handle_sent(now, header, 0);
+        self.schedule_flow(index);
         let Some(target) = self.route_segment(now, index, true) else {
             return;
         };

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use super::Agent;
 use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase};
+use crate::host::LOCAL_HOST;
 use crate::{AgentConfig, FlowId};
 
 /// What gateways know an incarnation by.
@@ -74,7 +75,11 @@ impl Agent {
 
     /// The data addresses of the gateways that flows may use, which can seed a successor.
     pub fn iter_gateways(&self) -> impl Iterator<Item = SocketAddr> {
-        self.view.get_list().iter().map(|gateway| gateway.address)
+        self.hosts[LOCAL_HOST as usize]
+            .gateways
+            .get_list()
+            .iter()
+            .map(|gateway| gateway.address)
     }
 
     /// Adds a flow of an earlier process, unless its tuple or session id is taken.
@@ -88,8 +93,6 @@ impl Agent {
         flow.is_opener = saved.is_opener;
         flow.peer_id = saved.peer_id;
         flow.flow_key = saved.flow_key;
-        // An epoch that the view does not have makes the first segment choose a gateway.
-        flow.view_epoch = self.view.epoch.wrapping_sub(1);
         match saved.phase {
             SavedPhase::Accepting(syn_ack) => {
                 flow.phase = Phase::Accepting {
@@ -97,17 +100,15 @@ impl Agent {
                     attempt: 0,
                     reply_target: None,
                 };
-                flow.liveness.set_initial_sequence(syn_ack.sequence);
-                flow.liveness.handle_sent(now, syn_ack, 0);
+                flow.sequences.set_initial_sequence(syn_ack.sequence);
+                flow.handle_sent(now, syn_ack, 0);
             }
             SavedPhase::Unconfirmed(final_ack) => {
-                flow.is_unconfirmed = true;
-                flow.liveness.relearn_sequences();
-                flow.liveness.handle_sent(now, final_ack, 0);
-                flow.liveness.is_probing = true;
-                flow.liveness.restart_wait(now);
+                flow.sequences.relearn_sequences();
+                flow.handle_sent(now, final_ack, 0);
+                flow.expect_confirmation(now);
             }
-            SavedPhase::Established => flow.liveness.relearn_sequences(),
+            SavedPhase::Established => flow.sequences.relearn_sequences(),
         }
         let key_id = check_backup(saved.backup, saved.session_id);
         self.key_usages

@@ -1,6 +1,7 @@
 //! Deadlines: resends, `user_timeout`, the linger and keepalives.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use pumice_wire::Instant;
 
@@ -11,6 +12,11 @@ use crate::{Ending, FlowError, FlowId};
 /// Idle flows have no timers. A scan visits each one this often in a keepalive interval.
 const KEEPALIVE_PASS_COUNT: u32 = 8;
 const KEEPALIVE_BATCH_LENGTH: u32 = 256;
+
+/// Timers that run this late show that the process was paused, which is no silence of its peers.
+const MIN_PAUSE_DURATION: Duration = Duration::from_secs(1);
+/// After a pause, flows have this long to read their answers or resend before they time out.
+const PAUSE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// A pass over all flow indexes, in batches.
 #[derive(Debug, Default)]
@@ -36,12 +42,9 @@ impl Agent {
             self.registration
                 .as_ref()
                 .map(|registration| registration.deadline),
-            Some(self.view.get_deadline()),
-            self.discovery.deadline,
+            Some(self.host_timers.get_deadline()),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
-            self.monitor.get_repetition().map(|(time, _)| time),
-            self.move_queue.front().map(|_| self.next_move_time),
         ];
         cluster_deadlines
             .into_iter()
@@ -54,6 +57,11 @@ impl Agent {
 
     /// Runs the timers that have expired at `now`.
     pub fn handle_timeout(&mut self, now: Instant) {
+        // A grace period is not extended, or the flows of a host that is always late would never fail.
+        let deadline = self.timers.get_deadline();
+        if now - deadline > MIN_PAUSE_DURATION && deadline > self.grace_end + MIN_PAUSE_DURATION {
+            self.grace_end = now + PAUSE_GRACE_PERIOD.min(self.config.user_timeout);
+        }
         if !self.is_silenced() {
             self.handle_cluster_timeouts(now);
         }
@@ -83,22 +91,12 @@ impl Agent {
         ) {
             self.send_heartbeats(now);
         }
-        if self.view.handle_timeout(&mut self.io.get_prober(now, None)) {
-            self.queue_stranded_flows(now);
-            self.expedite_discovery(now);
-        }
-        if !self.move_queue.is_empty() && self.next_move_time <= now {
-            self.move_queued_flows(now);
-        }
-        if let Some((_, address)) = self
-            .monitor
-            .get_repetition()
-            .filter(|(time, _)| *time <= now)
-        {
-            self.send_queue_probe(now, address);
-        }
-        if is_due(self.discovery.deadline) {
-            self.discover_gateways(now);
+        for (entry, host_index) in self.host_timers.pop_due(now) {
+            if (self.hosts.get_mut(host_index as usize))
+                .is_some_and(|host| host.timer.take_if_live(entry))
+            {
+                self.handle_host_timeout(now, host_index);
+            }
         }
         if is_due(self.reseal.scan.deadline) {
             self.reseal_backups(now);
@@ -108,35 +106,41 @@ impl Agent {
         }
     }
 
+    fn handle_host_timeout(&mut self, now: Instant, host_index: u32) {
+        let host = &mut self.hosts[host_index as usize];
+        host.send_probes(&mut self.io.get_prober(now, host_index));
+        let is_refresh_due = host.refresh_timer.deadline <= now;
+        if std::mem::take(&mut host.is_flow_scan_due) {
+            self.expedite_waiting_flows(now, host_index);
+        }
+        if is_refresh_due {
+            self.start_refresh(now, host_index);
+        }
+        self.schedule_host(host_index);
+    }
+
     fn handle_flow_timeout(&mut self, now: Instant, index: u32) {
-        let flow = &mut self.flows[index];
-        match flow.phase {
-            Phase::Expired => return,
-            Phase::Ended { ending, deadline } if deadline <= now => {
-                if ending == Ending::TimeWait {
-                    self.tombstones.insert(now, flow.session_id);
-                }
-                self.expire_flow(index);
-                return self.notify(index, NoticeKind::Expired);
-            }
-            Phase::Ended { .. } => {}
-            _ if flow.get_failure_deadline(self.config.user_timeout) <= now => {
+        let flow = &self.flows[index];
+        let final_deadline = flow.get_final_deadline(self.config.user_timeout, self.grace_end);
+        if final_deadline <= now {
+            let Phase::Ended { ending, .. } = flow.phase else {
                 return self.fail_flow(index, FlowError::TimedOut);
+            };
+            if ending == Ending::TimeWait {
+                self.tombstones.insert(now, flow.session_id);
             }
-            _ => {
-                let mut prober = self.io.get_prober(now, Some((index, flow.token)));
-                if flow
-                    .view
-                    .as_mut()
-                    .is_some_and(|view| view.handle_timeout(&mut prober))
-                {
-                    self.fail_over_flow(now, index);
-                }
-                let flow = &self.flows[index];
-                if flow.can_resend() && flow.liveness.get_resend_deadline() <= now {
-                    self.handle_silence(now, index);
-                }
-            }
+            self.expire_flow(index);
+            return self.notify(index, NoticeKind::Expired);
+        }
+        // An RST that is still being repeated needs only its session id.
+        if let Phase::Ended { deadline, .. } = &mut self.flows[index].phase
+            && *deadline <= now
+        {
+            *deadline = Instant::ZERO;
+            self.flows.free_tuple(index);
+        }
+        if self.flows[index].get_resend_deadline() <= now {
+            self.handle_resend_timeout(now, index);
         }
         self.schedule_flow(index);
     }
@@ -161,7 +165,7 @@ impl Agent {
         if let Some(flow) = self.flows.get_by_id(id)
             && matches!(flow.phase, Phase::Established)
         {
-            let probe = flow.liveness.build_probe();
+            let probe = flow.sequences.build_probe();
             self.send_packet(now, id.index, &probe, [&[], &[]]);
         }
     }
@@ -172,12 +176,11 @@ impl Agent {
             .take_batch(KEEPALIVE_BATCH_LENGTH, self.flows.index_limit);
         for index in indexes {
             if let Some(flow) = self.flows.get_mut(index)
-                && matches!(flow.phase, Phase::Established)
-                && !flow.liveness.is_waiting()
-                && flow.liveness.get_idle_time(now) >= self.config.keepalive_interval
+                && !flow.sequences.is_waiting()
+                && flow.sequences.get_idle_time(now) >= self.config.keepalive_interval
             {
-                let probe = flow.liveness.build_probe();
-                self.send_packet(now, index, &probe, [&[], &[]]);
+                let id = flow.get_id(index);
+                self.probe_flow(now, id);
             }
         }
         self.keepalive.deadline = None;

@@ -71,7 +71,7 @@ impl Lease {
     /// Keeps about one heartbeat in flight. Otherwise each late challenge starts another chain of
     /// heartbeats, and the chains lengthen the queue that made it late.
     pub fn get_min_interval(&self) -> Duration {
-        self.round_trip.clamp(MIN_INTERVAL, self.period / 2)
+        self.round_trip.clamp(MIN_INTERVAL, self.period)
     }
 
     pub fn expedite_heartbeat(&mut self, now: Instant) {

@@ -28,6 +28,19 @@ impl Stack {
         Ok(id)
     }
 
+    /// Like [`connect`](Self::connect), from an emulated device. See [`Agent::open_device_flow`](crate::Agent).
+    pub fn connect_device(
+        &mut self,
+        now: Instant,
+        tuple: Tuple,
+        token: u64,
+    ) -> Result<FlowId, ConnectError> {
+        let id = self.agent.open_device_flow(now, tuple, token)?;
+        self.sockets
+            .insert(id, tuple.source.ip.is_ipv6(), None, None);
+        Ok(id)
+    }
+
     /// The socket of a handle that the application holds. It may have a segment to send afterwards.
     #[inline]
     fn get_socket(&mut self, id: FlowId) -> Result<(&mut Socket, &Config), FlowError> {

@@ -70,7 +70,6 @@ impl Controller {
             .filter(|trailer| trailer.endpoint_id == endpoint_id && endpoint_id.is_inside())
             .filter(|_| credential.endpoint_key.verify(datagram))
             .ok_or(DropReason::Unauthenticated)?;
-        self.sample_heartbeat(now, &heartbeat, trailer.incarnation);
         // The heartbeat was sent between the nonce's issue and now, and its uptime is rounded down.
         let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);
         let uptime_micros = i128::from(heartbeat.uptime_millis) * 1000;
@@ -105,27 +104,6 @@ impl Controller {
             self.send_ack(now, &claimant.get_receiver(), verdict, Some(&heartbeat));
         }
         Ok(())
-    }
-
-    /// Passes what an authenticated heartbeat says about the network to the congestion detector.
-    fn sample_heartbeat(&mut self, now: Instant, heartbeat: &Heartbeat, incarnation: Incarnation) {
-        let Some(entry) = (self.registry.entries.get_mut(&heartbeat.claims.endpoint_id))
-            .filter(|entry| entry.endpoint.get_incarnation() == incarnation)
-        else {
-            return;
-        };
-        let path = &mut entry.heartbeat_path;
-        // A queue at the endpoint makes its nonce stale, and that is when the share matters most.
-        if path.is_newest(heartbeat.uptime_millis) {
-            entry.endpoint.set_shed_share(now, heartbeat.shed_share);
-        }
-        let sample = path.take_sample(now, heartbeat.uptime_millis, heartbeat.sequence);
-        let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);
-        let period = entry.report.period.max(self.heartbeat_period);
-        if let Some(sample) = path.check_echo(now, sample, issued_at, period) {
-            self.congestion.detect_pause(now, self.next_lease_check_at);
-            self.congestion.add_sample(now, sample);
-        }
     }
 
     fn report_claimant(&mut self, kind: DirectoryEventKind, claimant: &Claimant<'_>) {

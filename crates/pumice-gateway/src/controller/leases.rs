@@ -64,7 +64,7 @@ impl Controller {
                     Verdict::Challenge
                 };
                 // A challenge would only join the queue that has made the endpoint late.
-                if must_raise || !entry.endpoint.is_shedding() {
+                if must_raise || !entry.endpoint.is_saturated(now) {
                     reminders.push((Receiver::for_endpoint(&entry.endpoint), verdict));
                 }
             }
@@ -77,9 +77,10 @@ impl Controller {
         }
         self.heartbeat_period = compute_period(leased_count).max(self.config.heartbeat_period);
         self.leased_count = leased_count;
-        // A queue that outlasts the leases says nothing about the size of the cluster.
-        self.is_cluster_large = flow_count >= self.config.large_cluster_flow_count
-            || self.is_congested() && lapsed_count > leased_count;
+        let gateways = self.gateway_list.gateways.iter();
+        let worker_count = gateways.map(|gateway| u64::from(gateway.lane_count)).sum();
+        self.horizon = (self.recovery_rate.update_horizon(flow_count, worker_count))
+            .max(self.config.min_horizon);
         let has_lost_most = |lost_count| lost_count >= MIN_LOST_COUNT && lost_count > leased_count;
         self.is_isolated = match self.peers.get_highest_leased_count() {
             Some(peer_count) => has_lost_most(lapsed_count) && peer_count / 2 > leased_count,
@@ -94,6 +95,5 @@ impl Controller {
             // Endpoints return one by one, as to a cold gateway. Becoming ready publishes this.
             self.first_lease_end = now + self.get_lease_duration();
         }
-        (self.congestion).update_directory(now, leased_count + recently_lapsed_count);
     }
 }

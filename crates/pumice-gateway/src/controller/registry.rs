@@ -12,7 +12,6 @@ use pumice_wire::{
 };
 
 use super::backend_pools::BackendPools;
-use super::congestion::HeartbeatPath;
 use super::reports::DirectoryEvents;
 use super::succession::Contender;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
@@ -64,7 +63,6 @@ pub(super) struct Entry {
     pub report: Report,
     /// The unsolicited challenges since the latest heartbeat.
     pub challenge_count: u8,
-    pub heartbeat_path: HeartbeatPath,
     /// What the balancers have of this endpoint.
     offers: Vec<ServiceOffer>,
     /// Whether the gateway saw what came before the next offers, and so knows when they began.
@@ -162,7 +160,6 @@ impl Registry {
             endpoint,
             report,
             challenge_count: 0,
-            heartbeat_path: HeartbeatPath::UNMEASURED,
             offers: Vec::new(),
             has_offer_history: false,
         };

@@ -82,7 +82,7 @@ impl Controller {
             leased_endpoint_count: count_state(EndpointState::Leased),
             departed_endpoint_count: count_state(EndpointState::Departed),
             shedding_endpoint_count: (entries.clone())
-                .filter(|entry| entry.endpoint.is_leased(now) && entry.endpoint.is_shedding())
+                .filter(|entry| entry.endpoint.is_leased(now) && entry.endpoint.is_saturated(now))
                 .count(),
             gateway_count: self.gateway_list.gateways.len(),
             heartbeat_period: self.heartbeat_period,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{EndpointId, Incarnation, Instant, ResetCause, SessionId};
+use pumice_wire::{EndpointId, Incarnation, Instant, ResetCause, SequenceNumber, SessionId};
 
 use super::held_packets::PacketQueue;
 use super::quota::Accounts;
@@ -83,7 +83,7 @@ pub(crate) enum Phase {
     New,
     /// Capacity in this holder's window.
     Queued(EndpointId),
-    /// This holder's answer. The query counts against its window.
+    /// This holder's answer.
     AskingHolder(EndpointId),
     AskingSender,
     /// A change of the directory or of the keys.
@@ -95,14 +95,18 @@ pub(crate) enum Phase {
 pub(crate) struct Recovery {
     pub purpose: Purpose,
     pub source: Source,
-    /// When its first packet arrived, which may then have waited in the backlog.
-    pub missed_at: Instant,
     pub started_at: Instant,
+    /// The sequence number and length of the latest held segment with payload.
+    pub last_segment: Option<(SequenceNumber, u16)>,
+    /// The holder in whose window it has a slot.
+    pub slot: Option<EndpointId>,
     pub holder_answer: Option<HolderAnswer>,
     pub sender_copy: Option<SenderCopy>,
     pub is_key_unknown: bool,
     /// False while the source has sent only RSTs, which are never answered.
     pub expects_answer: bool,
+    /// Whether the source has been sent `Queued`.
+    pub has_queued_notice: bool,
     /// The bytes received from the source and not yet spent on queries to it.
     pub reply_budget: u32,
     pub packets: PacketQueue,
@@ -116,4 +120,17 @@ pub(crate) struct Recovery {
     pub deadline: Instant,
     pub(super) serial: u32,
     pub(super) accounts: Accounts,
+}
+
+impl Recovery {
+    /// Enters `phase` unless the recovery is in it.
+    pub fn set_phase(&mut self, now: Instant, phase: Phase) {
+        if self.phase == phase {
+            return;
+        }
+        if phase == Phase::Blocked {
+            self.blocked_at = self.blocked_at.min(now);
+        }
+        (self.phase, self.phase_started_at, self.query_count) = (phase, now, 0);
+    }
 }

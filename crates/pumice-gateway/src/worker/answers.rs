@@ -64,6 +64,8 @@ impl<'a> Turn<'a> {
         // Without a valid checksum the session is unknown. Endpoints deny such a copy as damaged.
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
         let session_id = contents.session_id;
+        // Behind routers, `Accept` may reach another gateway, so an acceptor also sends this.
+        self.finish_offer(session_id, locator.get_endpoint_id());
         if self.state.recoveries.find(session_id).is_empty()
             && self
                 .state
@@ -159,7 +161,7 @@ impl<'a> Turn<'a> {
             denier: locator,
             cause,
         };
-        self.start_recovery(purpose, &input.source, None, self.now)
+        self.start_recovery(purpose, &input.source, None)
     }
 
     pub(super) fn handle_reseal(
@@ -231,7 +233,7 @@ impl<'a> Turn<'a> {
                 (Sender::Inside(sender), Some(holder)) if sender.get_id() == holder.get_id() => {
                     is_consumed |= recovery.purpose.get_peer_id().is_inside()
                         || matches!(answer, Answer::Damaged);
-                    self.state.recoveries.record_answer(self.now, id);
+                    self.record_holder_answer(id);
                     if matches!(answer, Answer::Unknown | Answer::Closed) {
                         self.state
                             .recoveries

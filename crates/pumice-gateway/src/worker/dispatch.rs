@@ -44,6 +44,7 @@ impl<'a> Turn<'a> {
         while let Some(frame) = frames.next() {
             let frame_bytes = &rest[..rest.len() - frames.as_bytes().len()];
             rest = frames.as_bytes();
+            self.state.admission.record_frame();
             let result = match frame {
                 Ok(Frame::Relay { .. }) if is_relayed => Err(DropReason::UnexpectedFrame),
                 Ok(frame) => self.handle_frame(&mut input, frame),
@@ -92,7 +93,7 @@ impl<'a> Turn<'a> {
             input.reply_budget += (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
         }
         match frame {
-            Frame::Packet { packet } => self.handle_packet(&input.source, packet, None),
+            Frame::Packet { packet } => self.handle_packet(&input.source, packet),
             Frame::Open {
                 retransmission_count,
                 cookie,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    AddressCounter, Instant, Packet, Route, SessionOption, TcpFlags, Tuple, translate_packet,
+    AddressCounter, Packet, Route, SessionOption, TcpFlags, Tuple, translate_packet,
 };
 
 use super::Turn;
@@ -31,22 +31,17 @@ pub(super) enum TranslationError {
 }
 
 impl<'a> Turn<'a> {
-    /// `missed_at` is given for a packet from the backlog.
     #[inline]
     pub(super) fn handle_packet(
         &mut self,
         source: &Source,
         bytes: &[u8],
-        missed_at: Option<Instant>,
     ) -> Result<(), DropReason> {
         let packet = Packet::parse(bytes)?;
         let option = packet.get_session_option()?;
         let flags = packet.get_flags();
         if flags.contains(TcpFlags::SYN) {
             return Err(DropReason::UnexpectedFlags);
-        }
-        if missed_at.is_none() && self.state.backlog.is_duplicate(source, &packet) {
-            return Err(DropReason::SpuriousRetransmission);
         }
         let key = PacketKey {
             session_id: option.session_id,
@@ -77,14 +72,8 @@ impl<'a> Turn<'a> {
             None if self.snapshot.policy.sealer.is_plausible(key.session_id) => {}
             None => return Err(DropReason::InvalidSessionId),
         }
-        if missed_at.is_none() {
-            self.count_event(Event::CacheMiss);
-            if self.should_defer_miss(&key) {
-                return self.defer_miss(source, bytes);
-            }
-        }
-        let missed_at = missed_at.unwrap_or(self.now);
-        self.start_recovery(Purpose::Forward(key), source, Some(&packet), missed_at)
+        self.count_event(Event::CacheMiss);
+        self.start_recovery(Purpose::Forward(key), source, Some(&packet))
     }
 
     /// The cached session of a packet with `key`, and the end that sends such packets.

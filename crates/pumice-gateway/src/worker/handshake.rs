@@ -4,33 +4,22 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    AddressCounter, Backup, DatagramFlags, EndpointId, Frame, MAX_BACKUP_LENGTH,
-    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Origin, Packet, PacketBuilder, RefuseReason, ResetCause, Route,
-    SegmentHeader, SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
+    AddressCounter, Backup, EndpointId, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce,
+    Packet, RefuseReason, ResetCause, Route, SegmentHeader, SessionFlags, SessionId, SessionOption,
+    TcpFlags, Tuple, get_max_segment_size,
 };
 
 use super::Turn;
 use super::input::{Input, Sender};
+use super::offer::{MAX_SYN_LENGTH, Offer, create_option, write_syn};
 use super::placement::Failure;
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
 use crate::sealer::OpenError;
-use crate::{Admission, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
+use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
 /// From this retransmission on, a SYN gets an independent choice of backend.
 const REPICK_RETRANSMISSION_COUNT: u8 = 2;
-/// An IPv6 SYN with every supported option.
-const MAX_SYN_LENGTH: usize = 100;
-
-/// A SYN on its way to an acceptor.
-pub(super) struct Offer<'a> {
-    /// Its session id is not set yet.
-    pub record: Record,
-    pub header: SegmentHeader,
-    pub opener_route: Route<'a>,
-    pub attempt: u8,
-    pub is_validated: bool,
-}
 
 impl<'a> Turn<'a> {
     pub(super) fn handle_open(
@@ -41,9 +30,6 @@ impl<'a> Turn<'a> {
         padding: Padding,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
-        if self.state.overload.admission == Admission::Defer {
-            return Err(DropReason::OpenDeferred);
-        }
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
         let (opener_route, opener_counter) = match input.sender {
             Sender::Inside(endpoint) => (self.get_inside_route(endpoint), endpoint.counter),
@@ -68,8 +54,7 @@ impl<'a> Turn<'a> {
             count => count.into(),
         };
         let result = self
-            .check_congestion()
-            .and_then(|()| self.admit_opener(input, packet.tuple, option))
+            .admit_opener(input, packet.tuple, option)
             .and_then(|opener| {
                 let placement = self.place_flow(packet.tuple, opener, salt, None)?;
                 let is_validated = is_inside
@@ -106,27 +91,18 @@ impl<'a> Turn<'a> {
                     nonce,
                     counters,
                 };
-                self.send_offer(Offer {
-                    record,
+                self.submit_offer(Offer {
+                    record: self.assign_session_id(record),
                     header,
-                    opener_route,
+                    opener_address: opener_route.address,
                     attempt: 0,
                     is_validated,
                 })
             });
         if let Err(failure) = result {
-            let failure = failure.escalate(self.now, retransmission_count);
             self.report_failure(input, &opener_route, nonce, failure);
         }
         Ok(())
-    }
-
-    pub(super) fn check_congestion(&self) -> Result<(), Failure> {
-        let deferral_end = self.snapshot.deferral_end;
-        match self.snapshot.is_congested() {
-            true => Err(Failure::Congested { deferral_end }),
-            false => Ok(()),
-        }
     }
 
     /// The locator of the sender of a SYN, if it may open a flow with `tuple` now.
@@ -166,9 +142,7 @@ impl<'a> Turn<'a> {
         if !is_permitted {
             return Err(Failure::Refused(RefuseReason::Forbidden));
         }
-        if self.state.overload.admission == Admission::Refuse
-            || self.state.recoveries.is_nearly_full()
-        {
+        if self.state.is_refusing || self.state.recoveries.is_nearly_full() {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         Ok(())
@@ -180,10 +154,6 @@ impl<'a> Turn<'a> {
         backup: Backup<'_>,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
-        // Routers send the acceptor's later packets here too, whichever gateway has admitted the SYN.
-        if input.source.is_relayable && self.state.overload.admission == Admission::Refuse {
-            return Err(DropReason::OpenDeferred);
-        }
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN | TcpFlags::ACK)?;
         let (record, opener_route) = self
             .verify_answer(input, backup, packet.tuple.reverse())
@@ -192,6 +162,13 @@ impl<'a> Turn<'a> {
         let option = create_option(session, Side::Acceptor);
         if packet.get_session_option()? != option {
             return Err(DropReason::RecordMismatch);
+        }
+        // Routers send the acceptor's later packets here too, whichever gateway has admitted the SYN.
+        if !self.finish_offer(session.session_id, option.endpoint_id) && input.source.is_relayable {
+            if !self.state.admission.has_credit() {
+                return Err(DropReason::OpenDeferred);
+            }
+            self.state.admission.charge_connection();
         }
         if self.state.flow_events.mode == FlowLogMode::Blocked {
             return Err(DropReason::FlowLogBlocked);
@@ -267,45 +244,6 @@ impl<'a> Turn<'a> {
         Ok((record, opener_route.ok_or(DropReason::ReceiverUnreachable)?))
     }
 
-    pub(super) fn send_offer(&mut self, mut offer: Offer<'_>) -> Result<(), Failure> {
-        if !self.snapshot.can_seal() {
-            return Err(Failure::Unreachable);
-        }
-        let policy = &self.snapshot.policy;
-        offer.record.session.session_id = policy.sealer.compute_session_id(&offer.record);
-        let session = &offer.record.session;
-        let route = self
-            .find_route(session, Side::Acceptor)
-            .ok_or(Failure::Unreachable)?;
-        let (mut backup_buffer, mut packet_buffer) = ([0; MAX_BACKUP_LENGTH], [0; MAX_SYN_LENGTH]);
-        let option = create_option(session, Side::Opener);
-        let frame = Frame::Syn {
-            attempt: offer.attempt,
-            is_validated: offer.is_validated,
-            port_range: policy.settings.public_ports.clone().into_inner(),
-            origin: route.signer.map(|_| Origin {
-                client: session.opener_tuple.source,
-                service: session.opener_tuple.destination,
-                underlay: offer.opener_route.address,
-            }),
-            backup: policy.sealer.seal(&offer.record, &mut backup_buffer),
-            packet: write_syn(
-                &mut packet_buffer,
-                session.public_tuple,
-                option,
-                &offer.header,
-            ),
-        };
-        self.send_frame(&route, &frame);
-        self.count_event(Event::SynForwarded);
-        if offer.attempt == 0 {
-            self.state
-                .pool_use
-                .record_offer(session.public_tuple.destination);
-        }
-        Ok(())
-    }
-
     pub(super) fn report_failure(
         &mut self,
         input: &mut Input<'_>,
@@ -325,18 +263,10 @@ impl<'a> Turn<'a> {
                 self.count_event(Event::OpenRedirected);
                 self.send_frame(route, &unreachable);
             }
-            Failure::Congested { .. } => {
-                self.state.counters.count_drop(DropReason::OpenDeferred);
-                let mut route = *route;
-                // A bundle has the flags of its first frame.
-                route.is_bundled &= self.is_congested();
-                route.header.flags |= DatagramFlags::CONGESTED;
-                self.send_frame(&route, &unreachable);
-            }
         }
     }
 
-    fn send_refusal(&mut self, route: &Route<'_>, nonce: Nonce, reason: RefuseReason) {
+    pub(super) fn send_refusal(&mut self, route: &Route<'_>, nonce: Nonce, reason: RefuseReason) {
         self.state.counters.count_refusal(reason);
         self.send_frame(route, &Frame::Refuse { nonce, reason });
     }
@@ -370,29 +300,4 @@ impl<'a> Turn<'a> {
         header.max_segment_size = header.max_segment_size.map(|size| size.min(limit));
         Ok((packet, header))
     }
-}
-
-fn create_option(session: &Session, sender: Side) -> SessionOption {
-    SessionOption {
-        endpoint_id: session.get_locator(sender).get_endpoint_id(),
-        session_id: session.session_id,
-    }
-}
-
-/// Writes a SYN or SYN-ACK without payload, which keeps every reply shorter than an `Open`.
-fn write_syn<'b>(
-    buffer: &'b mut [u8; MAX_SYN_LENGTH],
-    tuple: Tuple,
-    option: SessionOption,
-    header: &SegmentHeader,
-) -> &'b [u8] {
-    let builder = PacketBuilder {
-        tuple,
-        session: Some(option),
-        header,
-        payload: [&[], &[]],
-    };
-    let packet = &mut buffer[..builder.get_length()];
-    builder.write(packet);
-    packet
 }

@@ -36,14 +36,12 @@ impl Worker {
             None if opener_id.is_inside() => return Prediction::Redirected,
             None => Locator::Outside(SocketAddr::new(underlay_ip, 0)),
         };
-        match (turn.check_congestion())
-            .and_then(|()| turn.check_admission(endpoint, tuple, opener_id))
+        match (turn.check_admission(endpoint, tuple, opener_id))
             .and_then(|()| turn.place_flow(tuple, opener, 0, None))
-            .map_err(|failure| failure.escalate(now, 1))
         {
             Ok(placement) => Prediction::Offered(placement.locator, placement.address),
             Err(Failure::Refused(reason)) => Prediction::Refused(reason),
-            Err(Failure::Unreachable | Failure::Congested { .. }) => Prediction::Redirected,
+            Err(Failure::Unreachable) => Prediction::Redirected,
         }
     }
 

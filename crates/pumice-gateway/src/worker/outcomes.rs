@@ -41,7 +41,7 @@ impl<'a> Turn<'a> {
         let departed_holder = holder.filter(|holder| holder.is_departed && key.peer_id.is_inside());
         match (recovery.holder_answer, departed_holder) {
             (Some(HolderAnswer::Unknown(denier)), _) => {
-                return self.weigh_evidence(
+                return self.handle_absent_session(
                     id,
                     &recovery,
                     cached_receiver,
@@ -54,7 +54,7 @@ impl<'a> Turn<'a> {
                     incarnation: holder.get_incarnation(),
                     counter: holder.counter,
                 };
-                return self.weigh_evidence(
+                return self.handle_absent_session(
                     id,
                     &recovery,
                     cached_receiver,
@@ -71,7 +71,7 @@ impl<'a> Turn<'a> {
                     self.abandon_recovery(id, DropReason::RecordMismatch)
                 }
                 Err(TranslationError::UnknownSender) => {
-                    self.wait_briefly(id, Event::EndpointUnknown)
+                    self.block_recovery(id, Event::EndpointUnknown)
                 }
                 Err(TranslationError::UnreachableReceiver) => {
                     self.wait_for_holder(id, &recovery, holder)
@@ -132,7 +132,7 @@ impl<'a> Turn<'a> {
     /// evidence against a record that names it. Only a process that answered, and so is running,
     /// is also evidence against the other ones: a departed one may have a successor that this
     /// gateway has not seen, with any counter.
-    fn weigh_evidence(
+    fn handle_absent_session(
         &mut self,
         id: RecoveryId,
         recovery: &Recovery,
@@ -176,16 +176,16 @@ impl<'a> Turn<'a> {
         holder: Option<&'a Endpoint>,
     ) {
         match holder {
-            _ if recovery.is_key_unknown => self.wait_briefly(id, Event::KeyNotKnownYet),
+            _ if recovery.is_key_unknown => self.block_recovery(id, Event::KeyNotKnownYet),
             Some(holder) if holder.is_leased(self.now) => self.ask_holder(id, recovery, holder),
-            Some(_) => self.wait_briefly(id, Event::LeaseLapsed),
-            None => self.wait_briefly(id, Event::EndpointUnknown),
+            Some(_) => self.block_recovery(id, Event::LeaseLapsed),
+            None => self.block_recovery(id, Event::EndpointUnknown),
         }
     }
 
     fn wait_for_sender(&mut self, id: RecoveryId, recovery: &Recovery) {
         if recovery.is_key_unknown {
-            self.wait_briefly(id, Event::KeyNotKnownYet);
+            self.block_recovery(id, Event::KeyNotKnownYet);
         } else {
             self.ask_sender(id, recovery);
         }
@@ -198,7 +198,10 @@ impl<'a> Turn<'a> {
         prefix_length: usize,
         mut handle: impl FnMut(&mut Self, &Recovery, &mut [u8]),
     ) -> Option<Recovery> {
-        let mut recovery = self.state.recoveries.remove(self.now, id)?;
+        let mut recovery = self.state.recoveries.remove(id)?;
+        if let Some(holder_id) = recovery.slot {
+            self.state.scheduler.release_slot(holder_id);
+        }
         let mut buffer = std::mem::take(&mut self.state.packet_buffer);
         buffer.resize(prefix_length, 0);
         while self.state.recoveries.pop_packet(&mut recovery, &mut buffer) {
@@ -220,7 +223,7 @@ impl<'a> Turn<'a> {
         });
         if let Some(recovery) = recovery {
             self.count_event(Event::SessionRecovered);
-            let latency = self.now - recovery.missed_at;
+            let latency = self.now - recovery.started_at;
             self.state
                 .recovery_latency
                 .saturating_record(latency.as_micros() as u64);

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use pumice_wire::{EndpointId, GatewayState, InnerAddress, Instant, Nonce, RefuseReason, Tuple};
+use pumice_wire::{EndpointId, GatewayState, InnerAddress, Nonce, RefuseReason, Tuple};
 
 use super::Turn;
 use crate::balancer::Backend;
@@ -25,21 +25,6 @@ pub(super) enum Failure {
     Refused(RefuseReason),
     /// Another gateway may know more.
     Unreachable,
-    /// The network or the backend has a queue, which until `deferral_end` may be a passing one.
-    Congested { deferral_end: Instant },
-}
-
-impl Failure {
-    /// Turns a lasting congestion into a refusal. A first SYN is only deferred, so that its opener tries
-    /// another gateway: the congestion may be this one's alone.
-    pub fn escalate(self, now: Instant, retransmission_count: u8) -> Self {
-        match self {
-            Self::Congested { deferral_end } if retransmission_count > 0 && now >= deferral_end => {
-                Self::Refused(RefuseReason::Overloaded)
-            }
-            _ => self,
-        }
-    }
 }
 
 impl<'a> Turn<'a> {
@@ -120,11 +105,6 @@ impl<'a> Turn<'a> {
                 select_backend(backend, allows_overdue, excluded_id)
             })
         };
-        // A new draw for each backend or retransmission would admit nearly every connection.
-        let is_shed = |backend: &&Endpoint| {
-            let share = backend.get_shed_share();
-            share > 0 && (hasher.hash(&opener_tuple) as u8) < share
-        };
         let first = (pick_backend(false, None).or_else(|| pick_backend(true, None)))
             .ok_or(Failure::Unreachable)?;
         if rejecter_id.is_some() {
@@ -136,18 +116,20 @@ impl<'a> Turn<'a> {
                 .or(previous_id.and(Some(first)))
                 .ok_or(Failure::Unreachable);
         }
-        let Some(congested) = first.backend.filter(is_shed) else {
-            return Ok(first);
+        let is_saturated = |placement: &Placement<'_>| {
+            placement.backend.is_some_and(|backend| {
+                backend.is_saturated(self.now)
+                    || self.state.scheduler.is_holder_congested(backend.get_id())
+            })
         };
+        if !is_saturated(&first) || balancer.algorithm == Algorithm::SourceAffinity {
+            return Ok(first);
+        }
         // With more than one further choice, the least loaded backend would get all that others shed.
-        pick_backend(false, Some(congested.get_id()))
-            .filter(|second| {
-                second.backend.filter(is_shed).is_none()
-                    && balancer.algorithm != Algorithm::SourceAffinity
-            })
-            .ok_or(Failure::Congested {
-                deferral_end: congested.deferral_end.load(),
-            })
+        let second = pick_backend(false, Some(first.locator.get_endpoint_id()));
+        Ok(second
+            .filter(|second| !is_saturated(second))
+            .unwrap_or(first))
     }
 
     /// The number of backends that take flows for the service at `address`.

@@ -1,16 +1,16 @@
 //! Starts recoveries, sends and repeats their queries, and decides when to stop waiting.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use pumice_wire::{
-    DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Instant, Packet, Route,
-    TcpFlags,
+    EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Horizon, Packet, Route, TcpFlags,
 };
 
 use super::Turn;
+use super::scheduling::Request;
 use crate::directory::Endpoint;
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId, Source};
+use crate::scheduler::{Class, QUEUED_NOTICE_DELAY};
 use crate::{DropReason, Event};
 
 /// How long a holder in lease may answer nothing. `Unreachable` moves flows and so causes more
@@ -20,11 +20,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_WAIT: Duration = Duration::from_millis(1500);
 /// A silent holder gets at least this many queries, since the worker itself may have been paused.
 const MIN_QUERY_COUNT: u8 = 3;
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(160);
-/// A storm in a large cluster builds a queue faster than the round trip is measured, and each repeated
-/// query adds an answer to that queue. Under congestion the longest is the least.
-const LARGE_CLUSTER_RETRY_INTERVALS: Range<Duration> =
-    Duration::from_millis(100)..Duration::from_millis(500);
+/// Below this, a holder that merely waits for a core would get every query twice.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
 /// The first retry interval toward a sender, whose round trip is not measured.
 const SENDER_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a recovery waits for the directory, and how often it looks.
@@ -33,6 +30,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The datagrams of one `Query` and of one `Reset`, the longest final answer.
 const QUERY_LENGTH: u32 = (HEADER_LENGTH + FRAME_HEADER_LENGTH + 8) as u32;
 const FINAL_ANSWER_LENGTH: u32 = QUERY_LENGTH + 1;
+const QUEUED_NOTICE_LENGTH: u32 = QUERY_LENGTH + 2;
 
 impl<'a> Turn<'a> {
     /// Starts or joins the recovery for `purpose` and `source`, and holds `packet` for it.
@@ -41,7 +39,6 @@ impl<'a> Turn<'a> {
         purpose: Purpose,
         source: &Source,
         packet: Option<&Packet<'_>>,
-        missed_at: Instant,
     ) -> Result<(), DropReason> {
         let holder_id =
             (self.find_holder(&purpose, source)).map_or(EndpointId::OUTSIDE, Endpoint::get_id);
@@ -66,11 +63,13 @@ impl<'a> Turn<'a> {
             // A relayed packet pays at two gateways. The shortest one pays for a query and an answer.
             let credit = frame_length.div_ceil(2) + 1;
             recovery.reply_budget = recovery.reply_budget.saturating_add(credit);
-            recovery.missed_at = recovery.missed_at.min(missed_at);
             recovery.expects_answer |= !packet.get_flags().contains(TcpFlags::RST);
-            result = recoveries.hold_packet(id, packet.as_bytes());
+            result = recoveries.hold_packet(id, packet);
         }
         match existing_id {
+            Some(_) if result == Err(DropReason::SpuriousRetransmission) => {
+                self.send_queued_notice(id)
+            }
             Some(_) => {}
             None if is_query_pending => recoveries.set_timer(id, self.now + POLL_INTERVAL),
             None => self.advance_recovery(id),
@@ -90,41 +89,111 @@ impl<'a> Turn<'a> {
     /// Queues, sends or repeats the query to `holder`, or gives up.
     pub(super) fn ask_holder(&mut self, id: RecoveryId, recovery: &Recovery, holder: &'a Endpoint) {
         let (now, holder_id) = (self.now, holder.get_id());
-        let recoveries = &mut self.state.recoveries;
-        let is_queued = recovery.phase == Phase::Queued(holder_id);
-        let is_asking = recovery.phase == Phase::AskingHolder(holder_id);
-        let window = recoveries.get_window(holder_id);
-        let first_interval = window.get_timeout();
-        let silence = now - window.last_answer_at.max(recovery.started_at);
-        let is_overdue = silence >= SILENCE_TIMEOUT || now - recovery.started_at >= MAX_WAIT;
-        // A holder that sheds connections has a queue, in which a repeated query would only wait.
-        let is_shedding = holder.is_shedding();
-        let has_asked_enough =
-            is_asking && (is_shedding || recovery.query_count >= MIN_QUERY_COUNT);
-        if is_overdue && (is_queued || has_asked_enough) {
-            return self.fail_recovery(id, Event::QueryTimedOut);
+        let timing = self.state.scheduler.get_timing(holder_id);
+        let start = recovery.phase_started_at;
+        if recovery.phase == Phase::Queued(holder_id) {
+            return match timing.cancelled_at >= Some(start) {
+                true => self.fail_recovery(id, Event::QueryTimedOut),
+                false => self.send_queued_notice(id),
+            };
         }
-        if is_asking || !is_queued && recoveries.can_query(holder_id) {
-            let route = self.get_inside_route(holder);
-            self.send_query(
-                id,
-                Phase::AskingHolder(holder_id),
-                Some(&route),
-                first_interval,
-            );
-            if is_shedding {
-                self.state.recoveries.set_timer(id, now + MAX_WAIT);
+        let is_asking =
+            recovery.phase == Phase::AskingHolder(holder_id) && recovery.query_count > 0;
+        if !is_asking
+            && let Some(slot) =
+                (self.state.recoveries.get_mut(id)).and_then(|state| state.slot.take())
+        {
+            self.state.scheduler.release_slot(slot);
+        }
+        if recovery.phase != Phase::AskingHolder(holder_id)
+            && !self.state.scheduler.can_send(holder_id, Class::Query)
+        {
+            return self.enqueue_query(id, recovery, holder_id);
+        }
+        let interval = (timing.smoothed_round_trip * 3).max(MIN_RETRY_INTERVAL);
+        if is_asking {
+            // A queue in the network may be as long as the storm.
+            let horizon = Horizon::from_flags(self.get_datagram_flags()).as_duration();
+            let is_silent = now - timing.last_answer_at.max(start) >= SILENCE_TIMEOUT.max(horizon);
+            if recovery.query_count >= MIN_QUERY_COUNT
+                && (is_silent || now - start >= MAX_WAIT.max(2 * horizon))
+            {
+                if is_silent {
+                    self.cancel_queries(holder_id);
+                }
+                return self.fail_recovery(id, Event::QueryTimedOut);
             }
-            return;
+            self.state.scheduler.record_timeout(now, holder_id, start);
+            if !recovery.has_queued_notice && timing.last_answer_at > start {
+                self.send_queued_notice(id);
+            }
+            if !(self.state.scheduler).try_retry(now, holder_id, start, interval) {
+                return self.send_query(id, recovery.phase, None, interval);
+            }
+        } else if let Some(recovery) = self.state.recoveries.get_mut(id) {
+            recovery.slot = Some(holder_id);
+            self.state.scheduler.acquire_slot(now, holder_id);
         }
+        let route = self.get_inside_route(holder);
+        self.send_query(id, Phase::AskingHolder(holder_id), Some(&route), interval);
+    }
+
+    /// Takes a round-trip sample if the recovery was waiting for its holder.
+    pub(super) fn record_holder_answer(&mut self, id: RecoveryId) {
+        let state = &mut *self.state;
+        if let Some(recovery) = state.recoveries.get_mut(id)
+            && let Phase::AskingHolder(holder_id) = recovery.phase
+        {
+            (state.scheduler).record_answer(self.now, holder_id, recovery.phase_started_at);
+            if let Some(holder_id) = recovery.slot.take() {
+                state.scheduler.release_slot(holder_id);
+            }
+        }
+    }
+
+    fn enqueue_query(&mut self, id: RecoveryId, recovery: &Recovery, holder_id: EndpointId) {
+        let (now, state) = (self.now, &mut *self.state);
         // A flood can repeat the ids of ended sessions, so those get only a window that is idle.
-        if recoveries.was_denied(holder_id, recovery.purpose.get_session_id()) {
+        if (state.recoveries).was_denied(holder_id, recovery.purpose.get_session_id()) {
             return self.abandon_recovery(id, DropReason::RecoveryFull);
         }
-        recoveries.set_phase(now, id, Phase::Queued(holder_id));
-        recoveries.set_timer(id, now + MAX_RETRY_INTERVAL);
-        if !is_queued {
-            self.count_event(Event::QueryQueued);
+        if let Some(recovery) = state.recoveries.get_mut(id) {
+            recovery.set_phase(now, Phase::Queued(holder_id));
+        }
+        state.recoveries.set_timer(id, now + QUEUED_NOTICE_DELAY);
+        (state.scheduler).enqueue(now, holder_id, Class::Query, Request::Query(id));
+        self.count_event(Event::QueryQueued);
+    }
+
+    /// Makes the recoveries that are queued for a silent holder fail, a bounded number in each turn.
+    fn cancel_queries(&mut self, holder_id: EndpointId) {
+        for request in self.state.scheduler.cancel_queries(self.now, holder_id) {
+            if let Request::Query(id) = request {
+                self.state.recoveries.set_timer(id, self.now);
+            }
+        }
+    }
+
+    /// Tells the source of a recovery that has long been queued to wait, instead of resending.
+    fn send_queued_notice(&mut self, id: RecoveryId) {
+        let Some(recovery) = self.state.recoveries.get_mut(id) else {
+            return;
+        };
+        if let Phase::Queued(holder_id) | Phase::AskingHolder(holder_id) = recovery.phase
+            && self.now - recovery.started_at >= QUEUED_NOTICE_DELAY
+            && recovery.expects_answer
+            && recovery.reply_budget >= QUEUED_NOTICE_LENGTH + FINAL_ANSWER_LENGTH
+        {
+            recovery.has_queued_notice = true;
+            recovery.reply_budget -= QUEUED_NOTICE_LENGTH;
+            let wait = self.state.scheduler.estimate_wait(holder_id);
+            let frame = Frame::Queued {
+                session_id: recovery.purpose.get_session_id(),
+                wait_millis: wait.as_millis().try_into().unwrap_or(u16::MAX),
+            };
+            let source = recovery.source;
+            self.send_frame(&self.get_source_route(&source), &frame);
+            self.count_event(Event::MissDeferred);
         }
     }
 
@@ -153,7 +222,7 @@ impl<'a> Turn<'a> {
     /// Waits briefly for the directory or the keys to change, and then gives up with `event`.
     /// The last capacity of the table is left to recoveries that can proceed, and a packet that
     /// a ready peer can take does not wait at all.
-    pub(super) fn wait_briefly(&mut self, id: RecoveryId, event: Event) {
+    pub(super) fn block_recovery(&mut self, id: RecoveryId, event: Event) {
         let source = self
             .state
             .recoveries
@@ -165,11 +234,13 @@ impl<'a> Turn<'a> {
             return self.fail_recovery(id, event);
         }
         let recoveries = &mut self.state.recoveries;
-        match recoveries.set_phase(self.now, id, Phase::Blocked) {
-            Some(recovery) if self.now - recovery.blocked_at < BLOCKED_TIMEOUT => {
-                recoveries.set_timer(id, self.now + POLL_INTERVAL);
-            }
-            _ => self.fail_recovery(id, event),
+        let Some(recovery) = recoveries.get_mut(id) else {
+            return;
+        };
+        recovery.set_phase(self.now, Phase::Blocked);
+        match self.now - recovery.blocked_at < BLOCKED_TIMEOUT {
+            true => recoveries.set_timer(id, self.now + POLL_INTERVAL),
+            false => self.fail_recovery(id, event),
         }
     }
 
@@ -181,20 +252,17 @@ impl<'a> Turn<'a> {
         route: Option<&Route<'_>>,
         first_interval: Duration,
     ) {
-        let Some(recovery) = self.state.recoveries.set_phase(self.now, id, phase) else {
+        let Some(recovery) = self.state.recoveries.get_mut(id) else {
             return;
         };
+        recovery.set_phase(self.now, phase);
         let (session_id, retry_count) = (recovery.purpose.get_session_id(), recovery.query_count);
         recovery.query_count = retry_count.saturating_add(1);
-        let flags = self.snapshot.datagram_flags;
-        let limits = match flags.contains(DatagramFlags::LARGE_CLUSTER) {
-            true => LARGE_CLUSTER_RETRY_INTERVALS,
-            false => Duration::ZERO..MAX_RETRY_INTERVAL,
-        };
-        let interval = match self.is_congested() {
-            true => first_interval.clamp(limits.end, MAX_WAIT),
-            false => (first_interval.max(limits.start) * (1 << retry_count.min(4))).min(limits.end),
-        };
+        let max_interval = first_interval.clamp(
+            SILENCE_TIMEOUT / MIN_QUERY_COUNT.into(),
+            MAX_WAIT / MIN_QUERY_COUNT.into(),
+        );
+        let interval = (first_interval * (1 << retry_count.min(4))).min(max_interval);
         self.state.recoveries.set_timer(id, self.now + interval);
         if let Some(route) = route {
             self.send_frame(route, &Frame::Query { session_id });

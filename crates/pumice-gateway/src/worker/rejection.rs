@@ -5,8 +5,8 @@ use std::time::Duration;
 use pumice_wire::{Backup, InnerAddress, RefuseReason, RejectReason, TcpFlags};
 
 use super::Turn;
-use super::handshake::Offer;
 use super::input::{Input, Sender};
+use super::offer::Offer;
 use super::placement::Failure;
 use crate::record::{Record, Side};
 use crate::{DropReason, Event, Locator};
@@ -39,6 +39,10 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
         let (mut record, opener_route) = self.verify_answer(input, backup, packet.tuple)?;
+        self.finish_offer(
+            record.session.session_id,
+            record.session.acceptor.get_endpoint_id(),
+        );
         if let (RejectReason::CookieRequired, Sender::Inside(backend), Locator::Outside(_)) =
             (rejection.reason, input.sender, record.session.opener)
         {
@@ -50,10 +54,10 @@ impl<'a> Turn<'a> {
         }
         let result = self.revise_record(&mut record, &rejection).and_then(|()| {
             let (attempt, is_validated) = (rejection.attempt + 1, rejection.is_validated);
-            self.send_offer(Offer {
-                record,
+            self.send_offer(&Offer {
+                record: self.assign_session_id(record),
                 header,
-                opener_route,
+                opener_address: opener_route.address,
                 attempt,
                 is_validated,
             })

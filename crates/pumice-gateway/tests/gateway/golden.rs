@@ -76,7 +76,7 @@ fn every_frame_type_has_its_bytes() {
     #[rustfmt::skip]
     let [heartbeat, ack, gateways, hints, key_report] = &[
         encode_body(Heartbeat {
-            claims: claims.clone(), counter: 1, uptime_millis: 2, sequence: 4, nonce: lease_nonce, is_goodbye: true, shed_share: 5, flow_count: 3,
+            claims: claims.clone(), counter: 1, uptime_millis: 2, sequence: 4, nonce: lease_nonce, is_goodbye: true, flow_count: 3,
             nonce_credit_millis: 7, precedence: Precedence { rank: Some(8), moved_at_millis: 9, is_leased: true }, cluster_keys: Some(keys),
             offers: [ServiceOffer { service_id: ServiceId::from_name("Web"), port: 8080, weight: 100, is_healthy: true, flow_count: 2 }].into_iter().collect(),
             key_usages: [KeyUsage { key_id: KeyId(2), backup_count: 9 }].into_iter().collect(),

@@ -196,18 +196,7 @@ fn refusals_name_their_reason() {
             create_refusal(reason)
         );
     }
-    gateway
-        .worker
-        .set_admission(pumice_gateway::Admission::Defer);
-    gateway.send_open(&device, 1, SERVICE);
-    let counters = gateway.worker.get_counters();
-    assert_eq!(
-        counters.get_drop(pumice_gateway::DropReason::OpenDeferred),
-        1
-    );
-    gateway
-        .worker
-        .set_admission(pumice_gateway::Admission::Refuse);
+    gateway.worker.set_refusing(true);
     assert_eq!(
         gateway
             .send_open(&device, 1, SERVICE)

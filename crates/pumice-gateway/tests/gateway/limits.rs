@@ -103,16 +103,14 @@ fn queries_are_bundled_and_windowed_and_a_slow_holder_loses_nothing() {
     let (mut gateway, backend) = Gateway::with_backend(|_| {});
     let flows = open_uncached_flows(&mut gateway, &backend, 1200);
     let output = send_requests(&mut gateway, &flows);
-    assert_eq!(
-        (output.0.len(), output.get_frames(&backend).len()),
-        (5, 512)
-    );
+    assert_eq!((output.0.len(), output.get_frames(&backend).len()), (1, 64));
     for batch in flows.chunks(400) {
-        assert_eq!(
-            gateway
-                .advance(MILLISECOND * 450)
-                .get_frames(&Peer::create_device()),
-            []
+        let output = gateway.advance(MILLISECOND * 450);
+        let frames = output.get_frames(&Peer::create_device());
+        assert!(
+            frames
+                .iter()
+                .all(|frame| matches!(frame, Frame::Queued { .. }))
         );
         batch
             .iter()
@@ -132,13 +130,13 @@ fn held_packets_keep_their_order_up_to_the_memory_limit() {
         Peer::create_device(),
     );
     let flow = &open_uncached_flows(&mut gateway, &backend, 1)[0];
-    let create = |template: &[u8], peer: &Peer, byte| {
+    let create = |template: &[u8], peer: &Peer, byte: u8| {
         create_packet(
             Packet::parse(template).unwrap().tuple,
             TcpFlags::ACK,
             peer.get_id(),
             flow.session_id,
-            &[byte; 1000],
+            &vec![byte; 1000 + usize::from(byte)],
         )
     };
     (0..5).for_each(|byte| {
@@ -267,8 +265,7 @@ fn start_storm(gateway: &mut Gateway, backend: &Peer, flow_count: u16) -> (Vec<F
 fn hit_overtakes_the_backlog_of_misses_which_keeps_its_order() {
     let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
     let (flows, cached_flow) = start_storm(&mut gateway, &backend, 4000);
-    assert_eq!(gateway.get_event(Event::MissDeferred), 4000 - 1024);
-    assert!(gateway.worker.get_deadline() <= Some(gateway.now));
+    assert_eq!(gateway.get_event(Event::QueryQueued), 4000 - 64);
 
     let output = gateway.send_packet(&device, &cached_flow.request[0]);
     let expected = Frame::Packet {
@@ -278,7 +275,7 @@ fn hit_overtakes_the_backlog_of_misses_which_keeps_its_order() {
     let gauges = gateway.worker.get_gauges();
     assert_eq!(
         (gauges.recovery_count, gauges.held_packet_count),
-        (2048, 4000)
+        (4000, 4000)
     );
 
     for flow in &flows {
@@ -291,37 +288,35 @@ fn hit_overtakes_the_backlog_of_misses_which_keeps_its_order() {
         );
     }
     assert_eq!(gateway.get_event(Event::CacheMiss), 4000);
-    assert!(!gateway.worker.record_turn(gateway.now, false, || false));
+    assert_eq!(gateway.worker.get_gauges().recovery_count, 0);
 }
 
 #[test]
-fn retransmission_of_a_deferred_packet_is_dropped_until_a_reply_is_overdue() {
+fn long_queued_miss_draws_a_notice_and_its_repetition_is_not_forwarded() {
     let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
     let (flows, _) = start_storm(&mut gateway, &backend, 1500);
     let flow = &flows[1499];
-    gateway.send_packet(&device, &flow.request[0]);
-    let expected = Frame::Packet {
-        packet: &flow.request[1],
-    };
-    assert_eq!(
-        gateway
-            .send_backup(&backend, &flow.backup)
-            .get_only_frame(&backend),
-        expected
-    );
+    let is_notice = |frame: &Frame<'_>| matches!(*frame, Frame::Queued { session_id, wait_millis: 30.. } if session_id == flow.session_id);
+    gateway.advance(MILLISECOND * 30);
+    gateway.send_backup(&backend, &flows[0].backup);
     assert_eq!(
         gateway.send_packet(&device, &flow.request[0]),
         Output::default()
     );
-    assert_eq!(gateway.get_drop(DropReason::SpuriousRetransmission), 2);
-
-    gateway.advance(MILLISECOND * 100);
-    assert_eq!(
+    assert_eq!(gateway.advance(MILLISECOND * 169).get_frames(&device), []);
+    assert!(
         gateway
-            .send_packet(&device, &flow.request[0])
-            .get_only_frame(&backend),
-        expected
+            .advance(2 * MILLISECOND)
+            .get_frames(&device)
+            .iter()
+            .any(is_notice)
     );
+    let output = gateway.send_packet(&device, &flow.request[0]);
+    assert!(is_notice(&output.get_only_frame(&device)));
+
+    gateway.send_backup(&backend, &flow.backup);
+    assert_eq!(gateway.get_event(Event::PacketForwarded), 2);
+    assert_eq!(gateway.get_drop(DropReason::SpuriousRetransmission), 2);
 }
 
 #[test]
@@ -329,62 +324,68 @@ fn full_backlog_drops_further_misses_and_admits_their_retransmissions() {
     let (mut gateway, backend) = Gateway::with_backend(|config| config.max_held_bytes = 500_000);
     let (flows, _) = start_storm(&mut gateway, &backend, 5000);
     let dropped_count = gateway.get_drop(DropReason::HoldFull);
-    assert!((1..3000).contains(&dropped_count), "{dropped_count}");
+    assert!((1..4000).contains(&dropped_count), "{dropped_count}");
     let (last_flow, flows) = flows.split_last().unwrap();
     for flow in flows {
         gateway.send_backup(&backend, &flow.backup);
     }
-    let output = gateway.send_packet(&Peer::create_device(), &last_flow.request[0]);
-    let expected = Frame::Query {
-        session_id: last_flow.session_id,
+    gateway.send_packet(&Peer::create_device(), &last_flow.request[0]);
+    let output = gateway.send_backup(&backend, &last_flow.backup);
+    let expected = Frame::Packet {
+        packet: &last_flow.request[1],
     };
     assert_eq!(output.get_only_frame(&backend), expected);
 }
 
 #[test]
-fn outside_requests_wait_behind_the_backlog_within_their_share_and_inside_probes_do_not() {
-    let (mut gateway, backend) = Gateway::with_backend(|config| config.max_held_bytes = 2 << 20);
-    let device = Peer::create_device();
-    start_storm(&mut gateway, &backend, 6000);
-    let backend = Peer {
-        flags: DatagramFlags::PRIORITY,
-        ..backend
-    };
+fn syn_waits_behind_its_backends_misses_and_a_probe_does_not() {
+    let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    let (flows, _) = start_storm(&mut gateway, &backend, 65);
     let probe = Frame::Probe {
         token: 1,
-        padding: Padding(8),
+        padding: Padding(64),
     };
-    let is_reply = |frame: &Frame<'_>| matches!(frame, Frame::ProbeReply { .. });
-    assert!(is_reply(
-        &gateway
-            .send_frame(&backend, probe.clone())
-            .get_only_frame(&backend)
+    let output = gateway.send_frame(&device, probe);
+    assert!(matches!(
+        output.get_only_frame(&device),
+        Frame::ProbeReply { .. }
     ));
-    assert_eq!(
-        gateway.send_frame(&device, probe.clone()),
-        Output::default()
-    );
-    assert_eq!(gateway.send_open(&device, 7000, SERVICE), Output::default());
-
-    let datagram = device.encode(&[probe]);
-    for _ in 0..10_000 {
-        gateway
-            .worker
-            .handle_datagram(gateway.now, device.address, &datagram);
+    for _ in 0..2 {
+        assert_eq!(gateway.send_open(&device, 7000, SERVICE), Output::default());
     }
-    let deferred_count = gateway.get_event(Event::RequestDeferred);
-    assert!((1000..10_000).contains(&deferred_count), "{deferred_count}");
-    let output = gateway.advance(MILLISECOND);
-    assert_eq!(
-        output
-            .get_frames(&device)
-            .into_iter()
-            .filter(is_reply)
-            .count(),
-        10_001
-    );
+    let output = gateway.send_backup(&backend, &flows[0].backup);
     assert!(matches!(
         output.get_frames(&backend)[..],
-        [Frame::Syn { .. }]
+        [Frame::Packet { .. }, Frame::Query { .. }, Frame::Syn { .. }]
     ));
+}
+
+#[test]
+fn backend_that_answers_no_syn_gets_one_window_and_the_rest_are_refused_after_three_seconds() {
+    let ((mut gateway, _), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    (1..=200).for_each(|port| _ = gateway.send_open(&device, port, SERVICE));
+    let output = gateway.advance(SECOND);
+    let notices = output.get_frames(&device);
+    assert!(
+        notices.len() == 136
+            && notices
+                .iter()
+                .all(|frame| matches!(frame, Frame::Queued { .. }))
+    );
+    assert_eq!(gateway.get_event(Event::SynForwarded), 64);
+    // The first window times out, and a second one goes.
+    assert_eq!(
+        gateway
+            .advance(SECOND * 2 - MILLISECOND)
+            .get_frames(&device),
+        []
+    );
+    let output = gateway.advance(MILLISECOND);
+    let expected: Vec<_> = (129..=200)
+        .map(|nonce| Frame::Refuse {
+            nonce: Nonce(nonce),
+            reason: RefuseReason::Overloaded,
+        })
+        .collect();
+    assert_eq!(output.get_frames(&device), expected);
 }

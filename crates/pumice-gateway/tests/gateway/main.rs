@@ -10,4 +10,3 @@ mod limits;
 mod outcomes;
 mod peers;
 mod rotation;
-mod shedding;

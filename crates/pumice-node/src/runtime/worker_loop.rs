@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use pumice_gateway::{Admission, DropReason, Event, Worker};
+use pumice_gateway::{DropReason, Event, Worker};
 use pumice_io::{
     BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable,
 };
@@ -76,11 +76,6 @@ impl Sockets {
     fn iter(&self) -> impl Iterator<Item = &UdpSocket> {
         self.get_service_order().into_iter().flatten()
     }
-
-    fn is_queue_half_full(&self) -> bool {
-        let mut statuses = self.iter().flat_map(UdpSocket::get_receive_queue_status);
-        statuses.any(|status| status.queued_bytes >= status.capacity_bytes / 2)
-    }
 }
 
 impl WorkerLoop {
@@ -108,7 +103,7 @@ impl WorkerLoop {
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.worker.get_admission() != Admission::Accept
+        self.worker.is_overloaded(read_clock())
     }
 
     pub(crate) fn is_flow_log_blocked(&self) -> bool {
@@ -172,7 +167,7 @@ impl WorkerLoop {
     }
 }
 
-/// Returns the number of frames that only joined the backlog, or repeated one in it.
+/// Returns the number of frames that only joined a queue, or repeated one in it.
 fn handle_batch(
     worker: &mut Worker,
     recoveries: &mut Option<ProgramRecoveries>,
@@ -181,7 +176,7 @@ fn handle_batch(
 ) -> usize {
     let count_deferred = |worker: &Worker| {
         let counters = worker.get_counters();
-        counters.get_event(Event::MissDeferred)
+        counters.get_event(Event::QueryQueued)
             + counters.get_event(Event::RequestDeferred)
             + counters.get_drop(DropReason::SpuriousRetransmission)
     };
@@ -201,6 +196,7 @@ impl EventLoop for WorkerLoop {
         let readable = self.wait_for_input(waker)?;
         let turn_start = read_clock();
         let has_input = self.receive_input(&readable)?;
+        self.worker.set_unread_input(has_input);
         let now = read_clock();
         if let Some(recoveries) = &mut self.recoveries {
             recoveries.poll_table(&mut self.worker, now);
@@ -227,8 +223,7 @@ impl EventLoop for WorkerLoop {
                 self.moderator.record_bundle(destination)
             });
         let min_turn_time = self.moderator.finish_turn(now);
-        let has_backlog =
-            (self.worker).record_turn(now, has_input, || self.sockets.is_queue_half_full());
+        let has_backlog = has_input || self.worker.get_deadline() == Some(Instant::ZERO);
         if !has_backlog && !min_turn_time.is_zero() {
             std::thread::sleep((turn_start + min_turn_time) - read_clock());
         }

@@ -133,9 +133,9 @@ impl Process for Gateway {
         deadlines.chain([self.controller.get_deadline()]).min()
     }
 
-    fn record_backlog(&mut self, now: Instant, backlog: Backlog) {
+    fn record_backlog(&mut self, _now: Instant, backlog: Backlog) {
         for worker in &mut self.workers {
-            worker.record_turn(now, backlog.has_input, || backlog.is_half_full);
+            worker.set_unread_input(backlog.has_input);
         }
     }
 }

@@ -31,6 +31,8 @@ pub struct FlowLog {
     pub is_reading: bool,
     /// When a byte was last read, on the endpoint's clock.
     pub last_read_time: Instant,
+    /// When the connection was established or failed, on the endpoint's clock.
+    pub connect_end_time: Instant,
     pub(super) unwritten: VecDeque<u8>,
     pub(super) is_shutdown_pending: bool,
 }
@@ -47,6 +49,8 @@ pub struct ScriptedEndpoint {
     pub flows: Vec<FlowLog>,
     /// Whether the application writes back what it reads, and shuts down after its peer.
     pub is_echoing: bool,
+    /// Whether each connection comes from a device of its own.
+    pub is_emulating_devices: bool,
     /// The flows that the test has changed since the last turn.
     pub(super) changed_flows: Vec<usize>,
 }
@@ -66,6 +70,7 @@ impl ScriptedEndpoint {
             error: None,
             is_reading: true,
             last_read_time: Instant::ZERO,
+            connect_end_time: Instant::MAX,
             unwritten: VecDeque::new(),
             is_shutdown_pending: false,
         });
@@ -117,6 +122,7 @@ impl Process for ScriptedEndpoint {
                 _ => event.token as usize,
             };
             let log = &mut self.flows[index];
+            log.connect_end_time = log.connect_end_time.min(now);
             let info = self.stack.get_flow_info(event.flow);
             log.session_id = log.session_id.or(info.and_then(|info| info.session_id));
             match event.kind {

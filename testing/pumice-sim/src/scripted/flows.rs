@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use pumice_agent::{ConnectError, FlowError, FlowId, Stack};
-use pumice_wire::{InnerAddress, Instant};
+use pumice_wire::{InnerAddress, Instant, Tuple};
 
 use crate::{FlowLog, ProcessId, TestCluster};
 
@@ -53,7 +53,17 @@ impl TestCluster {
                 ip,
                 port: source_port,
             };
-            let flow = endpoint.stack.connect(now, source, destination, 0);
+            let flow = match endpoint.is_emulating_devices {
+                true => endpoint.stack.connect_device(
+                    now,
+                    Tuple {
+                        source,
+                        destination,
+                    },
+                    0,
+                ),
+                false => endpoint.stack.connect(now, source, destination, 0),
+            };
             flow.map(|flow| endpoint.add_flow(flow))
         });
         Ok(End {

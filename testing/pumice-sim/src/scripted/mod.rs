@@ -75,6 +75,8 @@ pub struct TestCluster {
     pub gateway_config: GatewayConfig,
     /// Its credential is replaced for each endpoint. Without seeds, the running gateways are used.
     pub agent_config: AgentConfig,
+    /// Whether each connection of an outside opener comes from a device of its own.
+    pub is_emulating_devices: bool,
     /// The endpoints' TCP.
     pub tcp_config: pumice_tcp::Config,
     /// The wall clock at time 0, from which an endpoint's counter starts.
@@ -132,6 +134,7 @@ impl TestCluster {
             settings,
             gateway_config: GatewayConfig::new(ANYCAST, ANYCAST),
             agent_config: AgentConfig::default(),
+            is_emulating_devices: false,
             tcp_config: pumice_tcp::Config::default(),
             wall_clock_millis: 1_800_000_000_000,
             gateways: Vec::new(),
@@ -185,6 +188,12 @@ impl TestCluster {
         self.gateways
             .iter()
             .filter_map(|&(id, _)| self.get_gateway(id))
+    }
+
+    /// The processes of the running gateways.
+    pub fn list_gateways(&self) -> Vec<ProcessId> {
+        let ids = self.gateways.iter().map(|&(id, _)| id);
+        ids.filter(|&id| self.get_gateway(id).is_some()).collect()
     }
 
     /// Sums the counters of the running gateways.
@@ -273,6 +282,7 @@ impl TestCluster {
             claims,
             flows: Vec::new(),
             is_echoing: false,
+            is_emulating_devices: self.is_emulating_devices && endpoint_id == 0,
             changed_flows: Vec::new(),
         };
         let id = self.spawn(Program::Endpoint(endpoint.into()), &[address], clock);

@@ -4,7 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::HashMap;
 use pumice_check::Micros;
-use pumice_wire::DatagramFlags;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{Datagram, Network};
 
@@ -29,15 +30,15 @@ pub enum FilterAction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuleId(usize);
 
-/// A resource of finite capacity, with a bounded queue before it.
+/// One direction of a link, with a bounded queue before it.
 #[derive(Clone, Copy, Debug)]
-struct Bottleneck {
+struct LinkQueue {
     service_time: Micros,
     max_queue_delay: Micros,
     busy_until: Micros,
 }
 
-impl Bottleneck {
+impl LinkQueue {
     fn new(service_time: Micros, max_queue_delay: Micros) -> Self {
         Self {
             service_time,
@@ -46,15 +47,13 @@ impl Bottleneck {
         }
     }
 
-    /// Returns the time that `item_count` items wait, or `None` if the queue is full. Priority items
-    /// pass the queue, but use capacity.
-    fn enqueue_items(&mut self, now: Micros, item_count: u64, is_priority: bool) -> Option<Micros> {
+    /// Returns the time that a datagram waits, or `None` if the queue is full.
+    fn enqueue_datagram(&mut self, now: Micros) -> Option<Micros> {
         let backlog = self.busy_until.saturating_sub(now);
-        if !is_priority && backlog > self.max_queue_delay {
-            return None;
-        }
-        self.busy_until = now + backlog + item_count * self.service_time;
-        Some(if is_priority { 0 } else { backlog })
+        (backlog <= self.max_queue_delay).then(|| {
+            self.busy_until = now + backlog + self.service_time;
+            backlog
+        })
     }
 }
 
@@ -71,9 +70,10 @@ pub struct ScriptedNetwork {
     /// The datagrams that rules have held.
     pub held: Vec<Datagram>,
     rules: Vec<Option<Rule>>,
-    processors: HashMap<SocketAddr, Bottleneck>,
+    max_jitters: HashMap<IpAddr, Micros>,
+    random: ChaCha8Rng,
     /// For each limited host, its outgoing and its incoming link.
-    links: HashMap<IpAddr, [Bottleneck; 2]>,
+    links: HashMap<IpAddr, [LinkQueue; 2]>,
 }
 
 impl Default for ScriptedNetwork {
@@ -84,7 +84,8 @@ impl Default for ScriptedNetwork {
             sent: Vec::new(),
             held: Vec::new(),
             rules: Vec::new(),
-            processors: HashMap::new(),
+            max_jitters: HashMap::new(),
+            random: ChaCha8Rng::seed_from_u64(0),
             links: HashMap::new(),
         }
     }
@@ -112,22 +113,15 @@ impl ScriptedNetwork {
         })
     }
 
-    /// Makes each frame to `address` take `service_time`. A datagram without PRIORITY is dropped if it
-    /// would wait longer than `max_queue_delay`.
-    pub fn limit_capacity(
-        &mut self,
-        address: SocketAddr,
-        service_time: Micros,
-        max_queue_delay: Micros,
-    ) {
-        let processor = Bottleneck::new(service_time, max_queue_delay);
-        self.processors.insert(address, processor);
+    /// Delays each datagram from `host` by a random time of up to `max_jitter`.
+    pub fn set_jitter(&mut self, host: IpAddr, max_jitter: Micros) {
+        self.max_jitters.insert(host, max_jitter);
     }
 
     /// Makes each datagram from or to `host` take `service_time` on a link for that direction. Control
     /// traffic shares the queue, which drops what would wait longer than `max_queue_delay`.
     pub fn limit_links(&mut self, host: IpAddr, service_time: Micros, max_queue_delay: Micros) {
-        let link = Bottleneck::new(service_time, max_queue_delay);
+        let link = LinkQueue::new(service_time, max_queue_delay);
         self.links.insert(host, [link; 2]);
     }
 
@@ -136,13 +130,11 @@ impl ScriptedNetwork {
         let mut delay = 0;
         for (direction, address) in [datagram.source, datagram.destination].iter().enumerate() {
             if let Some(links) = self.links.get_mut(&address.ip()) {
-                delay += links[direction].enqueue_items(now, 1, false)?;
+                delay += links[direction].enqueue_datagram(now)?;
             }
         }
-        if let Some(processor) = self.processors.get_mut(&datagram.destination) {
-            let is_priority = datagram.has_flags(DatagramFlags::PRIORITY);
-            let frame_count = datagram.iter_frames().count() as u64;
-            delay += processor.enqueue_items(now, frame_count, is_priority)?;
+        if let Some(&max_jitter) = self.max_jitters.get(&datagram.source.ip()) {
+            delay += self.random.random_range(0..=max_jitter);
         }
         Some(delay)
     }

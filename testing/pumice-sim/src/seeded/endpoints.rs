@@ -104,7 +104,7 @@ impl Run<'_> {
         let (plan, tuning, time) = (self.plan, &self.script.tuning, self.cluster.now());
         let credential = (plan.get_claims(id.endpoint))
             .map(|claims| issue_credential(&self.settings.keys.cluster_secret, claims));
-        let mut config = plan.get_agent_config(id, credential, time);
+        let mut config = plan.get_agent_config(credential, time);
         config.keepalive_interval = tuning.keepalive_interval;
         if let Some(count) = tuning.max_unvalidated_count {
             config.max_unvalidated_count = count;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_check::{Action, Micros, Operation, Role, SECOND, Target, to_micros};
 use pumice_gateway::{EndpointCoverage, GatewayConfig, Secret, Worker};
-use pumice_wire::{Instant, KeyId};
+use pumice_wire::{Horizon, Instant, KeyId};
 
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
@@ -28,8 +28,9 @@ impl Run<'_> {
                 .max_recovery_count
                 .unwrap_or(defaults.max_recovery_count),
             max_held_bytes: tuning.max_held_bytes.unwrap_or(defaults.max_held_bytes),
-            large_cluster_flow_count: defaults.large_cluster_flow_count
-                * u64::from(!tuning.is_cluster_large),
+            min_horizon: Horizon::from_duration(Duration::from_secs(
+                2 * u64::from(tuning.is_cluster_large),
+            )),
             expects_peers: self.plan.options.gateways.len() > 1,
             ..defaults
         };

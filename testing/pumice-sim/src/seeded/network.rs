@@ -138,7 +138,6 @@ impl Network for FaultyNetwork {
         self.digest.update(&now.to_be_bytes());
         self.digest.update(&datagram.bytes);
         self.loss_log.record_redirections(now, &datagram);
-        self.loss_log.record_congestion(now, &datagram);
         self.record_acceptance(&datagram);
         let mut extra_delay = 0;
         for index in 0..self.disturbances.len() {

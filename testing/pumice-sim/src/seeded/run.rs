@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use pumice_check::{
     Action, Fault, History, Micros, NEVER, Operation, Role, RunLog, Schedule, Target,
 };
-use pumice_gateway::Admission;
 use pumice_gateway::{ClusterKeys, Counters, OutsideRoute, Service, Settings};
 use pumice_wire::{Instant, KeyId, ServiceId};
 use pumice_workload::{GatewayAddresses, HostId, MemoryTally, Plan, PlanOptions};
@@ -246,11 +245,7 @@ impl<'a> Run<'a> {
                 self.update_workers(index, |worker| worker.clear_cache())
             }
             Task::Step(Step::SetOverloaded(index, is_overloaded)) => {
-                let admission = match is_overloaded {
-                    true => Admission::Refuse,
-                    false => Admission::Accept,
-                };
-                self.update_workers(index, |worker| worker.set_admission(admission));
+                self.update_workers(index, |worker| worker.set_refusing(is_overloaded));
             }
             Task::Step(Step::ForgetPeers(index)) => {
                 self.update_gateway(index, |gateway, now| gateway.controller.set_peers(now, []));

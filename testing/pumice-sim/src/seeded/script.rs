@@ -63,9 +63,9 @@ pub struct Tuning {
     pub has_closed_windows: bool,
     /// Whether an inside endpoint's old process keeps running after a `move`.
     pub has_superseded_processes: bool,
-    /// Whether gateways limit probes and report congestion, as they do with many flows.
+    /// Whether gateways advertise the horizon of a full-size cluster.
     pub is_cluster_large: bool,
-    /// Whether heartbeats are late, from enough backends for a gateway to report congestion.
+    /// Whether the heartbeats of many backends are late.
     pub has_congestion: bool,
 }
 

@@ -192,8 +192,7 @@ impl Run<'_> {
         }
         let (network, history) = (&mut self.cluster.network, &mut self.history);
         let loss_log = std::mem::take(&mut network.loss_log);
-        let congested_host_count = loss_log.count_congested_hosts() as u64;
-        let backoff_flow_count = loss_log.exempt_flows(self.plan, history, &network.unbound) as u64;
+        loss_log.exempt_flows(self.plan, history, &network.unbound);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
         log.faults = self.faults.values().cloned().collect();
         // A goodbye and then a packet may each be delayed.
@@ -210,9 +209,6 @@ impl Run<'_> {
         result.failures.extend(self.list_unanswered_connects());
         let flows = report.total.flows;
         result.marks.extend([
-            (("run", "congested_hosts"), congested_host_count),
-            (("run", "congestion_exemptions"), backoff_flow_count.min(1)),
-            (("flow", "exempt_by_congestion"), backoff_flow_count),
             (("flow", "established"), flows.established),
             (("flow", "swept"), flows.swept),
             (("flow", "reset"), flows.reset),

@@ -43,7 +43,7 @@ fn first_segment_after_silence_needs_no_query_at_any_length() {
 fn only_a_retransmission_of_a_busy_flow_carries_the_backup() {
     let mut cluster = TestCluster::new();
     cluster.agent_config.attach_backup = true;
-    cluster.agent_config.is_device_per_flow = true;
+    cluster.is_emulating_devices = true;
     let [_, _] = cluster.add_gateways();
     cluster.add_backend(1);
     let device = cluster.add_device();

@@ -8,12 +8,17 @@ use pumice_sim::{
     ANYCAST, Connection, Datagram, End, FilterAction, Micros, ProcessId, SECOND, SERVICE,
     TestCluster,
 };
-use pumice_wire::{Frame, InnerAddress};
+use pumice_wire::{Frame, Horizon, InnerAddress};
 
 /// Longer than an ended flow keeps its tuple.
 pub const LINGER: Micros = SECOND + SECOND / 10;
 /// Longer than a half-open flow, a tombstone and an idle cache entry last.
 pub const EVERY_TIMEOUT: Micros = 700 * SECOND;
+
+/// The horizon of 300,000 flows on four workers.
+pub fn get_full_size_horizon() -> Horizon {
+    Horizon::from_duration(std::time::Duration::from_secs(8))
+}
 
 type Routing = Box<dyn Fn(&Datagram) -> SocketAddr>;
 

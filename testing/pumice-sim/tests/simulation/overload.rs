@@ -1,11 +1,11 @@
 //! Storms that exceed the capacity of the survivors. Times are virtual, so they are exact.
 
-use pumice_sim::{Connection, FilterAction, Micros, SECOND, SERVICE, TestCluster};
+use pumice_sim::{Connection, FilterAction, Micros, Processor, SECOND, SERVICE, TestCluster};
 
 use crate::fixtures::*;
 
 const DEVICE_COUNT: usize = 1500;
-/// Each survivor handles 100 frames a second.
+/// Each survivor forwards 100 segments a second.
 const SERVICE_TIME: Micros = 10_000;
 /// With its ACK, each device's message at this period uses a quarter of the capacity.
 const MESSAGE_PERIOD: Micros = 40 * SECOND;
@@ -29,10 +29,13 @@ fn run_storm(max_queue_delay: Micros) -> Option<Micros> {
         .map(|opener| cluster.finish_connect(opener))
         .collect();
     exchange_all(&mut cluster, &connections);
-    for address in survivors.map(|gateway| cluster.get_address(gateway)) {
-        cluster
-            .network
-            .limit_capacity(address, SERVICE_TIME, max_queue_delay);
+    for survivor in survivors {
+        // A forwarded segment is two datagrams and two frames.
+        let socket_capacity = (max_queue_delay / SERVICE_TIME) as usize;
+        cluster.set_processor(
+            survivor,
+            Processor::new(SERVICE_TIME * 2 / 5, socket_capacity),
+        );
     }
     cluster.kill(victim);
     let mut sent_lengths: Vec<_> = (connections.iter())

@@ -39,7 +39,11 @@ impl Application<'_> {
         };
         let (identity, serial) = (Identity::new(tuple), self.allocate_serial());
         let token = encode_token(self.flows.vacant_key(), serial);
-        match stack.connect(self.now, tuple.source, tuple.destination, token) {
+        let result = match self.plan.is_emulating_devices(self.host) {
+            true => stack.connect_device(self.now, tuple, token),
+            false => stack.connect(self.now, tuple.source, tuple.destination, token),
+        };
+        match result {
             Ok(handle) => {
                 let flow = Flow::new(handle, serial, identity, self.time);
                 self.flows.insert(Flow {

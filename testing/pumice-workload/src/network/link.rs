@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use pumice_check::{DropRecord, Micros, Record, Role, to_micros};
+use pumice_check::{DropRecord, Micros, Record, to_micros};
 use pumice_wire::{Instant, Transmit};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -60,7 +60,6 @@ impl<'a> Link<'a> {
     pub fn new(plan: &'a Plan, host: HostId) -> Self {
         let conditions = plan.get_link(host);
         let (delay, jitter) = (to_micros(conditions.rtt) / 2, to_micros(conditions.jitter));
-        let has_devices = host.endpoint.target.role == Role::Device && !conditions.shared_hosts;
         Self {
             plan,
             conditions,
@@ -70,7 +69,7 @@ impl<'a> Link<'a> {
             isolations: plan.timeline.get_isolations(host.endpoint.target),
             random: SmallRng::seed_from_u64(plan.hash_with_seed(("link", host))),
             host_hash: plan.hash_with_seed(plan.get_socket(host)),
-            sorter: has_devices.then(OffloadSorter::default),
+            sorter: plan.is_emulating_devices(host).then(OffloadSorter::default),
             outbound: DelayQueue::default(),
             inbound: DelayQueue::default(),
         }

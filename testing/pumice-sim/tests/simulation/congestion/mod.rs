@@ -1,11 +1,13 @@
 //! Storms that exceed the capacity of links or processors. Times are virtual, so they are exact.
 
+mod endpoint_queues;
+mod floor;
 mod large_cluster;
 mod lasting_overload;
 mod model;
 mod one_gateway;
-mod queue_monitor;
 
+use pumice_check::Initiator;
 use pumice_sim::{Micros, SECOND};
 use rayon::prelude::*;
 
@@ -13,7 +15,10 @@ use model::{Bottleneck, Storm};
 
 /// One gateway dies at 40% of the links' capacity, behind queues as deep as a tunnel's.
 const SINGLE_LOSS: Storm = Storm {
+    gateway_count: 40,
     victim_count: 1,
+    initiator: Initiator::Alternate,
+    backend_jitter: 0,
     burst_time: SECOND / 5,
     connection_rate: 2000,
     exchange_rate: 0,

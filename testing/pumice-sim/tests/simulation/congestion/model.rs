@@ -1,23 +1,23 @@
-//! The full-size cluster at a hundredth of its flows, backends and link capacity, with all 40 gateways.
+//! The full-size cluster at a hundredth of its flows, backends and link capacity.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use pumice_agent::{ConnectError, FlowError};
+use pumice_check::Initiator;
 use pumice_gateway::Event;
 use pumice_sim::{
     Connection, End, FilterAction, Micros, ProcessId, Processor, SECOND, SERVICE, TestCluster,
 };
 use pumice_wire::Frame;
 
-use crate::fixtures::Router;
+use crate::fixtures::{Router, get_full_size_horizon};
 
-const GATEWAY_COUNT: usize = 40;
 const BACKEND_COUNT: u32 = 30;
 const FLOW_COUNT: usize = 120_000;
-/// A gateway's link passes 750 datagrams a second in each direction.
-const DATAGRAM_TIME: Micros = SECOND / 750;
+/// The links of all gateways together pass this many datagrams a second in each direction.
+const LINK_CAPACITY: u64 = 30_000;
 /// The outside hosts take new inner addresses after this many flows, before their ports run out.
 const FLOWS_PER_ADDRESS: usize = FLOW_COUNT;
 const TICK: Micros = 1000;
@@ -48,10 +48,14 @@ pub enum Bottleneck {
 /// The connections a second, over the whole cluster, that fill each [`Bottleneck`] but the links.
 pub const CPU_CAPACITY: u64 = 1000;
 
-/// Gateways die, and each of their flows does one exchange, half of them started by each end.
+/// Gateways die, and each of their flows does one exchange.
 #[derive(Clone, Copy, Debug)]
 pub struct Storm {
+    pub gateway_count: usize,
     pub victim_count: usize,
+    pub initiator: Initiator,
+    /// The longest random delay of what a backend sends.
+    pub backend_jitter: Micros,
     pub burst_time: Micros,
     /// Short connections a second, before, during and after the storm.
     pub connection_rate: u64,
@@ -73,7 +77,14 @@ pub struct Outcome {
     /// The established flows that failed, and the long flows that did not finish their exchange.
     pub broken_count: usize,
     pub median_stall: Micros,
+    pub p99_stall: Micros,
     pub max_stall: Micros,
+    /// The median stall of the burst's last tenth, less that of its first fiftieth.
+    pub stall_growth: Micros,
+    /// The segments that both ends sent for each flow of the burst, and all probes.
+    pub packets_per_flow: f32,
+    /// The longest time until a short connection was established or refused.
+    pub max_connect_time: Micros,
     pub refused_count: usize,
     /// Those of them that got no answer within `user_timeout`.
     pub timeout_count: usize,
@@ -89,7 +100,7 @@ pub struct Outcome {
 
 struct Model {
     cluster: TestCluster,
-    gateways: [ProcessId; GATEWAY_COUNT],
+    gateways: Vec<ProcessId>,
     backends: Vec<ProcessId>,
     devices: [ProcessId; 4],
     router: Option<Router>,
@@ -100,9 +111,11 @@ impl Model {
         let mut cluster = TestCluster::new();
         cluster.network.latency = 5000;
         cluster.network.is_recording = false;
-        cluster.agent_config.is_device_per_flow = !storm.has_shared_hosts;
-        cluster.gateway_config.large_cluster_flow_count /= 100;
-        let gateways = cluster.add_gateways();
+        cluster.is_emulating_devices = !storm.has_shared_hosts;
+        cluster.gateway_config.min_horizon = get_full_size_horizon();
+        cluster.gateway_config.initial_query_window /= 16;
+        let gateways =
+            Vec::from_iter((0..storm.gateway_count).flat_map(|_| cluster.add_gateways::<1>()));
         let router = storm
             .is_routed
             .then(|| Router::install(&mut cluster, gateways[0]));
@@ -127,13 +140,15 @@ impl Model {
     /// Hashes each direction's inner source port over the gateways from `victim_count` on.
     fn route_around(&self, victim_count: usize) {
         let Some(router) = &self.router else { return };
-        let addresses = self.gateways.map(|id| self.cluster.get_address(id));
+        let addresses =
+            Vec::from_iter(self.gateways.iter().map(|&id| self.cluster.get_address(id)));
+        let gateway_count = addresses.len();
         router.set_routing(move |datagram| {
             let hash = datagram.iter_packets().next().map_or(0, |packet| {
                 usize::from(packet.tuple.source.port ^ packet.tuple.destination.port)
             });
-            let survivor = victim_count + hash / GATEWAY_COUNT % (GATEWAY_COUNT - victim_count);
-            let index = hash % GATEWAY_COUNT;
+            let survivor = victim_count + hash / gateway_count % (gateway_count - victim_count);
+            let index = hash % gateway_count;
             addresses[if index < victim_count {
                 survivor
             } else {
@@ -159,11 +174,16 @@ impl Model {
 
     fn limit_capacity(&mut self, storm: Storm) {
         let cluster = &mut self.cluster;
+        for &backend in &self.backends {
+            let host = cluster.get_address(backend).ip();
+            cluster.network.set_jitter(host, storm.backend_jitter);
+        }
         let (processes, share_divisor, cost) = match storm.bottleneck {
             Bottleneck::Links => {
-                for gateway in self.gateways {
+                let datagram_time = SECOND * storm.gateway_count as u64 / LINK_CAPACITY;
+                for &gateway in &self.gateways {
                     let host = cluster.get_address(gateway).ip();
-                    (cluster.network).limit_links(host, DATAGRAM_TIME, storm.max_queue_delay);
+                    (cluster.network).limit_links(host, datagram_time, storm.max_queue_delay);
                 }
                 return;
             }
@@ -173,8 +193,8 @@ impl Model {
                 return (cluster.network).limit_links(host, datagram_time, storm.max_queue_delay);
             }
             Bottleneck::Gateways(count) => (
-                &self.gateways[GATEWAY_COUNT - count..],
-                GATEWAY_COUNT,
+                &self.gateways[storm.gateway_count - count..],
+                storm.gateway_count,
                 CONNECTION_COST,
             ),
             Bottleneck::Backends(count) => (
@@ -219,7 +239,7 @@ impl Model {
         let is_victim = |opener| match self.router {
             Some(_) => {
                 let tuple = cluster.get_flow(opener).tuple.unwrap();
-                usize::from(tuple.source.port ^ SERVICE.port) % GATEWAY_COUNT < victim_count
+                usize::from(tuple.source.port ^ SERVICE.port) % self.gateways.len() < victim_count
             }
             None => self.gateways[..victim_count].contains(&cluster.find_gateway(opener).unwrap()),
         };
@@ -244,16 +264,34 @@ impl Model {
             && (short_flows.iter().map(get_log)).all(|log| log.error.is_some() || log.is_closed)
     }
 
-    /// Returns a counter of the probes that are sent from now on.
-    fn count_probes(&mut self) -> Rc<Cell<usize>> {
-        let probe_count = Rc::new(Cell::new(0));
-        let counter = Rc::clone(&probe_count);
-        self.cluster.network.add_rule(move |datagram| {
-            let is_probe = |frame: &Frame<'_>| matches!(frame, Frame::Probe { .. });
-            counter.update(|count| count + datagram.iter_frames().filter(is_probe).count());
+    /// Returns counters of the probes, and of the segments of `connections`, that are sent from now on.
+    fn count_packets(&mut self, connections: &[Connection]) -> Rc<[Cell<usize>; 2]> {
+        let cluster = &mut self.cluster;
+        let session_ids: HashSet<_> = (connections.iter())
+            .map(|connection| cluster.get_flow(connection.opener).session_id)
+            .collect();
+        let gateways: HashSet<_> = self
+            .gateways
+            .iter()
+            .map(|&id| cluster.get_address(id))
+            .collect();
+        let counts = Rc::<[Cell<usize>; 2]>::default();
+        let counters = Rc::clone(&counts);
+        cluster.network.add_rule(move |datagram| {
+            for frame in datagram
+                .iter_frames()
+                .filter(|_| !gateways.contains(&datagram.source))
+            {
+                let index = match frame {
+                    Frame::Probe { .. } => 0,
+                    Frame::Packet { .. } if session_ids.contains(&frame.peek_session_id()) => 1,
+                    _ => continue,
+                };
+                counters[index].update(|count| count + 1);
+            }
             FilterAction::Pass
         });
-        probe_count
+        counts
     }
 }
 
@@ -266,7 +304,7 @@ impl Storm {
         let (mut storm_count, mut bystander_count) = (0, 0);
         let (mut short_flows, mut exchanges) = (Vec::new(), Vec::new());
         let kill_time = model.cluster.now() + WARM_UP_TIME;
-        let (mut outcome, mut probe_count) = (Outcome::default(), Rc::default());
+        let (mut outcome, mut packet_counts) = (Outcome::default(), Rc::default());
         for time in (0..WARM_UP_TIME + self.duration).step_by(TICK as usize) {
             let now = model.cluster.now();
             if now == kill_time {
@@ -274,7 +312,7 @@ impl Storm {
                     model.cluster.kill(victim);
                 }
                 model.route_around(self.victim_count);
-                probe_count = model.count_probes();
+                packet_counts = model.count_packets(&connections);
             } else if now == kill_time + 2 * SECOND {
                 model.cluster.update_membership();
             }
@@ -299,13 +337,16 @@ impl Storm {
                 .chain(&bystanders[bystander_count..due_bystander_count]);
             (storm_count, bystander_count) = (due_count, due_bystander_count);
             for connection in due {
-                let initiator = [connection.opener, connection.acceptor][exchanges.len() % 2];
+                let initiator = match (self.initiator, exchanges.len() % 2) {
+                    (Initiator::Opener, _) | (Initiator::Alternate, 0) => connection.opener,
+                    _ => connection.acceptor,
+                };
                 model.cluster.send(initiator, b"x");
                 exchanges.push((connection.opener, now));
             }
             model.cluster.run_for(TICK);
         }
-        outcome.probe_count = probe_count.get();
+        outcome.probe_count = packet_counts[0].get();
         let end = model.cluster.now() + 250 * SECOND;
         while model.cluster.now() < end && !model.is_finished(&exchanges, &short_flows) {
             model.cluster.run_for(SECOND);
@@ -316,13 +357,20 @@ impl Storm {
             .filter(|(opener, _)| model.cluster.get_flow(*opener).error.is_none())
             .filter_map(|&(opener, start)| model.get_stall(opener, start))
             .collect();
-        stalls.sort_unstable();
+        let packet_count = packet_counts[0].get() + packet_counts[1].get();
+        outcome.packets_per_flow = packet_count as f32 / connections.len() as f32;
+        let count = stalls.len();
+        outcome.stall_growth = compute_percentile(&mut stalls[count - count / 10..], 50)
+            .saturating_sub(compute_percentile(&mut stalls[..count / 50], 50));
         outcome.broken_count = exchanges.len() - stalls.len();
-        outcome.median_stall = stalls.get(stalls.len() / 2).map_or(0, |&stall| stall);
-        outcome.max_stall = stalls.last().map_or(0, |&stall| stall);
+        [outcome.median_stall, outcome.p99_stall, outcome.max_stall] =
+            [50, 99, 100].map(|percent| compute_percentile(&mut stalls, percent));
         for (opener, start) in short_flows {
             let log = model.cluster.get_flow(opener);
             outcome.completed_count += usize::from(log.is_closed);
+            let age = model.cluster.read_clock(opener.process) - log.connect_end_time;
+            let connect_time = (model.cluster.now() - start).saturating_sub(age.as_micros() as u64);
+            outcome.max_connect_time = outcome.max_connect_time.max(connect_time);
             match log.error {
                 Some(FlowError::Refused(_)) => outcome.refused_count += 1,
                 Some(_) if log.session_id.is_none() => {
@@ -338,4 +386,10 @@ impl Storm {
         }
         outcome
     }
+}
+
+fn compute_percentile(values: &mut [Micros], percent: usize) -> Micros {
+    values.sort_unstable();
+    let index = values.len().saturating_sub(1) * percent / 100;
+    values.get(index).copied().unwrap_or(0)
 }

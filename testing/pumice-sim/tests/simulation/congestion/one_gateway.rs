@@ -3,7 +3,7 @@
 use pumice_sim::{Connection, FilterAction, Micros, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::Frame;
 
-use crate::fixtures::{open_inbound_flow, transfer_all};
+use crate::fixtures::{get_full_size_horizon, open_inbound_flow, transfer_all};
 
 /// Under congestion a flow leaves a gateway that answers only at its fifth resend, after about 10 s.
 const MAX_STALL: Micros = 20 * SECOND;
@@ -11,7 +11,7 @@ const MAX_STALL: Micros = 20 * SECOND;
 /// Returns a flow, and its device's gateway, whose heartbeats are late from now on.
 fn congest_gateway_of_flow() -> (TestCluster, Connection, ProcessId) {
     let mut cluster = TestCluster::new();
-    cluster.gateway_config.large_cluster_flow_count = 0;
+    cluster.gateway_config.min_horizon = get_full_size_horizon();
     cluster.add_gateways::<3>();
     let connection = open_inbound_flow(&mut cluster);
     for endpoint_id in 2..=30 {

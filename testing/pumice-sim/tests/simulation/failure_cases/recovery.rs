@@ -124,7 +124,7 @@ fn rehashing_from_three_gateways_to_four_and_back_resets_nothing() {
         .to_vec();
     hash_over(addresses.clone());
     // Each flow then has its own datagrams, which routers hash separately.
-    cluster.agent_config.is_device_per_flow = true;
+    cluster.is_emulating_devices = true;
     let connections = open_balanced_flows(&mut cluster, 60);
     exchange_all(&mut cluster, &connections);
 

@@ -7,8 +7,6 @@ use std::time::Duration;
 use pumice_wire::Instant;
 use siphasher::sip::SipHasher24;
 
-/// The owner of the view that all flows but devices share.
-pub(crate) const SHARED_VIEW: u32 = u32::MAX;
 /// The 16 bits of time in a token wrap after 4.2 s, which is therefore its lifetime.
 const TICK_MICROS: u64 = 64;
 const TAG_BIT_COUNT: u32 = 48;
@@ -22,8 +20,7 @@ pub(crate) enum RequestKind {
 }
 
 /// A token is the low bits of the send time, and a MAC of the whole time, the request's kind and
-/// its destination. The view's owner is XORed into the MAC, so a caller that accepts only
-/// [`SHARED_VIEW`] verifies all 48 bits.
+/// its destination. The host's index is XORed into the MAC, so an agent with one host verifies all 48 bits.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TokenCodec(pub [u8; 16]);
 
@@ -34,12 +31,18 @@ impl TokenCodec {
         hasher.finish() & TAG_MASK
     }
 
-    pub fn encode(&self, now: Instant, kind: RequestKind, address: SocketAddr, owner: u32) -> u64 {
+    pub fn encode(
+        &self,
+        now: Instant,
+        kind: RequestKind,
+        address: SocketAddr,
+        host_index: u32,
+    ) -> u64 {
         let tick = now.as_micros() / TICK_MICROS;
-        tick << TAG_BIT_COUNT | self.compute_tag(tick, kind, address) ^ u64::from(owner)
+        tick << TAG_BIT_COUNT | self.compute_tag(tick, kind, address) ^ u64::from(host_index)
     }
 
-    /// The owner and the age of `token`, if it was recently sent to `address`.
+    /// The host index and the age of `token`, if it was recently sent to `address`.
     pub fn decode(
         &self,
         now: Instant,
@@ -49,13 +52,8 @@ impl TokenCodec {
     ) -> Option<(u32, Duration)> {
         let tick = now.as_micros() / TICK_MICROS;
         let age = u64::from((tick as u16).wrapping_sub((token >> TAG_BIT_COUNT) as u16));
-        let owner = token & TAG_MASK ^ self.compute_tag(tick.checked_sub(age)?, kind, address);
-        let age = Duration::from_micros(age * TICK_MICROS);
-        Some((owner.try_into().ok()?, age))
+        let host_index = token & TAG_MASK ^ self.compute_tag(tick.checked_sub(age)?, kind, address);
+        let age = Duration::from_micros(age * TICK_MICROS + now.as_micros() % TICK_MICROS);
+        Some((host_index.try_into().ok()?, age))
     }
-}
-
-/// Whether a token of `age`, which is rounded to ticks, was sent at or after `time`.
-pub(super) fn is_sent_since(now: Instant, age: Duration, time: Instant) -> bool {
-    age <= now - time + Duration::from_micros(TICK_MICROS)
 }

@@ -1,7 +1,7 @@
 //! An immutable list of gateways, and the hash that ranks them for a flow.
 
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroU32;
+use std::ops::Deref;
 
 use pumice_wire::{GatewayInfo, GatewayState, Instant};
 
@@ -28,11 +28,6 @@ impl GatewayKey {
             }
         };
         Self(mix_bits(ip_bits ^ u64::from(address.port()) << 48))
-    }
-
-    /// Half of the key. Two gateways with one tag are only suspected together.
-    pub fn get_tag(self) -> NonZeroU32 {
-        NonZeroU32::MIN | self.0 as u32
     }
 
     /// The rendezvous score of this gateway for a flow.
@@ -82,13 +77,13 @@ impl GatewayList {
         let index = self.0.binary_search_by_key(&key, |gateway| gateway.key);
         index.ok().map(|index| &self.0[index])
     }
+}
 
-    pub fn iter(&self) -> std::slice::Iter<'_, Gateway> {
-        self.0.iter()
-    }
+impl Deref for GatewayList {
+    type Target = [Gateway];
 
-    pub fn len(&self) -> usize {
-        self.0.len()
+    fn deref(&self) -> &[Gateway] {
+        &self.0
     }
 }
 

@@ -5,31 +5,41 @@ use pumice_sim::{Connection, End, FilterAction, ProcessId, SECOND, SERVER, SERVI
 use pumice_wire::{Frame, RefuseReason};
 use rand::{Rng, SeedableRng};
 
-use crate::fixtures::{Router, count_frames, open_flows, open_inbound_flow, transfer_all};
+use crate::fixtures::{
+    Router, count_frames, get_full_size_horizon, open_flows, open_inbound_flow, transfer_all,
+};
 
 fn create_cluster() -> (TestCluster, [ProcessId; 2]) {
     let mut cluster = TestCluster::new();
     cluster.network.latency = 5000;
     cluster.network.is_recording = false;
-    cluster.gateway_config.large_cluster_flow_count = 0;
+    cluster.gateway_config.min_horizon = get_full_size_horizon();
     let gateways = cluster.add_gateways();
     (cluster, gateways)
 }
 
-/// Starts 200 connections a second from `device`, for `second_count` seconds.
-fn start_connections(cluster: &mut TestCluster, device: ProcessId, second_count: u64) -> Vec<End> {
+/// Starts 200 connections a second from `device`, for `second_count` seconds. A connection
+/// that the device itself refuses is `None`.
+fn start_connections(
+    cluster: &mut TestCluster,
+    device: ProcessId,
+    second_count: u64,
+) -> Vec<Option<End>> {
     (0..200 * second_count)
         .map(|_| {
             cluster.run_for(SECOND / 200);
-            cluster.start_connect(device, 0, SERVICE)
+            cluster.try_start_connect(device, 0, SERVICE).ok()
         })
         .collect()
 }
 
 /// Waits until each of `openers` is established or refused as overloaded, and counts the refusals.
 #[track_caller]
-fn count_refusals(cluster: &mut TestCluster, openers: &[End]) -> usize {
-    let is_refused = |&&opener: &&End| {
+fn count_refusals(cluster: &mut TestCluster, openers: &[Option<End>]) -> usize {
+    let is_refused = |&&opener: &&Option<End>| {
+        let Some(opener) = opener else {
+            return true;
+        };
         cluster.wait_until(|cluster| {
             let log = cluster.get_flow(opener);
             log.session_id.is_some() || log.error.is_some()
@@ -80,7 +90,7 @@ fn outside_server_refuses_connections_only_if_its_queue_outlasts_a_storm() {
         let start_outbound = |cluster: &mut TestCluster, second_count| {
             Vec::from_iter((0..200 * second_count).map(|_| {
                 cluster.run_for(SECOND / 200);
-                cluster.start_connect(client, 0, SERVER)
+                cluster.try_start_connect(client, 0, SERVER).ok()
             }))
         };
         start_outbound(&mut cluster, 2);
@@ -161,7 +171,7 @@ fn download_that_fills_the_link_refuses_no_connection() {
     cluster.send(acceptor, &vec![0; 30 << 20]);
     let openers = Vec::from_iter((0..90).map(|_| {
         cluster.run_for(SECOND);
-        cluster.start_connect(opener.process, 0, SERVICE)
+        cluster.try_start_connect(opener.process, 0, SERVICE).ok()
     }));
     assert_eq!(count_refusals(&mut cluster, &openers), 0);
 }
@@ -172,7 +182,7 @@ fn backend_finds_the_gateways_that_reach_its_device() {
     for (cut_count, max_stall) in [(14, 4 * SECOND), (30, 120 * SECOND)] {
         let mut cluster = TestCluster::new();
         cluster.network.is_recording = false;
-        cluster.gateway_config.large_cluster_flow_count = 0;
+        cluster.gateway_config.min_horizon = get_full_size_horizon();
         let gateways = cluster.add_gateways::<40>();
         let device = open_inbound_flow(&mut cluster).opener.process;
         let connections = open_flows(&mut cluster, device, SERVICE, 400);

@@ -1,21 +1,11 @@
-//! Detects a silent path from the segments of a flow alone, so it works under any TCP.
-
-mod resend;
+//! Derives from a flow's segments alone whether it awaits an answer, so it works under any TCP.
 
 use std::time::Duration;
 
 use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
 
-use self::resend::SLOW_REPEAT_INTERVAL;
-pub(crate) use self::resend::{Backoff, MAX_REPEAT_INTERVAL};
-
-/// The silence allowed before the first round-trip sample.
-const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
-/// The peer's ACK delay of 20 ms, and 15 ms for scheduling.
-const SILENCE_MARGIN: Duration = Duration::from_millis(35);
-/// A zero window that leaves content unacknowledged may be a late copy from before the window opened.
-/// It counts as an answer only after this many resends, which are those of a failover.
-const SHRUNK_WINDOW_RESEND_COUNT: u8 = 4;
+/// Duplicates that arrive less than this apart are one burst.
+const DUPLICATE_BURST_GAP: Duration = Duration::from_millis(35);
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,14 +14,14 @@ bitflags::bitflags! {
         const FIN_RECEIVED = 2;
         /// The application has closed the flow, and so can no longer give up on it.
         const ORPHAN = 4;
-        /// Until the peer is heard, the transport's own retransmissions are dropped.
-        const WITHHOLDING = 8;
-        const RESEND_REQUESTED = 16;
-        /// A congested gateway has answered since the last resend.
-        const DEFERRED = 32;
-        /// The last resend was a follow-up.
-        const FOLLOWING_UP = 64;
-        const ROUND_TRIP_MEASURED = 128;
+        /// A window probe, a keepalive or the final ACK of the handshake is unanswered.
+        const PROBING = 8;
+        /// The agent has asked the transport for a retransmission.
+        const RETRANSMISSION_REQUESTED = 16;
+        /// The peer may be blocked until it gets the last ACK, which TCP does not repeat.
+        const ACK_UNCONFIRMED = 32;
+        /// The same for an RST.
+        const RESET_UNCONFIRMED = 64;
         /// Another process began the flow, so more may have been sent than `send_next` says.
         const RESTORED = 256;
         /// The restored flow's numbers are the peer's until the local TCP sends a segment.
@@ -40,8 +30,6 @@ bitflags::bitflags! {
         const SEQUENCES_UNKNOWN = 1024;
         /// The peer has closed its window over content in flight.
         const WINDOW_SHRUNK = 2048;
-        /// The next progress measures one round trip.
-        const SAMPLE_VALID = 4096;
     }
 }
 
@@ -50,63 +38,48 @@ bitflags::bitflags! {
 pub(crate) struct Observation {
     /// It answers something that was sent.
     pub has_progress: bool,
-    /// It does so before the first silence timeout.
-    pub is_timely: bool,
     /// It carries data, a SYN or a FIN, and so will be acknowledged.
     pub has_content: bool,
     /// The peer repeats itself, so its last answer may have been lost.
     pub is_duplicate: bool,
-    /// Nothing had arrived for a silence timeout.
-    pub follows_silence: bool,
+    /// The time since the previous segment.
+    pub idle_time: Duration,
+}
+
+/// What a sent segment demands of the peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SentKind {
+    /// New content or a probe.
+    Original,
+    Retransmission,
+    /// A pure ACK or an RST, which no TCP answers.
+    Unanswered,
 }
 
 #[derive(Debug)]
-pub(crate) struct Liveness {
-    /// The last progress, or the transmission that began the wait.
-    waiting_since: Instant,
+pub(crate) struct SequenceTracker {
     last_receive_time: Instant,
-    /// The next resend, as an offset from `waiting_since`.
-    resend_offset_millis: u32,
-    round_trip_micros: u32,
     send_unacknowledged: SequenceNumber,
     send_next: SequenceNumber,
     last_acknowledgment: SequenceNumber,
     last_window: u16,
     /// The low bits of the end of the last segment with data, SYN or FIN.
     last_content_end: u16,
-    /// The resends since `waiting_since`. After 255 it wraps to a count past the first ones.
-    pub resend_count: u8,
-    /// Those of the transmissions since then that a working gateway probably passed on.
-    pub delivered_count: u8,
     /// The bursts of duplicates received in a row, modulo 256.
     pub duplicate_count: u8,
-    /// A window probe, a keepalive or the final ACK of the handshake is unanswered.
-    pub is_probing: bool,
-    /// The gateways' answers since `waiting_since` that brought a resend forward.
-    follow_up_count: u8,
-    /// The next resends that are follow-ups, and so are not backed off.
-    pending_follow_up_count: u8,
     flags: Flags,
 }
 
-impl Liveness {
+impl SequenceTracker {
     pub fn new(now: Instant) -> Self {
         Self {
-            waiting_since: now,
             last_receive_time: now,
-            resend_offset_millis: 0,
-            round_trip_micros: 0,
             send_unacknowledged: SequenceNumber(0),
             send_next: SequenceNumber(0),
             last_acknowledgment: SequenceNumber(0),
-            last_window: 0,
+            last_window: u16::MAX,
             last_content_end: 0,
-            resend_count: 0,
-            delivered_count: 0,
             duplicate_count: 0,
-            is_probing: false,
-            follow_up_count: 0,
-            pending_follow_up_count: 0,
             flags: Flags::empty(),
         }
     }
@@ -129,7 +102,7 @@ impl Liveness {
         {
             self.flags.insert(Flags::SEQUENCES_PROVISIONAL);
             // Whatever was awaited, this segment answers it.
-            self.is_probing = self.is_waiting();
+            self.flags.set(Flags::PROBING, self.is_answer_required());
             self.set_initial_sequence(received.acknowledgment);
         }
     }
@@ -143,12 +116,59 @@ impl Liveness {
         self.last_acknowledgment = acknowledgment;
     }
 
-    pub fn has_unacknowledged_content(&self) -> bool {
+    fn has_unacknowledged_content(&self) -> bool {
         self.send_unacknowledged != self.send_next
     }
 
+    /// Whether the awaited answer is the ACK of data, a SYN or a FIN.
+    pub fn is_content_awaited(&self) -> bool {
+        self.has_unacknowledged_content() && !self.is_reset_unconfirmed()
+    }
+
+    /// Whether the peer must answer something that was sent.
+    #[inline]
+    pub fn is_answer_required(&self) -> bool {
+        self.flags.contains(Flags::PROBING) || self.is_content_awaited()
+    }
+
+    /// Whether the flow would stall if what it sent were lost.
+    #[inline]
     pub fn is_waiting(&self) -> bool {
-        self.is_probing || self.has_unacknowledged_content()
+        self.flags
+            .intersects(Flags::PROBING | Flags::ACK_UNCONFIRMED | Flags::RESET_UNCONFIRMED)
+            || self.has_unacknowledged_content()
+    }
+
+    pub fn is_reset_unconfirmed(&self) -> bool {
+        self.flags.contains(Flags::RESET_UNCONFIRMED)
+    }
+
+    /// Starts or ends the wait for a sign that the peer has the RST.
+    pub fn set_reset_unconfirmed(&mut self, is_unconfirmed: bool) {
+        self.flags.remove(Flags::PROBING);
+        self.flags.set(Flags::RESET_UNCONFIRMED, is_unconfirmed);
+    }
+
+    pub fn is_new_acknowledgment(&self, header: &SegmentHeader) -> bool {
+        header.acknowledgment != self.last_acknowledgment
+    }
+
+    pub fn is_window_shrunk(&self) -> bool {
+        self.flags.contains(Flags::WINDOW_SHRUNK)
+    }
+
+    /// Exempts the transport's next segment from [`Self::is_unrequested_retransmission`].
+    pub fn request_retransmission(&mut self) {
+        self.flags.insert(Flags::RETRANSMISSION_REQUESTED);
+    }
+
+    /// Whether the transport repeats content on its own timer.
+    #[inline]
+    pub fn is_unrequested_retransmission(&self, header: &SegmentHeader, length: usize) -> bool {
+        let end = header.get_end_sequence(length);
+        !self.flags.contains(Flags::RETRANSMISSION_REQUESTED)
+            && end != header.sequence
+            && !end.is_after(self.send_next)
     }
 
     pub fn mark_orphan(&mut self) {
@@ -167,44 +187,14 @@ impl Liveness {
             && header.acknowledgment == self.send_next
     }
 
-    pub fn get_round_trip_time(&self) -> Duration {
-        Duration::from_micros(self.round_trip_micros.into())
-    }
-
-    pub fn get_waiting_time(&self, now: Instant) -> Duration {
-        now - self.waiting_since
-    }
-
     pub fn get_idle_time(&self, now: Instant) -> Duration {
         now - self.last_receive_time
     }
 
-    /// How long an answer may take before the path counts as silent.
-    pub fn get_silence_timeout(&self) -> Duration {
-        match u64::from(self.round_trip_micros) {
-            0 => INITIAL_SILENCE_TIMEOUT,
-            micros => Duration::from_micros(micros + micros / 2) + SILENCE_MARGIN,
-        }
-    }
-
-    pub fn get_resend_deadline(&self) -> Instant {
-        self.get_deadline_after(Duration::from_millis(self.resend_offset_millis.into()))
-    }
-
-    /// When the current wait will have lasted for `duration`.
-    pub fn get_deadline_after(&self, duration: Duration) -> Instant {
-        if self.is_waiting() {
-            self.waiting_since + duration
-        } else {
-            Instant::MAX
-        }
-    }
-
-    /// Records a transmission, and returns whether the peer must answer it.
     #[inline]
-    pub fn handle_sent(&mut self, now: Instant, header: &SegmentHeader, length: usize) -> bool {
+    pub fn handle_sent(&mut self, header: &SegmentHeader, length: usize) -> SentKind {
         if header.flags.contains(TcpFlags::RST) {
-            return false;
+            return SentKind::Unanswered;
         }
         // The agent's own segments only repeat its guess.
         if self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
@@ -214,52 +204,48 @@ impl Liveness {
             self.set_initial_sequence(header.sequence);
         }
         self.last_acknowledgment = header.acknowledgment;
-        self.last_window = header.window;
+        let old_window = std::mem::replace(&mut self.last_window, header.window);
         if header.flags.contains(TcpFlags::FIN) {
             self.flags.insert(Flags::FIN_SENT);
         }
-        let was_waiting = self.is_waiting();
         let end = header.get_end_sequence(length);
         if end != header.sequence {
-            self.flags.remove(Flags::RESEND_REQUESTED);
+            self.flags.remove(Flags::RETRANSMISSION_REQUESTED);
         }
         if end.is_after(self.send_next) {
             self.send_next = end;
+            SentKind::Original
         } else if !end.is_after(self.send_unacknowledged)
             && header.sequence.is_before(self.send_unacknowledged)
         {
-            self.is_probing = true;
-        } else if end == header.sequence {
-            return false;
+            self.flags.insert(Flags::PROBING);
+            SentKind::Original
+        } else if end != header.sequence {
+            SentKind::Retransmission
         } else {
-            self.flags.remove(Flags::SAMPLE_VALID);
+            // A TCP announces a window that has doubled, because the old one may have blocked its peer.
+            let is_window_update = header.window > old_window && header.window / 2 >= old_window;
+            if is_window_update && !self.flags.contains(Flags::FIN_RECEIVED) {
+                self.flags.insert(Flags::ACK_UNCONFIRMED);
+            }
+            SentKind::Unanswered
         }
-        if !was_waiting {
-            self.restart_wait(now);
-            self.flags.insert(Flags::SAMPLE_VALID);
-        }
-        true
     }
 
-    /// Starts to wait for any segment without SYN.
-    pub fn expect_confirmation(&mut self, now: Instant, syn_ack: &SegmentHeader) {
-        self.last_acknowledgment = syn_ack.sequence + 1;
-        self.expect_answer(now);
-        self.flags.insert(Flags::SAMPLE_VALID);
+    /// Requires an answer to the last ACK.
+    pub fn expect_confirmation(&mut self) {
+        self.flags.insert(Flags::PROBING | Flags::ACK_UNCONFIRMED);
     }
 
-    /// Starts to wait for any segment, although nothing sent needs an answer.
-    pub fn expect_answer(&mut self, now: Instant) {
-        self.is_probing = true;
-        self.restart_wait(now);
-    }
-
+    /// A zero window that leaves content unacknowledged counts as an answer only if
+    /// `is_zero_window_trusted`: it may be a late copy from before the window opened.
     #[inline]
     pub fn handle_received(
         &mut self,
         now: Instant,
         header: &SegmentHeader,
         length: usize,
+        is_zero_window_trusted: bool,
     ) -> Observation {
         let is_syn = header.flags.contains(TcpFlags::SYN);
         let has_acknowledgment = header.flags & (TcpFlags::ACK | TcpFlags::RST) == TcpFlags::ACK;
@@ -269,11 +255,10 @@ impl Liveness {
         let acknowledged_count = header.acknowledgment - self.send_unacknowledged;
         let is_current =
             has_acknowledgment && acknowledged_count <= self.send_next - self.send_unacknowledged;
-        let is_window_shrunk = header.window == 0
-            && (self.flags.contains(Flags::WINDOW_SHRUNK)
-                || self.resend_count >= SHRUNK_WINDOW_RESEND_COUNT);
+        let is_window_shrunk =
+            header.window == 0 && (self.is_window_shrunk() || is_zero_window_trusted);
         let has_progress = is_current
-            && self.is_waiting()
+            && self.is_answer_required()
             && (acknowledged_count > 0
                 || !is_syn && (is_window_shrunk || !self.has_unacknowledged_content()));
         let end = header.get_end_sequence(length);
@@ -286,20 +271,22 @@ impl Liveness {
         let idle_time = self.get_idle_time(now);
         let observation = Observation {
             has_progress,
-            is_timely: has_progress && self.resend_count == 0,
             has_content: end != header.sequence,
             is_duplicate,
-            follows_silence: idle_time >= self.get_silence_timeout(),
+            idle_time,
         };
 
         self.last_receive_time = now;
-        self.flags.remove(Flags::WITHHOLDING);
+        // A peer that sends new content repeats it until it gets an ACK.
+        if observation.has_content && !is_duplicate && !self.flags.contains(Flags::PROBING) {
+            self.flags.remove(Flags::ACK_UNCONFIRMED);
+        }
         if header.flags.contains(TcpFlags::FIN) {
             self.flags.insert(Flags::FIN_RECEIVED);
         }
         self.duplicate_count = if is_duplicate {
             self.duplicate_count.wrapping_add(u8::from(
-                self.duplicate_count == 0 || idle_time >= SILENCE_MARGIN,
+                self.duplicate_count == 0 || idle_time >= DUPLICATE_BURST_GAP,
             ))
         } else {
             0
@@ -309,50 +296,26 @@ impl Liveness {
             (self.flags).set(Flags::WINDOW_SHRUNK, has_progress && is_blocked);
         }
         if has_progress {
-            self.update_round_trip_time(now - self.waiting_since);
             self.send_unacknowledged = header.acknowledgment;
-            self.is_probing = false;
-            self.restart_wait(now);
-            if self.flags.contains(Flags::WINDOW_SHRUNK) {
-                // A closed window: the peer answers, so only TCP's own probes need to continue.
-                self.postpone_resend(now, SLOW_REPEAT_INTERVAL);
+            if self.flags.contains(Flags::PROBING) {
+                self.flags.remove(Flags::PROBING | Flags::ACK_UNCONFIRMED);
             }
         }
         observation
     }
 
-    /// The estimate rises fast and falls slowly, because an underestimate causes false alarms.
-    fn update_round_trip_time(&mut self, elapsed: Duration) {
-        let estimate = self.round_trip_micros;
-        // A first sample may span an outage of the handshake. A path that is really slower than
-        // this limit raises the estimate through its resends.
-        let max_sample = match estimate {
-            0 => INITIAL_SILENCE_TIMEOUT.as_micros() / 2,
-            _ => u128::from(u32::MAX / 4),
-        };
-        let sample = elapsed.as_micros().clamp(1, max_sample) as u32;
-        if self.flags.contains(Flags::SAMPLE_VALID) {
-            self.round_trip_micros = match sample.checked_sub(estimate) {
-                _ if !self.flags.contains(Flags::ROUND_TRIP_MEASURED) => sample,
-                Some(excess) => estimate + excess / 2,
-                None => estimate - (estimate - sample) / 4,
-            };
-            self.flags.insert(Flags::ROUND_TRIP_MEASURED);
-        } else if self.resend_count > 0 {
-            // Either transmission may have been answered. Without this growth, a path whose delay
-            // has risen above the timeout would never give a valid sample again.
-            let limit = 2 * estimate + SILENCE_MARGIN.as_micros() as u32;
-            self.round_trip_micros = if estimate == 0 {
-                sample
-            } else {
-                sample.min(limit)
-            };
-            self.flags.remove(Flags::ROUND_TRIP_MEASURED);
-        }
+    /// The RST or the ACK that the peer may lack.
+    pub fn build_unconfirmed_segment(&self) -> Option<SegmentHeader> {
+        let mut header = self.build_ack();
+        header.flags.set(TcpFlags::RST, self.is_reset_unconfirmed());
+        (self
+            .flags
+            .intersects(Flags::ACK_UNCONFIRMED | Flags::RESET_UNCONFIRMED))
+        .then_some(header)
     }
 
     /// A repetition of the last ACK.
-    pub fn build_ack(&self) -> SegmentHeader {
+    fn build_ack(&self) -> SegmentHeader {
         SegmentHeader {
             sequence: self.send_next,
             acknowledgment: self.last_acknowledgment,

@@ -1,0 +1,211 @@
+//! Refreshing a host's gateway list, and the answers to its requests.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::{DatagramFlags, Instant};
+use rand::Rng;
+
+use super::input::DropReason;
+use super::{Agent, Arrival, build_seed_list};
+use crate::discovery::{ListPage, RefreshTimer, RequestKind};
+use crate::failover::Evidence;
+use crate::host::LOCAL_HOST;
+
+/// An inside endpoint probes the seeds that have not accepted it at intervals that double from the
+/// first of these to the second or, once a gateway is usable, to [`ACTIVE_REFRESH_INTERVAL`].
+const FIRST_JOIN_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_JOIN_INTERVAL: Duration = Duration::from_millis(400);
+/// An opener with several seeds can fail over without a list, so a process that ends within this time
+/// costs no fetch. It is also the first retry interval of an outside host's refresh.
+const FIRST_REFRESH_DELAY: Duration = Duration::from_millis(500);
+/// A host refreshes this soon after 256 frames, or after a gateway has failed or drained.
+const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// An idle device then sends and receives under 4 MB a month.
+const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(180);
+
+impl Agent {
+    /// Replaces the seed addresses, for example after resolving their names again.
+    pub fn set_seeds(&mut self, now: Instant, seeds: &[SocketAddr]) {
+        let list = build_seed_list(seeds);
+        if list != self.io.seeds {
+            self.config.seeds = seeds.to_vec();
+            self.io.seeds = list;
+            self.refresh_gateways(now);
+        }
+    }
+
+    /// Asks a seed for the gateway list at once.
+    pub fn refresh_gateways(&mut self, now: Instant) {
+        self.set_refresh_deadline(LOCAL_HOST, now);
+    }
+
+    pub(super) fn start_discovery(&mut self, now: Instant, host_index: u32) {
+        let is_urgent =
+            self.registration.is_some() || self.config.anycast.is_none() && self.io.seeds.len() < 2;
+        self.set_refresh_deadline(
+            host_index,
+            now + FIRST_REFRESH_DELAY * u32::from(!is_urgent),
+        );
+    }
+
+    fn set_refresh_deadline(&mut self, host_index: u32, deadline: Instant) {
+        if self.final_state.is_none() {
+            self.hosts[host_index as usize].refresh_timer = RefreshTimer::new(deadline);
+            self.schedule_host(host_index);
+        }
+    }
+
+    /// Brings a host's refresh forward, to a time when a storm that begins now is over.
+    pub(super) fn expedite_refresh(&mut self, now: Instant, host_index: u32) {
+        let host = &mut self.hosts[host_index as usize];
+        let delay = match self.registration.is_some() && !host.gateways.has_usable_gateway() {
+            true => FIRST_JOIN_INTERVAL.max(host.get_horizon() / 4),
+            false => ACTIVE_REFRESH_INTERVAL.max(16 * host.get_horizon()),
+        };
+        (host.refresh_timer).expedite(now + delay.mul_f32(self.rng.random_range(0.5..1.0)));
+        self.schedule_host(host_index);
+    }
+
+    fn get_refresh_interval(&self) -> Duration {
+        (self.config.list_refresh_interval).unwrap_or(IDLE_REFRESH_INTERVAL)
+    }
+
+    /// Asks one seed for the list's version, and then ever more gateways until one answers.
+    pub(super) fn start_refresh(&mut self, now: Instant, host_index: u32) {
+        let refresh_interval = self.get_refresh_interval();
+        let host = &mut self.hosts[host_index as usize];
+        let mut prober = self.io.get_prober(now, host_index);
+        if self.final_state.is_some() {
+            host.refresh_timer = RefreshTimer::STOPPED;
+            return;
+        }
+        if self.registration.is_some() {
+            let max_interval = match host.gateways.has_usable_gateway() {
+                true => ACTIVE_REFRESH_INTERVAL,
+                false => MAX_JOIN_INTERVAL,
+            };
+            (host.refresh_timer).start_attempt(now, FIRST_JOIN_INTERVAL, max_interval);
+            return prober.probe_unlisted_seeds(host.gateways.get_list());
+        }
+        (host.refresh_timer).start_attempt(now, FIRST_REFRESH_DELAY, refresh_interval);
+        match self.config.anycast {
+            // Behind routers a host needs no list. It probes only to learn that the cluster exists.
+            Some(_) if host.horizon.is_some() => host.refresh_timer = RefreshTimer::STOPPED,
+            Some(address) => prober.send_probe(address),
+            // The SYNs of a new host already try one seed after another.
+            None if host.connect_limiter.is_first_handshake_pending() && prober.seeds.len() > 1 => {
+                prober.probe_unlisted_seeds(host.gateways.get_list())
+            }
+            None => {
+                let selector: u16 = self.rng.random();
+                if let Some(index) = usize::from(selector).checked_rem(prober.seeds.len()) {
+                    prober.send_probe(prober.seeds[index].address);
+                }
+                host.try_probe_unlisted_seeds(&mut prober);
+                host.start_search(now, selector, host.get_horizon(), 1);
+            }
+        }
+    }
+
+    fn finish_refresh(&mut self, now: Instant, host_index: u32) {
+        if self.registration.is_none() {
+            let interval = (self.get_refresh_interval()).mul_f32(self.rng.random_range(0.9..1.0));
+            (self.hosts[host_index as usize].refresh_timer).finish_attempt(now + interval);
+        }
+    }
+
+    /// Verifies the `token` of an answer, and returns the index of the host that sent the request.
+    fn accept_answer(
+        &mut self,
+        arrival: &Arrival,
+        kind: RequestKind,
+        token: u64,
+    ) -> Result<(u32, Evidence), DropReason> {
+        // The gateway that routers chose for the anycast address answers from its own.
+        let (host_index, age) = (std::iter::once(arrival.sender.address)
+            .chain(self.config.anycast))
+        .filter_map(|address| self.io.codec.decode(arrival.now, kind, address, token))
+        .find(|(host_index, _)| self.hosts.contains(*host_index as usize))
+        .ok_or(DropReason::Unauthenticated)?;
+        self.hosts[host_index as usize].add_request_sample(arrival.now, age);
+        let evidence = Evidence::AliveSince(arrival.now - age);
+        self.note_gateway_heard_by_host(arrival, host_index, evidence);
+        Ok((host_index, evidence))
+    }
+
+    pub(super) fn handle_probe_reply(
+        &mut self,
+        arrival: &Arrival,
+        token: u64,
+        list_version: u64,
+    ) -> Result<(), DropReason> {
+        let (host_index, _) = self.accept_answer(arrival, RequestKind::Probe, token)?;
+        let host = &mut self.hosts[host_index as usize];
+        let mut prober = self.io.get_prober(arrival.now, host_index);
+        let is_listed = host.gateways.get_list().find(arrival.key).is_some();
+        if let Some(registration) = &mut self.registration {
+            if !is_listed {
+                registration.expedite_heartbeat(arrival.now, arrival.key);
+            }
+        } else {
+            // A starting gateway's list is incomplete, so it is fetched only if it may add something.
+            let is_redundant = arrival.header.flags.contains(DatagramFlags::NOT_READY)
+                && is_listed
+                && host.gateways.has_usable_gateway();
+            if is_redundant || !host.is_list_source(&prober, arrival.key) {
+                return Ok(());
+            }
+        }
+        if host.handle_list_version(&mut prober, arrival.sender.address, list_version) {
+            self.finish_refresh(arrival.now, host_index);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_list_page(
+        &mut self,
+        arrival: &Arrival,
+        token: u64,
+        page: ListPage<'_>,
+    ) -> Result<(), DropReason> {
+        let (host_index, evidence) = self.accept_answer(arrival, RequestKind::List, token)?;
+        let (now, refresh_interval) = (arrival.now, self.get_refresh_interval());
+        let host = &mut self.hosts[host_index as usize];
+        let mut prober = self.io.get_prober(now, host_index);
+        if self.registration.is_none() && !host.is_list_source(&prober, arrival.key) {
+            return Ok(());
+        }
+        let Some(gateways) =
+            (host.list_fetch).handle_page(&mut prober, arrival.sender.address, page)
+        else {
+            return Ok(());
+        };
+        if let Some(registration) = &mut self.registration {
+            if self.final_state.is_none() {
+                registration.set_listed_gateways(now, &gateways);
+            }
+            return Ok(());
+        }
+        let is_complete = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
+        let list = host.merge_list(
+            &prober,
+            arrival.key,
+            is_complete,
+            &gateways,
+            refresh_interval,
+        );
+        // Hosts whose lists are equal share one copy.
+        if *self.last_fetched_list != list {
+            self.last_fetched_list = Arc::new(list);
+        }
+        host.set_list(now, self.last_fetched_list.clone());
+        (host.gateways).handle_heard(arrival.key, arrival.header, evidence);
+        if is_complete {
+            self.finish_refresh(now, host_index);
+        }
+        self.schedule_host(host_index);
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Fetching the gateway list page by page, and whose list counts.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::codec::Field;
+use pumice_wire::{GatewayInfo, Instant};
+
+use super::{Gateway, GatewayKey, GatewayList, Prober};
+use crate::host::Host;
+
+/// Gateways disagree on the list while gossip spreads, so each disagreement must not cost a fetch.
+const FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// An unlisted gateway shows that the list is stale, and the last request may have gone to a dead one.
+const UNLISTED_FETCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval while no gateway is usable.
+const URGENT_FETCH_INTERVAL: Duration = Duration::from_millis(50);
+/// A version is only its sender's claim, so a seed's list is fetched again after this many refreshes.
+const SEED_LIST_REFRESH_COUNT: u32 = 12;
+/// A gateway that the newest list omits stays in the view if it was heard this recently. The list
+/// may have come from a gateway that is partitioned from the others.
+const UNLISTED_RETENTION: Duration = Duration::from_secs(5);
+/// One that the seeds omit stays for at most this long, however often it is heard.
+const MAX_OMISSION_DURATION: Duration = Duration::from_secs(30);
+/// Ten times the design size. A longer list is ignored.
+const MAX_GATEWAY_COUNT: u16 = 4096;
+
+#[derive(Debug, Default)]
+pub(crate) struct ListFetch {
+    /// The version of the last complete list.
+    known_version: Option<u64>,
+    last_request: Option<Instant>,
+    last_seed_request: Option<Instant>,
+    /// When the host's list needs a seed's confirmation. `None` if it is not a merged one.
+    seed_check_time: Option<Instant>,
+    partial_list: Option<Box<PartialList>>,
+}
+
+/// The pages of one list that have arrived so far.
+#[derive(Debug)]
+struct PartialList {
+    sender: GatewayKey,
+    version: u64,
+    entries: Vec<GatewayInfo>,
+}
+
+fn is_recent(time: Option<Instant>, now: Instant, duration: Duration) -> bool {
+    time.is_some_and(|time| now - time < duration)
+}
+
+/// The fields of a `List` frame.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ListPage<'a> {
+    pub version: u64,
+    pub total_count: u16,
+    pub offset: u16,
+    pub entries: &'a [u8],
+}
+
+impl ListFetch {
+    /// Makes the next version that arrives cause a fetch. A gateway that drains and restarts
+    /// restores the known version, and only a new list ends the state that its datagrams reported.
+    pub fn forget_version(&mut self) {
+        self.known_version = None;
+    }
+
+    /// Takes a page from the gateway at `address`, and returns the list if it is now complete.
+    pub fn handle_page(
+        &mut self,
+        prober: &mut Prober<'_>,
+        address: SocketAddr,
+        mut page: ListPage<'_>,
+    ) -> Option<Vec<GatewayInfo>> {
+        let (sender, version) = (GatewayKey::from_address(address), page.version);
+        let is_seed_sending = (self.partial_list.as_ref())
+            .is_some_and(|list| prober.is_seed(list.sender))
+            && is_recent(self.last_seed_request, prober.now, FETCH_INTERVAL);
+        if page.offset == 0 && (prober.is_seed(sender) || !is_seed_sending) {
+            self.partial_list = Some(Box::new(PartialList {
+                sender,
+                version,
+                entries: Vec::new(),
+            }));
+        }
+        let start = usize::from(page.offset);
+        let list = self.partial_list.as_mut()?;
+        if (list.sender, list.version, list.entries.len()) != (sender, version, start)
+            || page.total_count > MAX_GATEWAY_COUNT
+        {
+            return None;
+        }
+        let entries = std::iter::from_fn(|| GatewayInfo::read(&mut page.entries).ok());
+        let missing_count = usize::from(page.total_count).saturating_sub(start);
+        list.entries.extend(entries.take(missing_count));
+        let entry_count = list.entries.len();
+        if entry_count == start {
+            return None;
+        }
+        if entry_count < page.total_count.into() {
+            prober.request_list_page(address, entry_count as u16);
+            return None;
+        }
+        self.known_version = Some(version);
+        self.partial_list.take().map(|list| list.entries)
+    }
+}
+
+impl Host {
+    /// Returns true if `version` confirms the host's list. Otherwise fetches the list from `address`.
+    pub fn handle_list_version(
+        &mut self,
+        prober: &mut Prober<'_>,
+        address: SocketAddr,
+        version: u64,
+    ) -> bool {
+        let (now, key) = (prober.now, GatewayKey::from_address(address));
+        let (fetch, list, is_seed) = (
+            &mut self.list_fetch,
+            self.gateways.get_list(),
+            prober.is_seed(key),
+        );
+        let is_check_due = is_seed
+            && (fetch.seed_check_time.is_some_and(|time| time <= now)
+                || list.iter().any(|gateway| gateway.omitted_since.is_some()));
+        if fetch.known_version == Some(version) && !is_check_due {
+            return true;
+        }
+        let interval = match (self.gateways.has_usable_gateway(), list.find(key)) {
+            (true, Some(_)) => FETCH_INTERVAL,
+            (true, None) => UNLISTED_FETCH_INTERVAL,
+            (false, _) => URGENT_FETCH_INTERVAL,
+        };
+        // Seeds have their own limit, so that no other gateway can keep them from being asked.
+        let last_request = if is_seed {
+            fetch.last_seed_request
+        } else {
+            fetch.last_request
+        };
+        if !is_recent(last_request, now, interval) {
+            fetch.last_request = Some(now);
+            if is_seed {
+                fetch.last_seed_request = Some(now);
+            }
+            prober.request_list_page(address, 0);
+        }
+        false
+    }
+
+    /// Whether an outside endpoint takes a list from `key`. Only a seed can overrule a seed, unless
+    /// no gateway is usable.
+    pub fn is_list_source(&self, prober: &Prober<'_>, key: GatewayKey) -> bool {
+        let gateway = self.gateways.get_list().find(key);
+        prober.is_seed(key)
+            || gateway.is_some_and(|gateway| gateway.omitted_since.is_none())
+            || !self.gateways.has_usable_gateway()
+    }
+
+    /// Returns the `gateways` that `source` sent, and the recently heard ones that it omits. Unless
+    /// `gateways` is complete, every gateway that is not suspected stays too.
+    pub fn merge_list(
+        &mut self,
+        prober: &Prober<'_>,
+        source: GatewayKey,
+        is_complete: bool,
+        gateways: &[GatewayInfo],
+        refresh_interval: Duration,
+    ) -> GatewayList {
+        let (now, table) = (prober.now, &self.gateways);
+        let is_authoritative = is_complete && prober.is_seed(source);
+        self.list_fetch.seed_check_time = Some(
+            now + refresh_interval
+                .saturating_mul(SEED_LIST_REFRESH_COUNT * u32::from(is_authoritative)),
+        );
+        let is_retained = |gateway: &&Gateway| {
+            (table.is_heard_after(gateway.key, now - UNLISTED_RETENTION)
+                || !is_complete && !table.is_failed(gateway.key))
+                && (gateway.omitted_since).is_none_or(|time| now - time < MAX_OMISSION_DURATION)
+        };
+        let retained = table.get_list().iter().filter(is_retained).map(|gateway| {
+            let is_omitted = is_authoritative && !prober.is_seed(gateway.key);
+            Gateway {
+                is_ready: table.is_usable(gateway.key),
+                omitted_since: gateway.omitted_since.or(is_omitted.then_some(now)),
+                ..*gateway
+            }
+        });
+        gateways
+            .iter()
+            .map(Gateway::from_info)
+            .chain(retained)
+            .collect()
+    }
+}

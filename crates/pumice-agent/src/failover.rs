@@ -1,0 +1,17 @@
+//! The mechanisms that take flows off a failed gateway without overloading the others. Each is a
+//! plain type with no access to the agent. `docs/architecture.md` describes how they combine.
+
+mod connect_limiter;
+mod gateway_health;
+mod gateway_table;
+mod resend_timer;
+mod search;
+
+pub(crate) use connect_limiter::ConnectLimiter;
+pub(crate) use gateway_health::Evidence;
+pub(crate) use gateway_table::GatewayTable;
+pub(crate) use resend_timer::{BackoffInput, ResendTimer, TimeoutAction};
+pub(crate) use search::Search;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,79 @@
+//! Refuses a host's own connections while they only lengthen a queue.
+
+use std::time::Duration;
+
+use pumice_wire::Instant;
+
+/// A handshake is late if it takes this much longer than the host's fastest one. The limit changes
+/// once in each period of this length.
+const TARGET_DELAY: Duration = Duration::from_millis(150);
+/// The consecutive late periods that start the limit, each weighted by its delay in units of
+/// [`TARGET_DELAY`]. A passing storm has fewer.
+const LATE_PERIOD_LIMIT: u8 = 20;
+const MIN_HANDSHAKE_LIMIT: u32 = 16;
+
+/// Limits the handshakes in flight. No gateway sees the queue in an opener's socket or on its link,
+/// and established flows wait in that queue too. Only completed handshakes count, so that a dead
+/// destination causes no limit.
+#[derive(Debug)]
+pub(crate) struct ConnectLimiter {
+    period_end: Instant,
+    min_duration_micros: u32,
+    /// The late handshakes of this period, less the timely ones.
+    late_balance: i32,
+    late_period_count: u8,
+    /// `u32::MAX` while there is no limit.
+    handshake_limit: u32,
+    pub handshake_count: u32,
+}
+
+impl ConnectLimiter {
+    pub const UNLIMITED: Self = Self {
+        period_end: Instant::ZERO,
+        min_duration_micros: u32::MAX,
+        late_balance: 0,
+        late_period_count: 0,
+        handshake_limit: u32::MAX,
+        handshake_count: 0,
+    };
+
+    /// Whether the host may start another handshake. A limit lapses when none completes.
+    pub fn is_admitting(&self, now: Instant) -> bool {
+        self.handshake_count < self.handshake_limit || self.is_stale(now)
+    }
+
+    pub fn is_first_handshake_pending(&self) -> bool {
+        self.handshake_count > 0 && self.min_duration_micros == u32::MAX
+    }
+
+    fn is_stale(&self, now: Instant) -> bool {
+        now > self.period_end + 3 * TARGET_DELAY * LATE_PERIOD_LIMIT.into()
+    }
+
+    /// Records a handshake that completed after `duration`.
+    pub fn handle_completion(&mut self, now: Instant, duration: Duration) {
+        if self.is_stale(now) {
+            (self.late_period_count, self.handshake_limit) = (0, u32::MAX);
+        }
+        let micros = u32::try_from(duration.as_micros()).unwrap_or(u32::MAX);
+        self.min_duration_micros = self.min_duration_micros.min(micros);
+        let lateness = (micros - self.min_duration_micros) as f32 / TARGET_DELAY.as_micros() as f32;
+        self.late_balance += if lateness > 1.0 { 1 } else { -1 };
+        if now < self.period_end {
+            return;
+        }
+        self.period_end = now + TARGET_DELAY;
+        if std::mem::take(&mut self.late_balance) <= 0 {
+            self.late_period_count = 0;
+            self.handshake_limit = (self.handshake_limit).saturating_add(self.handshake_limit / 8);
+            return;
+        }
+        self.late_period_count = self
+            .late_period_count
+            .saturating_add((lateness as u8).max(1));
+        if self.late_period_count >= LATE_PERIOD_LIMIT {
+            let limit = self.handshake_limit.min(self.handshake_count) / 2;
+            self.handshake_limit = limit.max(MIN_HANDSHAKE_LIMIT);
+        }
+    }
+}

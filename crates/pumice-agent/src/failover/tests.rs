@@ -1,0 +1,247 @@
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::{DatagramFlags, DatagramHeader, Instant};
+
+use super::gateway_health::GatewayHealth;
+use super::*;
+use crate::discovery::{Gateway, GatewayKey};
+
+const USER_TIMEOUT: Duration = Duration::from_secs(120);
+const FLOW_KEY: u32 = 0x1234_5678;
+
+fn to_instant(millis: u64) -> Instant {
+    Instant::from_micros(millis * 1000)
+}
+
+/// A timer with a round trip of 20 ms, whose wait began at time 0.
+fn create_timer() -> ResendTimer {
+    let mut timer = ResendTimer::default();
+    timer.is_sample_valid = true;
+    timer.handle_answer(to_instant(20));
+    timer.restart(Instant::ZERO);
+    timer
+}
+
+fn run_next_timeout(timer: &mut ResendTimer, horizon_millis: u64, jitter: f32) -> u64 {
+    let now = timer.get_deadline();
+    let input = BackoffInput {
+        horizon: Duration::from_millis(horizon_millis),
+        user_timeout: USER_TIMEOUT,
+        is_syn: false,
+        idle_time: Duration::MAX,
+        jitter,
+    };
+    timer.back_off(now, input);
+    now.as_millis()
+}
+
+fn list_timeout_millis(horizon_millis: u64, jitter: f32) -> Vec<u64> {
+    let mut timer = create_timer();
+    std::iter::repeat_with(|| run_next_timeout(&mut timer, horizon_millis, jitter))
+        .take_while(|&millis| u128::from(millis) < USER_TIMEOUT.as_millis())
+        .collect()
+}
+
+#[test]
+fn timeouts_are_spaced_and_fall_near_the_horizon_and_the_user_timeout() {
+    for horizon_millis in [250, 2000, 32_000] {
+        for jitter in [0.0, 0.5, 0.999] {
+            let times = list_timeout_millis(horizon_millis, jitter);
+            assert_eq!(times[0], 65);
+            assert!(
+                times.windows(2).all(|pair| pair[1] - pair[0] >= 249),
+                "{times:?}"
+            );
+            assert!(times.len() < 70, "{times:?}");
+            let max_gap = 285.max(horizon_millis / 7);
+            let search_span = horizon_millis - 1..horizon_millis + max_gap;
+            assert!(
+                times.iter().any(|time| search_span.contains(time)),
+                "{times:?}"
+            );
+            assert!(times[times.len() - 1] > 120_000 - max_gap, "{times:?}");
+        }
+    }
+}
+
+#[test]
+fn longer_horizon_gives_fewer_timeouts() {
+    let counts = [250, 2000, 32_000].map(|horizon_millis| {
+        list_timeout_millis(horizon_millis, 0.5).partition_point(|&millis| millis < 10_000)
+    });
+    assert!(
+        counts[0] > counts[1] && counts[1] > 2 * counts[2],
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn flow_stays_on_a_heard_gateway_for_two_timeouts() {
+    use TimeoutAction::*;
+    let mut timer = create_timer();
+    for expected in [Wait, Resend, Move] {
+        assert_eq!(
+            [true, false].map(|is_heard| timer.select_action(is_heard)),
+            [expected, Move]
+        );
+        run_next_timeout(&mut timer, 250, 0.0);
+    }
+}
+
+#[test]
+fn queued_postpones_each_timeout_once_and_by_at_most_a_sixteenth_of_user_timeout() {
+    for (queue_millis, expected_millis) in [(0, 665), (1000, 2365), (60_000, 7865)] {
+        let (mut timer, queue_delay) = (create_timer(), Duration::from_millis(queue_millis));
+        assert!(timer.handle_queued(to_instant(300), queue_delay, USER_TIMEOUT));
+        assert!(!timer.handle_queued(to_instant(400), queue_delay, USER_TIMEOUT));
+        assert_eq!(timer.get_deadline(), to_instant(expected_millis));
+    }
+}
+
+#[test]
+fn only_the_first_gateway_contact_restarts_the_backoff() {
+    let mut timer = create_timer();
+    for (start_millis, is_restarted) in [(20_000, true), (60_000, false)] {
+        let mut times = std::iter::repeat_with(|| run_next_timeout(&mut timer, 250, 0.5));
+        let now = to_instant(times.find(|&millis| millis > start_millis).unwrap());
+        timer.handle_gateway_contact(now);
+        run_next_timeout(&mut timer, 250, 0.5);
+        assert_eq!(
+            timer.get_deadline() - now < Duration::from_secs(1),
+            is_restarted
+        );
+    }
+}
+
+#[test]
+fn ambiguous_answer_raises_the_base_timeout_by_a_bounded_step() {
+    let mut timer = create_timer();
+    run_next_timeout(&mut timer, 250, 0.0);
+    timer.handle_answer(to_instant(30_000));
+    assert_eq!(timer.get_base_timeout(), Duration::from_micros(147_500));
+}
+
+#[test]
+fn silent_gateway_gets_three_probes_and_only_new_evidence_clears_it() {
+    let (mut health, interval) = (GatewayHealth::UNKNOWN, Duration::from_millis(10));
+    let old_evidence = Evidence::AliveSince(to_instant(1));
+    health.handle_evidence(old_evidence);
+    for _ in 0..4 {
+        assert_eq!(health.get_deadline(), Instant::MAX);
+        health.handle_sent(to_instant(100), interval);
+    }
+    let probe_times = (100..=140).filter(|&millis| health.poll_probe(to_instant(millis), interval));
+    assert_eq!(Vec::from_iter(probe_times), [110, 120, 130]);
+    for evidence in [
+        Evidence::None,
+        old_evidence,
+        Evidence::AliveSince(to_instant(130)),
+    ] {
+        assert!(health.is_suspected());
+        health.handle_evidence(evidence);
+    }
+    assert!(!health.is_suspected());
+}
+
+fn create_table(gateway_count: u8) -> GatewayTable {
+    let addresses = (0..gateway_count).map(|index| SocketAddr::from(([10, 0, 0, index], 7000)));
+    GatewayTable::new(Arc::new(addresses.map(Gateway::from_seed).collect()))
+}
+
+fn record_datagram(table: &mut GatewayTable, key: GatewayKey, flags: DatagramFlags, millis: u64) {
+    let header = DatagramHeader {
+        flags,
+        ..DatagramHeader::default()
+    };
+    table.handle_heard(key, header, Evidence::AliveSince(to_instant(millis)));
+}
+
+#[test]
+fn first_move_goes_to_the_second_choice_even_if_another_gateway_is_heard() {
+    let mut table = create_table(8);
+    let first = table.select_best(FLOW_KEY);
+    table.suspect_gateway(Instant::ZERO, first);
+    let second = table.select_best(FLOW_KEY);
+    let third = table.select_next(FLOW_KEY, second, 0, Instant::ZERO);
+    record_datagram(&mut table, third, DatagramFlags::empty(), 10);
+    let keys = [0, 1].map(|attempt| table.select_next(FLOW_KEY, first, attempt, Instant::ZERO));
+    assert_eq!(keys, [second, third]);
+    assert!(first != second && first != third && second != third);
+}
+
+#[test]
+fn suspected_gateways_come_after_unready_ones_but_are_all_tried() {
+    let mut table = create_table(6);
+    table.suspect_all_gateways(Instant::ZERO);
+    let unready = table.get_list()[2].key;
+    record_datagram(&mut table, unready, DatagramFlags::NOT_READY, 10);
+    assert_eq!(table.select_best(FLOW_KEY), unready);
+    let mut keys = Vec::from_iter(
+        (0..17).map(|attempt| table.select_next(FLOW_KEY, unready, attempt, Instant::ZERO)),
+    );
+    assert_eq!(keys[..5], [unready; 5]);
+    keys.sort();
+    keys.dedup();
+    assert_eq!(keys.len(), 6);
+}
+
+#[test]
+fn suspected_gateway_is_rechecked_at_doubling_intervals() {
+    let mut table = create_table(2);
+    table.suspect_gateway(Instant::ZERO, table.select_best(FLOW_KEY));
+    let mut probe_times = Vec::new();
+    for millis in 0..12_000 {
+        table.recheck_suspects(to_instant(millis), Duration::from_millis(100), |_| {
+            probe_times.push(millis)
+        });
+    }
+    assert_eq!(probe_times, [100, 200, 400, 800, 1600, 3200, 6400, 10_400]);
+}
+
+#[test]
+fn search_covers_every_gateway_once_unless_it_is_stopped() {
+    for (stop_millis, expected) in [
+        (200, vec![7..10, 10..22, 22..47]),
+        (40, vec![7..10, 10..22]),
+    ] {
+        let mut search = Search::IDLE;
+        search.start(Instant::ZERO, Instant::ZERO, 7, Duration::from_millis(30));
+        let rounds = (0..300).map(|millis| {
+            if millis == stop_millis {
+                assert!(search.stop() && !search.stop());
+            }
+            search.poll_round(to_instant(millis), 40)
+        });
+        assert_eq!(
+            Vec::from_iter(rounds.filter(|round| !round.is_empty())),
+            expected
+        );
+    }
+}
+
+/// Completes a handshake every 10 ms of `span_millis`, of which `late_percent` take 200 ms.
+fn complete_handshakes(
+    limiter: &mut ConnectLimiter,
+    span_millis: std::ops::Range<u64>,
+    late_percent: u64,
+) -> bool {
+    for millis in span_millis.clone().step_by(10) {
+        let duration_millis = if millis % 100 < late_percent { 200 } else { 20 };
+        limiter.handle_completion(to_instant(millis), Duration::from_millis(duration_millis));
+    }
+    limiter.is_admitting(to_instant(span_millis.end))
+}
+
+#[test]
+fn only_a_lasting_queue_limits_handshakes() {
+    let mut limiter = ConnectLimiter::UNLIMITED;
+    limiter.handshake_count = 200;
+    assert!(complete_handshakes(&mut limiter, 0..10_000, 30));
+    assert!(complete_handshakes(&mut limiter, 10_000..12_500, 100));
+    assert!(complete_handshakes(&mut limiter, 12_500..13_000, 0));
+    assert!(!complete_handshakes(&mut limiter, 13_000..17_000, 100));
+    assert!(limiter.is_admitting(to_instant(30_000)));
+    assert!(complete_handshakes(&mut limiter, 17_000..25_000, 0));
+}

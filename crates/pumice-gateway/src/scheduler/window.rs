@@ -1,0 +1,123 @@
+//! A limit on unanswered requests that follows the delay of the answers.
+
+use std::time::Duration;
+
+use pumice_wire::Instant;
+
+use super::MIN_QUERY_WINDOW;
+
+/// The window shrinks only if every answer for this long was late, as in CoDel (RFC 8289). Jitter
+/// and short pauses leave some answers timely, and a standing queue leaves none.
+const LATE_INTERVAL: Duration = Duration::from_millis(100);
+/// Added in every round trip, so that workers that share a bottleneck converge on equal windows.
+const ADDITIVE_INCREASE: f32 = 1.0 / 16.0;
+
+/// Once a round trip, the size is multiplied by the best *timeliness* of that round: the expected
+/// round trip divided by the measured one.
+#[derive(Debug)]
+pub(super) struct Window {
+    size: f32,
+    initial_size: f32,
+    pub in_flight_count: u32,
+    round_started_at: Instant,
+    best_timeliness: f32,
+    late_since: Option<Instant>,
+}
+
+impl Window {
+    pub fn new(initial_size: u16) -> Self {
+        Self {
+            size: initial_size.into(),
+            initial_size: initial_size.into(),
+            in_flight_count: 0,
+            round_started_at: Instant::ZERO,
+            best_timeliness: 0.0,
+            late_since: None,
+        }
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.in_flight_count as f32 >= self.size
+    }
+
+    /// Whether the latest answer was late.
+    pub fn is_late(&self) -> bool {
+        self.late_since.is_some()
+    }
+
+    /// A window below one request pauses for this many round trips after each.
+    pub fn count_idle_round_trips(&self) -> f32 {
+        (self.size.recip() - 1.0).max(0.0)
+    }
+
+    /// The round trips in which `request_count` requests pass.
+    pub fn count_round_trips(&self, request_count: usize) -> f32 {
+        request_count as f32 / self.size.max(MIN_QUERY_WINDOW as f32)
+    }
+
+    /// Records the `timeliness` of a request that was sent at `sent_at`.
+    pub fn record_sample(&mut self, now: Instant, sent_at: Instant, timeliness: f32) {
+        self.best_timeliness = self.best_timeliness.max(timeliness);
+        self.late_since = (timeliness < 1.0).then(|| self.late_since.unwrap_or(now));
+        if sent_at < self.round_started_at {
+            return;
+        }
+        self.round_started_at = now;
+        let factor = std::mem::take(&mut self.best_timeliness).clamp(0.5, 2.0);
+        let demand = 2.0 * self.in_flight_count as f32;
+        let late_duration = now - self.late_since.unwrap_or(now);
+        if factor >= 1.0 {
+            self.size = (self.size * factor + ADDITIVE_INCREASE).min(demand.max(self.initial_size));
+        } else if late_duration >= LATE_INTERVAL {
+            let used_size = self.size.min(demand.max(2.0));
+            self.size = used_size * factor + ADDITIVE_INCREASE;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `round_count` round trips of 50 ms with a full window, each with all of `samples`.
+    fn run_rounds(window: &mut Window, round_count: usize, samples: &[f32]) {
+        for _ in 0..round_count {
+            let sent_at = window.round_started_at;
+            window.in_flight_count = window.size as u32;
+            for &timeliness in samples {
+                window.record_sample(sent_at + Duration::from_millis(50), sent_at, timeliness);
+            }
+        }
+    }
+
+    #[test]
+    fn one_timely_answer_in_each_round_prevents_shrinking() {
+        let mut window = Window::new(64);
+        run_rounds(&mut window, 20, &[0.1, 0.2, 1.0, 0.1]);
+        assert!(window.size >= 64.0, "{window:?}");
+    }
+
+    #[test]
+    fn standing_queue_halves_the_window_down_to_its_minimum_and_it_doubles_back() {
+        let mut window = Window::new(64);
+        run_rounds(&mut window, 2, &[0.1]);
+        assert_eq!(window.size, 64.0);
+        run_rounds(&mut window, 1, &[0.1]);
+        assert_eq!(window.size.round(), 32.0);
+        run_rounds(&mut window, 20, &[0.1]);
+        assert!(
+            (6.9..=7.0).contains(&window.count_idle_round_trips()),
+            "{window:?}"
+        );
+        run_rounds(&mut window, 9, &[9.0]);
+        assert!(window.size >= 64.0, "{window:?}");
+    }
+
+    #[test]
+    fn unused_window_does_not_grow() {
+        let mut window = Window::new(64);
+        window.record_sample(Instant::ZERO, Instant::ZERO, 9.0);
+        assert_eq!(window.size, 64.0);
+    }
+}

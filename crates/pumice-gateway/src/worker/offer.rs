@@ -1,0 +1,95 @@
+//! Seals a placed SYN's record and sends both to the acceptor.
+
+use std::net::SocketAddr;
+
+use pumice_wire::{
+    Frame, MAX_BACKUP_LENGTH, Origin, PacketBuilder, SegmentHeader, SessionOption, Tuple,
+};
+
+use super::Turn;
+use super::placement::Failure;
+use crate::record::{Record, Side};
+use crate::{Event, Session};
+
+/// An IPv6 SYN with every supported option.
+pub(super) const MAX_SYN_LENGTH: usize = 100;
+
+/// A SYN on its way to an acceptor.
+pub(super) struct Offer {
+    pub record: Record,
+    pub header: SegmentHeader,
+    pub opener_address: SocketAddr,
+    pub attempt: u8,
+    pub is_validated: bool,
+}
+
+impl Turn<'_> {
+    /// Sets the session id of `record`, which is a hash of its other fields.
+    pub(super) fn assign_session_id(&self, mut record: Record) -> Record {
+        record.session.session_id = self.snapshot.policy.sealer.compute_session_id(&record);
+        record
+    }
+
+    pub(super) fn send_offer(&mut self, offer: &Offer) -> Result<(), Failure> {
+        if !self.snapshot.can_seal() {
+            return Err(Failure::Unreachable);
+        }
+        let policy = &self.snapshot.policy;
+        let session = &offer.record.session;
+        let route = self
+            .find_route(session, Side::Acceptor)
+            .ok_or(Failure::Unreachable)?;
+        let (mut backup_buffer, mut packet_buffer) = ([0; MAX_BACKUP_LENGTH], [0; MAX_SYN_LENGTH]);
+        let option = create_option(session, Side::Opener);
+        let frame = Frame::Syn {
+            attempt: offer.attempt,
+            is_validated: offer.is_validated,
+            port_range: policy.settings.public_ports.clone().into_inner(),
+            origin: route.signer.map(|_| Origin {
+                client: session.opener_tuple.source,
+                service: session.opener_tuple.destination,
+                underlay: offer.opener_address,
+            }),
+            backup: policy.sealer.seal(&offer.record, &mut backup_buffer),
+            packet: write_syn(
+                &mut packet_buffer,
+                session.public_tuple,
+                option,
+                &offer.header,
+            ),
+        };
+        self.send_frame(&route, &frame);
+        self.count_event(Event::SynForwarded);
+        if offer.attempt == 0 {
+            self.state
+                .pool_use
+                .record_offer(session.public_tuple.destination);
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn create_option(session: &Session, sender: Side) -> SessionOption {
+    SessionOption {
+        endpoint_id: session.get_locator(sender).get_endpoint_id(),
+        session_id: session.session_id,
+    }
+}
+
+/// Writes a SYN or SYN-ACK without payload, which keeps every reply shorter than an `Open`.
+pub(super) fn write_syn<'b>(
+    buffer: &'b mut [u8; MAX_SYN_LENGTH],
+    tuple: Tuple,
+    option: SessionOption,
+    header: &SegmentHeader,
+) -> &'b [u8] {
+    let builder = PacketBuilder {
+        tuple,
+        session: Some(option),
+        header,
+        payload: [&[], &[]],
+    };
+    let packet = &mut buffer[..builder.get_length()];
+    builder.write(packet);
+    packet
+}
