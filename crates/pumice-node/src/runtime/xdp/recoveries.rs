@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pumice_gateway::{Session, Worker};
 use pumice_io::xdp::RecoveryTables;
-use pumice_wire::{Datagram, Frame, Instant};
+use pumice_wire::{Datagram, Frame, Instant, SessionId};
 use pumice_xdp::{Phase, RecoveryTable, SlotLock};
 
 use super::flow_store::read_session;
@@ -32,6 +32,8 @@ pub(in crate::runtime) struct ProgramRecoveries {
     permit_end: Instant,
     poll_at: Option<Instant>,
     has_activity: bool,
+    /// The parked sessions whose backups are in the current datagram, each with its wait.
+    answered: Vec<(SessionId, Duration)>,
     handover: Handover,
 }
 
@@ -54,6 +56,7 @@ impl ProgramRecoveries {
             permit_end: Instant::ZERO,
             poll_at: None,
             has_activity: false,
+            answered: Vec::new(),
             handover: Handover {
                 is_underlay_ipv4,
                 ..Handover::default()
@@ -86,6 +89,11 @@ impl ProgramRecoveries {
             {
                 for phase in [Phase::Parked, Phase::Recovered] {
                     if let Some(lock) = table.lock_slot(session_id.0, phase) {
+                        if phase == Phase::Parked && matches!(frame, Frame::Backup { .. }) {
+                            let missed_at =
+                                Instant::from_micros(lock.slot.time_nanos.load(Relaxed) / 1000);
+                            self.answered.push((session_id, now - missed_at));
+                        }
                         self.handover.take_slot(table, lock, phase);
                     }
                 }
@@ -97,6 +105,10 @@ impl ProgramRecoveries {
             self.handover.deliver_contents(worker, now);
         }
         worker.handle_datagram(now, source, bytes);
+        // The worker has cached these without knowing of their misses, so it has not counted them.
+        let find_session =
+            |(session_id, latency)| Some((worker.find_session(session_id)?, latency));
+        (self.handover.sessions).extend(self.answered.drain(..).filter_map(find_session));
         self.handover.deliver_contents(worker, now);
     }
 
