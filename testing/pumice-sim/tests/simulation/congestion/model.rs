@@ -79,7 +79,7 @@ pub struct Outcome {
     pub median_stall: Micros,
     pub p99_stall: Micros,
     pub max_stall: Micros,
-    /// The median stall of the burst's last tenth, less that of its first fiftieth.
+    /// The 85th percentile of the stalls in the burst's last tenth, less that of its first fiftieth.
     pub stall_growth: Micros,
     /// The segments that both ends sent for each flow of the burst, and all probes.
     pub packets_per_flow: f32,
@@ -360,8 +360,8 @@ impl Storm {
         let packet_count = packet_counts[0].get() + packet_counts[1].get();
         outcome.packets_per_flow = packet_count as f32 / connections.len() as f32;
         let count = stalls.len();
-        outcome.stall_growth = compute_percentile(&mut stalls[count - count / 10..], 50)
-            .saturating_sub(compute_percentile(&mut stalls[..count / 50], 50));
+        outcome.stall_growth = compute_percentile(&mut stalls[count - count / 10..], 85)
+            .saturating_sub(compute_percentile(&mut stalls[..count / 50], 85));
         outcome.broken_count = exchanges.len() - stalls.len();
         [outcome.median_stall, outcome.p99_stall, outcome.max_stall] =
             [50, 99, 100].map(|percent| compute_percentile(&mut stalls, percent));
