@@ -97,7 +97,9 @@ fn emulated_devices_each_discover_a_dead_gateway_alone() {
 fn short_connection_needs_one_timeout_whenever_its_gateway_dies() {
     let stalls = Vec::from_iter((0..45).step_by(5).map(|kill_millis| {
         let (mut cluster, _, first) = create_device(true);
-        cluster.update_endpoint(first.acceptor.process, |endpoint, _| endpoint.is_echoing = true);
+        cluster.update_endpoint(first.acceptor.process, |endpoint, _| {
+            endpoint.is_echoing = true
+        });
         let opener = cluster.start_connect(first.opener.process, 0, SERVICE);
         cluster.send(opener, b"x");
         cluster.run_for(kill_millis * 1000 + 1);
