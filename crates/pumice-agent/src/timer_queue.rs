@@ -10,6 +10,9 @@ const TICK_MICROS: u64 = 1000;
 /// Distant entries stay unsorted in blocks of this many ticks. Most are stale before their block
 /// begins, and are then discarded together.
 const BLOCK_TICKS: u64 = 16;
+/// Beyond this many blocks, only the last block takes entries. Jittered refresh timers would otherwise
+/// each search and grow one of thousands of blocks, none of them in the processor's cache.
+const DENSE_BLOCK_COUNT: u64 = 256;
 /// The most entries of one `handle_timeout`. The deadline stays due while more remain, so a late
 /// host reads the answers that would cancel them instead of resending for all of its flows.
 const TURN_BUDGET: usize = 512;
@@ -52,6 +55,8 @@ pub(crate) struct TimerQueue {
     /// The entries before `near_limit`.
     near_entries: BinaryHeap<Reverse<Entry>>,
     near_limit: u64,
+    /// The distant entries that fit no block.
+    far_entries: BinaryHeap<Reverse<Entry>>,
     /// The other entries, by the first tick of their block, in order.
     blocks: VecDeque<(u64, Vec<Entry>)>,
     bits: Vec<FlowBits>,
@@ -79,6 +84,10 @@ impl TimerQueue {
     fn insert_entry(&mut self, entry @ (Timer(mut tick), _): Entry) {
         if tick < self.near_limit {
             self.near_entries.push(Reverse(entry));
+        } else if tick >= self.near_limit + DENSE_BLOCK_COUNT * BLOCK_TICKS
+            && self.blocks.back().is_some_and(|block| tick < block.0)
+        {
+            self.far_entries.push(Reverse(entry));
         } else {
             tick -= tick % BLOCK_TICKS;
             match self.find_block(tick) {
@@ -118,15 +127,22 @@ impl TimerQueue {
                 bits.discarded |= !bits.armed & mask;
                 bits.armed & mask != 0
             };
-            if let Some(Reverse(entry)) = self.near_entries.pop() {
+            let heap = match get_first_tick(&self.far_entries) == Some(tick) {
+                true => &mut self.far_entries,
+                false => &mut self.near_entries,
+            };
+            self.near_limit = self.near_limit.max(tick - tick % BLOCK_TICKS);
+            if let Some(Reverse(entry)) = heap.pop() {
                 entries.extend(Some(entry).filter(is_armed));
             } else if let Some((_, block)) = self.blocks.pop_front() {
                 let armed_entries = block.into_iter().filter(&mut is_armed);
                 self.near_entries.extend(armed_entries.map(Reverse));
                 self.near_limit = tick + BLOCK_TICKS;
             }
-            self.next_tick = (self.near_entries.peek().map(|Reverse((timer, _))| timer.0))
-                .or(self.blocks.front().map(|block| block.0));
+            self.next_tick = (get_first_tick(&self.near_entries).into_iter())
+                .chain(self.blocks.front().map(|block| block.0))
+                .chain(get_first_tick(&self.far_entries))
+                .min();
         }
         entries
     }
@@ -155,6 +171,10 @@ fn locate_bits(words: &mut Vec<FlowBits>, index: u32) -> (&mut FlowBits, u64) {
     (&mut words[word_index], 1 << (index % u64::BITS))
 }
 
+fn get_first_tick(heap: &BinaryHeap<Reverse<Entry>>) -> Option<u64> {
+    heap.peek().map(|Reverse((timer, _))| timer.0)
+}
+
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng};
@@ -168,10 +188,11 @@ mod tests {
         let mut flows = [(Timer::STOPPED, Instant::MAX); 100];
         let mut expired_count = 0;
         for millis in 0..20_000 {
-            let index = random.random_range(0..100);
+            let index = random.random_range(0..if millis < 10_000 { 100 } else { 20 });
             let (timer, deadline) = &mut flows[index as usize];
             *deadline = match random.random_range(0..400) {
                 delay @ ..300 => Instant::from_micros((millis + delay) * 1000),
+                delay @ ..320 => Instant::from_micros((millis + 20 * delay) * 1000),
                 _ => Instant::MAX,
             };
             queue.schedule(timer, index, *deadline);
