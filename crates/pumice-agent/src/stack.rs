@@ -221,6 +221,11 @@ impl Stack {
         self.agent.set_seeds(now, seeds);
     }
 
+    /// See [`Agent::refresh_gateways`].
+    pub fn refresh_gateways(&mut self, now: Instant) {
+        self.agent.refresh_gateways(now);
+    }
+
     /// Says goodbye, and resets every flow but the closed ones that have delivered everything. Keep
     /// driving the stack for about 100 ms afterwards.
     pub fn leave(&mut self, now: Instant) {

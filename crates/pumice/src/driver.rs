@@ -27,8 +27,8 @@ const RECEIVE_MESSAGE_COUNT: usize = 16;
 const LINGER_TIMEOUT: Duration = Duration::from_millis(1100);
 /// How long the resets and the goodbye are repeated.
 const GOODBYE_DURATION: Duration = Duration::from_millis(100);
-/// The longest sleep, which also bounds how late a change of the agent's state is noticed.
-const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// Keeps the timer finite while the stack has no deadline.
+const MAX_SLEEP: Duration = Duration::from_secs(24 * 3600);
 
 /// How far the close of an endpoint has come.
 #[derive(Clone, Copy)]
@@ -120,12 +120,7 @@ impl Driver {
             state.stack.handle_timeout(now);
         }
         state.dispatch_events(now, &mut self.wakers);
-        let must_check_status =
-            is_timer_due || state.close_deadline.is_some() || !*self.is_ready.borrow();
-        let close_deadline = match must_check_status {
-            true => self.advance_lifecycle(&mut state, now),
-            false => Some(Instant::MAX),
-        };
+        let close_deadline = self.advance_lifecycle(&mut state, now);
         if self.transmit(&mut state.stack, now) || has_datagrams {
             self.busy_poll.record_activity(now);
         }
@@ -194,7 +189,9 @@ impl Driver {
     fn advance_lifecycle(&mut self, state: &mut State, now: Instant) -> Option<Instant> {
         let status = state.stack.get_status();
         match status.state {
-            AgentState::Ready if !*self.is_ready.borrow() => drop(self.is_ready.send(true)),
+            AgentState::Ready if status.has_heard_gateway && !*self.is_ready.borrow() => {
+                self.is_ready.send_replace(true);
+            }
             AgentState::Fenced => state.stop(FlowError::Fenced),
             AgentState::Revoked => state.stop(FlowError::Revoked),
             _ => {}

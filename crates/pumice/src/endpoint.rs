@@ -87,8 +87,13 @@ impl Endpoint {
         self.shared.state.lock().stack.get_status()
     }
 
-    /// Waits until a gateway has accepted this inside endpoint. An outside one is ready at once.
+    /// Waits until a gateway has accepted this inside endpoint, or has answered this outside one.
     pub async fn wait_ready(&self) -> io::Result<()> {
+        if self.claims.is_none() && !*self.is_ready.borrow() {
+            let mut state = self.shared.state.lock();
+            state.stack.refresh_gateways(read_clock());
+            state.wake_driver();
+        }
         let _ = self.is_ready.clone().wait_for(|is_ready| *is_ready).await;
         self.shared.state.lock().check_open()
     }

@@ -136,6 +136,9 @@ impl Resolver {
 
     /// Repeats the lookups every interval until they change, and returns the new addresses.
     pub async fn wait_for_change(&mut self) -> Vec<SocketAddr> {
+        if (self.hosts.iter()).all(|(host, _)| host.0.parse::<SocketAddr>().is_ok()) {
+            return std::future::pending().await;
+        }
         let previous_addresses = self.get_addresses();
         let is_resolved = self.is_complete();
         let mut delay = if is_resolved {

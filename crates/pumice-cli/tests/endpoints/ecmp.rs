@@ -101,7 +101,10 @@ impl Network {
                 inner_addresses: vec![[198, 51, 100, number].into()],
                 ..client_config.clone()
             };
-            hosts[1].call(|| start_endpoint(&runtime, config))
+            // The anycast address has no route yet, so no client is ready.
+            hosts[1]
+                .call(|| runtime.block_on(Endpoint::start(config)))
+                .unwrap()
         }));
         for index in 0..GATEWAY_COUNT {
             wait_for_metric(

@@ -30,3 +30,20 @@ fn proxy_waits_for_its_gateway_name_to_resolve() {
     let (client, accepted) = server.open_connection(read_listen_address(&connect));
     assert_connected(&client, &accepted);
 }
+
+#[test]
+fn outside_proxy_is_ready_only_once_a_gateway_answers() {
+    let mut fixture = Fixture::start(1);
+    let gateway = fixture.cluster.get_data_addresses()[0];
+    fixture.cluster.kill_gateway(0).unwrap();
+    let arguments = format!("connect --listen 0 --to {SERVICE_ADDRESS} --gateway {gateway}");
+    let connect = Process::spawn(
+        Command::new(PROGRAM)
+            .args(arguments.split(' '))
+            .env("PUMICE_LOG", "info"),
+    );
+    connect.wait_for_line("no gateway has answered yet");
+    assert!(!connect.read_output().contains("is ready"));
+    fixture.cluster.restart_gateway(0).unwrap();
+    connect.wait_for_line("the endpoint is ready");
+}
