@@ -193,7 +193,7 @@ impl Registration {
         if ack.echoed_uptime_millis != 0 {
             // A reordered or replayed answer says nothing about the present.
             let is_newest = ack.echoed_uptime_millis > lease.last_echoed_uptime_millis;
-            lease.round_trip = round_trip.filter(|_| is_newest)?;
+            lease.add_round_trip(now, round_trip.filter(|_| is_newest)?);
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
             lease.is_accepted = ack.verdict == Verdict::Accepted;
             lease.unknown_service_mask = ack.unknown_service_mask;

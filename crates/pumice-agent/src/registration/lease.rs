@@ -22,8 +22,8 @@ pub(super) struct Lease {
     /// When any datagram last arrived from the gateway's data address.
     pub last_heard: Instant,
     pub last_echoed_uptime_millis: u64,
-    /// Of the last heartbeat that was answered.
-    pub round_trip: Duration,
+    /// Of the last two heartbeats that were answered, the later one first.
+    round_trips: [Duration; 2],
     /// The source address of the last heartbeat that was answered.
     pub observed_address: Option<SocketAddr>,
     pub unanswered_count: u8,
@@ -47,7 +47,7 @@ impl Lease {
             last_answered: now,
             last_heard: now,
             last_echoed_uptime_millis: 0,
-            round_trip: Duration::ZERO,
+            round_trips: [Duration::ZERO; 2],
             observed_address: None,
             unanswered_count: 0,
             sequence: 0,
@@ -62,16 +62,27 @@ impl Lease {
         self.is_accepted && self.accepted_until > Some(now)
     }
 
-    /// How long after the nonce's issue the gateway may start the lease. Flow traffic that arrived
-    /// after the nonce proves the path as a later nonce would.
+    /// Records a round trip that ends `now`. A running process sends a heartbeat in each period, so
+    /// any longer time since the last one was a pause of this process, and is left out.
+    pub fn add_round_trip(&mut self, now: Instant, round_trip: Duration) {
+        let pause = now - (self.last_sent + self.period);
+        self.round_trips = [round_trip.saturating_sub(pause), self.round_trips[0]];
+    }
+
+    /// How long after the nonce's issue the gateway may start the lease.
+    ///
+    /// Flow traffic that arrived after the nonce proves the path as a later nonce would, so lost
+    /// answers cost a busy endpoint nothing. A lease has room for half a period of round trip, and
+    /// two slow answers in a row add the rest.
     pub fn get_nonce_credit(&self) -> Duration {
-        self.last_heard - self.last_answered
+        let round_trip = self.round_trips[0].min(self.round_trips[1]);
+        (self.last_heard - self.last_answered) + round_trip.saturating_sub(self.period / 2)
     }
 
     /// Keeps about one heartbeat in flight. Otherwise each late challenge starts another chain of
     /// heartbeats, and the chains lengthen the queue that made it late.
     pub fn get_min_interval(&self) -> Duration {
-        self.round_trip.clamp(MIN_INTERVAL, self.period)
+        self.round_trips[0].clamp(MIN_INTERVAL, self.period)
     }
 
     pub fn expedite_heartbeat(&mut self, now: Instant) {

@@ -32,7 +32,7 @@ pub(super) struct KeyReports {
     /// learns of that before it has caught up.
     pub encoded_report: Vec<u8>,
     pub own_keys: KeySet,
-    /// It outlasts its witnesses: only other votes or other keys clear it.
+    /// Unless it is [`KeyConflict::Unshared`], it outlasts its witnesses.
     pub conflict: Option<KeyConflict>,
     pub agreement: KeyAgreement,
 }
@@ -210,7 +210,8 @@ impl Controller {
                 .map(|summary| own_keys.compare_with_summary(summary))
                 .collect();
         }
-        if !votes.is_empty() {
+        // Peers that lacked a key may have got it since, and be waiting for a witness themselves.
+        if !votes.is_empty() || matches!(reports.conflict, Some(KeyConflict::Unshared(_))) {
             reports.conflict = votes.find_majority_conflict(has_own_vote);
         }
         let foreign_keys = reports.received.values().flat_map(|peer| {

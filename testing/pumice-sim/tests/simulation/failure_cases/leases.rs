@@ -18,6 +18,31 @@ fn get_backend_state(cluster: &TestCluster, gateway: ProcessId) -> EndpointState
 }
 
 #[test]
+fn holder_whose_round_trip_exceeds_the_lease_keeps_its_flows() {
+    for round_trip in [3_200_000, 10 * SECOND] {
+        let mut cluster = TestCluster::new();
+        let gateways = cluster.add_gateways::<2>();
+        let flow = open_inbound_flow(&mut cluster);
+        let address = cluster.get_address(flow.acceptor.process);
+        (cluster.network).add_filter(FilterAction::Delay(round_trip / 2), move |datagram| {
+            [datagram.source, datagram.destination].contains(&address)
+        });
+        cluster.run_for(10 * SECOND);
+        exchange_all(&mut cluster, &[flow]);
+        let gateway = cluster.find_gateway(flow.opener).unwrap();
+        cluster.kill(gateway);
+        exchange_all(&mut cluster, &[flow]);
+        assert_no_reset(&cluster);
+
+        // The lease still ends three periods after the last heartbeat arrives.
+        cluster.kill(flow.acceptor.process);
+        cluster.run_for(round_trip / 2 + cluster.network.latency + 3 * SECOND);
+        let survivor = gateways[usize::from(gateways[0] == gateway)];
+        assert_eq!(get_backend_state(&cluster, survivor), EndpointState::Lapsed);
+    }
+}
+
+#[test]
 fn endpoint_that_receives_data_keeps_its_lease_without_answers_to_its_heartbeats() {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
