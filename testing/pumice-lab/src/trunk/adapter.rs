@@ -20,9 +20,10 @@ use super::{TrunkPacket, TrunkSocket};
 
 pub(super) const GATEWAY_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
 pub(super) const ROUTER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
-/// The kernel's fixed size of a veth's receive ring. A card's is up to 16 times that, and the trunk
-/// delivers in bursts, so the adapter waits for room instead of overflowing it.
-const RING_CAPACITY: u64 = 256;
+/// A veth's receive ring has 256 slots, which the kernel frees in batches of 16, and the peer's own
+/// stack sends a few frames. A card's ring is up to 16 times as long, and the trunk delivers in
+/// bursts, so the adapter waits for room instead of overflowing it.
+const RING_CAPACITY: u64 = 224;
 /// About half of the time in which an XDP gateway empties the ring.
 const RING_POLL_INTERVAL: Duration = Duration::from_micros(120);
 /// A ring that stays full for this long has lost frames that the interface will never count.
