@@ -77,9 +77,14 @@ impl SealingKey {
         let mut cipher = ChaChaCore::<R20, Ietf>::new((&self.cipher_key).into(), nonce.into());
         cipher.set_block_pos(u32::from_le_bytes([*a, *b, *c, d & 0x7f]));
         for chunk in text.chunks_mut(64) {
-            let mut block = Default::default();
-            cipher.write_keystream_block(&mut block);
-            (chunk.iter_mut().zip(block)).for_each(|(byte, mask): (_, u8)| *byte ^= mask);
+            let mut block = [0; 64];
+            cipher.write_keystream_block((&mut block).into());
+            // The BPF compiler does not merge a loop over bytes into words.
+            let (words, rest) = chunk.as_chunks_mut();
+            for (word, mask) in words.iter_mut().zip(block.as_chunks().0) {
+                *word = (u64::from_ne_bytes(*word) ^ u64::from_ne_bytes(*mask)).to_ne_bytes();
+            }
+            (rest.iter_mut().zip(&block[8 * words.len()..])).for_each(|(byte, mask)| *byte ^= mask);
         }
     }
 }
