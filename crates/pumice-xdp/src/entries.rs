@@ -148,6 +148,8 @@ pub enum Outcome {
     Forwarded,
     /// It was passed in a ring, for one of those reasons, which counts it too.
     RawReceived,
+    /// It is a SYN that found its ring full. [`Self::NotOnePacket`] counts it too.
+    DroppedSyn,
     /// It was a miss, and became the query to the packet's holder.
     Queried,
     /// It had a backup that the program opened. The packet that it became is counted too.
@@ -166,9 +168,10 @@ pub enum Outcome {
 
 impl Outcome {
     /// Every variant, in the order of the counters, with its metric label.
-    pub const ALL: [(Self, &'static str); 9] = [
+    pub const ALL: [(Self, &'static str); 10] = [
         (Self::Forwarded, "forwarded"),
         (Self::RawReceived, "raw_received"),
+        (Self::DroppedSyn, "dropped_syns"),
         (Self::Queried, "queried"),
         (Self::Recovered, "recovered"),
         (Self::NotOnePacket, "passed_not_one_packet"),

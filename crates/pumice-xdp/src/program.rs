@@ -78,9 +78,9 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     }
     maps::count_outcome(outcome);
     if !matches!(outcome, Outcome::Forwarded | Outcome::Queried)
-        && rings::push_datagram::<IS_IPV4>(context).is_some()
+        && let Some(ring_outcome) = rings::push_datagram::<IS_IPV4>(context)
     {
-        maps::count_outcome(Outcome::RawReceived);
+        maps::count_outcome(ring_outcome);
         return xdp_action::XDP_DROP;
     }
     dispatch.action

@@ -21,11 +21,12 @@ impl RingClass {
     /// Every class, in the order of service.
     pub const ALL: [Self; 3] = [Self::Priority, Self::Outside, Self::Opening];
 
-    /// The size of a ring: 10,000 small packets, or 1,700 SYNs. The sockets take what does not fit.
+    /// The size of a ring: 10,000 small packets, or 3,300 SYNs. Further SYNs are dropped, and
+    /// other datagrams take the sockets.
     pub const fn get_capacity_bytes(self) -> u32 {
         match self {
             Self::Priority | Self::Outside => 2 << 20,
-            Self::Opening => 512 << 10,
+            Self::Opening => 1 << 20,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pumice_io::Signal;
+use pumice_testbed::scripted::{create_device_header, encode_open};
 use pumice_testbed::wait_until;
 use pumice_wire::TcpFlags;
 
@@ -119,4 +120,23 @@ fn datagrams_take_the_ring_and_the_socket_when_it_is_full() {
         };
         assert!(expected_counts.contains(&(fixture.get_metric(names[1]) - ring_count)));
     }
+}
+
+#[test]
+fn syns_beyond_their_ring_are_dropped_and_counted() {
+    const BURST_LENGTH: u64 = 5000;
+    let Some(mut fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    let old_count = fixture.get_metric("xdp.raw_received");
+    let open = encode_open(create_device_header(0), fixture.flow.tuples[0], 2);
+    fixture.cluster.signal_gateway(0, Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_millis(100));
+    (0..BURST_LENGTH).for_each(|_| fixture.send(End::Device, 0, &open));
+    fixture.cluster.signal_gateway(0, Signal::CONT).unwrap();
+    wait_until("every SYN is counted", || {
+        fixture.get_metric("xdp.raw_received") + fixture.get_metric("xdp.dropped_syns")
+            == old_count + BURST_LENGTH
+    });
+    assert!((1..BURST_LENGTH / 2).contains(&fixture.get_metric("xdp.dropped_syns")));
 }

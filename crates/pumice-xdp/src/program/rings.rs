@@ -9,7 +9,7 @@ use pumice_wire::{DatagramFlags, DatagramHeader, OPEN_FRAME_TYPE, is_heartbeat_d
 use super::maps::{get_parameters, get_record_buffer};
 use super::underlay::Underlay;
 use super::{PACKET_OFFSET, get_worker_lane};
-use crate::{RingClass, RingHeader};
+use crate::{Outcome, RingClass, RingHeader};
 
 /// The loader creates the rings, each with its own size.
 #[btf_map]
@@ -17,7 +17,7 @@ static RINGS: ArrayOfMaps<RingBuf<RingHeader, 65_536>, 1> = ArrayOfMaps::new();
 
 /// `None` if the datagram must take a socket.
 #[inline(never)]
-pub(super) fn push_datagram<const IS_IPV4: bool>(context: &XdpContext) -> Option<()> {
+pub(super) fn push_datagram<const IS_IPV4: bool>(context: &XdpContext) -> Option<Outcome> {
     let mut underlay = Underlay::<IS_IPV4>::load(context)?;
     let mut datagram: &[u8] = underlay.get_payload(PACKET_OFFSET)?;
     if get_parameters().has_rings == 0 || is_heartbeat_datagram(datagram) {
@@ -39,5 +39,9 @@ pub(super) fn push_datagram<const IS_IPV4: bool>(context: &XdpContext) -> Option
     let length = size_of::<RingHeader>() + underlay.copy_payload(&mut record.datagram)?;
     // SAFETY: `RingRecord` has no padding, and at least `length` bytes.
     let bytes = unsafe { core::slice::from_raw_parts((&raw const *record).cast(), length) };
-    ring.output_untyped::<[u8]>(bytes, 0).ok()
+    match ring.output_untyped::<[u8]>(bytes, 0) {
+        Ok(()) => Some(Outcome::RawReceived),
+        // The kernel's stack would spend the overloaded core on a SYN that its socket then drops.
+        Err(_) => (class == RingClass::Opening).then_some(Outcome::DroppedSyn),
+    }
 }

@@ -87,6 +87,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
         }
         "problem" => "1 for each problem that `pumice status` lists.",
         "xdp_bytes" => "Kernel memory of the XDP program's directory and hash buckets.",
+        "xdp_dropped_syns" => "SYNs that the XDP program dropped because a worker's ring was full.",
         "xdp_endpoints" => "Directory entries that the XDP program has.",
         "xdp_forwarded" => "Packets that the XDP program forwarded.",
         "xdp_ipv4_flows" | "xdp_ipv6_flows" => "Entries of a flow table of the XDP program.",
