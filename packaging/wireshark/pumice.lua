@@ -142,6 +142,12 @@ local read_gateway = define_group("gateway", {
 local read_claims = define_group("claims", {
     read_endpoint_id, define_list(read_ipv4), define_list(read_ipv6), define_list(read_service_id),
 })
+local read_link_token = define_group("link token", { read_endpoint_id, define_hex("link_secret", 8) })
+local read_lookup_id = define_hex("lookup_id", 8)
+local read_tcp_sequence = define_integer("tcp_sequence", 4)
+local read_threshold = define_group("threshold", {
+    read_service_id, define_enum("flow_hash_kind", { "tuple", "source" }), define_hex("max_draw", 4),
+})
 local read_key_usage = define_group("key usage", { read_key_id, define_integer("backup_count", 4) })
 local read_key = define_group("key", { read_key_id, define_hex("fingerprint", 8) })
 local read_key_summary = define_group("keys", { define_integer("oldest_key_id", 2), read_key })
@@ -220,6 +226,7 @@ local frames = {
         "missing option", "no route", "no backend", "ports exhausted", "not listening", "overloaded", "forbidden",
         "own service",
         "access denied",
+        "egress conflict",
     }) } },
     [7] = { "Cookie", { read_nonce, read_cookie } },
     [8] = { "Query", { read_session_id } },
@@ -249,7 +256,8 @@ local frames = {
             read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
             define_integer("flow_count", 4),
         })),
-        define_list(read_key_usage), define_rest("padding", "bytes"),
+        define_list(read_key_usage),
+        define_list(read_threshold), define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
         define_enum("verdict", { "accepted", "challenge", "raise counter", "fenced", "revoked" }),
@@ -282,8 +290,24 @@ local frames = {
     } },
     [36] = { "SecretCheck", { read_token } },
     [37] = { "SecretMismatch", { read_token, define_integer("has_endpoints", 1) } },
+[45] = { "Plain", { read_link_token, read_packet } },
+    [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_packet } },
+    [47] = { "PlainReject", { define_integer("plain_reject_reason", 1), read_attempt, read_packet } },
+    [48] = { "PlainQuery", {
+        read_lookup_id, define_address("peer"), define_address("destination"), read_tcp_sequence,
+        define_list(define_integer("tcp_acknowledgment", 4)),
+    } },
+    [49] = { "PlainAnswer", { read_lookup_id, define_enum("claim", { "denied", "held", "uncertain" }) } },
+    [50] = { "PlainReturn", { read_link_token, read_packet } },
+    [51] = { "PlainError", {
+        define_address("source"), define_address("peer"), read_tcp_sequence, define_list(define_integer("mtu", 4)),
+    } },
+    [52] = { "PlainGrant", { read_nonce, read_ip, read_port, read_port } },
+    [53] = { "Census", {
+        define_address("data address"), define_hex("digest", 8), define_integer("warm_up_millis", 4),
+    } },
+    [54] = { "EgressRule", { read_ip, define_integer("public_prefix_length", 1), define_hex("rule_fingerprint", 8) } },
 }
-
 local frame_names = {}
 for frame_type, frame in pairs(frames) do
     frame_names[frame_type] = frame[1]

@@ -7,6 +7,8 @@ mod discovery;
 mod input;
 mod opener;
 mod output;
+mod plain_handshake;
+mod plain_segments;
 mod resends;
 mod restore;
 mod steering;
@@ -18,8 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
-    DEFAULT_PATH_MTU, DatagramHeader, EndpointId, Incarnation, Instant, Origin, SegmentHeader,
-    SessionId, Signer, Tuple,
+    DEFAULT_PATH_MTU, DatagramHeader, EndpointId, Incarnation, Instant, MacKey, Origin,
+    SegmentHeader, SessionId, Signer, Tuple,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,6 +35,7 @@ use crate::flow_table::FlowTable;
 use crate::host::{Host, LOCAL_HOST};
 use crate::link::{Link, Target};
 use crate::listeners::Listeners;
+use crate::plain::PlainTable;
 use crate::registration::Registration;
 use crate::timer_queue::TimerQueue;
 use crate::tombstones::Tombstones;
@@ -116,6 +119,7 @@ pub struct Agent {
     counters: Counters,
 
     pub(crate) flows: FlowTable,
+    plain: PlainTable,
     listeners: Listeners,
     tombstones: Tombstones,
     key_usages: KeyUsages,
@@ -192,12 +196,21 @@ impl Agent {
         let seeds = build_seed_list(&config.seeds);
         // An inside endpoint uses only the gateways that have accepted it.
         let host = Host::new(credential.map_or_else(|| seeds.clone(), |_| Arc::default()));
+        let mut key_rng = rng.clone();
+        key_rng.set_stream(1);
+        let plain_key = MacKey(key_rng.random());
         let mut agent = Self {
             endpoint_id: signer.map_or(EndpointId::OUTSIDE, |signer| signer.endpoint_id),
             incarnation,
             final_state: None,
             counters: Counters::default(),
             flows: FlowTable::new(rng.random()),
+            plain: PlainTable::new(
+                credential
+                    .map(|credential| credential.compute_link_token(incarnation))
+                    .or(config.is_plain_peer.then(Default::default)),
+                plain_key,
+            ),
             listeners: Listeners::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
@@ -304,6 +317,10 @@ impl Agent {
             tuple: flow.tuple,
             session_id: flow.has_session.then_some(flow.session_id),
             peer_id: flow.peer_id,
+            plain_tuple: self
+                .plain
+                .get(id.index)
+                .map(|plain| plain.record.outer_tuple),
             gateway: self
                 .config
                 .anycast
@@ -392,6 +409,7 @@ impl Agent {
 
     fn expire_flow(&mut self, index: u32) {
         if !matches!(self.flows[index].phase, Phase::Expired) {
+            self.expire_plain_flow(index);
             self.key_usages.delete(&mut self.flows[index].backup);
             self.set_phase(index, Phase::Expired);
         }

@@ -14,6 +14,9 @@ pub struct AgentConfig {
     pub seeds: Vec<SocketAddr>,
     /// If set, all flows go to this address and routers choose the gateway.
     pub anycast: Option<SocketAddr>,
+    /// Makes an outside endpoint emulate a host without an agent, for load generators. It sends
+    /// `Plain` frames to `anycast`, and only its TCP retransmits.
+    pub is_plain_peer: bool,
     /// Whether each [`Transmit`](crate::Transmit) names its flows.
     pub is_tracing: bool,
     /// How long a flow's segments may go unanswered before it fails.
@@ -46,6 +49,7 @@ impl Default for AgentConfig {
             credential: None,
             seeds: Vec::new(),
             anycast: None,
+            is_plain_peer: false,
             is_tracing: false,
             user_timeout: Duration::from_secs(120),
             keepalive_interval: Duration::from_secs(2 * 3600),

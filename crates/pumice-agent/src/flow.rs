@@ -43,6 +43,8 @@ pub struct FlowInfo {
     pub session_id: Option<SessionId>,
     /// The peer's identifier, or 0 if it is outside or not known yet.
     pub peer_id: EndpointId,
+    /// If the peer is plain TCP: the tuple of the packets that it receives.
+    pub plain_tuple: Option<Tuple>,
     /// The gateway that the flow currently uses.
     pub gateway: Option<SocketAddr>,
 }

@@ -15,6 +15,7 @@ mod flow_table;
 mod host;
 mod link;
 mod listeners;
+mod plain;
 mod registration;
 mod sequence_tracker;
 mod stack;

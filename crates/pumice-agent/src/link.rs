@@ -2,8 +2,10 @@
 
 use std::net::SocketAddr;
 
+use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, Frame, Outbox, PacketBuilder, Route, Signer,
+    Backup, DatagramFlags, DatagramHeader, Frame, LinkToken, Outbox, PACKET_FRAME_TYPE,
+    PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer,
 };
 
 /// A flow that has a segment in a datagram.
@@ -121,12 +123,34 @@ impl Link {
     #[inline]
     pub fn push_packet(&mut self, target: Target, packet: &PacketBuilder<'_>) {
         let route = self.get_route(target);
-        packet.write(match self.is_unbundled_requested {
-            true => self
-                .outbox
-                .allocate_single_packet(&route, packet.get_length()),
-            false => self.outbox.allocate_packet(&route, packet.get_length()),
-        });
+        let is_single = self.is_unbundled_requested;
+        packet.write(self.outbox.allocate_body(
+            &route,
+            is_single,
+            PACKET_FRAME_TYPE,
+            packet.get_length(),
+        ));
+    }
+
+    #[inline]
+    pub fn push_plain_packet(
+        &mut self,
+        target: Target,
+        token: LinkToken,
+        packet: &PacketBuilder<'_>,
+    ) {
+        let (route, length) = (
+            self.get_route(target),
+            token.get_length() + packet.get_length(),
+        );
+        let mut body = self.outbox.allocate_body(
+            &route,
+            self.is_unbundled_requested,
+            PLAIN_FRAME_TYPE,
+            length,
+        );
+        token.write(&mut body);
+        packet.write(body);
     }
 
     /// Sends `backup` ahead of `packet`, in the same datagram if both fit.

@@ -232,6 +232,11 @@ impl SequenceTracker {
         }
     }
 
+    /// Ends the wait for everything but the ACK of content.
+    pub fn cancel_confirmation(&mut self) {
+        self.flags -= Flags::PROBING | Flags::ACK_UNCONFIRMED | Flags::RESET_UNCONFIRMED;
+    }
+
     /// Requires an answer to the last ACK.
     pub fn expect_confirmation(&mut self) {
         self.flags.insert(Flags::PROBING | Flags::ACK_UNCONFIRMED);

@@ -7,7 +7,7 @@
 //! Such a shift also moves some flows between backends that did not change. Source affinity must
 //! not do that, so it uses weighted rendezvous hashing, which takes O(n).
 
-use pumice_wire::EndpointId;
+use pumice_wire::{EndpointId, compute_draw, mix_bits};
 
 use crate::Algorithm;
 
@@ -148,8 +148,7 @@ impl Balancer {
 
 /// A number in `0.0..1.0`.
 fn draw_uniform(flow_hash: u64, backend: &Backend) -> f64 {
-    let bits = mix_bits(flow_hash ^ u64::from(get_trie_key(backend)));
-    (bits >> 11) as f64 / (1u64 << 53) as f64
+    f64::from(compute_draw(flow_hash, backend.endpoint_id)) / (1u64 << 32) as f64
 }
 
 /// An exponential variable with the weight as its rate, so the least of them follows the weights.
@@ -180,13 +179,6 @@ fn build_node(backends: &[Backend], offset: usize, branches: &mut Vec<Branch>) -
 /// A bijection of the identifier that spreads consecutive ones evenly, so the trie is shallow.
 fn get_trie_key(backend: &Backend) -> u32 {
     backend.endpoint_id.0.wrapping_mul(0x9e37_79b9)
-}
-
-/// The SplitMix64 finalizer. Unlike a hash map's hasher, it is the same in every release.
-fn mix_bits(mut bits: u64) -> u64 {
-    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    bits ^ bits >> 31
 }
 
 #[cfg(test)]

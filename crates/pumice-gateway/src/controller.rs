@@ -8,6 +8,7 @@ mod key_conflict;
 mod key_reports;
 mod leases;
 mod peers;
+mod plain_reports;
 mod readiness;
 mod registry;
 mod reports;
@@ -36,6 +37,7 @@ pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
+use crate::plain::{Census, EgressConflicts, HolderCache, PlainSnapshot};
 use crate::policy::Policy;
 use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
@@ -64,6 +66,11 @@ pub struct Controller {
     configured_peers: ConfiguredPeers,
     catch_up: CatchUp,
     key_reports: KeyReports,
+    /// Present if the gateway serves plain peers.
+    census: Option<Census>,
+    egress_conflicts: EgressConflicts,
+    holder_cache: HolderCache,
+    plain_snapshot: Arc<PlainSnapshot>,
     gateway_list: Arc<GatewayList>,
     publisher: Arc<Publisher>,
     is_snapshot_stale: bool,
@@ -111,6 +118,7 @@ impl Controller {
                 balancers: Arc::default(),
                 remote_services: BTreeSet::new(),
                 policy: Arc::clone(&policy),
+                plain: Arc::default(),
                 key_agreement: Default::default(),
                 gateway_list: Arc::default(),
                 datagram_flags: DatagramFlags::empty(),
@@ -125,6 +133,15 @@ impl Controller {
             configured_peers: ConfiguredPeers::default(),
             catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
             gateway_list: Arc::default(),
+            census: config
+                .holder_timeout
+                .map(|timeout| Census::new(now, timeout)),
+            egress_conflicts: EgressConflicts::default(),
+            plain_snapshot: Arc::default(),
+            holder_cache: HolderCache::new(
+                config.holder_timeout.map_or(0, |_| config.cache_capacity),
+                seed_hasher.hash(&u64::MAX),
+            ),
             is_snapshot_stale: false,
             published_flags: DatagramFlags::empty(),
             state,
@@ -160,6 +177,7 @@ impl Controller {
             subscriber,
             RateMeter::new(Arc::clone(&self.recovery_rate)),
             self.seed_hasher.hash(&index),
+            self.holder_cache.clone(),
         )
     }
 
@@ -239,6 +257,7 @@ impl Controller {
                 data_address,
                 summary,
             } => self.peers.store_summary(now, data_address, summary),
+            Frame::Census { .. } | Frame::EgressRule { .. } => self.handle_plain_report(now, frame),
             Frame::KeyReport { body } => return self.handle_key_report(now, body),
             Frame::DirectoryRequest {
                 token,
@@ -262,6 +281,7 @@ impl Controller {
                 self.is_snapshot_stale = true;
             }
             self.check_leases(now);
+            self.update_plain_snapshot(now);
             self.check_keys(now);
             let interval = self.next_lease_check_at - now;
             let period_fraction = interval.div_duration_f64(self.heartbeat_period);
@@ -270,6 +290,7 @@ impl Controller {
         self.next_catch_up_at = now + CATCH_UP_INTERVAL;
         self.advance_catch_up(now);
         if self.next_status_at <= now {
+            self.send_plain_reports(now);
             self.broadcast_status(now);
         }
     }
@@ -299,6 +320,7 @@ impl Controller {
                 balancers: Arc::clone(&self.registry.pools.balancers),
                 remote_services: self.peers.remote_services.clone(),
                 policy: Arc::clone(&self.policy),
+                plain: Arc::clone(&self.plain_snapshot),
                 key_agreement: self.key_reports.agreement.clone(),
                 gateway_list: Arc::clone(&self.gateway_list),
                 datagram_flags: flags,
@@ -362,6 +384,7 @@ impl Controller {
             return Err(SettingsError::ChangedClusterSecret);
         }
         let has_other_keys = settings.keys != *old_keys;
+        settings.check_egress_change(&self.policy.settings.egress_rules)?;
         self.policy = Arc::new(Policy::new(settings)?);
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {

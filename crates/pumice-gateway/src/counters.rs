@@ -89,6 +89,10 @@ labelled_enum! {
         KeyNotKnownYet = "key_not_known_yet",
         /// A datagram was passed to another gateway.
         DatagramRelayed = "datagram_relayed",
+        /// An endpoint sent back a plain peer's packet, for a lookup.
+        PacketReturned = "packet_returned",
+        /// A plain peer was sent an RST, because no endpoint holds its flow.
+        UnclaimedSegmentReset = "unclaimed_segment_reset",
         /// A heartbeat registered an endpoint or renewed its lease.
         HeartbeatAccepted = "heartbeat_accepted",
         /// An endpoint was challenged, with or without a heartbeat of its own.
@@ -177,6 +181,12 @@ labelled_enum! {
         GossipFull = "gossip_full",
         /// It is a SYN-ACK, and the flow log cannot be written.
         FlowLogBlocked = "flow_log_blocked",
+        /// It is a plain peer's, for no service address and no egress prefix.
+        UnknownDestination = "unknown_destination",
+        /// It is a plain peer's, and longer than the MSS allows.
+        Oversized = "oversized",
+        /// It is for a plain peer, from an address and port that its endpoint may not use.
+        ForbiddenSource = "forbidden_source",
     }
 }
 
@@ -196,7 +206,7 @@ impl From<ParseError> for DropReason {
 /// Indexed by [`ResetCause`].
 const RESET_LABELS: [&str; 4] = ["denied", "closed", "peer_departed", "backup_lost"];
 /// Indexed by [`RefuseReason`].
-const REFUSAL_LABELS: [&str; 9] = [
+const REFUSAL_LABELS: [&str; 10] = [
     "missing_option",
     "no_route",
     "no_backend",
@@ -206,6 +216,7 @@ const REFUSAL_LABELS: [&str; 9] = [
     "forbidden",
     "own_service",
     "access_denied",
+    "egress_conflict",
 ];
 const DROP_OFFSET: usize = Event::ALL.len();
 const RESET_OFFSET: usize = DROP_OFFSET + DropReason::ALL.len();

@@ -1,13 +1,13 @@
 //! The directory as workers read it. Renewals write atomics, and other changes copy one shard.
 
 use std::hash::{BuildHasher, Hash};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use pumice_wire::{Credential, EndpointId, Incarnation, Instant, Signer};
+use pumice_wire::{Credential, EndpointId, Incarnation, Instant, LinkToken, Signer};
 
 use crate::Locator;
 
@@ -35,6 +35,7 @@ pub(crate) struct Endpoint {
     pub credential: Credential,
     /// Signs datagrams to this incarnation.
     pub signer: Signer,
+    pub link_token: LinkToken,
     pub counter: u64,
     pub address: SocketAddr,
     pub is_departed: bool,
@@ -60,6 +61,7 @@ impl Endpoint {
     ) -> Self {
         Self {
             signer: create_signer(&credential, incarnation),
+            link_token: credential.compute_link_token(incarnation),
             credential,
             counter,
             address,
@@ -112,6 +114,7 @@ pub(crate) fn create_signer(credential: &Credential, incarnation: Incarnation) -
 pub(crate) struct Directory {
     endpoints: ShardedMap<EndpointId, Arc<Endpoint>>,
     addresses: ShardedMap<SocketAddr, EndpointId>,
+    inner_addresses: ShardedMap<IpAddr, EndpointId>,
     former_incarnations: ShardedMap<EndpointId, Arc<[Incarnation]>>,
 }
 
@@ -129,6 +132,28 @@ impl Directory {
     /// The endpoint that last proved that it holds `address`. It may have departed since.
     pub fn find_by_address(&self, address: SocketAddr) -> Option<&Endpoint> {
         self.get(*self.addresses.get(&address)?)
+    }
+
+    /// The endpoint that last got a lease with the inner address `ip`.
+    pub fn find_by_inner_address(&self, ip: IpAddr) -> Option<&Endpoint> {
+        self.get(*self.inner_addresses.get(&ip)?)
+    }
+
+    /// Returns whether `endpoint_id` did not have `ip` already.
+    pub fn assign_inner_address(&mut self, ip: IpAddr, endpoint_id: EndpointId) -> bool {
+        let is_changed = self.inner_addresses.get(&ip) != Some(&endpoint_id);
+        if is_changed {
+            self.inner_addresses
+                .get_shard_mut(&ip)
+                .insert(ip, endpoint_id);
+        }
+        is_changed
+    }
+
+    pub fn release_inner_address(&mut self, ip: IpAddr, endpoint_id: EndpointId) {
+        if self.inner_addresses.get(&ip) == Some(&endpoint_id) {
+            self.inner_addresses.get_shard_mut(&ip).remove(&ip);
+        }
     }
 
     pub fn find_leased_by_address(&self, now: Instant, address: SocketAddr) -> Option<&Endpoint> {

@@ -8,7 +8,7 @@ use pumice_wire::{EndpointId, Incarnation, InnerAddress, MacKey, ServiceId, Sign
 use crate::keys::KeyedHasher;
 use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
-use crate::{Access, Service, Settings, SettingsError};
+use crate::{Access, EgressRule, Service, Settings, SettingsError};
 
 /// Validated settings, with their lookup tables and expanded keys.
 pub(crate) struct Policy {
@@ -21,6 +21,7 @@ pub(crate) struct Policy {
     pub peer_signer: Signer,
     services: HashMap<InnerAddress, ServicePolicy>,
     routes: PrefixMap<SocketAddr>,
+    egress_rules: PrefixMap<EgressRule>,
     /// Sorted, so IPv4 addresses come first.
     public_addresses: Vec<IpAddr>,
 }
@@ -71,6 +72,9 @@ impl Policy {
                 .map(|service| (service.address, ServicePolicy::new(service)))
                 .collect(),
             routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
+            egress_rules: (settings.egress_rules.iter())
+                .map(|rule| (rule.public, rule.clone()))
+                .collect(),
             public_addresses,
             settings,
         })
@@ -83,6 +87,11 @@ impl Policy {
     /// The underlay address of the longest prefix that contains `ip`.
     pub fn find_route(&self, ip: IpAddr) -> Option<SocketAddr> {
         self.routes.find_longest_match(ip).copied()
+    }
+
+    /// The egress rule whose public prefix contains `ip`.
+    pub fn find_egress_rule(&self, ip: IpAddr) -> Option<&EgressRule> {
+        self.egress_rules.find_longest_match(ip)
     }
 
     /// The public addresses with the IP version of `ip`, sorted.

@@ -8,10 +8,12 @@ use std::time::Duration;
 use ipnet::IpNet;
 use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, KeyId, ServiceId};
 
-use crate::ClusterKeys;
+use crate::plain::validate_egress_rules;
+use crate::{ClusterKeys, EgressError, EgressRule};
 
 /// The values that all gateways of a cluster share. They apply to new flows only, except for
-/// `keys` and `revoked_endpoints`: an established flow needs nothing but its record.
+/// `keys` and `revoked_endpoints`: an established flow needs nothing but its record. One with a plain
+/// peer also needs its service address or egress rule.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// The secrets.
@@ -24,6 +26,8 @@ pub struct Settings {
     pub public_ports: RangeInclusive<u16>,
     /// Where outbound flows go. The longest matching prefix wins.
     pub routes: Vec<OutsideRoute>,
+    /// The public ports of flows to plain servers, which no route matches.
+    pub egress_rules: Vec<EgressRule>,
     /// The identifiers whose credentials are no longer valid.
     pub revoked_endpoints: BTreeSet<EndpointId>,
     /// The backends that get no new flows.
@@ -121,6 +125,8 @@ pub enum SettingsError {
     MissingPublicAddress(IpAddr),
     #[error("the cluster secret cannot change while a gateway runs")]
     ChangedClusterSecret,
+    #[error(transparent)]
+    Egress(#[from] EgressError),
     #[error("{0} must be at least {1}")]
     BelowMinimum(&'static str, usize),
 }
@@ -134,6 +140,7 @@ impl Settings {
             public_addresses: Vec::new(),
             public_ports: 1024..=u16::MAX,
             routes: Vec::new(),
+            egress_rules: Vec::new(),
             revoked_endpoints: BTreeSet::new(),
             drained_endpoints: BTreeSet::new(),
             balancing: BTreeMap::new(),
@@ -145,6 +152,17 @@ impl Settings {
         self.balancing.get(&service_id).copied().unwrap_or_default()
     }
 
+    /// Checks that the egress rules give no port of `old_rules` to another host.
+    pub fn check_egress_change(&self, old_rules: &[EgressRule]) -> Result<(), EgressError> {
+        let is_changed = |rule: &&EgressRule| {
+            old_rules
+                .iter()
+                .any(|old| old.conflicts_with(rule.public, rule.compute_fingerprint()))
+        };
+        (self.egress_rules.iter().find(is_changed))
+            .map_or(Ok(()), |rule| Err(EgressError::ChangedRule(rule.public)))
+    }
+
     /// Checks that the values are consistent.
     pub fn validate(&self) -> Result<(), SettingsError> {
         let sealing_key_id = self.keys.sealing_key_id;
@@ -154,6 +172,7 @@ impl Settings {
         if self.public_ports.is_empty() || self.public_ports.contains(&0) {
             return Err(SettingsError::InvalidPorts);
         }
+        validate_egress_rules(&self.egress_rules, &self.services)?;
         let services = self.services.iter().map(|service| service.address);
         let prefixes = self.routes.iter().map(|route| route.prefix.trunc());
         let public_addresses = self.public_addresses.iter().copied();
@@ -208,6 +227,8 @@ pub struct GatewayConfig {
     pub catch_up_timeout: Duration,
     /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
     pub expects_peers: bool,
+    /// Present if the gateway serves plain peers: how long an unheard endpoint may still hold flows.
+    pub holder_timeout: Option<Duration>,
     /// Whether endpoints are asked to send one packet a datagram, as the XDP program needs.
     pub requests_unbundled: bool,
 }
@@ -230,6 +251,7 @@ impl GatewayConfig {
             initial_query_window: 1024,
             catch_up_timeout: Duration::from_secs(2),
             expects_peers: false,
+            holder_timeout: None,
             requests_unbundled: false,
         }
     }

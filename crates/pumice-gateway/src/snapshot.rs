@@ -13,6 +13,7 @@ use pumice_wire::{
 use crate::balancer::Balancer;
 use crate::directory::Directory;
 use crate::gateway_list::GatewayList;
+use crate::plain::PlainSnapshot;
 use crate::policy::Policy;
 use crate::record::Record;
 use crate::sealer::OpenError;
@@ -43,6 +44,7 @@ pub(crate) struct Snapshot {
     /// The services that have a healthy backend at a ready peer, and none here.
     pub remote_services: BTreeSet<BalancerKey>,
     pub policy: Arc<Policy>,
+    pub plain: Arc<PlainSnapshot>,
     pub key_agreement: KeyAgreement,
     pub gateway_list: Arc<GatewayList>,
     /// The flags of every datagram that a worker sends.

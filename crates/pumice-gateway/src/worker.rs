@@ -10,6 +10,9 @@ mod offer;
 mod outcomes;
 mod output;
 mod placement;
+mod plain_forwarding;
+mod plain_handshake;
+mod plain_lookups;
 mod queries;
 mod rejection;
 mod scheduling;
@@ -23,9 +26,11 @@ use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_dat
 
 pub use self::inspection::Prediction;
 use self::offer::Offer;
+use self::plain_forwarding::PlainState;
 use self::scheduling::Request;
 use crate::admission::AdmissionController;
 use crate::flow_events::FlowEvents;
+use crate::plain::{HolderCache, LookupTable};
 use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
 use crate::recovery_rate::RateMeter;
@@ -72,6 +77,7 @@ struct WorkerState {
     rate_meter: RateMeter,
     admission: AdmissionController<Offer>,
     recoveries: RecoveryTable,
+    plain: PlainState,
     outbox: Outbox,
     /// Reused for a packet on its way out of a recovery.
     packet_buffer: Vec<u8>,
@@ -98,6 +104,7 @@ impl Worker {
         subscriber: Subscriber,
         rate_meter: RateMeter,
         seed: u64,
+        holders: HolderCache,
     ) -> Self {
         let cache_capacity = config.get_worker_share(config.cache_capacity);
         let state = WorkerState {
@@ -111,6 +118,10 @@ impl Worker {
                 config.get_worker_share(config.max_recovery_count),
                 config.get_worker_share(config.max_held_bytes),
                 seed,
+            ),
+            plain: PlainState::new(
+                holders,
+                LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
             ),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
             packet_buffer: Vec::new(),
@@ -160,6 +171,7 @@ impl Worker {
                 break;
             }
         }
+        turn.handle_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
         let evicted_count = self.state.cache.sweep(now);
         self.state
             .counters
@@ -176,6 +188,7 @@ impl Worker {
             self.state.scheduler.get_deadline(),
             self.state.admission.get_deadline(),
             self.state.recoveries.get_deadline(),
+            self.state.plain.lookups.get_deadline(),
             self.state.cache.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
@@ -233,9 +246,9 @@ impl Worker {
         WorkerGauges {
             cached_flow_count: self.state.cache.len(),
             cache_bytes: self.state.cache.get_allocated_bytes(),
-            recovery_count: self.state.recoveries.len(),
-            held_packet_count: held_packets.get_packet_count(),
-            held_bytes: held_packets.get_used_bytes(),
+            recovery_count: self.state.recoveries.len() + self.state.plain.lookups.len(),
+            held_packet_count: held_packets.get_packet_count() + self.state.plain.lookups.len(),
+            held_bytes: held_packets.get_used_bytes() + self.state.plain.lookups.get_used_bytes(),
         }
     }
 
@@ -263,6 +276,7 @@ impl Worker {
     /// Empties the cache, which is always safe.
     pub fn clear_cache(&mut self) {
         self.state.cache.clear();
+        self.state.plain.holders.clear();
     }
 }
 

@@ -9,8 +9,8 @@ use pumice_wire::KeyId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::config::NodeConfig;
-use crate::runtime::{ControlLoop, Node, RequestError};
+use crate::config::{EgressConfig, NodeConfig};
+use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes, update_plain_routes};
 
 /// The result of a successful reload, and the body of `POST /reload`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +90,11 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
         let config = merge_reloadable_keys(&old_config, file_config.clone());
         config.validate(&path)?;
         let settings = config.load_settings(&path)?;
+        let old_rules = Vec::from_iter(old_config.egress.iter().map(EgressConfig::build_rule));
+        (settings.check_egress_change(&old_rules))
+            .map_err(|error| ConfigError::for_key(&path, "egress", error))?;
+        list_plain_prefixes(&config)
+            .map_err(|error| ConfigError::for_key(&path, "plain", error))?;
         let outcome = ReloadOutcome {
             changed_keys: list_different_keys(&old_config, &config),
             restart_keys: list_different_keys(&config, &file_config),
@@ -107,6 +112,9 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
         Ok::<_, ConfigError>(())
     };
     node.control.call(apply_config).await??;
+    if let Err(error) = update_plain_routes(&config) {
+        tracing::error!(%error, "cannot update the routes of the plain device");
+    }
     node.config.send_replace(config);
     Ok(outcome)
 }
@@ -123,6 +131,7 @@ fn merge_reloadable_keys(old: &NodeConfig, new: NodeConfig) -> NodeConfig {
         public: new.public,
         services: new.services,
         routes: new.routes,
+        egress: new.egress,
         ..old.clone()
     }
 }

@@ -6,7 +6,7 @@ use siphasher::sip128::SipHasher24;
 use subtle::ConstantTimeEq;
 
 use crate::codec::Field;
-use crate::{Claims, Datagram, EndpointId, Incarnation, SessionId, TRAILER_LENGTH};
+use crate::{Claims, Datagram, EndpointId, Incarnation, LinkToken, SessionId, TRAILER_LENGTH};
 
 pub(crate) const TAG_LENGTH: usize = 16;
 
@@ -26,6 +26,11 @@ impl MacKey {
     pub fn verify_tag(&self, message: &[u8], tag: &[u8; TAG_LENGTH]) -> bool {
         let expected_tag = u128::from_ne_bytes(self.compute_tag(message));
         expected_tag.ct_eq(&u128::from_ne_bytes(*tag)).into()
+    }
+
+    /// SipHash-2-4 with its 64-bit output, which is independent of every tag.
+    pub fn compute_hash(&self, message: &[u8]) -> u64 {
+        siphasher::sip::SipHasher24::new_with_key(&self.0).hash(message)
     }
 
     /// Whether `datagram` has a trailer whose tag this key made.
@@ -87,4 +92,14 @@ pub struct Credential {
     pub endpoint_key: MacKey,
     /// Authenticates datagrams from gateways to the endpoint.
     pub gateway_key: MacKey,
+}
+
+impl Credential {
+    /// The token of the plain packets of one `incarnation`.
+    pub fn compute_link_token(&self, incarnation: Incarnation) -> LinkToken {
+        LinkToken {
+            endpoint_id: self.claims.endpoint_id,
+            secret: self.gateway_key.compute_hash(&incarnation.0.to_be_bytes()),
+        }
+    }
 }

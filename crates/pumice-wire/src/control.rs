@@ -5,8 +5,8 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use arrayvec::ArrayVec;
 
 use crate::{
-    DatagramFlags, EndpointId, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary, ServiceId,
-    wire_enum, wire_struct,
+    DatagramFlags, EndpointId, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary,
+    MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_struct,
 };
 
 /// The most services of one credential. It keeps a heartbeat within one datagram.
@@ -138,6 +138,8 @@ wire_struct! {
         pub offers: ArrayVec<ServiceOffer, MAX_SERVICES>,
         /// The keys of the endpoint's backups, lowest id first.
         pub key_usages: ArrayVec<KeyUsage, MAX_KEY_USAGES>,
+        /// How gateways find the endpoint's flows with plain clients.
+        pub thresholds: ArrayVec<Threshold, MAX_THRESHOLDS>,
     }
 }
 
@@ -157,6 +159,7 @@ impl Heartbeat {
             flow_count: 0,
             offers: ArrayVec::new(),
             key_usages: ArrayVec::new(),
+            thresholds: ArrayVec::new(),
         }
     }
 }

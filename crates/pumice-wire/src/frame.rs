@@ -4,7 +4,8 @@ use core::net::SocketAddr;
 
 use crate::codec::{Field, Padding};
 use crate::{
-    Backup, EndpointId, GatewayInfo, InnerAddress, Nonce, Packet, ParseError, SessionId, wire_enum,
+    Backup, Claim, EndpointId, GatewayInfo, IcmpError, InnerAddress, LinkToken, Nonce,
+    PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer, SegmentSummary, SessionId, wire_enum,
     wire_struct,
 };
 
@@ -60,6 +61,8 @@ wire_enum! {
         OwnService = 7,
         #[error("the service's `access` or `allowed_sources` excludes the opener")]
         AccessDenied = 8,
+        #[error("the gateways' egress rules for the opener's public address conflict")]
+        EgressConflict = 9,
     }
 }
 
@@ -271,6 +274,26 @@ frames! {
     SecretCheck = 36 { token: u64 }
     /// That answer, which has no tag.
     SecretMismatch = 37 { token: u64, has_endpoints: bool }
+    /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
+    Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
+    /// Gateway to backend: a plain client's SYN.
+    PlainSyn = 46 { offer: PlainOffer, packet: &'a [u8] }
+    /// Backend to gateway: the echo of a [`Frame::PlainSyn`] that it did not take.
+    PlainReject = 47 { reason: RejectReason, attempt: u8, packet: &'a [u8] }
+    /// Gateway to inside endpoint: does this segment belong to one of your connections?
+    PlainQuery = 48 { lookup_id: u64, segment: SegmentSummary }
+    /// The answer to a [`Frame::PlainQuery`].
+    PlainAnswer = 49 { lookup_id: u64, claim: Claim }
+    /// Inside endpoint to gateway: a plain peer's packet, whose holder must be looked up.
+    PlainReturn = 50 { token: LinkToken, packet: &'a [u8] }
+    /// Gateway to inside endpoint: an ICMP error about one of its segments.
+    PlainError = 51 { error: IcmpError }
+    /// Gateway to inside opener: the server is plain, so connect from one of these ports.
+    PlainGrant = 52 { nonce: Nonce, public_ip: core::net::IpAddr, port_range: (u16, u16) }
+    /// Between control addresses: a hash of the sender's endpoints, and when it will trust that list.
+    Census = 53 { data_address: SocketAddr, digest: u64, warm_up_millis: u32 }
+    /// Between control addresses: the public prefix and a hash of one of the sender's egress rules.
+    EgressRule = 54 { public_ip: core::net::IpAddr, prefix_length: u8, fingerprint: u64 }
 }
 
 impl<'a> Frame<'a> {
@@ -281,6 +304,8 @@ impl<'a> Frame<'a> {
             Self::Packet { packet }
             | Self::Open { packet, .. }
             | Self::Syn { packet, .. }
+            | Self::Plain { packet, .. }
+            | Self::PlainSyn { packet, .. }
             | Self::Accept { packet, .. } => Some(packet),
             _ => None,
         }
@@ -310,6 +335,8 @@ impl<'a> Frame<'a> {
         !matches!(
             self,
             Self::Packet { .. }
+                | Self::Plain { .. }
+                | Self::PlainReturn { .. }
                 | Self::Unreachable { .. }
                 | Self::Queued { .. }
                 | Self::Probe { .. }

@@ -14,6 +14,7 @@ mod datagram;
 mod error;
 mod frame;
 mod horizon;
+mod icmp;
 mod identifiers;
 #[cfg(feature = "std")]
 pub mod inline_queue;
@@ -21,6 +22,7 @@ mod key_report;
 #[cfg(feature = "std")]
 mod outbox;
 mod packet;
+mod plain;
 #[cfg(feature = "std")]
 pub mod prefetch;
 mod seal;
@@ -51,6 +53,7 @@ pub use frame::{
     RefuseReason, RejectReason, ResetCause,
 };
 pub use horizon::Horizon;
+pub use icmp::IcmpError;
 pub use identifiers::{
     EndpointId, Incarnation, InnerAddress, KeyId, Nonce, ServiceId, SessionId, Tuple,
 };
@@ -62,6 +65,11 @@ pub use outbox::{Outbox, Route, Transmit};
 pub use packet::{
     Packet, PacketBuilder, SessionOption, get_base_header_length, sum_valid_packet,
     translate_packet,
+};
+pub use plain::{
+    Claim, FlowHashKind, HolderEntry, LinkToken, MAX_THRESHOLDS, PLAIN_FRAME_TYPE,
+    PLAIN_PACKET_OFFSET, PlainOffer, SegmentSummary, Threshold, compute_draw,
+    get_max_plain_packet_length, hash_tuple, mix_bits,
 };
 pub use seal::{SEAL_OVERHEAD, SealError, SealingKey};
 pub use segment::{

@@ -151,18 +151,25 @@ impl Outbox {
         self.allocate_frame(route, None, PACKET_FRAME_TYPE, packet_length)
     }
 
-    /// Like [`Self::allocate_packet`], in a datagram of its own. On a bundled route, segmentation
-    /// offload may still be used for it.
+    /// Appends an unsigned frame of `frame_type`, and returns its `body_length` bytes for the caller
+    /// to fill. If `is_single`, it gets a datagram of its own, which on a bundled route may still use
+    /// segmentation offload.
     #[inline]
-    pub fn allocate_single_packet(&mut self, route: &Route<'_>, packet_length: usize) -> &mut [u8] {
-        let single_route = Route {
-            is_bundled: false,
+    pub fn allocate_body(
+        &mut self,
+        route: &Route<'_>,
+        is_single: bool,
+        frame_type: u8,
+        body_length: usize,
+    ) -> &mut [u8] {
+        let frame_route = Route {
+            is_bundled: route.is_bundled && !is_single,
             ..*route
         };
-        self.allocate_packet(&single_route, packet_length);
+        self.allocate_frame(&frame_route, None, frame_type, body_length);
         let slot = &mut self.slots[self.last_slot_index];
         slot.is_bundled = route.is_bundled;
-        &mut self.buffer[slot.start + slot.length - packet_length..][..packet_length]
+        &mut self.buffer[slot.start + slot.length - body_length..][..body_length]
     }
 
     /// Appends `frame` and then a [`Frame::Packet`], as [`Self::allocate_packet`] does. The two share

@@ -254,7 +254,26 @@ pub struct PacketBuilder<'a> {
     pub payload: [&'a [u8]; 2],
 }
 
-impl PacketBuilder<'_> {
+impl<'a> PacketBuilder<'a> {
+    /// A segment without payload and without the session option.
+    #[inline]
+    pub fn for_plain_header(tuple: Tuple, header: &'a SegmentHeader) -> Self {
+        Self {
+            tuple,
+            session: None,
+            header,
+            payload: [&[], &[]],
+        }
+    }
+
+    /// Writes the packet to a new vector.
+    #[cfg(feature = "std")]
+    pub fn to_vec(&self) -> Vec<u8> {
+        let mut packet = vec![0; self.get_length()];
+        self.write(&mut packet);
+        packet
+    }
+
     #[inline]
     fn get_tcp_header_length(&self) -> usize {
         TCP_HEADER_LENGTH

@@ -126,6 +126,22 @@ pub struct SegmentHeader {
 }
 
 impl SegmentHeader {
+    /// The RST that answers this segment if it has no connection (RFC 9293, 3.10.7.1). A segment
+    /// without ACK is taken for a SYN whose payload is dropped.
+    pub fn build_reset_reply(&self) -> Option<Self> {
+        let mut reset = Self {
+            flags: TcpFlags::RST,
+            ..Self::default()
+        };
+        if self.flags.contains(TcpFlags::ACK) {
+            reset.sequence = self.acknowledgment;
+        } else {
+            reset.acknowledgment = self.sequence + 1;
+            reset.flags |= TcpFlags::ACK;
+        }
+        (!self.flags.contains(TcpFlags::RST)).then_some(reset)
+    }
+
     /// The sequence number after this segment, counting SYN, `payload_length` bytes and FIN.
     #[inline]
     pub fn get_end_sequence(&self, payload_length: usize) -> SequenceNumber {

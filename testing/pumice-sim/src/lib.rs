@@ -6,6 +6,7 @@
 //! Both are built on [`Cluster`]. `docs/testing.md` describes their use.
 
 mod cluster;
+mod plain;
 mod scripted;
 mod seeded;
 mod trace;
@@ -13,6 +14,7 @@ mod trace;
 pub use cluster::{
     Backlog, Cluster, Datagram, Gateway, Network, Process, ProcessId, Processor, Program,
 };
+pub use plain::FIRST_PLAIN_SEED;
 pub use pumice_check::{Micros, SECOND};
 pub use scripted::*;
 pub use seeded::{

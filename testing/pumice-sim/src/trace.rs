@@ -44,6 +44,9 @@ fn parse_packet<'a>(frame: &Frame<'a>) -> Option<Packet<'a>> {
         | Frame::Open { packet, .. }
         | Frame::Syn { packet, .. }
         | Frame::Accept { packet, .. }
+        | Frame::Plain { packet, .. }
+        | Frame::PlainSyn { packet, .. }
+        | Frame::PlainReturn { packet, .. }
         | Frame::Reject { packet, .. } => Packet::parse(packet).ok(),
         _ => None,
     }
@@ -82,6 +85,8 @@ fn describe_payload(bytes: &[u8]) -> String {
 fn describe_frame(frame: &Frame<'_>) -> String {
     let prefix = match *frame {
         Frame::Packet { .. } => "Packet".into(),
+        Frame::Plain { .. } | Frame::PlainSyn { .. } => "Plain".into(),
+        Frame::PlainReturn { .. } => "PlainReturn".into(),
         Frame::Open {
             retransmission_count,
             ..
@@ -158,7 +163,12 @@ fn describe_backup(backup: Backup<'_>) -> String {
 
 fn describe_packet(packet: Packet<'_>) -> Option<String> {
     let (option, header) = (
-        packet.get_session_option().ok()?,
+        packet
+            .get_session_option()
+            .unwrap_or(pumice_wire::SessionOption {
+                endpoint_id: Default::default(),
+                session_id: Default::default(),
+            }),
         packet.parse_header().ok()?,
     );
     let flags: String = header

@@ -17,7 +17,10 @@ mod timeline;
 
 pub use application::{Application, BURST_LEAD_TIME, Progress};
 pub use host::{Host, Notice, Traffic};
-pub use network::{Departure, Link, Routes, StrayDetector, iter_frames, iter_sessions};
+pub use network::{
+    Departure, Link, Routes, StrayDetector, iter_frames, iter_sessions, unwrap_plain_packets,
+    wrap_plain_packet,
+};
 pub use plan::{GatewayAddresses, HostId, Plan, PlanOptions, SocketId};
 pub use tally::{MemoryTally, Tally, TallyPosition};
 pub use timeline::{Life, Timeline};

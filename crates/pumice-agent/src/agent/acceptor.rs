@@ -42,7 +42,7 @@ impl Agent {
         self.announce_offers(now);
     }
 
-    fn announce_offers(&mut self, now: Instant) {
+    pub(super) fn announce_offers(&mut self, now: Instant) {
         if let Some(registration) = &mut self.registration {
             registration.expedite_all_heartbeats(now);
         }
@@ -169,6 +169,11 @@ impl Agent {
         }) = self.flows.get_by_id(id).map(|flow| &flow.phase)
             && let Some(target) = self.route_segment(now, id.index, false)
         {
+            if self.plain.get(id.index).is_some() {
+                self.reject_plain_flow(id.index, target, reason, attempt);
+                self.counters.rejection_count += 1;
+                return self.remove_flow(id);
+            }
             let flow = &self.flows[id.index];
             let builder = PacketBuilder {
                 tuple: flow.tuple.reverse(),
@@ -196,15 +201,20 @@ impl Agent {
         self.remove_flow(id);
     }
 
+    /// Why no new flow is accepted on `address`, whoever opens it.
+    pub(super) fn check_listener(&self, address: InnerAddress) -> Option<RejectReason> {
+        if self.final_state.is_some() || !self.listeners.is_accepting(address) {
+            return Some(RejectReason::NotListening);
+        }
+        (self.flows.len() >= self.config.max_flow_count
+            || self.flows.handshake_count >= MAX_HANDSHAKES)
+            .then_some(RejectReason::Overloaded)
+    }
+
     fn check_admission(&self, syn: &Segment<'_>, is_validated: bool) -> Option<RejectReason> {
         let flows = &self.flows;
-        if self.final_state.is_some() || !self.listeners.is_accepting(syn.packet.tuple.destination)
-        {
-            Some(RejectReason::NotListening)
-        } else if flows.len() >= self.config.max_flow_count
-            || flows.handshake_count >= MAX_HANDSHAKES
-        {
-            Some(RejectReason::Overloaded)
+        if let Some(reason) = self.check_listener(syn.packet.tuple.destination) {
+            Some(reason)
         } else if !is_validated && flows.unvalidated_count >= self.config.max_unvalidated_count {
             Some(RejectReason::CookieRequired)
         } else if flows.find_by_tuple(&syn.packet.tuple.reverse()).is_some()

@@ -122,6 +122,7 @@ impl Agent {
             flow_count: self.flows.active_count as u32,
             offers: (self.listeners).get_offers(|port| self.flows.count_accepted_flows(port)),
             key_usages: self.key_usages.get_report(),
+            thresholds: self.plain.thresholds.build_report(now),
             ..registration.build_heartbeat(now)
         };
         let horizon = self.hosts[LOCAL_HOST as usize].get_horizon();

@@ -51,7 +51,7 @@ impl Agent {
     }
 
     fn set_refresh_deadline(&mut self, host_index: u32, deadline: Instant) {
-        if self.final_state.is_none() {
+        if self.final_state.is_none() && !self.config.is_plain_peer {
             self.hosts[host_index as usize].refresh_timer = RefreshTimer::new(deadline);
             self.schedule_host(host_index);
         }

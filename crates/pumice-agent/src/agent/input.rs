@@ -143,6 +143,22 @@ impl Agent {
             // A fenced process must not deny the sessions of its successor.
             _ if self.is_silenced() => Err(DropReason::Unexpected),
             Frame::Packet { packet } => self.handle_packet(arrival, packet, deliver),
+            Frame::Plain { token, packet } => {
+                self.handle_plain_packet(arrival, token, packet, deliver)
+            }
+            Frame::PlainSyn { offer, packet } => {
+                self.handle_plain_syn(arrival, offer, packet, deliver)
+            }
+            Frame::PlainQuery { lookup_id, segment } if self.endpoint_id.is_inside() => {
+                self.handle_plain_query(arrival, lookup_id, &segment);
+                Ok(())
+            }
+            Frame::PlainError { error } => self.handle_icmp_error(&error),
+            Frame::PlainGrant {
+                nonce,
+                public_ip,
+                port_range,
+            } => self.handle_plain_grant(arrival.now, nonce, public_ip, port_range),
             Frame::Syn { .. } => self.handle_syn(arrival, &frame, deliver),
             Frame::Accept {
                 nonce,

@@ -101,7 +101,11 @@ impl Agent {
         let mut flow = Flow::new(now, phase, tuple, nonce);
         flow.token = token;
         flow.host_index = host_index;
-        Ok(self.insert_flow(now, flow))
+        let id = self.insert_flow(now, flow);
+        if self.config.is_plain_peer {
+            self.open_plain_flow(id.index, tuple);
+        }
+        Ok(id)
     }
 
     pub(super) fn find_opening_flow(&self, nonce: Nonce) -> Result<u32, DropReason> {

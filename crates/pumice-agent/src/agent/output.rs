@@ -72,6 +72,13 @@ impl Agent {
         let Some(target) = self.route_segment(now, index, expects_reply) else {
             return;
         };
+        if self.plain.get(index).is_some() {
+            self.push_plain_segment(index, target, header, payload);
+            return self
+                .io
+                .link
+                .add_trace(self.flows[index].token, expects_reply);
+        }
         let flow = &self.flows[index];
         let packet = PacketBuilder {
             tuple: flow.tuple,
@@ -118,7 +125,11 @@ impl Agent {
             max_segment_size: header.max_segment_size.map(|size| size.min(limit)),
             ..header.clone()
         };
-        self.push_handshake_frame(index, target, &header);
+        match self.plain.get(index) {
+            Some(_) => self.push_plain_syn(now, index, target, &header),
+            None => self.push_handshake_frame(index, target, &header),
+        }
+        self.io.link.add_trace(self.flows[index].token, true);
     }
 
     fn push_handshake_frame(&mut self, index: u32, target: Target, header: &SegmentHeader) {
@@ -160,6 +171,5 @@ impl Agent {
             }
         };
         self.io.link.push_frame(target, &frame);
-        self.io.link.add_trace(flow.token, true);
     }
 }

@@ -13,10 +13,19 @@ use crate::failover::{BackoffInput, Evidence, ResendTimer, TimeoutAction};
 /// in a small cluster, and one in a large one.
 const UNREACHABLE_BUDGET: Duration = Duration::from_secs(2);
 
+/// The longest ACK delay of common TCP stacks. An agent's is 20 ms.
+const PLAIN_PEER_ACK_DELAY: Duration = Duration::from_millis(250);
+
 impl Agent {
     /// Handles the expired resend timer of the flow at `index`.
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
+        if self.config.is_plain_peer {
+            flow.sequences.cancel_confirmation();
+            return flow
+                .resend_timer
+                .set_deadline(now + self.config.user_timeout);
+        }
         let (timer, host) = (
             &flow.resend_timer,
             &mut self.hosts[flow.host_index as usize],
@@ -33,6 +42,13 @@ impl Agent {
                 .set_deadline(earliest_answer + Duration::from_millis(1));
         }
         let is_steered = self.config.anycast.is_none();
+        let ack_deadline = timer.wait_start + timer.get_base_timeout() + PLAIN_PEER_ACK_DELAY;
+        if now < ack_deadline
+            && self.plain.get(index).is_some()
+            && !(is_steered && host.gateways.is_failed(flow.gateway))
+        {
+            return flow.resend_timer.set_deadline(ack_deadline);
+        }
         let recent_time = now - timer.get_base_timeout().max(now - timer.wait_start) / 2;
         let is_gateway_heard = match is_steered {
             true => host.gateways.is_heard_after(flow.gateway, recent_time),
@@ -81,7 +97,7 @@ impl Agent {
         self.resend_segment(now, index);
     }
 
-    fn move_flow(&mut self, index: u32) {
+    pub(super) fn move_flow(&mut self, index: u32) {
         let flow = &mut self.flows[index];
         let (timer, gateways) = (
             &flow.resend_timer,

@@ -114,6 +114,7 @@ impl Agent {
         self.key_usages
             .store(&mut flow.backup, saved.backup, key_id);
         let id = self.insert_flow(now, flow);
+        self.restore_plain_flow(id.index, saved.backup);
         self.schedule_flow(id.index);
         Some(id)
     }

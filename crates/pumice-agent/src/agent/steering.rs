@@ -182,7 +182,9 @@ impl Agent {
         let duplicate_count = flow.sequences.duplicate_count;
         let is_alternating = duplicate_count >= 2 && duplicate_count.is_multiple_of(2);
         // Two ends that both followed every segment would swap gateways forever.
-        let is_follower = !flow.is_opener || follows_silence && !observation.has_progress;
+        let is_follower = !flow.is_opener
+            || self.plain.get(index).is_some()
+            || follows_silence && !observation.has_progress;
         // After a silence, a gateway that is not ready is still the only one known to work.
         let is_eligible =
             is_ready || follows_silence && (!flow.is_opener || !gateways.is_usable(flow.gateway));

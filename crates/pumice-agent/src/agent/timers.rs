@@ -45,6 +45,7 @@ impl Agent {
             Some(self.host_timers.get_deadline()),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
+            self.plain.get_deadline(),
         ];
         cluster_deadlines
             .into_iter()
@@ -101,6 +102,7 @@ impl Agent {
         if is_due(self.reseal.scan.deadline) {
             self.reseal_backups(now);
         }
+        self.resend_plain_syn_acks(now);
         if is_due(self.keepalive.deadline) {
             self.send_keepalives(now);
         }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::process::ExitCode;
 
-use pumice_node::admin::{ExplainQuery, Outcome};
+use pumice_node::admin::{ExplainQuery, Outcome, PortOwner};
 
 use super::admin_arguments::AdminArguments;
 use crate::table::escape_controls;
@@ -15,14 +15,18 @@ Nothing is sent to the destination. The exit status is 0 only if the gateway wou
 
 Examples:
   pumice explain --from 198.51.100.7:40000 --to 192.0.2.1:80
-  pumice explain --endpoint 7 --from 10.0.0.7:40000 --to 198.51.100.1:443")]
+  pumice explain --endpoint 7 --from 10.0.0.7:40000 --to 198.51.100.1:443
+  pumice explain --public 203.0.113.17:40000")]
 pub struct Arguments {
     /// The opener's inner address
-    #[arg(long, value_name = "IP:PORT")]
-    from: SocketAddr,
+    #[arg(long, value_name = "IP:PORT", required_unless_present = "public")]
+    from: Option<SocketAddr>,
     /// The inner address that it connects to
-    #[arg(long, value_name = "IP:PORT")]
-    to: SocketAddr,
+    #[arg(long, value_name = "IP:PORT", required_unless_present = "public")]
+    to: Option<SocketAddr>,
+    /// Instead, name the host that owns this address and port of an egress rule
+    #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["from", "to", "endpoint", "underlay"])]
+    public: Option<SocketAddr>,
     /// The opener's identifier, if it is an inside endpoint
     #[arg(long, value_name = "ID")]
     endpoint: Option<u32>,
@@ -37,9 +41,14 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (source, destination) = match (arguments.from, arguments.to, arguments.public) {
+        (Some(source), Some(destination), _) => (source, destination),
+        (.., Some(public)) => return print_port_owner(&arguments, public),
+        _ => anyhow::bail!("expected --from and --to, or --public"),
+    };
     let query = ExplainQuery {
-        source: arguments.from,
-        destination: arguments.to,
+        source,
+        destination,
         endpoint: arguments.endpoint,
         underlay: arguments.underlay,
     };
@@ -69,4 +78,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         writeln!(output, "  {number}. {}", escape_controls(reason))?;
     }
     Ok(exit_code)
+}
+
+fn print_port_owner(arguments: &Arguments, public: SocketAddr) -> anyhow::Result<ExitCode> {
+    let owner = arguments.admin.create_client()?.fetch_port_owner(public)?;
+    let line = match owner {
+        _ if arguments.json => serde_json::to_string(&owner)?,
+        Some(PortOwner {
+            inner_address,
+            ports: (first_port, last_port),
+            endpoint_id,
+        }) => {
+            let endpoint =
+                endpoint_id.map_or("not in the directory".into(), |id| format!("endpoint {id}"));
+            format!(
+                "{public} belongs to {inner_address} ({endpoint}), which has the ports {first_port}-{last_port}"
+            )
+        }
+        None => format!("no egress rule assigns {public}"),
+    };
+    writeln!(io::stdout(), "{line}")?;
+    Ok(ExitCode::from(u8::from(owner.is_none())))
 }

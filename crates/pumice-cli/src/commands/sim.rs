@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use pumice_sim::{SeedResult, run_seeds, trace_seed};
+use pumice_sim::{FIRST_PLAIN_SEED, SeedResult, run_seeds, trace_seed};
 
 /// Runs whole clusters on a virtual clock, with the faults that each seed picks.
 #[derive(clap::Args)]
@@ -17,6 +17,9 @@ pub struct Arguments {
     /// The number of consecutive seeds
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     count: u64,
+    /// Start at the first of the seeds whose peers have no agent
+    #[arg(long, conflicts_with = "seed")]
+    plain: bool,
     /// Print the script, every event, every datagram and the endpoints' records
     #[arg(long, conflicts_with = "count")]
     trace: bool,
@@ -30,7 +33,12 @@ pub struct Arguments {
 
 /// Exits with 1 if any seed fails.
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { seed, count, .. } = arguments;
+    let seed = if arguments.plain {
+        FIRST_PLAIN_SEED
+    } else {
+        arguments.seed
+    };
+    let count = arguments.count;
     if arguments.trace {
         let result = trace_seed(seed);
         print_failures(seed, &result);

@@ -98,6 +98,7 @@ impl Controller {
                     .map(|offer| (offer.service_id, offer.flow_count))
                     .collect(),
                 key_usages: heartbeat.key_usages.to_vec(),
+                thresholds: heartbeat.thresholds.to_vec(),
             },
         };
         if let Some(verdict) = self.judge_heartbeat(now, &claimant)? {

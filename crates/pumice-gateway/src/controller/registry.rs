@@ -1,14 +1,13 @@
 //! The controller's side of the directory: entries, their offers, and the balancers built of those.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{
     Claims, EndpointId, Incarnation, Instant, KeySummary, KeyUsage, MAX_FORMER_INCARNATIONS,
-    Precedence, ServiceId, ServiceOffer,
+    Precedence, ServiceId, ServiceOffer, Threshold,
 };
 
 use super::backend_pools::BackendPools;
@@ -37,6 +36,7 @@ pub(super) struct Report {
     pub flow_count: u32,
     pub service_flow_counts: Vec<(ServiceId, u32)>,
     pub key_usages: Vec<KeyUsage>,
+    pub thresholds: Vec<Threshold>,
 }
 
 impl Report {
@@ -139,8 +139,6 @@ pub(super) struct Registry {
     pub entries: BTreeMap<EndpointId, Entry>,
     /// The identifiers that have an entry or a former incarnation.
     pub known_ids: BTreeSet<EndpointId>,
-    /// The identifier that last got a lease with each inner address.
-    inner_addresses: BTreeMap<IpAddr, EndpointId>,
     pub directory: Directory,
     pub events: DirectoryEvents,
     pub pools: BackendPools,
@@ -194,22 +192,24 @@ impl Registry {
         claims: &'a Claims,
     ) -> impl Iterator<Item = &'a Entry> {
         (claims.iter_addresses())
-            .filter_map(|address| self.inner_addresses.get(&address))
-            .filter(|&&holder_id| holder_id != claims.endpoint_id)
-            .filter_map(|holder_id| self.entries.get(holder_id))
+            .filter_map(|address| self.directory.find_by_inner_address(address))
+            .filter(|holder| holder.get_id() != claims.endpoint_id)
+            .filter_map(|holder| self.entries.get(&holder.get_id()))
             .filter(move |entry| entry.endpoint.is_leased(now))
     }
 
     pub fn assign_inner_addresses(&mut self, claims: &Claims) {
-        let addresses = claims.iter_addresses();
-        (self.inner_addresses).extend(addresses.map(|address| (address, claims.endpoint_id)));
+        for address in claims.iter_addresses() {
+            self.is_directory_changed |= self
+                .directory
+                .assign_inner_address(address, claims.endpoint_id);
+        }
     }
 
     fn release_inner_addresses(&mut self, claims: &Claims) {
         for address in claims.iter_addresses() {
-            if self.inner_addresses.get(&address) == Some(&claims.endpoint_id) {
-                self.inner_addresses.remove(&address);
-            }
+            self.directory
+                .release_inner_address(address, claims.endpoint_id);
         }
     }
 

@@ -117,6 +117,20 @@ impl<'a> Turn<'a> {
                 };
                 self.handle_reject(input, rejection, backup, packet)
             }
+            Frame::Plain { token, packet } => {
+                self.forward_to_peer(input.source.address, token, packet)
+            }
+            Frame::PlainReturn { token, packet } => {
+                self.handle_plain_return(input.source.address, token, packet)
+            }
+            Frame::PlainReject {
+                reason,
+                attempt,
+                packet,
+            } => self.handle_plain_reject(input, reason, attempt, packet),
+            Frame::PlainAnswer { lookup_id, claim } => {
+                self.handle_plain_answer(input, lookup_id, claim)
+            }
             Frame::Backup { backup } => self.handle_backup(input, backup),
             Frame::Deny {
                 session_id,

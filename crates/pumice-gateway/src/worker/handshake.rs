@@ -56,6 +56,18 @@ impl<'a> Turn<'a> {
         let result = self
             .admit_opener(input, packet.tuple, option)
             .and_then(|opener| {
+                if is_inside && let Some(block) = self.find_port_block(&packet.tuple)? {
+                    let (public_ip, port_range) = (block.ip, block.ports.into_inner());
+                    self.send_frame(
+                        &opener_route,
+                        &Frame::PlainGrant {
+                            nonce,
+                            public_ip,
+                            port_range,
+                        },
+                    );
+                    return Ok(());
+                }
                 let placement = self.place_flow(packet.tuple, opener, salt, None)?;
                 let is_validated = is_inside
                     || cookie != 0 && cookie == self.compute_cookie(input.source.address, nonce);

@@ -13,6 +13,8 @@ use crate::{CachedFlow, FlowEvent, FlowLogMode, Locator, OfferCounts, ScanCursor
 pub enum Prediction {
     /// Offer it to the acceptor that has this locator and inner address.
     Offered(Locator, InnerAddress),
+    /// Let the opener connect to a plain server from one of these ports, lowest and highest.
+    Granted(IpAddr, u16, u16),
     /// Refuse it.
     Refused(RefuseReason),
     /// Tell the opener to try another gateway.
@@ -36,6 +38,17 @@ impl Worker {
             None if opener_id.is_inside() => return Prediction::Redirected,
             None => Locator::Outside(SocketAddr::new(underlay_ip, 0)),
         };
+        match turn
+            .check_admission(endpoint, tuple, opener_id)
+            .and_then(|()| turn.find_port_block(&tuple))
+        {
+            _ if endpoint.is_none() => {}
+            Ok(Some(block)) => {
+                return Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end());
+            }
+            Err(Failure::Refused(reason)) => return Prediction::Refused(reason),
+            _ => {}
+        }
         match (turn.check_admission(endpoint, tuple, opener_id))
             .and_then(|()| turn.place_flow(tuple, opener, 0, None))
         {

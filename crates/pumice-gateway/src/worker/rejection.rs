@@ -29,6 +29,16 @@ pub(super) struct Rejection {
     pub free_port: u16,
 }
 
+impl From<RejectReason> for Failure {
+    /// The refusal of a SYN that no further backend is tried for.
+    fn from(reason: RejectReason) -> Self {
+        Self::Refused(match reason {
+            RejectReason::NotListening => RefuseReason::NotListening,
+            _ => RefuseReason::Overloaded,
+        })
+    }
+}
+
 impl<'a> Turn<'a> {
     pub(super) fn handle_reject(
         &mut self,
@@ -89,11 +99,12 @@ impl<'a> Turn<'a> {
             self.count_event(Event::ConflictRetried);
             return Ok(());
         }
-        let refusal = Failure::Refused(match rejection.reason {
-            RejectReason::NotListening => RefuseReason::NotListening,
-            _ => RefuseReason::Overloaded,
-        });
-        if !self.admit_backend_retry(rejection, session.opener_tuple.destination) {
+        let refusal = Failure::from(rejection.reason);
+        if !self.admit_backend_retry(
+            rejection.reason,
+            rejection.attempt,
+            session.opener_tuple.destination,
+        ) {
             return Err(refusal);
         }
         let rejecting_id = Some(session.acceptor.get_endpoint_id());
@@ -108,12 +119,16 @@ impl<'a> Turn<'a> {
 
     /// An overloaded service gets few retries, since they add to its load. A SYN that found no
     /// listener may visit every backend, with slack for the attempts that conflicts have used.
-    fn admit_backend_retry(&mut self, rejection: &Rejection, service: InnerAddress) -> bool {
-        let attempt = usize::from(rejection.attempt);
-        attempt < MIN_BACKEND_RETRIES
-            || rejection.reason == RejectReason::NotListening
-                && rejection.attempt < u8::MAX
-                && attempt < self.count_backends(service) + MIN_BACKEND_RETRIES
+    pub(super) fn admit_backend_retry(
+        &mut self,
+        reason: RejectReason,
+        attempt: u8,
+        service: InnerAddress,
+    ) -> bool {
+        usize::from(attempt) < MIN_BACKEND_RETRIES
+            || reason == RejectReason::NotListening
+                && attempt < u8::MAX
+                && usize::from(attempt) < self.count_backends(service) + MIN_BACKEND_RETRIES
                 && (self.state.backend_retry_budget).try_acquire(self.now, EXTRA_RETRIES_PER_SECOND)
     }
 }

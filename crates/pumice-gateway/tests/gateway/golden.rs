@@ -74,26 +74,77 @@ fn every_frame_type_has_its_bytes() {
         sealing_key: key,
     };
     #[rustfmt::skip]
+    let (tuple, link_token) = (Packet::parse(packet).unwrap().tuple, LinkToken { endpoint_id: EndpointId(7), secret: 8 });
+    let threshold = Threshold {
+        service_id: SERVICE_ID,
+        kind: FlowHashKind::Source,
+        max_draw: compute_draw(1, EndpointId(7)),
+    };
     let [heartbeat, ack, gateways, hints, key_report] = &[
         encode_body(Heartbeat {
-            claims: claims.clone(), counter: 1, uptime_millis: 2, sequence: 4, nonce: lease_nonce, is_goodbye: true, flow_count: 3,
-            nonce_credit_millis: 7, precedence: Precedence { rank: Some(8), moved_at_millis: 9, is_leased: true }, cluster_keys: Some(keys),
-            offers: [ServiceOffer { service_id: ServiceId::from_name("Web"), port: 8080, weight: 100, is_healthy: true, flow_count: 2 }].into_iter().collect(),
-            key_usages: [KeyUsage { key_id: KeyId(2), backup_count: 9 }].into_iter().collect(),
+            thresholds: [threshold].into_iter().collect(),
+            claims: claims.clone(),
+            counter: 1,
+            uptime_millis: 2,
+            sequence: 4,
+            nonce: lease_nonce,
+            is_goodbye: true,
+            flow_count: 3,
+            nonce_credit_millis: 7,
+            precedence: Precedence {
+                rank: Some(8),
+                moved_at_millis: 9,
+                is_leased: true,
+            },
+            cluster_keys: Some(keys),
+            offers: [ServiceOffer {
+                service_id: ServiceId::from_name("Web"),
+                port: 8080,
+                weight: 100,
+                is_healthy: true,
+                flow_count: 2,
+            }]
+            .into_iter()
+            .collect(),
+            key_usages: [KeyUsage {
+                key_id: KeyId(2),
+                backup_count: 9,
+            }]
+            .into_iter()
+            .collect(),
         }),
         encode_body(HeartbeatAck {
-            verdict: Verdict::RaiseCounter, nonce: lease_nonce, echoed_uptime_millis: 2, rival_counter: 3,
-            period_millis: 1000, keys, observed_address: address, unknown_service_mask: 2, list_version, gateway,
+            verdict: Verdict::RaiseCounter,
+            nonce: lease_nonce,
+            echoed_uptime_millis: 2,
+            rival_counter: 3,
+            period_millis: 1000,
+            keys,
+            observed_address: address,
+            unknown_service_mask: 2,
+            list_version,
+            gateway,
         }),
         encode_body(gateway),
         encode_body(DirectoryEntry {
-            endpoint_id, hint: Some(EndpointHint { claims, incarnation: Incarnation(8), address }),
+            endpoint_id,
+            hint: Some(EndpointHint {
+                claims,
+                incarnation: Incarnation(8),
+                address,
+            }),
             former_incarnations: [Incarnation(7)].into_iter().collect(),
         }),
         encode_body(KeyReport {
-            data_address: address, uptime_millis: 1, sealing_key_id: KeyId(2),
+            data_address: address,
+            uptime_millis: 1,
+            sealing_key_id: KeyId(2),
             keys: [key].into_iter().collect(),
-            is_confirmed: true, is_settled: true, old_backup_count: 5, reported_count: 6, unreported_count: 1,
+            is_confirmed: true,
+            is_settled: true,
+            old_backup_count: 5,
+            reported_count: 6,
+            unreported_count: 1,
             unreported_ids: [endpoint_id].into_iter().collect(),
         }),
     ];
@@ -134,6 +185,16 @@ fn every_frame_type_has_its_bytes() {
         Frame::Queued { session_id, wait_millis: 300 },
         Frame::SecretCheck { token },
         Frame::SecretMismatch { token, has_endpoints: true },
+        Frame::Plain { token: link_token, packet },
+        Frame::PlainSyn { offer: PlainOffer { attempt: 1, port: 8080, threshold }, packet },
+        Frame::PlainReject { reason: RejectReason::NotListening, attempt: 1, packet },
+        Frame::PlainQuery { lookup_id: token, segment: SegmentSummary { tuple, sequence: 1, acknowledgment: Some(2) } },
+        Frame::PlainAnswer { lookup_id: token, claim: Claim::Uncertain },
+        Frame::PlainReturn { token: link_token, packet },
+        Frame::PlainError { error: IcmpError { tuple, sequence: 1, mtu: Some(1400) } },
+        Frame::PlainGrant { nonce, public_ip: tuple.source.ip, port_range: (1024, 2047) },
+        Frame::Census { data_address: get_underlay(1), digest: token, warm_up_millis: 120_000 },
+        Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
     ];
     let mut text = String::new();
     for frame in &frames {

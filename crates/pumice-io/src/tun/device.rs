@@ -5,10 +5,10 @@ use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
-use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP};
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_REPLACE};
 use netlink_packet_route::AddressFamily;
 use netlink_packet_route::RouteNetlinkMessage::{
-    self, DelLink, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewRoute,
+    self, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewRoute,
 };
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
@@ -25,6 +25,10 @@ pub(super) const FIRST_TABLE: u32 = 0x5055_0000;
 pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// Packets that wait for the agent. The default of 500 drops ACKs of fast flows.
 const QUEUE_LENGTH: u32 = 4096;
+
+/// The same for a gateway's worker, whose share of a storm arrives at once. Linux allows no more.
+const TRANSIT_QUEUE_LENGTH: u32 = 32_767;
+const MIN_IPV6_MTU: u16 = 1280;
 
 /// The expected configuration of a device.
 #[derive(Clone, Debug)]
@@ -116,6 +120,41 @@ impl Device {
         let table = self.get_table();
         let rule_count = update_rules(&mut self.netlink, settings, table);
         Ok(change_count + rule_count.map_err(|error| add_context("policy rule", error))?)
+    }
+
+    /// Brings up a device without addresses, and routes exactly `prefixes` to it, for packets of up to
+    /// `mtu` bytes. The kernel answers longer ones with an ICMP error.
+    pub fn set_transit_routes(&mut self, prefixes: &[IpNet], mtu: u16) -> io::Result<()> {
+        let settings = DeviceSettings {
+            mtu: mtu.max(MIN_IPV6_MTU),
+            ipv4_mtu: mtu,
+            addresses: Vec::new(),
+            routes: Vec::new(),
+        };
+        let mut link = self.build_link();
+        (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
+        link.attributes = vec![
+            LinkAttribute::Mtu(settings.mtu.into()),
+            LinkAttribute::TxQueueLen(TRANSIT_QUEUE_LENGTH),
+        ];
+        self.netlink.apply_change(NewLink(link), 0, libc::EEXIST)?;
+        for prefix in self
+            .list_routes()?
+            .into_iter()
+            .filter(|prefix| !prefixes.contains(prefix))
+        {
+            let mut route = self.build_route(&settings, prefix, MAIN_TABLE);
+            route
+                .attributes
+                .retain(|attribute| !matches!(attribute, RouteAttribute::Metrics(_)));
+            self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+        }
+        for &prefix in prefixes {
+            let route = NewRoute(self.build_route(&settings, prefix, MAIN_TABLE));
+            self.netlink
+                .apply_change(route, NLM_F_CREATE | NLM_F_REPLACE, libc::EEXIST)?;
+        }
+        Ok(())
     }
 
     /// Deletes the device with its addresses, routes and policy rules.

@@ -54,10 +54,22 @@ impl TunQueue {
     /// Adds a queue to the device `name`, which is created if it does not exist. The device stays
     /// when its queues are closed, and only root or `CAP_NET_ADMIN` can then attach to it.
     pub fn open(name: &str) -> io::Result<Self> {
+        Self::open_with(name, true)
+    }
+
+    /// Like [`Self::open`], for bare IP packets with complete checksums. Read with [`Self::read_bytes`].
+    pub fn open_without_offloads(name: &str) -> io::Result<Self> {
+        Self::open_with(name, false)
+    }
+
+    fn open_with(name: &str, has_offloads: bool) -> io::Result<Self> {
         let builder = tun_rs::DeviceBuilder::new()
             .name(name)
             .inherit_enable_state();
-        let device = builder.multi_queue(true).offload(true).build_sync()?;
+        let device = builder
+            .multi_queue(true)
+            .offload(has_offloads)
+            .build_sync()?;
         // A user namespace may have no mapping for root.
         let user_id = rustix::process::geteuid().as_raw().cast_signed();
         device.user(0).or_else(|_| device.user(user_id))?;
@@ -83,8 +95,15 @@ impl TunQueue {
     /// Reads one IP packet, or `None` if none is queued. Its TCP checksum may be incomplete, and
     /// it may be up to 64 KiB long whatever the MTU.
     pub fn read_packet<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
+        Ok(self
+            .read_bytes(buffer)?
+            .and_then(|length| buffer.get(OFFLOAD_HEADER_LENGTH..length)))
+    }
+
+    /// Reads one packet with its offload header, if the queue has them, and returns the length.
+    pub fn read_bytes(&self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
         match (&self.0).read(buffer) {
-            Ok(length) => Ok(buffer.get(OFFLOAD_HEADER_LENGTH..length)),
+            Ok(length) => Ok(Some(length)),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
             Err(error) => Err(error),
         }

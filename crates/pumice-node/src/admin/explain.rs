@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pumice_gateway::{Algorithm, Prediction};
+use pumice_gateway::{Algorithm, Locator, Prediction};
 use pumice_io::read_clock;
 use pumice_wire::{EndpointId, RefuseReason, Tuple};
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,13 @@ pub(super) async fn get_explanation(
             Outcome::Forward {
                 acceptor: locator.into(),
                 address: address.into(),
+            }
+        }
+        Prediction::Granted(ip, first_port, last_port) => {
+            reasons.push(format!("An egress rule matches, so the server is plain TCP. The host picks one of its ports {first_port}-{last_port} on {ip}."));
+            Outcome::Forward {
+                acceptor: Locator::Outside(query.destination).into(),
+                address: query.destination,
             }
         }
         Prediction::Refused(reason) => {

@@ -8,6 +8,7 @@ mod explain;
 mod flows;
 mod metrics;
 mod operations;
+mod port_owner;
 mod problems;
 mod routes;
 mod server;
@@ -16,6 +17,7 @@ pub use client::{AdminClient, AdminError, fetch_status};
 pub use cluster::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
 pub use explain::{ExplainQuery, Explanation, Outcome};
 pub use flows::{FlowEntry, FlowPage, FlowQuery};
+pub use port_owner::PortOwner;
 pub(crate) use server::AdminServer;
 
 pub use crate::config::AdminToken;

@@ -28,6 +28,7 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
         .route("/cluster", get(cluster::get_cluster))
         .route("/metrics", get(metrics::get_metrics))
         .route("/flows", get(flows::get_flows))
+        .route("/owner", get(super::port_owner::get_port_owner))
         .route("/explain", get(explain::get_explanation))
 }
 

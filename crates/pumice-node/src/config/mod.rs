@@ -2,6 +2,7 @@
 
 mod addresses;
 mod admin_token;
+mod plain;
 mod settings;
 mod shared;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use addresses::{AdminAddress, Prefix};
 pub use admin_token::AdminToken;
+pub use plain::{EgressConfig, PlainConfig};
 pub use shared::SharedSettings;
 pub use validate::parse_service_name;
 pub use xdp::XdpConfig;
@@ -71,6 +73,8 @@ pub struct NodeConfig {
     pub cache: CacheConfig,
     /// The flow log. Without it there is none.
     pub flow_log: Option<FlowLogConfig>,
+    /// Peers without an agent. Without it there are none.
+    pub plain: Option<PlainConfig>,
     /// In-kernel forwarding.
     pub xdp: XdpConfig,
     /// The source addresses and ports of translated flows.
@@ -79,6 +83,8 @@ pub struct NodeConfig {
     pub services: Vec<ServiceConfig>,
     /// Where outside servers are.
     pub routes: Vec<RouteConfig>,
+    /// The public addresses of flows to plain servers.
+    pub egress: Vec<EgressConfig>,
 }
 
 /// The `[cache]` table.
@@ -214,6 +220,8 @@ impl Default for NodeConfig {
             public: PublicPoolConfig::default(),
             services: Vec::new(),
             routes: Vec::new(),
+            plain: None,
+            egress: Vec::new(),
         }
     }
 }

@@ -8,7 +8,7 @@ use pumice_config::ConfigError;
 use pumice_gateway::{Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError};
 use pumice_wire::{EndpointId, ServiceId};
 
-use super::{NodeConfig, Prefix};
+use super::{EgressConfig, NodeConfig, Prefix};
 use crate::keys::load_keys;
 
 impl NodeConfig {
@@ -38,6 +38,7 @@ impl NodeConfig {
                 .collect(),
             public_ports: self.public.ports.0.clone(),
             routes: routes.collect(),
+            egress_rules: self.egress.iter().map(EgressConfig::build_rule).collect(),
             revoked_endpoints: convert_ids(&self.revoked_endpoints),
             drained_endpoints: convert_ids(&self.drained_endpoints),
             balancing: self.build_balancing(path)?,
@@ -103,6 +104,7 @@ impl NodeConfig {
             cache_capacity: self.cache.capacity,
             cache_idle_timeout: self.cache.idle_timeout.0,
             expects_peers: self.peers.iter().any(|&peer| peer != control_address),
+            holder_timeout: self.plain.as_ref().map(|plain| plain.holder_timeout.0),
             requests_unbundled: self.xdp.is_enabled() && self.xdp.request_unbundled,
             ..GatewayConfig::new(data_address, control_address)
         }
@@ -117,6 +119,7 @@ fn merge_value<T: Copy + PartialEq>(merged: &mut Option<T>, value: Option<T>) ->
 fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {
     let key = match error {
         SettingsError::DuplicateService(_) => "services",
+        SettingsError::Egress(_) => "egress",
         SettingsError::DuplicateRoute(_) => "routes",
         SettingsError::DuplicatePublicAddress(_) | SettingsError::MissingPublicAddress(_) => {
             "public.addresses"

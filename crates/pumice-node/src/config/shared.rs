@@ -26,6 +26,8 @@ impl SharedSettings {
             public,
             services,
             routes,
+            plain,
+            egress,
             listen: _,
             control: _,
             admin: _,
@@ -48,6 +50,10 @@ impl SharedSettings {
             ("drained_endpoints", json!(drained_endpoints)),
             ("flow_log", json!(flow_log.is_some())),
             ("public", json!(public)),
+            (
+                "plain.holder_timeout",
+                json!(plain.as_ref().map(|plain| plain.holder_timeout)),
+            ),
         ] {
             settings.insert_value(key.into(), value);
         }
@@ -63,6 +69,10 @@ impl SharedSettings {
                 .take_if(|algorithm| *algorithm == Algorithm::default());
             service.fail_open.take_if(|fail_open| *fail_open);
             settings.insert_value(format!("services[{}]", service.address), json!(service));
+        }
+        // The first matching rule wins, so their order matters.
+        for (index, rule) in egress.iter().enumerate() {
+            settings.insert_value(format!("egress[{index}]"), json!(rule));
         }
         for route in routes {
             settings.insert_value(format!("routes[{}]", route.prefix.0), json!(route));

@@ -40,6 +40,8 @@ fn template_comments_are_valid_and_state_the_defaults() {
         flow_log: Some(FlowLogConfig::new("flow-log")),
         anycast: uncommented.anycast,
         routes: uncommented.routes.clone(),
+        plain: Some(PlainConfig::default()),
+        egress: uncommented.egress.clone(),
         ..template
     };
     assert_eq!(uncommented, expected);

@@ -42,6 +42,7 @@ impl NodeConfig {
             .and_then(|()| self.check_public_pool())
             .and_then(|()| self.check_services())
             .and_then(|()| self.check_routes())
+            .and_then(|()| self.check_plain())
             .map_err(|(key, cause)| ConfigError::for_key(path, key, cause))
     }
 
@@ -185,6 +186,21 @@ impl NodeConfig {
             }
         }
         Ok(())
+    }
+
+    fn check_plain(&self) -> Check {
+        match &self.plain {
+            Some(plain) if !(1..16).contains(&plain.device.len()) => {
+                refuse("plain.device", "expected 1 to 15 bytes")
+            }
+            Some(plain) => check_range(
+                "plain.holder_timeout",
+                plain.holder_timeout,
+                Duration::from_secs(1).into()..=MAX_TIMEOUT,
+            ),
+            None if self.egress.is_empty() => Ok(()),
+            None => refuse("egress", "egress rules need a `[plain]` table"),
+        }
     }
 
     fn check_routes(&self) -> Check {

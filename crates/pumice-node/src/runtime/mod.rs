@@ -4,6 +4,7 @@ mod control_loop;
 mod event_log;
 mod event_loop;
 mod moderation;
+mod plain_device;
 mod socket_io;
 mod worker_loop;
 #[cfg_attr(not(feature = "xdp"), path = "xdp_absent.rs")]
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 
 pub(crate) use control_loop::ControlLoop;
 pub(crate) use event_loop::{ExitSender, LoopHandle, RequestError};
+pub(crate) use plain_device::{list_plain_prefixes, update_plain_routes};
 pub(crate) use socket_io::SocketCounters;
 pub(crate) use worker_loop::WorkerLoop;
 
@@ -111,6 +113,8 @@ impl Node {
             .transpose()
             .map_err(|error| ConfigError::for_key(config_path, "flow_log.directory", error))?;
         let mut anycast_sockets = anycast_group.into_iter().flat_map(|group| group.workers);
+        let mut plain_queues = plain_device::open_plain_queues(config)
+            .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
         let mut workers = Vec::new();
         for (index, (worker, data_sockets)) in worker_states
             .into_iter()
@@ -130,6 +134,7 @@ impl Node {
                     FlowLogWriter::new(flow_log, retention, &mut worker_loop.worker)
                 },
             );
+            worker_loop.plain_queue = plain_queues.pop();
             workers.push(LoopHandle::spawn(
                 format!("worker-{index}"),
                 worker_loop,

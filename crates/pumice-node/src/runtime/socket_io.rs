@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use pumice_io::tun::TunQueue;
 use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
 use pumice_wire::{Instant, Outbox};
 
@@ -134,6 +135,14 @@ impl SocketIo {
             self.next_warning_time = now + SEND_WARNING_INTERVAL;
             let (source, total_count) = (socket.local_address(), self.counters.send_failure_count);
             tracing::warn!(%source, total_count, %error, "cannot send some datagrams");
+        }
+    }
+
+    /// Sends one IP packet to a plain peer.
+    pub(super) fn send_plain_packet(&mut self, queue: &TunQueue, packet: &[u8]) {
+        match queue.write_packet(packet) {
+            Ok(()) => self.counters.sent_count += 1,
+            Err(_) => self.counters.send_failure_count += 1,
         }
     }
 

@@ -14,6 +14,7 @@ use pumice_wire::Instant;
 use super::RawPaths;
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
+use super::plain_device::PlainQueue;
 use super::socket_io::{SocketCounters, SocketIo};
 use super::xdp::{ProgramRecoveries, ReceiveRing};
 use crate::config::NodeConfig;
@@ -37,11 +38,14 @@ const CLASSES: [(Range<usize>, usize); 3] = [
     (2..6, OUTSIDE_WORK_BUDGET),
     (6..8, OPENING_WORK_BUDGET),
 ];
+/// The sockets, the rings and the queue of the plain device.
+const SOURCE_COUNT: usize = SOCKET_COUNT + CLASSES.len() + 1;
 const OPENING_CLASS: usize = 2;
 
 pub(crate) struct WorkerLoop {
     pub(crate) worker: Worker,
     pub(crate) flow_log: Option<FlowLogWriter>,
+    pub(super) plain_queue: Option<PlainQueue>,
     sockets: Sockets,
     io: SocketIo,
     /// The XDP program's rings, in the order of [`CLASSES`].
@@ -89,6 +93,7 @@ impl WorkerLoop {
         Self {
             worker,
             flow_log: None,
+            plain_queue: None,
             sockets: Sockets { data, anycast },
             io: SocketIo::new(raw_paths.sender),
             rings: raw_paths.rings,
@@ -114,11 +119,12 @@ impl WorkerLoop {
         self.flow_log.as_ref()?.get_retry_time()
     }
 
-    /// Returns which sockets are readable, in the order of service, and then which rings are.
-    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOCKET_COUNT + CLASSES.len()]> {
+    /// Returns which sockets are readable, in the order of service, and then which other sources are.
+    fn wait_for_input(&self, waker: &Waker) -> io::Result<[bool; SOURCE_COUNT]> {
         let deadlines = [
             self.worker.get_deadline(),
             self.get_flow_log_retry_time(),
+            self.plain_queue.as_ref().map(PlainQueue::get_deadline),
             self.recoveries
                 .as_ref()
                 .and_then(ProgramRecoveries::get_deadline),
@@ -133,9 +139,9 @@ impl WorkerLoop {
         let mut sources = [Some(waker.as_fd())]
             .into_iter()
             .chain(sockets)
-            .chain(rings);
-        let sources: [_; 1 + SOCKET_COUNT + CLASSES.len()] =
-            std::array::from_fn(|_| sources.next().flatten());
+            .chain(rings)
+            .chain([self.plain_queue.as_ref().map(AsFd::as_fd)]);
+        let sources: [_; 1 + SOURCE_COUNT] = std::array::from_fn(|_| sources.next().flatten());
         let [is_woken, readable @ ..] = wait_readable(sources, timeout)?;
         if is_woken {
             waker.reset();
@@ -195,7 +201,10 @@ impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
         let turn_start = read_clock();
-        let has_input = self.receive_input(&readable)?;
+        let mut has_input = self.receive_input(&readable)?;
+        if let Some(queue) = &mut self.plain_queue {
+            has_input |= queue.receive_packets(&mut self.worker)?;
+        }
         self.worker.set_unread_input(has_input);
         let now = read_clock();
         if let Some(recoveries) = &mut self.recoveries {
@@ -216,12 +225,18 @@ impl EventLoop for WorkerLoop {
             && !flow_log.write_events(&mut self.worker, now)
         {
             self.worker.flush(now).clear();
+            self.worker.drain_plain_packets(|_| {});
         }
         let outbox = self.worker.flush(now);
         self.io
             .send(&self.sockets.data.priority, outbox, now, |destination| {
                 self.moderator.record_bundle(destination)
             });
+        if let Some(queue) = &mut self.plain_queue {
+            queue.send_packets(&mut self.worker, has_input, |queue, packet| {
+                self.io.send_plain_packet(queue, packet)
+            });
+        }
         let min_turn_time = self.moderator.finish_turn(now);
         let has_backlog = has_input || self.worker.get_deadline() == Some(Instant::ZERO);
         if !has_backlog && !min_turn_time.is_zero() {

@@ -5,8 +5,10 @@ use std::net::SocketAddr;
 use pumice_gateway::{
     Controller, Counters, DropReason, EndpointState, GatewayConfig, Settings, SettingsError, Worker,
 };
-use pumice_wire::{Instant, Outbox, SessionId, is_heartbeat_datagram};
+use pumice_wire::{Instant, Outbox, Packet, SessionId, is_heartbeat_datagram};
+use pumice_workload::{unwrap_plain_packets, wrap_plain_packet};
 
+use super::PLAIN_PEER_PORT;
 use crate::{Backlog, Datagram, Process};
 
 /// The real controller and workers of one gateway. Membership comes from
@@ -20,6 +22,7 @@ pub struct Gateway {
     pub overflows: Vec<(Instant, SessionId)>,
     /// Old processes, which the controller hears only while it serves their identity at another address.
     pub superseded_addresses: Vec<SocketAddr>,
+    has_plain_peers: bool,
     data_address: SocketAddr,
     control_address: SocketAddr,
 }
@@ -33,7 +36,8 @@ impl Gateway {
         now: Instant,
     ) -> Result<Self, SettingsError> {
         let (data_address, control_address) = (config.data_address, config.control_address);
-        let worker_count = config.worker_count;
+        let (worker_count, has_plain_peers) =
+            (config.worker_count, config.holder_timeout.is_some());
         let controller = Controller::new(config, settings, random_seed, now)?;
         let workers = (0..worker_count)
             .map(|index| controller.create_worker(index, now))
@@ -43,6 +47,7 @@ impl Gateway {
             workers,
             overflows: Vec::new(),
             superseded_addresses: Vec::new(),
+            has_plain_peers,
             data_address,
             control_address,
         })
@@ -112,7 +117,13 @@ impl Process for Gateway {
                     && !is_heartbeat_datagram(&datagram.bytes)
                 {
                     let overflow_count = count_overflows(worker);
-                    worker.handle_datagram(now, datagram.source, &datagram.bytes);
+                    match datagram.source.port() {
+                        PLAIN_PEER_PORT if self.has_plain_peers => {
+                            unwrap_plain_packets(&datagram.bytes)
+                                .for_each(|packet| worker.handle_plain_packet(now, &packet))
+                        }
+                        _ => worker.handle_datagram(now, datagram.source, &datagram.bytes),
+                    }
                     if count_overflows(worker) > overflow_count {
                         let sessions = datagram.list_sessions().into_iter();
                         self.overflows
@@ -124,6 +135,16 @@ impl Process for Gateway {
             if is_due {
                 worker.handle_timeout(now);
                 drain_outbox(worker.flush(now), self.data_address, outbox);
+                worker.drain_plain_packets(|bytes| {
+                    let packet = Packet::parse(bytes).expect("a worker sends valid packets");
+                    let mut datagram = Datagram::new(
+                        self.data_address,
+                        (packet.tuple.destination.ip, PLAIN_PEER_PORT).into(),
+                        &[],
+                    );
+                    wrap_plain_packet(&packet, &mut datagram.bytes);
+                    outbox.push(datagram);
+                });
             }
         }
     }

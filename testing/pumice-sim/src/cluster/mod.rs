@@ -22,6 +22,9 @@ const INBOX_CAPACITY: usize = 1 << 16;
 /// A process that is still due after this many consecutive turns without input would spin a core.
 const MAX_IDLE_TURN_COUNT: u32 = 10_000;
 
+/// Datagrams from and to this port stand for a plain peer's IP packets.
+pub(crate) const PLAIN_PEER_PORT: u16 = 6;
+
 /// One UDP datagram.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Datagram {

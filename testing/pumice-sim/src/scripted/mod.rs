@@ -22,6 +22,7 @@ pub use endpoint::{FlowLog, ScriptedEndpoint};
 pub use flows::{Connection, End};
 pub use network::{FilterAction, RuleId, ScriptedNetwork};
 
+use crate::cluster::PLAIN_PEER_PORT;
 use crate::{Cluster, Gateway, ProcessId, Program};
 
 /// The IPv4 address of the service that every backend offers.
@@ -114,6 +115,11 @@ fn create_address(network: u8, index: usize) -> SocketAddr {
 impl TestCluster {
     /// A cluster without processes and with the product's defaults.
     pub fn new() -> Self {
+        Self::with_seed(0)
+    }
+
+    /// Like [`Self::new`], with other random values in every process.
+    pub fn with_seed(seed: u64) -> Self {
         let mut settings = Settings::new(ClusterKeys::from_seed([1; 32]));
         let service_id = ServiceId::from_name(SERVICE_NAME);
         settings.services = [SERVICE, SERVICE_V6]
@@ -139,7 +145,7 @@ impl TestCluster {
             wall_clock_millis: 1_800_000_000_000,
             gateways: Vec::new(),
             endpoints: Vec::new(),
-            random: ChaCha8Rng::seed_from_u64(0),
+            random: ChaCha8Rng::seed_from_u64(seed),
         }
     }
 
@@ -241,6 +247,25 @@ impl TestCluster {
         id
     }
 
+    /// Starts the host `number` without an agent, which listens on the port of [`SERVER`] and sends
+    /// to [`ANYCAST`].
+    pub fn add_plain_peer(&mut self, number: u32) -> ProcessId {
+        let claims = Self::create_claims(FIRST_DEVICE_NUMBER / 2 + number);
+        let addresses = Vec::from_iter(
+            claims
+                .iter_addresses()
+                .map(|ip| SocketAddr::new(ip, PLAIN_PEER_PORT)),
+        );
+        let config = AgentConfig {
+            anycast: Some(ANYCAST),
+            is_plain_peer: true,
+            ..AgentConfig::default()
+        };
+        let id = self.spawn_endpoint(config, claims, &addresses);
+        self.listen(id, SERVER.port, None);
+        id
+    }
+
     /// The claims of the inside endpoint `endpoint_id`.
     pub fn create_claims(endpoint_id: u32) -> Claims {
         Claims {
@@ -268,7 +293,17 @@ impl TestCluster {
         });
         config.credential = (endpoint_id != 0)
             .then(|| issue_credential(&self.settings.keys.cluster_secret, claims.clone()));
-        let clock = self.draw_clock();
+        self.spawn_endpoint(config, claims, &[address])
+    }
+
+    fn spawn_endpoint(
+        &mut self,
+        config: AgentConfig,
+        claims: Claims,
+        addresses: &[SocketAddr],
+    ) -> ProcessId {
+        let (clock, address) = (self.draw_clock(), addresses[0]);
+        let is_outside = config.credential.is_none();
         let wall_clock_millis = self.wall_clock_millis + self.now() / 1000;
         let endpoint = ScriptedEndpoint {
             stack: Stack::new(
@@ -282,10 +317,10 @@ impl TestCluster {
             claims,
             flows: Vec::new(),
             is_echoing: false,
-            is_emulating_devices: self.is_emulating_devices && endpoint_id == 0,
+            is_emulating_devices: self.is_emulating_devices && is_outside,
             changed_flows: Vec::new(),
         };
-        let id = self.spawn(Program::Endpoint(endpoint.into()), &[address], clock);
+        let id = self.spawn(Program::Endpoint(endpoint.into()), addresses, clock);
         self.endpoints.push(id);
         id
     }

@@ -21,6 +21,8 @@ use run::{Run, create_plan};
 pub use script::OTHER_SIZE_OFFSET;
 use script::Script;
 
+use crate::plain::{FIRST_PLAIN_SEED, execute_plain_seed};
+
 /// How often each branch ran, by family and label. These show coverage and are never evidence.
 pub type Marks = BTreeMap<(&'static str, &'static str), u64>;
 
@@ -56,6 +58,9 @@ pub fn trace_seed(seed: u64) -> SeedResult {
 
 fn execute_seed(seed: u64, is_tracing: bool) -> SeedResult {
     let result = catch_unwind(|| {
+        if seed >= FIRST_PLAIN_SEED {
+            return execute_plain_seed(seed, is_tracing);
+        }
         let script = Script::generate(seed);
         if is_tracing {
             script.print();

@@ -1,7 +1,7 @@
 //! The quick set of seeds, the seeds that have failed before, and determinism.
 
 use pumice_gateway::Event;
-use pumice_sim::{OTHER_SIZE_OFFSET, run_seed, run_seeds};
+use pumice_sim::{FIRST_PLAIN_SEED, OTHER_SIZE_OFFSET, run_seed, run_seeds};
 
 const QUICK_SEED_COUNT: u64 = 2000;
 
@@ -42,4 +42,18 @@ fn a_seed_sends_the_same_bytes_at_the_same_times() {
         assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
     }
     assert_ne!(run_seed(0).digest, run_seed(1).digest);
+}
+
+#[test]
+fn seeds_with_plain_peers_keep_every_promise() {
+    let result = run_seeds(FIRST_PLAIN_SEED..FIRST_PLAIN_SEED + 1000, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    for mark in [
+        ("plain", "live stream"),
+        ("plain", "lost stream"),
+        ("event", "packet_returned"),
+        ("event", "unclaimed_segment_reset"),
+    ] {
+        assert!(result.marks[&mark] > 100, "{mark:?}");
+    }
 }

@@ -3,6 +3,7 @@
 mod delay_queue;
 mod link;
 mod offload;
+mod plain;
 mod routes;
 mod stray;
 #[cfg(test)]
@@ -11,6 +12,7 @@ mod tests;
 use pumice_wire::{Datagram, Frame, Packet, SessionId};
 
 pub use link::{Departure, Link};
+pub use plain::{unwrap_plain_packets, wrap_plain_packet};
 pub use routes::Routes;
 pub use stray::StrayDetector;
 

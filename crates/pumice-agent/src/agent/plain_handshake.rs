@@ -1,0 +1,467 @@
+//! Handshakes with plain TCP peers, as acceptor and as opener.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use pumice_wire::{
+    Frame, InnerAddress, Instant, Nonce, Origin, PacketBuilder, PlainOffer, RefuseReason,
+    RejectReason, SegmentHeader, SegmentSummary, SessionId, TcpFlags, Timestamps, Tuple,
+    get_max_segment_size,
+};
+use rand::Rng;
+
+use super::input::{Deliver, DropReason};
+use super::plain_segments::PlainSegment;
+use super::{Agent, Arrival, NoticeKind};
+use crate::FlowError;
+use crate::flow::{Flow, Phase};
+use crate::link::Target;
+use crate::plain::{CookieJar, CookieMatch, Handshake, PlainFlow, PlainRecord};
+
+/// A SYN-ACK is resent after 1, 3, 7, 15 and 31 s, as Linux does.
+const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RESEND_COUNT: u32 = 5;
+/// The final ACK and an initial window (RFC 6928). TCP retransmits further ones.
+const MAX_EARLY_PACKET_COUNT: usize = 11;
+
+impl Agent {
+    pub(super) fn handle_plain_syn(
+        &mut self,
+        arrival: &Arrival,
+        offer: PlainOffer,
+        packet: &[u8],
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let syn = PlainSegment::parse(packet)?;
+        let outer_tuple = syn.packet.tuple.reverse();
+        let local_address = self.find_local_address(&outer_tuple, offer)?;
+        if syn.header.flags != TcpFlags::SYN {
+            return Err(DropReason::Malformed);
+        }
+        if let Some((index, flow)) = self.plain.find(&outer_tuple)
+            && self.flows[index].is_active()
+        {
+            // A client that has restarted answers either reply with an RST, and then repeats its SYN.
+            let reply = match &flow.handshake {
+                Some(handshake) if handshake.syn_ack.is_some() => handshake.syn_ack.clone(),
+                Some(handshake) => {
+                    let syn = PlainSegment {
+                        header: handshake.syn.clone(),
+                        ..syn
+                    };
+                    self.deliver_plain_segment(arrival, index, syn, None, deliver);
+                    return Ok(());
+                }
+                None if !flow.window.is_known => {
+                    // The transport answers a stray ACK with its numbers, which this process lacks.
+                    let header = SegmentHeader {
+                        sequence: syn.header.sequence,
+                        flags: TcpFlags::ACK,
+                        ..SegmentHeader::default()
+                    };
+                    self.deliver_plain_segment(
+                        arrival,
+                        index,
+                        PlainSegment { header, ..syn },
+                        None,
+                        deliver,
+                    );
+                    return Ok(());
+                }
+                None => flow.build_challenge_ack(),
+            };
+            self.push_plain_reply(
+                arrival.sender,
+                outer_tuple,
+                &reply.ok_or(DropReason::Unexpected)?,
+            );
+            return Ok(());
+        }
+        if let Some(reason) = self.check_listener(local_address) {
+            let rejection = Frame::PlainReject {
+                reason,
+                attempt: offer.attempt,
+                packet,
+            };
+            self.io.link.push_frame(arrival.sender, &rejection);
+            self.counters.rejection_count += 1;
+            return Ok(());
+        }
+        if self.plain.thresholds.reserve(arrival.now, offer.threshold) {
+            self.announce_offers(arrival.now);
+        }
+        if self.plain.handshake_count >= self.config.max_unvalidated_count {
+            let limit = self.get_segment_limit(&outer_tuple);
+            let syn_ack = self.plain.cookies.issue_cookie(
+                arrival.now,
+                offer,
+                &syn.packet.tuple,
+                &syn.header,
+                limit,
+            );
+            self.push_plain_reply(arrival.sender, outer_tuple, &syn_ack);
+            return Ok(());
+        }
+        self.accept_plain_flow(arrival, offer, syn, None, deliver)
+    }
+
+    fn find_local_address(
+        &self,
+        outer_tuple: &Tuple,
+        offer: PlainOffer,
+    ) -> Result<InnerAddress, DropReason> {
+        let credential = self.config.credential.as_ref();
+        let ip = credential
+            .and_then(|credential| credential.claims.get_address_for(outer_tuple.source.ip));
+        let ip = ip.or(self.config.is_plain_peer.then_some(outer_tuple.source.ip));
+        Ok(InnerAddress {
+            ip: ip.ok_or(DropReason::Unexpected)?,
+            port: offer.port,
+        })
+    }
+
+    fn get_segment_limit(&self, tuple: &Tuple) -> u16 {
+        get_max_segment_size(self.config.path_mtu, tuple.source.ip.is_ipv4())
+    }
+
+    /// Ends the linger of the ended flow that has `outer_tuple`, if there is one.
+    fn free_outer_tuple(&mut self, outer_tuple: &Tuple) {
+        if let Some((index, _)) = self.plain.find(outer_tuple) {
+            self.expire_flow(index);
+            self.notify(index, NoticeKind::Expired);
+        }
+    }
+
+    pub(super) fn open_plain_flow(&mut self, index: u32, outer_tuple: Tuple) {
+        self.free_outer_tuple(&outer_tuple);
+        self.plain.insert(
+            index,
+            PlainFlow::new(PlainRecord {
+                outer_tuple,
+                threshold: None,
+                splice: None,
+            }),
+        );
+    }
+
+    /// Creates the flow of `syn`. With `cookie_syn_ack`, `syn.packet` is the one that echoed the cookie.
+    fn accept_plain_flow(
+        &mut self,
+        arrival: &Arrival,
+        offer: PlainOffer,
+        syn: PlainSegment<'_>,
+        cookie_syn_ack: Option<SegmentHeader>,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let outer_tuple = syn.packet.tuple.reverse();
+        self.free_outer_tuple(&outer_tuple);
+        // The transport sees the client's own address. It sees another port only if the client uses
+        // this one for two addresses of the service.
+        let (source, client) = (
+            self.find_local_address(&outer_tuple, offer)?,
+            outer_tuple.destination,
+        );
+        let make_tuple = |port| Tuple {
+            source,
+            destination: InnerAddress { port, ..client },
+        };
+        let port = match self.flows.find_by_tuple(&make_tuple(client.port)) {
+            None => client.port,
+            Some(_) => self
+                .flows
+                .find_free_port(&mut self.rng, 1..=u16::MAX, make_tuple)
+                .ok_or(DropReason::Unexpected)?,
+        };
+        let phase = Phase::Accepting {
+            is_validated: true,
+            attempt: offer.attempt,
+            reply_target: None,
+        };
+        let mut flow = Flow::new(
+            arrival.now,
+            phase,
+            make_tuple(port),
+            SessionId(self.rng.random()),
+        );
+        flow.flow_key = self.rng.random();
+        flow.sequences.set_last_acknowledgment(syn.header.sequence);
+        let id = self.insert_flow(arrival.now, flow);
+        let mut plain = PlainFlow::new(PlainRecord {
+            outer_tuple,
+            threshold: Some(offer.threshold),
+            splice: None,
+        });
+        plain.handshake = Some(Box::new(Handshake {
+            syn: syn.header.clone(),
+            early_packets: cookie_syn_ack
+                .is_some()
+                .then(|| vec![syn.packet.as_bytes().into()]),
+            syn_ack: cookie_syn_ack,
+            resend_count: 0,
+        }));
+        self.plain.insert(id.index, plain);
+        self.plain
+            .schedule_resend(arrival.now + FIRST_RESEND_INTERVAL, id);
+        self.store_plain_record(id.index);
+        let origin = Origin {
+            client,
+            service: outer_tuple.source,
+            underlay: client.into(),
+        };
+        self.deliver_plain_segment(arrival, id.index, syn, Some(&origin), deliver);
+        Ok(())
+    }
+
+    /// A cookie is accepted once, so that a replayed request is not delivered twice.
+    pub(super) fn check_cookie(
+        &self,
+        now: Instant,
+        segment: &SegmentSummary,
+    ) -> Option<CookieMatch> {
+        let cookie_match = self.plain.cookies.check_cookie(
+            now,
+            segment,
+            self.get_segment_limit(&segment.tuple),
+        )?;
+        let id = self
+            .plain
+            .compute_tombstone_id(&segment.tuple, segment.acknowledgment?);
+        (!self.tombstones.contains(id)).then_some(cookie_match)
+    }
+
+    pub(super) fn handle_cookie_segment(
+        &mut self,
+        arrival: &Arrival,
+        cookie_match: CookieMatch,
+        segment: PlainSegment<'_>,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let outer_tuple = segment.packet.tuple.reverse();
+        if let Some((index, _)) = self.plain.find(&outer_tuple)
+            && self.flows[index].is_active()
+        {
+            let handshake = self
+                .plain
+                .get_mut(index)
+                .and_then(|flow| flow.handshake.as_deref_mut());
+            let Some(Handshake {
+                syn,
+                early_packets: Some(packets),
+                ..
+            }) = handshake
+            else {
+                return Err(DropReason::Unexpected);
+            };
+            if packets.len() < MAX_EARLY_PACKET_COUNT {
+                packets.push(segment.packet.as_bytes().into());
+            }
+            // A transport with a full accept queue has dropped the SYN.
+            let syn = PlainSegment {
+                header: syn.clone(),
+                ..segment
+            };
+            self.deliver_plain_segment(arrival, index, syn, None, deliver);
+            return Ok(());
+        }
+        let CookieMatch::First(offer, mut syn) = cookie_match else {
+            return Err(DropReason::Unexpected);
+        };
+        if self.flows.len() >= self.config.max_flow_count {
+            return Err(DropReason::Unexpected);
+        }
+        syn.timestamps = segment
+            .header
+            .timestamps
+            .map(|peer| Timestamps { echo: 0, ..peer });
+        let cookie = segment.header.acknowledgment - 1;
+        let syn_ack =
+            CookieJar::build_syn_ack(cookie.0, &syn, self.get_segment_limit(&outer_tuple));
+        self.accept_plain_flow(
+            arrival,
+            offer,
+            PlainSegment {
+                header: syn,
+                ..segment
+            },
+            Some(syn_ack),
+            deliver,
+        )
+    }
+
+    /// Sends the transport's SYN or SYN-ACK of the plain flow at `index`.
+    pub(super) fn push_plain_syn(
+        &mut self,
+        now: Instant,
+        index: u32,
+        target: Target,
+        header: &SegmentHeader,
+    ) {
+        let Some(flow) = self.plain.get_mut(index) else {
+            return;
+        };
+        let Some(handshake) = &mut flow.handshake else {
+            return self.push_plain_segment(index, target, header, [&[], &[]]);
+        };
+        let syn_ack = handshake
+            .syn_ack
+            .get_or_insert_with(|| header.clone())
+            .clone();
+        let Some(early_packets) = handshake.early_packets.take() else {
+            return self.push_plain_segment(index, target, header, [&[], &[]]);
+        };
+        flow.splice_handshakes(&syn_ack, header);
+        let tuple = flow.record.outer_tuple.reverse();
+        self.tombstones.insert(
+            now,
+            self.plain
+                .compute_tombstone_id(&tuple, (syn_ack.sequence + 1).0),
+        );
+        self.store_plain_record(index);
+        self.notify(index, NoticeKind::BackupReplaced);
+        // The transport takes segments only from a datagram, so these go round through the gateway.
+        let token = self.plain.token.unwrap_or_default();
+        for packet in &early_packets {
+            self.io
+                .link
+                .push_frame(target, &Frame::PlainReturn { token, packet });
+        }
+    }
+
+    /// Sends the `syn` that the transport has refused on to another backend. A client that had a
+    /// cookie is established, so it can only be reset, or retransmit until there is room.
+    pub(super) fn reject_plain_flow(
+        &mut self,
+        index: u32,
+        target: Target,
+        reason: RejectReason,
+        attempt: u8,
+    ) {
+        let Some(PlainFlow {
+            record,
+            handshake: Some(handshake),
+            ..
+        }) = self.plain.get(index)
+        else {
+            return;
+        };
+        match &handshake.syn_ack {
+            None => {
+                let packet =
+                    &PacketBuilder::for_plain_header(record.outer_tuple.reverse(), &handshake.syn)
+                        .to_vec();
+                self.io.link.push_frame(
+                    target,
+                    &Frame::PlainReject {
+                        reason,
+                        attempt,
+                        packet,
+                    },
+                );
+            }
+            Some(syn_ack) if reason == RejectReason::NotListening => {
+                let reset = SegmentHeader {
+                    sequence: syn_ack.sequence + 1,
+                    flags: TcpFlags::RST,
+                    ..SegmentHeader::default()
+                };
+                self.push_plain_reply(target, record.outer_tuple, &reset);
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub(super) fn resend_plain_syn_acks(&mut self, now: Instant) {
+        while let Some(id) = self.plain.poll_resend(now) {
+            if self.flows.get_by_id(id).is_some_and(Flow::is_active)
+                && let Some(PlainFlow {
+                    record,
+                    handshake: Some(handshake),
+                    ..
+                }) = self.plain.get_mut(id.index)
+            {
+                handshake.resend_count += 1;
+                let (outer_tuple, syn_ack, count) = (
+                    record.outer_tuple,
+                    handshake.syn_ack.clone(),
+                    handshake.resend_count,
+                );
+                if count < MAX_RESEND_COUNT {
+                    self.plain
+                        .schedule_resend(now + FIRST_RESEND_INTERVAL * (1 << count), id);
+                }
+                // The gateway that delivered the SYN may have died with the final ACK.
+                if let Phase::Accepting { reply_target, .. } = &mut self.flows[id.index].phase {
+                    *reply_target = None;
+                }
+                self.move_flow(id.index);
+                if let (Some(syn_ack), Some(target)) =
+                    (syn_ack, self.route_segment(now, id.index, false))
+                {
+                    self.push_plain_reply(target, outer_tuple, &syn_ack);
+                }
+            }
+        }
+    }
+
+    /// Turns an opening flow into a plain one, from a free port of this host's block.
+    pub(super) fn handle_plain_grant(
+        &mut self,
+        now: Instant,
+        nonce: Nonce,
+        ip: IpAddr,
+        ports: (u16, u16),
+    ) -> Result<(), DropReason> {
+        let index = self.find_opening_flow(nonce)?;
+        let tuple = Tuple {
+            source: InnerAddress { ip, port: 0 },
+            ..self.flows[index].tuple
+        };
+        if self.plain.token.is_none() || self.plain.get(index).is_some() || !tuple.has_one_family()
+        {
+            return Err(DropReason::Unexpected);
+        }
+        let flow = &self.flows[index];
+        (self.hosts[flow.host_index as usize].connect_limiter)
+            .handle_completion(now, now - flow.resend_timer.wait_start);
+        match self.plain.allocate_port(tuple, ports.0..=ports.1) {
+            Some(outer_tuple) => {
+                self.open_plain_flow(index, outer_tuple);
+                self.request_resend(index);
+            }
+            None => self.fail_flow(index, FlowError::Refused(RefuseReason::PortsExhausted)),
+        }
+        Ok(())
+    }
+
+    /// Handles a server's segment in SYN-SENT (RFC 9293, 3.10.7.3).
+    pub(super) fn handle_plain_reply(
+        &mut self,
+        arrival: &Arrival,
+        index: u32,
+        segment: PlainSegment<'_>,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let header = &segment.header;
+        let window = self
+            .plain
+            .get(index)
+            .map(|flow| flow.window)
+            .unwrap_or_default();
+        if !window.is_known
+            || !header.flags.contains(TcpFlags::ACK)
+            || header.acknowledgment != window.send_next
+        {
+            // The server still has an earlier connection on this tuple, which only this host can have held.
+            let reset = header.build_reset_reply().ok_or(DropReason::Unexpected)?;
+            self.push_plain_reply(arrival.sender, segment.packet.tuple.reverse(), &reset);
+        } else if header.flags.contains(TcpFlags::RST) {
+            self.fail_flow(index, FlowError::Refused(RefuseReason::NotListening));
+        } else if header.flags.contains(TcpFlags::SYN) {
+            self.set_phase(index, Phase::Established);
+            self.flows[index].has_session = true;
+            self.store_plain_record(index);
+            self.deliver_plain_segment(arrival, index, segment, None, deliver);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,340 @@
+//! The segments of flows with plain TCP peers, and the gateways' questions about them.
+
+use pumice_wire::{
+    Backup, Claim, Frame, IcmpError, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
+    RefuseReason, SegmentHeader, SegmentSummary, SessionOption, TcpFlags, Timestamps, Tuple,
+};
+
+use super::input::{Deliver, DropReason, Segment};
+use super::{Agent, Arrival};
+use crate::flow::Phase;
+use crate::link::Target;
+use crate::plain::{CookieMatch, Match, PlainFlow, PlainRecord};
+use crate::{Ending, FlowError};
+
+/// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
+/// its minimum of 1,280 unless `path_mtu` is raised.
+const MIN_PATH_MTU: u32 = 576;
+
+/// A plain peer's packet, with valid checksums and options.
+pub(super) struct PlainSegment<'a> {
+    pub packet: Packet<'a>,
+    pub header: SegmentHeader,
+}
+
+impl<'a> PlainSegment<'a> {
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DropReason> {
+        let packet = Packet::parse(bytes)?;
+        packet.verify_checksums()?;
+        Ok(Self {
+            header: packet.parse_header()?,
+            packet,
+        })
+    }
+
+    #[inline]
+    pub fn get_summary(&self) -> SegmentSummary {
+        SegmentSummary::new(self.packet.tuple, &self.header)
+    }
+}
+
+impl Agent {
+    #[inline]
+    pub(super) fn handle_plain_packet(
+        &mut self,
+        arrival: &Arrival,
+        token: LinkToken,
+        bytes: &[u8],
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        if self.plain.token != Some(token) {
+            return Err(DropReason::Unauthenticated);
+        }
+        let segment = PlainSegment::parse(bytes)?;
+        self.counters.segment_count += 1;
+        let (outer_tuple, flags) = (segment.packet.tuple.reverse(), segment.header.flags);
+        let Some((index, plain)) = self.plain.find(&outer_tuple) else {
+            return self.handle_unclaimed_segment(arrival, segment, deliver);
+        };
+        let relation = self.classify_segment(index, plain, &segment.get_summary());
+        let flow = &mut self.flows[index];
+        if flow.is_opening() {
+            return self.handle_plain_reply(arrival, index, segment, deliver);
+        }
+        let is_reset = flags.contains(TcpFlags::RST);
+        let reply = match relation {
+            Match::Foreign => return self.handle_unclaimed_segment(arrival, segment, deliver),
+            _ if flow.is_aborted() && is_reset => {
+                flow.sequences.set_reset_unconfirmed(false);
+                self.schedule_flow(index);
+                return Ok(());
+            }
+            _ if flow.is_aborted() => segment.header.build_reset_reply(),
+            _ if flags.contains(TcpFlags::SYN) => plain.build_challenge_ack(),
+            Match::Distant if is_reset && plain.handshake.is_none() => plain.build_challenge_ack(),
+            Match::Distant => None,
+            relation => {
+                if flow
+                    .sequences
+                    .is_fully_acknowledged_by(&plain.translate_received(&segment.header))
+                    && matches!(flow.phase, Phase::Accepting { .. })
+                {
+                    self.plain.finish_handshake(index);
+                    self.set_phase(index, Phase::Established);
+                }
+                if let Some(plain) = self
+                    .plain
+                    .get_mut(index)
+                    .filter(|_| relation == Match::Current && !is_reset)
+                {
+                    plain
+                        .window
+                        .handle_received(&segment.header, segment.packet.payload.len());
+                }
+                self.deliver_plain_segment(arrival, index, segment, None, deliver);
+                return Ok(());
+            }
+        };
+        self.push_plain_reply(
+            arrival.sender,
+            outer_tuple,
+            &reply.ok_or(DropReason::Unexpected)?,
+        );
+        Ok(())
+    }
+
+    /// An ended flow leaves distant numbers to the next connection on its tuple, whose cookie may be one.
+    #[inline]
+    fn classify_segment(&self, index: u32, plain: &PlainFlow, segment: &SegmentSummary) -> Match {
+        match plain.window.classify_segment(segment) {
+            Match::Distant if !self.flows[index].is_active() => Match::Foreign,
+            relation => relation,
+        }
+    }
+
+    /// Translates `segment` for the transport. `origin` is given for the SYN that created the flow.
+    #[inline]
+    pub(super) fn deliver_plain_segment(
+        &mut self,
+        arrival: &Arrival,
+        index: u32,
+        PlainSegment { mut packet, header }: PlainSegment<'_>,
+        origin: Option<&Origin>,
+        deliver: &mut Deliver<'_>,
+    ) {
+        let (flow, Some(plain)) = (&self.flows[index], self.plain.get(index)) else {
+            return;
+        };
+        packet.tuple = flow.tuple.reverse();
+        if header.flags.contains(TcpFlags::SYN) {
+            packet.payload = &[];
+        }
+        let segment = Segment {
+            packet,
+            session: SessionOption {
+                endpoint_id: flow.peer_id,
+                session_id: flow.session_id,
+            },
+            header: plain.translate_received(&header),
+        };
+        self.deliver_segment(arrival, index, &segment, origin.map(Some), deliver);
+    }
+
+    /// No TCP sees such a segment, since another endpoint may hold its connection.
+    fn handle_unclaimed_segment(
+        &mut self,
+        arrival: &Arrival,
+        segment: PlainSegment<'_>,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let (summary, header) = (segment.get_summary(), &segment.header);
+        if self.has_tombstone(&summary) {
+            // The peer has missed the last ACK.
+            if header.flags.contains(TcpFlags::FIN) {
+                let last_ack = SegmentHeader {
+                    sequence: header.acknowledgment,
+                    acknowledgment: header.get_end_sequence(segment.packet.payload.len()),
+                    flags: TcpFlags::ACK,
+                    timestamps: header.timestamps.map(|peer| Timestamps {
+                        value: peer.echo,
+                        echo: peer.value,
+                    }),
+                    ..SegmentHeader::default()
+                };
+                self.push_plain_reply(arrival.sender, summary.tuple.reverse(), &last_ack);
+            }
+            return Ok(());
+        }
+        if let Some(cookie_match) = self.check_cookie(arrival.now, &summary) {
+            return self.handle_cookie_segment(arrival, cookie_match, segment, deliver);
+        }
+        let (token, packet) = (
+            self.plain.token.unwrap_or_default(),
+            segment.packet.as_bytes(),
+        );
+        self.io
+            .link
+            .push_frame(arrival.sender, &Frame::PlainReturn { token, packet });
+        Ok(())
+    }
+
+    /// Whether `segment` acknowledges the FIN of a connection that has closed in both directions.
+    fn has_tombstone(&self, segment: &SegmentSummary) -> bool {
+        segment.acknowledgment.is_some_and(|number| {
+            self.tombstones.contains(
+                self.plain
+                    .compute_tombstone_id(&segment.tuple.reverse(), number),
+            )
+        })
+    }
+
+    pub(super) fn handle_plain_query(
+        &mut self,
+        arrival: &Arrival,
+        lookup_id: u64,
+        segment: &SegmentSummary,
+    ) {
+        let flow = self.plain.find(&segment.tuple.reverse());
+        let is_contested = || {
+            self.registration
+                .as_ref()
+                .is_some_and(|state| state.is_contested(arrival.now))
+        };
+        let claim = match flow.map_or(Match::Foreign, |(index, plain)| {
+            self.classify_segment(index, plain, segment)
+        }) {
+            Match::Current => Claim::Held,
+            Match::Reordered | Match::Distant => Claim::Uncertain,
+            Match::Foreign if self.has_tombstone(segment) => Claim::Held,
+            Match::Foreign => match self.check_cookie(arrival.now, segment) {
+                Some(CookieMatch::First(..)) => Claim::Held,
+                Some(CookieMatch::Later) => Claim::Uncertain,
+                None if is_contested() => Claim::Uncertain,
+                None => Claim::Denied,
+            },
+        };
+        self.counters.answer_count += u64::from(claim == Claim::Held);
+        self.io
+            .link
+            .push_frame(arrival.sender, &Frame::PlainAnswer { lookup_id, claim });
+    }
+
+    /// An error counts only if it quotes unacknowledged data. "Unreachable" ends only a connection
+    /// attempt, since routers also send it while they converge (RFC 5927, 4.1 and 5.2).
+    pub(super) fn handle_icmp_error(&mut self, error: &IcmpError) -> Result<(), DropReason> {
+        let (index, _) = (self.plain.find(&error.tuple))
+            .filter(|(_, flow)| {
+                flow.window.classify_segment(&error.get_summary()) == Match::Current
+            })
+            .ok_or(DropReason::Unexpected)?;
+        match (
+            error.mtu.map(|mtu| mtu.max(MIN_PATH_MTU)),
+            self.plain.get_mut(index),
+        ) {
+            (Some(mtu), Some(flow)) if mtu < flow.path_mtu.into() => {
+                flow.path_mtu = mtu as u16;
+                self.request_resend(index);
+            }
+            (None, _) if self.flows[index].is_opening() => {
+                self.fail_flow(index, FlowError::Refused(RefuseReason::NoRoute))
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Sends a segment of the plain flow at `index`, in equal parts if it exceeds the path MTU.
+    #[inline]
+    pub(super) fn push_plain_segment(
+        &mut self,
+        index: u32,
+        target: Target,
+        header: &SegmentHeader,
+        mut payload: [&[u8]; 2],
+    ) {
+        let (Some(token), Some(flow)) = (self.plain.token, self.plain.get_mut(index)) else {
+            return;
+        };
+        let length = payload[0].len() + payload[1].len();
+        let (tuple, mut header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
+        let overhead = PacketBuilder::for_plain_header(tuple, &header).get_length();
+        let max_length = usize::from(flow.path_mtu) - overhead;
+        while payload[0].len() + payload[1].len() > max_length {
+            let part_length = length.div_ceil(length.div_ceil(max_length));
+            let (head, tail);
+            (head, payload[0]) = payload[0].split_at(part_length.min(payload[0].len()));
+            (tail, payload[1]) = payload[1].split_at(part_length - head.len());
+            let part = SegmentHeader {
+                flags: header.flags - TcpFlags::FIN - TcpFlags::PSH,
+                ..header.clone()
+            };
+            let packet = PacketBuilder {
+                payload: [head, tail],
+                ..PacketBuilder::for_plain_header(tuple, &part)
+            };
+            self.io.link.push_plain_packet(target, token, &packet);
+            header.sequence += part_length as u32;
+            header.urgent_pointer = header.urgent_pointer.saturating_sub(part_length as u16);
+            header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
+        }
+        let packet = PacketBuilder {
+            payload,
+            ..PacketBuilder::for_plain_header(tuple, &header)
+        };
+        self.io.link.push_plain_packet(target, token, &packet);
+    }
+
+    /// Sends a segment that the agent has made in the peer's numbering.
+    pub(super) fn push_plain_reply(
+        &mut self,
+        target: Target,
+        outer_tuple: Tuple,
+        header: &SegmentHeader,
+    ) {
+        let packet = PacketBuilder::for_plain_header(outer_tuple, header);
+        self.io
+            .link
+            .push_plain_packet(target, self.plain.token.unwrap_or_default(), &packet);
+    }
+
+    /// Stores the record of the plain flow at `index` as its backup, which a transport may save.
+    pub(super) fn store_plain_record(&mut self, index: u32) {
+        if let (flow, Some(plain)) = (&mut self.flows[index], self.plain.get(index)) {
+            let mut buffer = [0; MAX_BACKUP_LENGTH];
+            self.key_usages.store(
+                &mut flow.backup,
+                plain.record.write_backup(flow.session_id, &mut buffer),
+                None,
+            );
+        }
+    }
+
+    /// Makes the restored flow at `index` a plain one, if `backup` is the record of one.
+    pub(super) fn restore_plain_flow(&mut self, index: u32, backup: Backup<'_>) {
+        let record = PlainRecord::from_backup(backup);
+        if let Some(record) = record.filter(|record| self.plain.find(&record.outer_tuple).is_none())
+        {
+            let mut flow = PlainFlow::new(record);
+            flow.window.is_restored = true;
+            self.plain.insert(index, flow);
+            self.store_plain_record(index);
+        }
+    }
+
+    /// Frees the outer tuple of the flow at `index`, if it is a plain one.
+    pub(super) fn expire_plain_flow(&mut self, index: u32) {
+        if let Some(flow) = self.plain.remove(index)
+            && let Phase::Ended {
+                ending: Ending::TimeWait,
+                deadline,
+            } = self.flows[index].phase
+            && deadline != pumice_wire::Instant::MAX
+        {
+            let id = self
+                .plain
+                .compute_tombstone_id(&flow.record.outer_tuple, flow.window.send_next.0);
+            self.tombstones.insert(deadline, id);
+        }
+    }
+}

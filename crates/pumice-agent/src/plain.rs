@@ -1,0 +1,15 @@
+//! What an inside endpoint keeps for its flows with plain TCP peers (`docs/plain-peers.md`).
+//!
+//! Such a peer sends no session option. So this end translates the flow's addresses itself, and
+//! tells its segments from another connection's by their sequence numbers.
+
+mod claim_window;
+mod cookies;
+mod flow;
+mod table;
+mod thresholds;
+
+pub(crate) use claim_window::Match;
+pub(crate) use cookies::{CookieJar, CookieMatch};
+pub(crate) use flow::{Handshake, PlainFlow, PlainRecord};
+pub(crate) use table::PlainTable;

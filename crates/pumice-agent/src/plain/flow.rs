@@ -1,0 +1,196 @@
+//! The translation between what the transport sees of a plain flow and what its peer sees.
+
+use pumice_wire::codec::{Field, encode};
+use pumice_wire::{
+    AddressCounter, Backup, BackupContents, KeyId, MAX_BACKUP_LENGTH, SegmentHeader, SessionId,
+    TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
+};
+
+use super::claim_window::ClaimWindow;
+use super::cookies::COOKIE_WINDOW_SCALE;
+
+/// The version in the envelope of a [`PlainRecord`]. No gateway seals a backup with it.
+const RECORD_VERSION: u8 = 0x81;
+
+wire_struct! {
+    /// The differences between a cookie's SYN-ACK and the one that the transport made later.
+    #[derive(Clone, Copy, Debug)]
+    pub(crate) struct Splice {
+        sequence_offset: u32,
+        timestamp_offset: u32,
+        /// The transport's window scale, if the peer was told another.
+        window_scale: Option<u8>,
+        /// The peer's window scale if the transport has declined scaling, and otherwise 0.
+        peer_window_scale: u8,
+    }
+}
+
+wire_struct! {
+    /// What another process needs to continue a plain flow. It is stored as the flow's backup.
+    #[derive(Clone, Copy, Debug)]
+    pub(crate) struct PlainRecord {
+        /// From the service or public address to the peer.
+        pub outer_tuple: Tuple,
+        /// Absent for an outbound flow.
+        pub threshold: Option<Threshold>,
+        pub splice: Option<Splice>,
+    }
+}
+
+impl PlainRecord {
+    pub fn write_backup<'a>(
+        &self,
+        session_id: SessionId,
+        buffer: &'a mut [u8; MAX_BACKUP_LENGTH],
+    ) -> Backup<'a> {
+        let contents = BackupContents {
+            version: RECORD_VERSION,
+            key_id: KeyId(0),
+            session_id,
+            address_counter: AddressCounter::INITIAL,
+            sealed_record: &encode(self),
+        };
+        contents.write(buffer)
+    }
+
+    pub fn from_backup(backup: Backup<'_>) -> Option<Self> {
+        let contents = backup
+            .parse()
+            .ok()
+            .filter(|contents| contents.version == RECORD_VERSION)?;
+        Self::read(&mut &*contents.sealed_record)
+            .ok()
+            .filter(|record| record.outer_tuple.has_one_family())
+    }
+}
+
+/// An acceptor's handshake until the final ACK.
+#[derive(Debug)]
+pub(crate) struct Handshake {
+    pub syn: SegmentHeader,
+    /// As the peer gets it. A plain client never repeats its final ACK unprompted, so this is resent.
+    pub syn_ack: Option<SegmentHeader>,
+    pub resend_count: u32,
+    /// Present from a valid cookie until the transport's SYN-ACK: the packets that came meanwhile.
+    pub early_packets: Option<Vec<Box<[u8]>>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct PlainFlow {
+    pub record: PlainRecord,
+    pub window: ClaimWindow,
+    pub handshake: Option<Box<Handshake>>,
+    /// Lowered by ICMP errors.
+    pub path_mtu: u16,
+    last_window: u16,
+    last_timestamps: Option<Timestamps>,
+}
+
+impl PlainFlow {
+    pub fn new(record: PlainRecord) -> Self {
+        Self {
+            record,
+            window: ClaimWindow::default(),
+            handshake: None,
+            path_mtu: u16::MAX,
+            last_window: 0,
+            last_timestamps: None,
+        }
+    }
+
+    /// Joins the transport's connection, which sent `local_syn_ack`, to the one that the peer has.
+    pub fn splice_handshakes(
+        &mut self,
+        cookie_syn_ack: &SegmentHeader,
+        local_syn_ack: &SegmentHeader,
+    ) {
+        let get_timestamp = |header: &SegmentHeader| header.timestamps.unwrap_or_default().value;
+        let peer_scale = self
+            .handshake
+            .as_ref()
+            .and_then(|handshake| handshake.syn.window_scale);
+        self.record.splice = Some(Splice {
+            peer_window_scale: peer_scale
+                .filter(|_| local_syn_ack.window_scale.is_none())
+                .unwrap_or(0),
+            sequence_offset: cookie_syn_ack.sequence - local_syn_ack.sequence,
+            timestamp_offset: get_timestamp(cookie_syn_ack)
+                .wrapping_sub(get_timestamp(local_syn_ack)),
+            window_scale: cookie_syn_ack
+                .window_scale
+                .and(Some(local_syn_ack.window_scale.unwrap_or(0))),
+        });
+        self.record_sent(cookie_syn_ack, 0);
+    }
+
+    /// The header that the peer gets for one of this end's, which is recorded as sent.
+    #[inline]
+    pub fn translate_sent(
+        &mut self,
+        header: &SegmentHeader,
+        payload_length: usize,
+    ) -> SegmentHeader {
+        let mut header = header.clone();
+        if let Some(splice) = self.record.splice {
+            header.sequence += splice.sequence_offset;
+            if let Some(timestamps) = &mut header.timestamps {
+                timestamps.value = timestamps.value.wrapping_add(splice.timestamp_offset);
+            }
+            if let Some(scale) = splice.window_scale {
+                let window =
+                    u32::from(header.window).unbounded_shl(scale.into()) >> COOKIE_WINDOW_SCALE;
+                header.window = window.try_into().unwrap_or(u16::MAX);
+            }
+        }
+        // A peer may drop the agent's own probes unless they have timestamps too (RFC 7323, 3.2).
+        header.timestamps = header.timestamps.or(self.last_timestamps);
+        self.record_sent(&header, payload_length);
+        header
+    }
+
+    #[inline]
+    fn record_sent(&mut self, header: &SegmentHeader, payload_length: usize) {
+        self.window.handle_sent(header, payload_length);
+        self.last_window = header
+            .window
+            .unbounded_shr(header.window_scale.unwrap_or(0).into());
+        // A SYN only offers timestamps.
+        self.last_timestamps = header
+            .timestamps
+            .filter(|_| header.flags.contains(TcpFlags::ACK));
+    }
+
+    /// Converts a header of the peer for the transport.
+    #[inline]
+    pub fn translate_received(&self, header: &SegmentHeader) -> SegmentHeader {
+        let mut header = header.clone();
+        let Some(splice) = self.record.splice else {
+            return header;
+        };
+        header.acknowledgment = header.acknowledgment - splice.sequence_offset;
+        let window = u32::from(header.window).unbounded_shl(splice.peer_window_scale.into());
+        header.window = window.try_into().unwrap_or(u16::MAX);
+        for block in &mut header.sack_blocks {
+            (block.start, block.end) = (
+                block.start - splice.sequence_offset,
+                block.end - splice.sequence_offset,
+            );
+        }
+        if let Some(timestamps) = &mut header.timestamps {
+            timestamps.echo = timestamps.echo.wrapping_sub(splice.timestamp_offset);
+        }
+        header
+    }
+
+    /// The ACK that a peer without this connection answers with an exact RST (RFC 5961, 3.2).
+    pub fn build_challenge_ack(&self) -> Option<SegmentHeader> {
+        self.window.is_known.then(|| SegmentHeader {
+            sequence: self.window.send_next,
+            acknowledgment: self.window.last_acknowledgment,
+            flags: TcpFlags::ACK,
+            window: self.last_window,
+            timestamps: self.last_timestamps,
+            ..SegmentHeader::default()
+        })
+    }
+}

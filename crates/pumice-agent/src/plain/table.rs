@@ -1,0 +1,149 @@
+//! The plain flows of an agent, by flow index and by outer tuple.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::RangeInclusive;
+
+use hashbrown::HashTable;
+use pumice_wire::{
+    InnerAddress, Instant, LinkToken, MacKey, SessionId, Tuple, hash_tuple, mix_bits,
+};
+
+use super::thresholds::Thresholds;
+use super::{CookieJar, PlainFlow};
+use crate::FlowId;
+
+/// Destinations share this many port cursors (RFC 6056, algorithm 4).
+const PORT_CURSOR_COUNT: usize = 256;
+
+#[derive(Debug)]
+pub(crate) struct PlainTable {
+    /// Absent for an outside endpoint, which has no plain peers.
+    pub token: Option<LinkToken>,
+    pub thresholds: Thresholds,
+    pub cookies: CookieJar,
+    pub handshake_count: usize,
+    /// Parallel to the agent's flows. It is empty until the first plain flow.
+    flows: Vec<Option<PlainFlow>>,
+    by_tuple: HashTable<u32>,
+    hash_seed: u64,
+    /// When to resend each SYN-ACK. An entry outlives its handshake by up to one interval.
+    resend_times: BinaryHeap<Reverse<(Instant, FlowId)>>,
+    port_cursors: Vec<u32>,
+}
+
+impl PlainTable {
+    /// `key` is secret.
+    pub fn new(token: Option<LinkToken>, key: MacKey) -> Self {
+        Self {
+            token,
+            thresholds: Thresholds::default(),
+            cookies: CookieJar::new(key),
+            handshake_count: 0,
+            flows: Vec::new(),
+            by_tuple: HashTable::new(),
+            hash_seed: key.compute_hash(&[]),
+            resend_times: BinaryHeap::new(),
+            port_cursors: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, index: u32) -> Option<&PlainFlow> {
+        self.flows.get(index as usize)?.as_ref()
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, index: u32) -> Option<&mut PlainFlow> {
+        self.flows.get_mut(index as usize)?.as_mut()
+    }
+
+    /// The flow that sends packets with `outer_tuple`, and its index.
+    #[inline]
+    pub fn find(&self, outer_tuple: &Tuple) -> Option<(u32, &PlainFlow)> {
+        (self
+            .by_tuple
+            .iter_hash(hash_tuple(self.hash_seed, outer_tuple)))
+        .filter_map(|&index| Some((index, self.get(index)?)))
+        .find(|(_, flow)| flow.record.outer_tuple == *outer_tuple)
+    }
+
+    /// Adds `flow`, whose outer tuple is free.
+    pub fn insert(&mut self, index: u32, flow: PlainFlow) {
+        if let Some(threshold) = flow.record.threshold {
+            self.thresholds.add_flow(threshold);
+        }
+        self.handshake_count += usize::from(flow.handshake.is_some());
+        let length = self.flows.len().max(index as usize + 1);
+        self.flows.resize_with(length, || None);
+        self.flows[index as usize] = Some(flow);
+        let hash_flow = |&index: &u32| {
+            let flow = self.flows[index as usize].as_ref();
+            flow.map_or(0, |flow| {
+                hash_tuple(self.hash_seed, &flow.record.outer_tuple)
+            })
+        };
+        self.by_tuple
+            .insert_unique(hash_flow(&index), index, hash_flow);
+    }
+
+    pub fn remove(&mut self, index: u32) -> Option<PlainFlow> {
+        self.finish_handshake(index);
+        let flow = self.flows.get_mut(index as usize)?.take()?;
+        let hash = hash_tuple(self.hash_seed, &flow.record.outer_tuple);
+        self.by_tuple
+            .find_entry(hash, |&other| other == index)
+            .ok()?
+            .remove();
+        if let Some(threshold) = flow.record.threshold {
+            self.thresholds.remove_flow(threshold);
+        }
+        Some(flow)
+    }
+
+    pub fn finish_handshake(&mut self, index: u32) {
+        let handshake = self.get_mut(index).and_then(|flow| flow.handshake.take());
+        self.handshake_count -= usize::from(handshake.is_some());
+    }
+
+    /// Names a connection by its tuple and by an `acknowledgment` of its peer, for a tombstone.
+    pub fn compute_tombstone_id(&self, outer_tuple: &Tuple, acknowledgment: u32) -> SessionId {
+        SessionId(mix_bits(
+            hash_tuple(self.hash_seed, outer_tuple) ^ u64::from(acknowledgment),
+        ))
+    }
+
+    /// `tuple` with the next free source port of `ports`. Each destination cycles through the ports,
+    /// so that the server has left TIME-WAIT before one is reused.
+    pub fn allocate_port(&mut self, tuple: Tuple, ports: RangeInclusive<u16>) -> Option<Tuple> {
+        self.port_cursors.resize(PORT_CURSOR_COUNT, 0);
+        let hash = hash_tuple(self.hash_seed, &tuple);
+        (0..ports.len()).find_map(|_| {
+            let cursor = &mut self.port_cursors[hash as usize % PORT_CURSOR_COUNT];
+            *cursor = cursor.wrapping_add(1);
+            let port =
+                ports.start() + (((hash >> 32) + u64::from(*cursor)) % ports.len() as u64) as u16;
+            let tuple = Tuple {
+                source: InnerAddress {
+                    port,
+                    ..tuple.source
+                },
+                ..tuple
+            };
+            self.find(&tuple).is_none().then_some(tuple)
+        })
+    }
+
+    pub fn schedule_resend(&mut self, time: Instant, id: FlowId) {
+        self.resend_times.push(Reverse((time, id)));
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.resend_times.peek().map(|&Reverse((time, _))| time)
+    }
+
+    pub fn poll_resend(&mut self, now: Instant) -> Option<FlowId> {
+        self.get_deadline().filter(|&time| time <= now)?;
+        self.resend_times.pop().map(|Reverse((_, id))| id)
+    }
+}

@@ -1,0 +1,108 @@
+//! The bounds that a backend reports on the draws of its plain flows.
+
+use std::collections::BTreeMap;
+
+use arrayvec::ArrayVec;
+use pumice_wire::{Instant, MAX_THRESHOLDS, Threshold};
+
+use super::cookies::MAX_COOKIE_AGE;
+
+/// A draw is rounded up to this many significant bits. That adds at most a quarter to the
+/// candidates of a lookup, and bounds the table at 124 entries for each service and kind.
+const SIGNIFICANT_BITS: u32 = 3;
+
+#[derive(Debug, Default)]
+struct Usage {
+    flow_count: u32,
+    /// Covers SYN cookies, and keeps short flows from changing the report with each connection.
+    retained_until: Instant,
+}
+
+/// A histogram of draws, for each service and kind of flow hash.
+#[derive(Debug, Default)]
+pub(crate) struct Thresholds(BTreeMap<Threshold, Usage>);
+
+impl Thresholds {
+    /// Covers `threshold` for the lifetime of a cookie. Returns whether that raises the report.
+    pub fn reserve(&mut self, now: Instant, threshold: Threshold) -> bool {
+        let highest = Threshold {
+            max_draw: u32::MAX,
+            ..threshold
+        };
+        let is_covered = self
+            .0
+            .range(threshold..=highest)
+            .any(|(_, usage)| usage.is_live(now));
+        self.get_usage(threshold).retained_until = now + MAX_COOKIE_AGE;
+        !is_covered
+    }
+
+    pub fn add_flow(&mut self, threshold: Threshold) {
+        self.get_usage(threshold).flow_count += 1;
+    }
+
+    pub fn remove_flow(&mut self, threshold: Threshold) {
+        self.get_usage(threshold).flow_count -= 1;
+    }
+
+    /// The highest threshold in use, for each service and kind.
+    pub fn build_report(&self, now: Instant) -> ArrayVec<Threshold, MAX_THRESHOLDS> {
+        let mut previous_key = None;
+        (self.0.iter().rev())
+            .filter(|(_, usage)| usage.is_live(now))
+            .map(|(&threshold, _)| threshold)
+            .filter(|threshold| {
+                let key = (threshold.service_id, threshold.kind);
+                previous_key.replace(key) != Some(key)
+            })
+            .take(MAX_THRESHOLDS)
+            .collect()
+    }
+
+    fn get_usage(&mut self, mut threshold: Threshold) -> &mut Usage {
+        let shift = threshold.max_draw.leading_zeros() + SIGNIFICANT_BITS;
+        threshold.max_draw |= u32::MAX.unbounded_shr(shift);
+        self.0.entry(threshold).or_default()
+    }
+}
+
+impl Usage {
+    fn is_live(&self, now: Instant) -> bool {
+        self.flow_count > 0 || now < self.retained_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pumice_wire::{FlowHashKind, ServiceId};
+
+    use super::*;
+
+    #[test]
+    fn report_covers_each_flow_and_falls_when_the_highest_ends() {
+        let create_threshold = |max_draw| Threshold {
+            service_id: ServiceId(1),
+            kind: FlowHashKind::Tuple,
+            max_draw,
+        };
+        let (mut thresholds, start) = (Thresholds::default(), Instant::ZERO);
+        for (draw, expected_rise) in [(1000, true), (1023, false), (3, false), (70_000, true)] {
+            assert_eq!(
+                thresholds.reserve(start, create_threshold(draw)),
+                expected_rise
+            );
+            thresholds.add_flow(create_threshold(draw));
+        }
+        let later = start + MAX_COOKIE_AGE;
+        assert_eq!(
+            thresholds.build_report(later)[..],
+            [create_threshold(81_919)]
+        );
+        thresholds.remove_flow(create_threshold(70_000));
+        assert_eq!(
+            thresholds.build_report(start)[..],
+            [create_threshold(81_919)]
+        );
+        assert_eq!(thresholds.build_report(later)[..], [create_threshold(1023)]);
+    }
+}

@@ -1,0 +1,9 @@
+//! Peers without an agent, on Linux's TCP, behind a router with ECMP. Each test needs root.
+
+mod fixture;
+mod inbound;
+mod outbound;
+mod programs;
+#[path = "../tun/streams.rs"]
+#[allow(dead_code, reason = "the TUN agent's tests use the rest")]
+mod streams;

@@ -1,0 +1,160 @@
+//! Inside hosts that connect to a plain server.
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+
+use pumice_testbed::{set_timeouts, wait_until};
+
+use crate::fixture::*;
+use crate::streams::assert_reset;
+
+const SERVERS: [&str; 2] = ["10.9.1.2:8000", "[fd09:1::2]:8000"];
+
+fn add_tun_client(site: &Site, id: usize) -> InsideHost {
+    site.add_inside_host(
+        id,
+        &format!(
+            "agent --state-file {id}.state --route {} --route {}",
+            PEER_IPS[0], PEER_IPS[1]
+        ),
+    )
+}
+
+fn add_proxy_client(site: &Site, id: usize) -> InsideHost {
+    site.add_inside_host(
+        id,
+        &format!("connect --listen 127.0.0.1:9000 --to {}", SERVERS[0]),
+    )
+}
+
+#[test]
+fn hosts_use_their_own_ports_and_survive_the_death_of_every_gateway() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let mut hosts = [
+        add_tun_client(&site, 1),
+        add_tun_client(&site, 2),
+        add_proxy_client(&site, 9),
+    ];
+    let mut connections = Vec::new();
+    // Eight hosts share an address, so each has 8,064 ports.
+    for (host, address, expected_ip, expected_ports) in [
+        (&hosts[0], SERVERS[0], "198.51.100.0", 9088..=17_151),
+        (&hosts[0], SERVERS[1], "2001:db8:3::1", 1024..=65_535),
+        (&hosts[1], SERVERS[0], "198.51.100.9", 1024..=65_535),
+        (&hosts[2], "127.0.0.1:9000", "198.51.100.1", 9088..=17_151),
+    ] {
+        for _ in 0..20 {
+            let connection = EchoConnection::open(&host.namespace, address).unwrap();
+            assert_eq!(connection.observed_source.ip().to_string(), expected_ip);
+            assert!(expected_ports.contains(&connection.observed_source.port()));
+            connections.push(connection);
+        }
+    }
+    assert_eq!(
+        BTreeSet::from_iter(
+            connections
+                .iter()
+                .map(|connection| connection.observed_source)
+        )
+        .len(),
+        80
+    );
+    let explanation = site.run_pumice(&format!(
+        "explain --config 0.toml --public {}",
+        connections[79].observed_source
+    ));
+    assert!(
+        explanation.contains("10.0.0.9") && explanation.contains("endpoint 9"),
+        "{explanation}"
+    );
+    assert_eq!(
+        EchoConnection::open(&hosts[0].namespace, "10.9.1.2:1")
+            .unwrap_err()
+            .kind(),
+        ErrorKind::ConnectionRefused
+    );
+
+    site.restart_endpoint(&mut hosts[0]);
+    site.replace_gateways();
+    site.router.run(&format!(
+        "ip route add {} dev link1 mtu lock 900",
+        PEER_IPS[0]
+    ));
+    assert_echoes(&connections);
+}
+
+#[test]
+fn server_is_reset_after_its_client_has_restarted() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let listener = site.peer.call(|| TcpListener::bind(SERVERS[0])).unwrap();
+    let mut host = add_proxy_client(&site, 1);
+    let _client = host
+        .namespace
+        .call(|| TcpStream::connect("127.0.0.1:9000"))
+        .unwrap();
+    let mut server = set_timeouts(listener.accept().unwrap().0);
+    site.restart_endpoint(&mut host);
+    server.write_all(b"?").unwrap();
+    assert_reset(&server);
+}
+
+#[test]
+fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let host = add_tun_client(&site, 2);
+    let open_connection = || EchoConnection::open(&host.namespace, SERVERS[0]);
+    let reload_gateway = |index: usize, old: &str, new: &str| {
+        let path = site.get_path(&format!("{index}.toml"));
+        std::fs::write(
+            &path,
+            std::fs::read_to_string(&path).unwrap().replace(old, new),
+        )
+        .unwrap();
+        let mut process = site.start_program(
+            &site.router,
+            &format!("{PROGRAM} reload --config {index}.toml"),
+        );
+        (process.wait_for_exit().success(), process.read_output())
+    };
+    let old_connection = open_connection().unwrap();
+    let (is_reloaded, output) = reload_gateway(0, "10.0.0.0/28", "10.0.0.0/27");
+    assert!(
+        !is_reloaded && output.contains("draining = true"),
+        "{output}"
+    );
+    assert!(reload_gateway(0, "10.0.0.0/27", "10.0.0.0/28").0);
+
+    let added_rule = r#"100.9", draining = true }, { inner = "10.0.0.2", public = "198.51.100.10""#;
+    assert!((0..2).all(|index| reload_gateway(index, r#"100.9""#, added_rule).0));
+    let new_connection = open_connection().unwrap();
+    assert_eq!(
+        new_connection.observed_source.ip(),
+        SocketAddr::from(([198, 51, 100, 10], 0)).ip()
+    );
+    let connections = [old_connection, new_connection];
+    assert_echoes(&connections);
+
+    for (index, inner) in ["10.0.0.2/31", "10.0.0.0/30"].into_iter().enumerate() {
+        let rule = format!("egress = [{{ inner = '{inner}', public = '198.51.100.11' }},");
+        assert!(reload_gateway(index, "egress = [", &rule).0);
+    }
+    wait_until("a connection is refused for the conflict", || {
+        let address = SERVERS[0].parse().unwrap();
+        drop(
+            host.namespace.call(|| {
+                TcpStream::connect_timeout(&address, std::time::Duration::from_millis(200))
+            }),
+        );
+        site.sum_counter("refusal.egress_conflict") > 0
+    });
+    assert_echoes(&connections);
+}

@@ -1,0 +1,112 @@
+//! Publishes the index of plain flows' holders, and compares its inputs with the peers'.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use pumice_wire::{Frame, Instant};
+
+use super::Controller;
+use super::registry::Registry;
+use crate::plain::{CensusMember, PlainSnapshot};
+
+/// A conflict ends when the peer has not repeated it for this many periods.
+const CONFLICT_PERIOD_COUNT: u32 = 3;
+
+impl Controller {
+    pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
+        if let Some(census) = &mut self.census {
+            let members = iter_members(&self.registry);
+            self.plain_snapshot = Arc::new(PlainSnapshot {
+                holders: census.build_index(
+                    now,
+                    self.config.heartbeat_period,
+                    self.is_isolated,
+                    members,
+                ),
+                conflicts: self.egress_conflicts.clone(),
+            });
+            self.is_snapshot_stale = true;
+        }
+    }
+
+    pub(super) fn send_plain_reports(&mut self, now: Instant) {
+        let Some(census) = &self.census else {
+            return;
+        };
+        let mut frames = vec![Frame::Census {
+            data_address: self.config.data_address,
+            digest: census.compute_digest(now, iter_members(&self.registry)),
+            warm_up_millis: census
+                .get_warm_up_time(now)
+                .as_millis()
+                .try_into()
+                .unwrap_or(u32::MAX),
+        }];
+        frames.extend(
+            self.policy
+                .settings
+                .egress_rules
+                .iter()
+                .map(|rule| Frame::EgressRule {
+                    public_ip: rule.public.network(),
+                    prefix_length: rule.public.prefix_len(),
+                    fingerprint: rule.compute_fingerprint(),
+                }),
+        );
+        for address in Vec::from_iter(self.peers.iter().map(|peer| peer.control_address)) {
+            frames
+                .iter()
+                .for_each(|frame| self.send_to_peer(address, frame));
+        }
+    }
+
+    pub(super) fn handle_plain_report(&mut self, now: Instant, frame: &Frame<'_>) {
+        let period = self.config.heartbeat_period;
+        match (frame, &mut self.census) {
+            (
+                &Frame::Census {
+                    data_address,
+                    digest,
+                    warm_up_millis,
+                },
+                Some(census),
+            ) => {
+                let is_equal = digest == census.compute_digest(now, iter_members(&self.registry));
+                let warm_up_time = is_equal.then(|| Duration::from_millis(warm_up_millis.into()));
+                census.handle_report(now, period, data_address, warm_up_time);
+            }
+            (
+                &Frame::EgressRule {
+                    public_ip,
+                    prefix_length,
+                    fingerprint,
+                },
+                _,
+            ) => {
+                let public = IpNet::new(public_ip, prefix_length).ok();
+                for rule in &self.policy.settings.egress_rules {
+                    if public.is_some_and(|public| rule.conflicts_with(public, fingerprint)) {
+                        self.egress_conflicts
+                            .insert(rule, now + period * CONFLICT_PERIOD_COUNT);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn iter_members(registry: &Registry) -> impl Iterator<Item = CensusMember<'_>> {
+    let entries = registry
+        .entries
+        .values()
+        .filter(|entry| !entry.endpoint.is_departed);
+    entries.map(|entry| CensusMember {
+        endpoint_id: entry.endpoint.get_id(),
+        incarnation: entry.endpoint.get_incarnation(),
+        lease_end: entry.endpoint.lease_end.load(),
+        reported_at: entry.report.proven_at,
+        thresholds: &entry.report.thresholds,
+    })
+}

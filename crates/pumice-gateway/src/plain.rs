@@ -1,0 +1,23 @@
+//! The tables behind flows with plain TCP peers. `docs/plain-peers.md` describes the design.
+//!
+//! The inside endpoint translates such a flow itself, so a gateway needs only its holder.
+
+mod census;
+mod egress;
+mod holder_cache;
+mod holder_index;
+mod lookups;
+
+pub(crate) use census::{Census, CensusMember};
+pub(crate) use egress::{EgressConflicts, validate_egress_rules};
+pub use egress::{EgressError, EgressRule, PortBlock};
+pub use holder_cache::{HolderCache, HolderSlots};
+pub(crate) use holder_index::{FlowHashes, HolderIndex};
+pub(crate) use lookups::{Evidence, HeldInput, Lookup, LookupTable, Step};
+
+/// What the controller publishes about plain peers.
+#[derive(Default)]
+pub(crate) struct PlainSnapshot {
+    pub holders: HolderIndex,
+    pub conflicts: EgressConflicts,
+}

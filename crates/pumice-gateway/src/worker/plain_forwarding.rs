@@ -1,0 +1,316 @@
+//! Forwards the packets of plain TCP peers. Toward a peer that takes no state at all.
+
+use std::net::{IpAddr, SocketAddr};
+
+use pumice_wire::{
+    AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, LinkToken, Packet,
+    PacketBuilder, ParseError, SegmentHeader, SegmentSummary, SessionFlags, SessionId, TcpFlags,
+    Tuple, get_max_plain_packet_length,
+};
+
+use super::{Turn, Worker};
+use crate::directory::Endpoint;
+use crate::plain::{HeldInput, HolderCache, LookupTable};
+use crate::record::Side;
+use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
+
+/// A worker's state for plain peers.
+pub(super) struct PlainState {
+    pub holders: HolderCache,
+    pub lookups: LookupTable,
+    output_bytes: Vec<u8>,
+    output_lengths: Vec<usize>,
+}
+
+impl PlainState {
+    pub fn new(holders: HolderCache, lookups: LookupTable) -> Self {
+        Self {
+            holders,
+            lookups,
+            output_bytes: Vec::new(),
+            output_lengths: Vec::new(),
+        }
+    }
+}
+
+impl Worker {
+    /// Handles one IP packet that was routed to a service or egress address. Any `bytes` are safe.
+    pub fn handle_plain_packet(&mut self, now: Instant, bytes: &[u8]) {
+        if let Err(reason) = self.start_turn(now).handle_peer_packet(bytes) {
+            self.state.counters.count_drop(reason);
+        }
+    }
+
+    /// Passes this turn's IP packets for plain peers to `send`. Call it after [`Self::flush`].
+    pub fn drain_plain_packets(&mut self, mut send: impl FnMut(&[u8])) {
+        let PlainState {
+            output_bytes,
+            output_lengths,
+            ..
+        } = &mut self.state.plain;
+        let mut start = 0;
+        for length in output_lengths.drain(..) {
+            send(&output_bytes[start..start + length]);
+            start += length;
+        }
+        output_bytes.clear();
+    }
+
+    /// Replaces the table of holders, with one that a forwarder outside the worker also reads.
+    pub fn set_holder_cache(&mut self, holders: HolderCache) {
+        self.state.plain.holders = holders;
+    }
+}
+
+impl<'a> Turn<'a> {
+    #[inline]
+    fn handle_peer_packet(&mut self, bytes: &[u8]) -> Result<(), DropReason> {
+        let packet = match Packet::parse(bytes) {
+            Err(ParseError::UnsupportedPacket) => {
+                return self.handle_icmp_error(IcmpError::parse(bytes)?);
+            }
+            result => result?,
+        };
+        match packet.get_flags() & (TcpFlags::SYN | TcpFlags::ACK | TcpFlags::RST) {
+            TcpFlags::SYN => return self.offer_plain_syn(bytes, None),
+            flags if flags.is_empty() => return Err(DropReason::UnexpectedFlags),
+            _ if bytes.len() > get_max_plain_packet_length(self.state.config.path_mtu) => {
+                return Err(DropReason::Oversized);
+            }
+            _ => {}
+        }
+        let holder_id = self.find_likely_holder(&packet.tuple)?;
+        match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
+            Some(holder) => {
+                self.forward_to_holder(holder, &packet);
+                Ok(())
+            }
+            None => self.look_up_packet(&packet, holder_id),
+        }
+    }
+
+    fn handle_icmp_error(&mut self, error: IcmpError) -> Result<(), DropReason> {
+        let holder_id = self.find_likely_holder(&error.tuple.reverse())?;
+        self.start_lookup(
+            error.get_summary(),
+            HeldInput::Error(Box::new(error)),
+            holder_id,
+        )
+    }
+
+    /// The cached holder of a client's `tuple`, or the owner of the port that a server's is sent to.
+    #[inline]
+    fn find_likely_holder(&self, tuple: &Tuple) -> Result<Option<EndpointId>, DropReason> {
+        if self
+            .snapshot
+            .policy
+            .find_service(tuple.destination)
+            .is_some()
+        {
+            return Ok(self
+                .state
+                .plain
+                .holders
+                .find_entry(tuple)
+                .map(|entry| entry.get_holder_id()));
+        }
+        (self.snapshot.policy.find_egress_rule(tuple.destination.ip))
+            .ok_or(DropReason::UnknownDestination)?;
+        Ok(self
+            .find_port_owner(tuple.destination)
+            .map(Endpoint::get_id))
+    }
+
+    pub(super) fn find_port_owner(&self, address: InnerAddress) -> Option<&'a Endpoint> {
+        let inner_ip = self
+            .snapshot
+            .policy
+            .find_egress_rule(address.ip)?
+            .find_owner(address)?;
+        self.snapshot.directory.find_by_inner_address(inner_ip)
+    }
+
+    fn look_up_packet(
+        &mut self,
+        packet: &Packet<'_>,
+        holder_id: Option<EndpointId>,
+    ) -> Result<(), DropReason> {
+        packet.verify_checksums()?;
+        let segment = SegmentSummary::new(packet.tuple, &packet.parse_header()?);
+        self.start_lookup(
+            segment,
+            HeldInput::Packet(packet.as_bytes().into()),
+            holder_id,
+        )
+    }
+
+    #[inline]
+    pub(super) fn forward_to_holder(&mut self, holder: &'a Endpoint, packet: &Packet<'_>) {
+        let frame = Frame::Plain {
+            token: holder.link_token,
+            packet: packet.as_bytes(),
+        };
+        self.send_frame(&self.get_inside_route(holder), &frame);
+        self.count_event(Event::PacketForwarded);
+    }
+
+    /// Handles a packet that its likely holder does not claim.
+    pub(super) fn handle_plain_return(
+        &mut self,
+        source: SocketAddr,
+        token: LinkToken,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let packet = Packet::parse(bytes)?;
+        self.authorize_sender(source, token, &packet.tuple.reverse())?;
+        self.count_event(Event::PacketReturned);
+        self.look_up_packet(&packet, Some(token.endpoint_id))
+    }
+
+    /// Handles a packet of an inside endpoint for its plain peer.
+    #[inline]
+    pub(super) fn forward_to_peer(
+        &mut self,
+        source: SocketAddr,
+        token: LinkToken,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let packet = Packet::parse(bytes)?;
+        let (endpoint, side) = self.authorize_sender(source, token, &packet.tuple)?;
+        let flags = packet.get_flags();
+        self.confirm_holder(&packet, side, token.endpoint_id);
+        if flags.contains(TcpFlags::SYN) {
+            let expected_flags = match side {
+                Side::Opener => TcpFlags::SYN,
+                Side::Acceptor => TcpFlags::SYN | TcpFlags::ACK,
+            };
+            let (_, header) = self.parse_syn(bytes, expected_flags)?;
+            if self.state.flow_events.mode == FlowLogMode::Blocked {
+                return Err(DropReason::FlowLogBlocked);
+            }
+            self.log_plain_flow(FlowEventKind::Opened, endpoint, side, packet.tuple);
+            self.send_to_peer(packet.tuple, &header);
+            self.count_event(if side == Side::Opener {
+                Event::SynForwarded
+            } else {
+                Event::AcceptForwarded
+            });
+            return Ok(());
+        }
+        if let Some(kind) = FlowEventKind::from_flags(flags, side) {
+            self.log_plain_flow(kind, endpoint, side, packet.tuple);
+        }
+        self.state.plain.output_bytes.extend_from_slice(bytes);
+        self.state.plain.output_lengths.push(bytes.len());
+        self.count_event(Event::PacketForwarded);
+        Ok(())
+    }
+
+    #[inline]
+    fn confirm_holder(&mut self, packet: &Packet<'_>, side: Side, sender_id: EndpointId) {
+        let (holders, tuple) = (&mut self.state.plain.holders, packet.tuple.reverse());
+        let needs_update = match holders
+            .find_entry(&tuple)
+            .filter(|entry| entry.get_holder_id() == sender_id)
+        {
+            Some(entry) => {
+                !entry.is_confirmed()
+                    && !packet.get_flags().intersects(TcpFlags::SYN | TcpFlags::RST)
+            }
+            // Workers need no entry for an outbound flow, but the XDP program knows no rules.
+            None => side == Side::Opener,
+        };
+        if needs_update {
+            holders.insert(&tuple, sender_id, true);
+        }
+    }
+
+    /// The endpoint that `token` names and its side of the flow, if it may send packets with `tuple`.
+    #[inline]
+    fn authorize_sender(
+        &self,
+        source: SocketAddr,
+        token: LinkToken,
+        tuple: &Tuple,
+    ) -> Result<(&'a Endpoint, Side), DropReason> {
+        let policy = &self.snapshot.policy;
+        let endpoint = (self.snapshot.directory.get(token.endpoint_id))
+            .filter(|endpoint| endpoint.link_token == token && endpoint.address == source)
+            .ok_or(DropReason::Unauthenticated)?;
+        let claims = &endpoint.credential.claims;
+        let side = match policy.find_service(tuple.source) {
+            _ if self.state.config.holder_timeout.is_none() => None,
+            Some(service) => claims
+                .services
+                .contains(&service.service_id)
+                .then_some(Side::Acceptor),
+            None => (policy.find_egress_rule(tuple.source.ip))
+                .filter(|rule| rule.allows_destination(tuple.destination.ip))
+                .and_then(|rule| rule.find_owner(tuple.source))
+                .filter(|&owner| claims.get_address_for(owner) == Some(owner))
+                .map(|_| Side::Opener),
+        };
+        Ok((endpoint, side.ok_or(DropReason::ForbiddenSource)?))
+    }
+
+    pub(super) fn send_to_peer(&mut self, tuple: Tuple, header: &SegmentHeader) {
+        let PlainState {
+            output_bytes,
+            output_lengths,
+            ..
+        } = &mut self.state.plain;
+        let (packet, start) = (
+            PacketBuilder::for_plain_header(tuple, header),
+            output_bytes.len(),
+        );
+        output_lengths.push(packet.get_length());
+        output_bytes.resize(start + packet.get_length(), 0);
+        packet.write(&mut output_bytes[start..]);
+    }
+
+    /// Logs a segment that `endpoint` sent with `tuple`. A peer's FIN or RST is not logged, since
+    /// anyone can forge one. The inner port is 0 because only the endpoint knows it.
+    fn log_plain_flow(
+        &mut self,
+        kind: FlowEventKind,
+        endpoint: &Endpoint,
+        side: Side,
+        tuple: Tuple,
+    ) {
+        if self.state.flow_events.mode != FlowLogMode::Enabled {
+            return;
+        }
+        let ip: Option<IpAddr> = endpoint.credential.claims.get_address_for(tuple.source.ip);
+        let inner = InnerAddress {
+            ip: ip.unwrap_or(tuple.source.ip),
+            port: 0,
+        };
+        let inner_tuple = Tuple {
+            source: inner,
+            ..tuple
+        };
+        let (inside, outside) = (
+            endpoint.get_locator(),
+            Locator::Outside(tuple.destination.into()),
+        );
+        let (opener_tuple, public_tuple, opener, acceptor) = match side {
+            Side::Opener => (inner_tuple, tuple, inside, outside),
+            Side::Acceptor => (tuple.reverse(), inner_tuple.reverse(), outside, inside),
+        };
+        let session = Session {
+            session_id: SessionId(
+                self.snapshot
+                    .policy
+                    .placement_hasher
+                    .hash(&(tuple, endpoint.link_token)),
+            ),
+            opener_tuple,
+            public_tuple,
+            opener,
+            acceptor,
+            address_counter: AddressCounter::INITIAL,
+            flags: SessionFlags::empty(),
+        };
+        self.state.flow_events.push(kind, &session);
+    }
+}

@@ -1,0 +1,193 @@
+//! Places the SYNs of plain clients, and grants public ports toward plain servers.
+
+use pumice_wire::{
+    EndpointId, FlowHashKind, Frame, GatewayState, PacketBuilder, PlainOffer, RefuseReason,
+    RejectReason, TcpFlags, Threshold, Tuple, compute_draw,
+};
+
+use super::Turn;
+use super::input::{Input, Sender};
+use super::placement::Failure;
+use crate::balancer::Backend;
+use crate::directory::Endpoint;
+use crate::plain::FlowHashes;
+use crate::snapshot::BalancerKey;
+use crate::{Algorithm, DropReason, Event, PortBlock};
+
+/// The backend that has rejected a SYN, with the fields of its `PlainReject`.
+type Rejection = (EndpointId, RejectReason, u8);
+
+impl<'a> Turn<'a> {
+    pub(super) fn handle_plain_reject(
+        &mut self,
+        input: &Input<'a>,
+        reason: RejectReason,
+        attempt: u8,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let service = self
+            .snapshot
+            .policy
+            .find_service(pumice_wire::Packet::parse(bytes)?.tuple.destination);
+        match (input.sender, service) {
+            (Sender::Inside(backend), Some(service))
+                if backend
+                    .credential
+                    .claims
+                    .services
+                    .contains(&service.service_id) =>
+            {
+                self.offer_plain_syn(bytes, Some((backend.get_id(), reason, attempt)))
+            }
+            _ => Err(DropReason::Unauthenticated),
+        }
+    }
+
+    /// Sends a SYN to its backend. A lasting refusal draws an RST. Otherwise the client retransmits.
+    pub(super) fn offer_plain_syn(
+        &mut self,
+        bytes: &[u8],
+        rejection: Option<Rejection>,
+    ) -> Result<(), DropReason> {
+        let (packet, mut header) = self.parse_syn(bytes, TcpFlags::SYN)?;
+        let tuple = packet.tuple;
+        let service = self
+            .snapshot
+            .policy
+            .find_service(tuple.destination)
+            .ok_or(DropReason::UnknownDestination)?;
+        let result = match service.allows_opener(false, tuple.source.ip) {
+            true => self.admit_plain_syn(&tuple, rejection),
+            false => Err(Failure::Refused(RefuseReason::AccessDenied)),
+        };
+        let (backend, offer) = match result {
+            Ok(placement) => placement,
+            Err(Failure::Refused(reason)) => {
+                self.state.counters.count_refusal(reason);
+                if let Some(reset) = header
+                    .build_reset_reply()
+                    .filter(|_| reason != RefuseReason::Overloaded)
+                {
+                    self.send_to_peer(tuple.reverse(), &reset);
+                }
+                return Ok(());
+            }
+            Err(_) => return Err(DropReason::ReceiverUnreachable),
+        };
+        // Anyone can forge a SYN, so it does not displace the entry of a live flow.
+        let holders = &mut self.state.plain.holders;
+        if holders
+            .find_entry(&tuple)
+            .is_none_or(|entry| Some(entry.get_holder_id()) == rejection.map(|(id, ..)| id))
+        {
+            holders.insert(&tuple, backend.get_id(), false);
+        }
+        header.flags = TcpFlags::SYN;
+        let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
+        self.send_frame(
+            &self.get_inside_route(backend),
+            &Frame::PlainSyn { offer, packet },
+        );
+        self.count_event(Event::SynForwarded);
+        Ok(())
+    }
+
+    fn admit_plain_syn(
+        &mut self,
+        tuple: &Tuple,
+        rejection: Option<Rejection>,
+    ) -> Result<(&'a Endpoint, PlainOffer), Failure> {
+        let Some((rejecter_id, reason, attempt)) = rejection else {
+            self.check_admission(None, *tuple, EndpointId::OUTSIDE)?;
+            if self.state.plain.lookups.is_half_full() {
+                return Err(Failure::Refused(RefuseReason::Overloaded));
+            }
+            let is_directory_complete = self.snapshot.state == GatewayState::Ready
+                && self.now >= self.snapshot.first_lease_end;
+            return self.place_plain_flow(tuple, None).ok_or(
+                match self.count_backends(tuple.destination) {
+                    0 if is_directory_complete => Failure::Refused(RefuseReason::NoBackend),
+                    _ => Failure::Unreachable,
+                },
+            );
+        };
+        let (backend, offer) = (self.admit_backend_retry(reason, attempt, tuple.destination))
+            .then(|| self.place_plain_flow(tuple, Some(rejecter_id)))
+            .flatten()
+            .ok_or(Failure::from(reason))?;
+        self.count_event(Event::BackendRetried);
+        Ok((
+            backend,
+            PlainOffer {
+                attempt: attempt + 1,
+                ..offer
+            },
+        ))
+    }
+
+    /// The first usable backend after `rejecter_id` in the weighted rendezvous order of `tuple`.
+    pub(super) fn place_plain_flow(
+        &self,
+        tuple: &Tuple,
+        rejecter_id: Option<EndpointId>,
+    ) -> Option<(&'a Endpoint, PlainOffer)> {
+        let snapshot = self.snapshot;
+        let service_id = snapshot.policy.find_service(tuple.destination)?.service_id;
+        let balancer = snapshot.balancers.get(&BalancerKey {
+            service_id,
+            is_ipv4: tuple.source.ip.is_ipv4(),
+        })?;
+        let kind = match balancer.algorithm {
+            Algorithm::SourceAffinity => FlowHashKind::Source,
+            _ => FlowHashKind::Tuple,
+        };
+        let flow_hash = self.compute_flow_hashes(tuple)[kind as usize];
+        let (backend, port) = [false, true].into_iter().find_map(|allows_overdue| {
+            balancer.pick_next(flow_hash, rejecter_id, |backend: &Backend| {
+                let endpoint = snapshot
+                    .directory
+                    .get_leased(self.now, backend.endpoint_id)?;
+                // A host's kernel drops a packet that comes from its own address.
+                let is_usable = endpoint.address.ip() != tuple.source.ip
+                    && (allows_overdue || self.now < endpoint.overdue_at.load());
+                is_usable.then_some((endpoint, backend.port))
+            })
+        })?;
+        let threshold = Threshold {
+            service_id,
+            kind,
+            max_draw: compute_draw(flow_hash, backend.get_id()),
+        };
+        Some((
+            backend,
+            PlainOffer {
+                attempt: 0,
+                port,
+                threshold,
+            },
+        ))
+    }
+
+    pub(super) fn compute_flow_hashes(&self, tuple: &Tuple) -> FlowHashes {
+        let hasher = &self.snapshot.policy.placement_hasher;
+        [hasher.hash(tuple), hasher.hash(&tuple.source.ip)]
+    }
+
+    /// The ports for an inside opener's flow with `tuple`, if it leads to a plain server. Services and
+    /// routes to agents take precedence, and then the first egress rule that matches.
+    pub(super) fn find_port_block(&self, tuple: &Tuple) -> Result<Option<PortBlock>, Failure> {
+        let (policy, destination) = (&self.snapshot.policy, tuple.destination);
+        if policy.find_service(destination).is_some() || policy.find_route(destination.ip).is_some()
+        {
+            return Ok(None);
+        }
+        let mut rules = (policy.settings.egress_rules.iter())
+            .filter(|rule| !rule.is_draining && rule.allows_destination(destination.ip));
+        match rules.find_map(|rule| Some((rule, rule.find_block(tuple.source.ip)?))) {
+            Some((rule, _)) if self.snapshot.plain.conflicts.contains(self.now, rule) => {
+                Err(Failure::Refused(RefuseReason::EgressConflict))
+            }
+            result => Ok(result.map(|(_, block)| block)),
+        }
+    }
+}

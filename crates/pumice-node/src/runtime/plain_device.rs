@@ -1,0 +1,160 @@
+//! The TUN device through which a gateway exchanges packets with plain TCP peers.
+//!
+//! The device and its routes outlive the process. While the gateway is down they swallow the peers'
+//! packets, which the kernel would otherwise answer with ICMP errors.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use ipnet::IpNet;
+use pumice_gateway::Worker;
+use pumice_io::read_clock;
+use pumice_io::tun::{Device, TunQueue, list_host_addresses};
+use pumice_wire::{Instant, get_max_plain_packet_length};
+
+use crate::config::NodeConfig;
+
+/// The packets of one turn.
+const READ_BUDGET: usize = 1024;
+/// A worker takes a turn at least this often, so that it can tell a pause from idleness.
+const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
+/// Packets that have waited this long are discarded: without timestamps, a flow at 10 Gbit/s
+/// reuses a sequence number after 3.4 s.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+
+/// The prefixes that `config` routes to its device, after a check that the kernel would forward them.
+pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>> {
+    if config.plain.is_none() {
+        return Ok(Vec::new());
+    }
+    let service_prefixes = config
+        .services
+        .iter()
+        .map(|service| IpNet::from(service.address.ip()));
+    let prefixes =
+        Vec::from_iter(service_prefixes.chain(config.egress.iter().map(|rule| rule.public.0)));
+    let host_addresses = list_host_addresses()?;
+    for prefix in &prefixes {
+        if let Some(address) = host_addresses
+            .iter()
+            .find(|address| prefix.contains(&address.prefix.addr()))
+        {
+            return Err(io::Error::other(format!(
+                "{} is an address of this host, whose kernel would reset its connections; route it here without assigning it",
+                address.prefix.addr()
+            )));
+        }
+        let key = if prefix.addr().is_ipv4() {
+            "net.ipv4.ip_forward"
+        } else {
+            "net.ipv6.conf.all.forwarding"
+        };
+        if std::fs::read(format!("/proc/sys/{}", key.replace('.', "/")))
+            .is_ok_and(|value| value == b"0\n")
+        {
+            return Err(io::Error::other(format!("{prefix} needs `sysctl {key}=1`")));
+        }
+    }
+    Ok(prefixes)
+}
+
+/// Routes the addresses of `config` to its device, and no others.
+pub(crate) fn update_plain_routes(config: &NodeConfig) -> io::Result<()> {
+    let (Some(plain), prefixes) = (&config.plain, list_plain_prefixes(config)?) else {
+        return Ok(());
+    };
+    let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
+    device.set_transit_routes(
+        &prefixes,
+        get_max_plain_packet_length(config.path_mtu) as u16,
+    )
+}
+
+/// Sets up the device of `config`, if it has one, and returns a queue for each worker.
+pub(super) fn open_plain_queues(config: &NodeConfig) -> io::Result<Vec<PlainQueue>> {
+    let devices = config
+        .plain
+        .iter()
+        .flat_map(|plain| std::iter::repeat_n(&plain.device, config.workers));
+    let queues: io::Result<_> = devices.map(|device| PlainQueue::open(device)).collect();
+    let queues = queues.map_err(|error| {
+        io::Error::other(format!(
+            "cannot open the TUN device, which needs CAP_NET_ADMIN: {error}"
+        ))
+    })?;
+    update_plain_routes(config)?;
+    Ok(queues)
+}
+
+/// One worker's queue of the device.
+pub(super) struct PlainQueue {
+    queue: TunQueue,
+    buffer: Box<[u8]>,
+    last_turn_at: Instant,
+    /// After a pause, packets are discarded until the queues are empty, and at most until this time.
+    discard_until: Instant,
+}
+
+impl PlainQueue {
+    fn open(device: &str) -> io::Result<Self> {
+        Ok(Self {
+            queue: TunQueue::open_without_offloads(device)?,
+            buffer: vec![0; u16::MAX.into()].into(),
+            last_turn_at: read_clock(),
+            discard_until: Instant::ZERO,
+        })
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.last_turn_at + MAX_TURN_INTERVAL
+    }
+
+    /// Returns whether more packets may be queued.
+    pub fn receive_packets(&mut self, worker: &mut Worker) -> io::Result<bool> {
+        for _ in 0..READ_BUDGET {
+            let Some(length) = self.queue.read_bytes(&mut self.buffer)? else {
+                return Ok(false);
+            };
+            let now = self.read_clock();
+            if now >= self.discard_until {
+                worker.handle_plain_packet(now, &self.buffer[..length]);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Passes the packets of this turn to `send`. `has_input` says whether the turn has left anything unread.
+    pub fn send_packets(
+        &mut self,
+        worker: &mut Worker,
+        has_input: bool,
+        mut send: impl FnMut(&TunQueue, &[u8]),
+    ) {
+        let is_continuous = read_clock() - self.last_turn_at < MAX_PAUSE;
+        worker.drain_plain_packets(|packet| {
+            if self.read_clock() >= self.discard_until {
+                send(&self.queue, packet);
+            }
+        });
+        self.read_clock();
+        if is_continuous && !has_input {
+            self.discard_until = Instant::ZERO;
+        }
+    }
+
+    /// Reads the clock, and starts to discard if the process has been paused.
+    fn read_clock(&mut self) -> Instant {
+        let now = read_clock();
+        if now - std::mem::replace(&mut self.last_turn_at, now) >= MAX_PAUSE {
+            self.discard_until = now + MAX_TURN_INTERVAL;
+        }
+        now
+    }
+}
+
+impl AsFd for PlainQueue {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.queue.as_fd()
+    }
+}

@@ -1,0 +1,255 @@
+//! Seeded runs with plain TCP peers behind routers. A seed picks the cluster, the traffic and the faults.
+
+mod checks;
+mod faults;
+mod router;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pumice_check::{Micros, SECOND};
+use pumice_gateway::{Algorithm, Balancing, EgressRule};
+use pumice_wire::{InnerAddress, Tuple};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::router::Router;
+use crate::{End, Marks, ProcessId, SERVICE, SERVICE_V6, SeedResult, TestCluster};
+
+/// The seeds from this one on have plain peers.
+pub const FIRST_PLAIN_SEED: u64 = 9_000_000_000_000_000_000;
+/// No fault hides a live endpoint for this long.
+const HOLDER_TIMEOUT: Micros = 25 * SECOND;
+/// Traffic and faults start within this time.
+const FAULT_PERIOD: Micros = 15 * SECOND;
+/// A stream starts with its connection's index in this many bytes.
+const TAG_LENGTH: usize = 4;
+
+/// What the applications have written on one connection.
+struct Stream {
+    opener: End,
+    /// Known once an application has read the tag.
+    acceptor: Option<End>,
+    /// From the opener, and from the acceptor.
+    sent: [Vec<u8>; 2],
+    is_shut_down: bool,
+    is_inbound: bool,
+    tuple: Option<Tuple>,
+    /// Whether a later connection has the tuple. As without a gateway, that may end this one with an
+    /// RST in LAST-ACK, or hide that its client has rebooted.
+    is_superseded: bool,
+    /// Whether a possible acceptor was killed before the tag was read.
+    may_be_orphaned: bool,
+}
+
+struct PlainRun {
+    cluster: TestCluster,
+    random: ChaCha8Rng,
+    router: Rc<RefCell<Router>>,
+    gateways: Vec<ProcessId>,
+    /// The running inside endpoints, with their identifiers. Each is a backend and a client.
+    hosts: Vec<(ProcessId, u32)>,
+    host_count: u32,
+    /// Each is a client and a server.
+    peers: Vec<ProcessId>,
+    streams: Vec<Stream>,
+    marks: Marks,
+    failures: Vec<String>,
+}
+
+/// Runs `seed`. If `is_tracing`, it prints every fault and datagram.
+pub(crate) fn execute_plain_seed(seed: u64, is_tracing: bool) -> SeedResult {
+    let mut run = PlainRun::new(seed, is_tracing);
+    let end = run.cluster.now() + FAULT_PERIOD;
+    while run.cluster.now() < end {
+        match run.random.random_range(0..10) {
+            0..3 => run.open_stream(),
+            3..7 => run.use_stream(),
+            _ => run.inject_fault(),
+        }
+        // Short gaps put faults inside handshakes, and long ones outlast leases.
+        let max_gap = *[1000, 30_000, SECOND / 2, SECOND]
+            .choose(&mut run.random)
+            .unwrap_or(&1);
+        let gap = run.random.random_range(0..max_gap);
+        run.cluster.run_for(gap);
+    }
+    run.heal_cluster();
+    run.check_streams();
+    for gateway in run.gateways.clone() {
+        run.kill_gateway(gateway);
+    }
+    SeedResult {
+        failures: run.failures,
+        marks: run.marks,
+        ..SeedResult::default()
+    }
+}
+
+impl PlainRun {
+    fn new(seed: u64, is_tracing: bool) -> Self {
+        let (mut random, mut cluster) = (
+            ChaCha8Rng::seed_from_u64(seed),
+            TestCluster::with_seed(seed),
+        );
+        cluster.is_tracing = is_tracing;
+        cluster.gateway_config.holder_timeout = Some(Duration::from_micros(HOLDER_TIMEOUT));
+        cluster.gateway_config.cache_capacity = if random.random_ratio(1, 4) { 8 } else { 1024 };
+        cluster.gateway_config.worker_count = random.random_range(1..=2);
+        if random.random_ratio(1, 4) {
+            cluster.agent_config.max_unvalidated_count = random.random_range(0..=1);
+        }
+        let algorithms = [
+            Algorithm::ConsistentHash,
+            Algorithm::LeastConnections,
+            Algorithm::SourceAffinity,
+        ];
+        let balancing = Balancing {
+            algorithm: algorithms[random.random_range(0..algorithms.len())],
+            slow_start: Duration::from_secs(5 * random.random_range(0..2)),
+            ..Balancing::default()
+        };
+        let service_id = cluster.settings.services[0].service_id;
+        cluster.settings.balancing.insert(service_id, balancing);
+        cluster.settings.egress_rules = Vec::from(
+            [
+                ("172.16.0.0/25", "192.0.2.128/31"),
+                ("fd00::/121", "2001:db8:3::/127"),
+            ]
+            .map(|(inner, public)| EgressRule {
+                inner: inner.parse().expect("a valid prefix"),
+                public: public.parse().expect("a valid prefix"),
+                ports: 1024..=2047,
+                destinations: None,
+                is_draining: false,
+            }),
+        );
+        let router = Router::install(&mut cluster, random.random());
+        let mut run = Self {
+            cluster,
+            random,
+            router,
+            gateways: Vec::new(),
+            hosts: Vec::new(),
+            host_count: 0,
+            peers: Vec::new(),
+            streams: Vec::new(),
+            marks: Marks::new(),
+            failures: Vec::new(),
+        };
+        (0..run.random.random_range(1..=3)).for_each(|_| run.add_gateway());
+        (0..run.random.random_range(1..=4)).for_each(|_| run.add_host());
+        run.peers = (0..3)
+            .map(|number| run.cluster.add_plain_peer(number))
+            .collect();
+        run.update_routes();
+        // Some runs start with gateways that may already reset any unclaimed segment.
+        let age = if run.random.random() {
+            HOLDER_TIMEOUT
+        } else {
+            0
+        };
+        run.cluster.run_for(3 * SECOND + age);
+        run.router.borrow_mut().is_lossy = run.random.random();
+        run
+    }
+
+    fn open_stream(&mut self) {
+        let (Some(&peer), Some(&(host, _))) = (
+            self.peers.choose(&mut self.random),
+            self.hosts.choose(&mut self.random),
+        ) else {
+            return;
+        };
+        let service = if self.random.random() {
+            SERVICE
+        } else {
+            SERVICE_V6
+        };
+        let server_ip = self
+            .cluster
+            .get_endpoint(peer)
+            .and_then(|peer| peer.claims.get_address_for(service.ip));
+        // Clients have few ports, so that they reuse tuples.
+        let result = match server_ip
+            .filter(|_| self.random.random_ratio(1, 4) && !self.cluster.is_paused(host))
+        {
+            Some(ip) => self.cluster.try_start_connect(
+                host,
+                0,
+                InnerAddress {
+                    ip,
+                    port: crate::SERVER.port,
+                },
+            ),
+            None => self
+                .cluster
+                .try_start_connect(peer, self.random.random_range(1..=6), service),
+        };
+        if let Ok(opener) = result {
+            let tag = (self.streams.len() as u32).to_be_bytes();
+            self.cluster.send(opener, &tag);
+            let tuple = self.cluster.get_flow(opener).tuple;
+            for stream in &mut self.streams {
+                stream.is_superseded |= stream.tuple == tuple;
+            }
+            self.streams.push(Stream {
+                tuple,
+                is_superseded: false,
+                opener,
+                acceptor: None,
+                sent: [tag.into(), Vec::new()],
+                is_shut_down: false,
+                is_inbound: opener.process == peer,
+                may_be_orphaned: false,
+            });
+        }
+    }
+
+    /// Writes at one end of a stream, or closes it.
+    fn use_stream(&mut self) {
+        self.match_acceptors();
+        if self.streams.is_empty() {
+            return;
+        }
+        let index = self.random.random_range(0..self.streams.len());
+        if self.random.random_ratio(7, 8) {
+            let (side, length) = (
+                self.random.random_range(0..2),
+                self.random.random_range(1..6000),
+            );
+            return self.write_stream(index, side, length);
+        }
+        if let [Some(opener), Some(acceptor)] = self.get_live_ends(index) {
+            self.streams[index].is_shut_down = true;
+            for end in [opener, acceptor] {
+                self.cluster.shutdown(end);
+                let gap = self.random.random_range(0..5000);
+                self.cluster.run_for(gap);
+            }
+        }
+    }
+
+    fn write_stream(&mut self, index: usize, side: usize, length: usize) {
+        if let Some(end) =
+            self.get_live_ends(index)[side].filter(|_| !self.streams[index].is_shut_down)
+        {
+            let bytes = Vec::from_iter((&mut self.random).random_iter::<u8>().take(length));
+            self.cluster.send(end, &bytes);
+            self.streams[index].sent[side].extend(bytes);
+        }
+    }
+
+    /// The opener and the acceptor of a stream, each if its process runs.
+    fn get_live_ends(&self, index: usize) -> [Option<End>; 2] {
+        let stream = &self.streams[index];
+        [Some(stream.opener), stream.acceptor]
+            .map(|end| end.filter(|end| self.cluster.get_endpoint(end.process).is_some()))
+    }
+
+    fn add_mark(&mut self, label: &'static str) {
+        *self.marks.entry(("plain", label)).or_default() += 1;
+    }
+}
