@@ -20,7 +20,7 @@ mod schedule;
 mod storm;
 mod summary;
 
-pub use checker::{check_history, summarize_history};
+pub use checker::{RECOVERY_BOUND, check_history, summarize_history};
 pub use histogram::{Histogram, Percentiles};
 pub use history::*;
 pub use payload::Payload;

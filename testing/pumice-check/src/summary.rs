@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::checker::anonymous::AnonymousEvidence;
 use crate::histogram::to_millis;
 use crate::storm::Sample;
-use crate::{FlowCounts, FlowId, Histogram, Micros, RunLog, Side};
+use crate::{FlowCounts, FlowId, Histogram, Micros, RunLog, Side, Waiver};
 
 /// The width of a timeline bin.
 pub(crate) const BIN_WIDTH: Micros = 100_000;
@@ -212,6 +212,7 @@ pub struct Summary {
     pub(crate) broken_flows: BTreeMap<FlowId, PromiseSet>,
     /// For each promise, the violations that `broken_flows` does not list.
     pub(crate) unlisted_violations: [u64; 6],
+    pub(crate) waivers: BTreeMap<Waiver, u64>,
     pub(crate) examples: Vec<Violation>,
     /// Indexed by [`Side`].
     pub(crate) digests: [ConnectionDigest; 2],
@@ -230,6 +231,7 @@ impl Summary {
             samples: BTreeMap::new(),
             broken_flows: BTreeMap::new(),
             unlisted_violations: [0; 6],
+            waivers: BTreeMap::new(),
             examples: Vec::new(),
             digests: Default::default(),
             anonymous: AnonymousEvidence::default(),
@@ -339,6 +341,9 @@ impl Summary {
             .zip(other.unlisted_violations)
         {
             *count += other;
+        }
+        for (waiver, count) in other.waivers {
+            *self.waivers.entry(waiver).or_default() += count;
         }
         self.examples.extend(other.examples);
         self.anonymous.merge(other.anonymous);

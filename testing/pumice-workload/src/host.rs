@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_agent::{Stack, Trace};
-use pumice_check::{Micros, NEVER, Outcome, Record};
-use pumice_wire::{Credential, Frame, Instant, SessionId, Transmit};
+use pumice_check::{IdentityRecord, Micros, NEVER, Outcome, Record, Role, UnknownSessionRecord};
+use pumice_wire::{Credential, Datagram, EndpointId, Frame, Instant, SessionId, Transmit};
 use serde::{Deserialize, Serialize};
 
 use crate::network::iter_frames;
@@ -75,6 +75,8 @@ pub struct Host<'a> {
     /// The traces of one flush, each with its gateway.
     traces: Vec<(Trace, u16)>,
     traffic: Traffic,
+    /// The identifier in the last signed datagram that the stack sent.
+    signer_id: EndpointId,
 }
 
 impl<'a> Host<'a> {
@@ -115,12 +117,18 @@ impl<'a> Host<'a> {
             unreported_event: life.and_then(|life| life.start_event),
             traces: Vec::new(),
             traffic: Traffic::default(),
+            signer_id: EndpointId::OUTSIDE,
         }
     }
 
     /// Sets the instant that the schedule's times count from. It may be past or future.
     pub fn start_load(&mut self, load_start: Instant) {
         self.application.start_load(load_start);
+    }
+
+    /// Converts `now` to the schedule's time, which is 0 until the load starts.
+    pub fn get_time(&self, now: Instant) -> Micros {
+        self.application.get_time(now)
     }
 
     /// Starts to load the flows of `datagrams`, unless the link is going to delay them.
@@ -201,6 +209,18 @@ impl<'a> Host<'a> {
                     is_bundled: transmit.is_bundled,
                 };
                 let records = &mut self.application.records;
+                if let Ok(Datagram {
+                    trailer: Some(trailer),
+                    ..
+                }) = Datagram::parse(transmit.bytes)
+                    && std::mem::replace(&mut self.signer_id, trailer.endpoint_id)
+                        != trailer.endpoint_id
+                {
+                    records.push(Record::Identity(IdentityRecord {
+                        endpoint: self.id.endpoint,
+                        endpoint_id: trailer.endpoint_id.0,
+                    }));
+                }
                 let departure = self
                     .link
                     .send_datagram((now, time), datagram, token, records)?;
@@ -353,14 +373,30 @@ fn deliver_datagram(
     detector: &StrayDetector<'_>,
     (now, source, bytes): (Instant, SocketAddr, &[u8]),
 ) {
+    // A segment may end its flow or complete its handshake, so its session is looked up both
+    // before and after. The devices of a shard share one stack, which cannot tell them apart.
+    let receiver = id.endpoint.target;
+    let inspected = if receiver.role == Role::Device {
+        &[]
+    } else {
+        bytes
+    };
+    let unknown_sessions: Vec<_> = iter_frames(inspected)
+        .filter(|frame| matches!(frame, Frame::Packet { .. }))
+        .filter_map(|frame| frame.peek_session_id())
+        .filter(|&session_id| stack.find_flow(session_id).is_none())
+        .collect();
     stack.handle_datagram(now, source, bytes);
     let has_session = |session_id| stack.find_flow(session_id).is_some();
-    let strays = detector.find_strays(
-        application.get_time(now),
-        bytes,
-        Some(id.endpoint),
-        has_session,
-    );
+    let at = application.get_time(now);
+    for SessionId(session) in unknown_sessions.into_iter().filter(|&id| !has_session(id)) {
+        (application.records).push(Record::UnknownSession(UnknownSessionRecord {
+            receiver,
+            session,
+            at,
+        }));
+    }
+    let strays = detector.find_strays(at, bytes, Some(id.endpoint), has_session);
     application.records.extend(strays.map(Record::Stray));
     application.handle_events(now, stack, plan.find_gateway(source));
 }

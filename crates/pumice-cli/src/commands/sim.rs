@@ -57,6 +57,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("{count:>14}  {family} {label}");
         }
     }
+    let recovery_count = result.marks.get(&("flow", "recoveries")).unwrap_or(&0);
+    let waived_count: u64 = result.waivers.values().sum();
+    println!("{recovery_count} recoveries; {waived_count} waits above 2 s were excused");
+    for (waiver, count) in &result.waivers {
+        println!("{count:>14}  {waiver}");
+    }
     let (failure_count, elapsed) = (result.failures.len(), start.elapsed());
     println!("{failure_count} of {count} seeds failed, in {elapsed:.1?}");
     if let Some(seed) = result.failures.keys().next() {

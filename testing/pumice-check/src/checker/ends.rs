@@ -126,7 +126,7 @@ impl Checker<'_> {
 
     fn is_forget_logged(&self, end: &JudgedEnd) -> bool {
         self.faults.flow_faults.iter().any(|fault| {
-            matches!(&fault.operation, Operation::Forget { flows, sides }
+            matches!(&fault.operation, Operation::Forget { flows, sides, .. }
                 if flows.contains(end.flow) && sides.contains(end.record.side))
         })
     }

@@ -2,9 +2,8 @@
 
 use super::losses::JudgedEnd;
 use super::{Checker, RECOVERY_BOUND};
-use crate::histogram::to_millis;
 use crate::summary::BurstSummary;
-use crate::{ExchangeKind, ExchangeRecord, Micros, Promise, Role, Target, to_micros};
+use crate::{ExchangeKind, ExchangeRecord, Promise, to_micros};
 
 impl Checker<'_> {
     /// `exchanges` are in order of completion, unfinished ones last.
@@ -28,10 +27,13 @@ impl Checker<'_> {
                 continue;
             }
             let finished_at = exchange.completed_at.unwrap_or(end.record.ended_at);
-            let is_stalled = self.has_gateway_changed(exchange, finished_at);
+            let is_stalled = self.has_gateway_changed(
+                [exchange.path_before, exchange.path_after],
+                exchange.previous_at..finished_at,
+            );
             if is_stalled {
                 stalled_until = finished_at;
-                self.check_recovery(end, exchange);
+                self.check_request_recovery(end, exchange);
             }
             if exchange.completed_at.is_none() {
                 continue;
@@ -82,52 +84,6 @@ impl Checker<'_> {
                 end,
                 "completed its sweep after `user_timeout` plus 2 s",
             );
-        }
-    }
-
-    /// Whether a gateway of the flow failed or was replaced since the previous exchange.
-    fn has_gateway_changed(&self, exchange: &ExchangeRecord, finished_at: Micros) -> bool {
-        let before = exchange.path_before;
-        before != exchange.path_after
-            || [before.send, before.receive].into_iter().any(|index| {
-                let gateway = Target::new(Role::Gateway, index.into());
-                self.faults
-                    .was_unavailable(gateway, &(exchange.previous_at..finished_at))
-            })
-    }
-
-    fn check_recovery(&mut self, end: &JudgedEnd, exchange: &ExchangeRecord) {
-        let Some(first_live_at) = exchange.first_live_at else {
-            return;
-        };
-        // Without an acknowledgement, the wait counts until the flow ended or may have been lost.
-        let acknowledged_at = exchange.acknowledged_at.or(exchange.completed_at);
-        let waited_until = acknowledged_at.unwrap_or_else(|| {
-            let lost_at = end.loss.map_or(Micros::MAX, |loss| loss.started_at);
-            end.get_live_limit().min(end.record.ended_at).min(lost_at)
-        });
-        let class = self.schedule.get_class(end.flow);
-        let round_trip = self.schedule.scenario().get_round_trip(class);
-        let recovery = waited_until.saturating_sub(first_live_at + round_trip);
-        if acknowledged_at.is_some() {
-            self.summary.classes[end.flow.class()]
-                .latencies
-                .recovery
-                .record(recovery);
-        }
-        if recovery > RECOVERY_BOUND
-            && !exchange.is_exempt
-            && !self.is_exempt(end, &(first_live_at..waited_until))
-        {
-            let detail = format_args!(
-                "the {} ({}, session {:#x}) waited {} ms for an acknowledgement",
-                exchange.side,
-                end.record.endpoint.target,
-                end.record.session,
-                to_millis(recovery),
-            );
-            self.summary
-                .add_violation(Promise::P4, Some(end.flow), first_live_at, detail);
         }
     }
 }

@@ -33,6 +33,8 @@ impl<'a> Checker<'a> {
 
         for end in judged_ends.iter() {
             self.check_end(end);
+            self.check_late_acknowledgements(end);
+            self.check_window_updates(end);
             self.compare_with_other_records(end, records);
             self.check_counterpart(end, records);
             self.add_to_digest(end);

@@ -46,6 +46,12 @@ impl JudgedEnd<'_> {
         ];
         stops.into_iter().flatten().fold(ended_at, Micros::min)
     }
+
+    /// Returns until when a wait that got no answer counts: the flow ended or may have been lost.
+    pub(super) fn get_wait_limit(&self) -> Micros {
+        let lost_at = self.loss.map_or(NEVER, |loss| loss.started_at);
+        self.get_live_limit().min(self.record.ended_at).min(lost_at)
+    }
 }
 
 /// A fault that permits a reset.
@@ -63,6 +69,8 @@ pub(super) enum LossKind {
     /// This life of the peer was stopped by this action.
     PeerStopped(Endpoint, Action),
     PeerForgot,
+    /// Like `PeerForgot`, but the peer sent an RST.
+    PeerAborted,
     Damage,
 }
 
@@ -197,13 +205,20 @@ impl Checker<'_> {
         for fault in &self.faults.flow_faults {
             // A paused end applies the fault only when it resumes.
             let (kind, finished_at) = match &fault.operation {
-                Operation::Forget { flows, sides }
-                    if flows.contains(flow)
-                        && sides.contains(record.side.opposite())
-                        && (forgot_at.is_some() || may_have_forgotten) =>
+                Operation::Forget {
+                    flows,
+                    sides,
+                    sends_reset,
+                } if flows.contains(flow)
+                    && sides.contains(record.side.opposite())
+                    && (forgot_at.is_some() || may_have_forgotten) =>
                 {
                     (
-                        LossKind::PeerForgot,
+                        if *sends_reset {
+                            LossKind::PeerAborted
+                        } else {
+                            LossKind::PeerForgot
+                        },
                         forgot_at.unwrap_or(0).max(fault.finished_at),
                     )
                 }
@@ -219,24 +234,39 @@ impl Checker<'_> {
                     kind,
                     started_at: found.map_or(fault.started_at, |loss| loss.started_at),
                     finished_at,
-                    is_certain: kind == LossKind::PeerForgot && forgot_at.is_some(),
+                    is_certain: kind != LossKind::Damage && forgot_at.is_some(),
                 });
             }
         }
         found
     }
 
-    /// Returns when the end must have been reset, or `None` if it has sent nothing since the loss.
+    /// Returns when the end must have been reset, or `None` if neither end has sent since the loss.
     pub(super) fn get_reset_deadline(&self, end: &JudgedEnd, loss: Loss) -> Option<Micros> {
+        let rst_deadline = loss.finished_at + self.get_round_trip(end) + RECOVERY_BOUND;
+        let must_get_rst = loss.kind == LossKind::PeerAborted
+            && loss.is_certain
+            && self
+                .find_waiver(end, &(loss.started_at..rst_deadline))
+                .is_none();
+        let denial_deadline = self.get_denial_deadline(end, loss).into_iter();
+        denial_deadline
+            .chain(must_get_rst.then_some(rst_deadline))
+            .min()
+    }
+
+    /// Returns when the end's own packets must have drawn a reset, if it has sent any since the loss.
+    fn get_denial_deadline(&self, end: &JudgedEnd, loss: Loss) -> Option<Micros> {
         let unanswered = end.record.unanswered?;
         let ended_at = end.record.ended_at;
         let short_deadline = self
             .find_answerable_packet(loss, unanswered)
             .filter(|&sent_at| {
                 // `sent_at` is an estimate that assumes no loss since the first transmission.
-                !unanswered.is_exempt
-                    && !self.has_drop(end, &(unanswered.first_sent_at..sent_at))
-                    && !self.is_exempt(end, &(sent_at..ended_at.min(sent_at + RECOVERY_BOUND)))
+                let window = sent_at..ended_at.min(sent_at + RECOVERY_BOUND);
+                self.find_drop(end, &(unanswered.first_sent_at..sent_at))
+                    .is_none()
+                    && self.find_waiver(end, &window).is_none()
             });
         // A paused end cannot run its own timer.
         let own_target = end.record.endpoint.target;
@@ -286,7 +316,6 @@ fn find_next_packet(unanswered: Unanswered, after: Micros) -> Option<Micros> {
     let Unanswered {
         first_sent_at,
         last_sent_at,
-        ..
     } = unanswered;
     if first_sent_at >= after {
         return Some(first_sent_at);

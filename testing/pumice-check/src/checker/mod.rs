@@ -11,20 +11,22 @@ pub(crate) mod faults;
 mod flows;
 pub(crate) mod load;
 mod losses;
+mod misdeliveries;
+mod recoveries;
 mod tuples;
 
 use std::collections::HashMap;
 
-use faults::{FaultIndex, Span};
+use faults::FaultIndex;
 use losses::JudgedEnd;
 
 use crate::{
-    DropRecord, EndRecord, History, Micros, Report, SECOND, ScenarioError, Schedule, Side, Summary,
-    merge_summaries, to_micros,
+    DropRecord, EndRecord, History, LateAcknowledgementRecord, Micros, Report, SECOND,
+    ScenarioError, Schedule, Side, Summary, WindowRecord, merge_summaries, to_micros,
 };
 
 /// The bound of P4, and the short bound of P5.
-const RECOVERY_BOUND: Micros = 2 * SECOND;
+pub const RECOVERY_BOUND: Micros = 2 * SECOND;
 
 /// Judges a run on a single host. Reorders the records of `history`.
 pub fn check_history(history: &mut History) -> Result<Report, ScenarioError> {
@@ -40,6 +42,8 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         .exchanges
         .sort_by_cached_key(|exchange| exchange.flow);
     history.drops.sort_unstable();
+    history.windows.sort_unstable();
+    (history.late_acknowledgements).sort_by_key(|wait| (wait.flow, wait.side));
 
     let mut checker = Checker {
         user_timeout: to_micros(history.log.scenario.get_user_timeout()),
@@ -48,6 +52,8 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         bursts: load::list_unconditional_bursts(&schedule),
         schedule: &schedule,
         drops: &history.drops,
+        windows: &history.windows,
+        late_acknowledgements: &history.late_acknowledgements,
         tuple_uses: Vec::new(),
         summary: Summary::new(history.log.clone()),
     };
@@ -79,6 +85,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
     }
     exchanges.for_each(|_| checker.record_exchange_without_end());
     checker.check_repeated_sessions(&history.ends);
+    checker.check_misdeliveries(&history.unknown_sessions, &history.ends);
     checker.check_tuples();
     checker.check_strays(&history.strays);
     checker.check_identities(&history.identities);
@@ -113,6 +120,10 @@ struct Checker<'a> {
     faults: &'a FaultIndex,
     /// Sorted.
     drops: &'a [DropRecord],
+    /// Sorted.
+    windows: &'a [WindowRecord],
+    /// Sorted by flow and side.
+    late_acknowledgements: &'a [LateAcknowledgementRecord],
     bursts: Vec<load::UnconditionalBurst<'a>>,
     user_timeout: Micros,
     /// Whether every record of the run is in this history.
@@ -122,27 +133,6 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    /// P4's exemption: during `window`, the lab dropped a packet of the flow, or an end was
-    /// unreachable from every gateway.
-    fn is_exempt(&self, end: &JudgedEnd, window: &Span) -> bool {
-        self.has_drop(end, window)
-            || end
-                .iter_targets()
-                .any(|target| self.faults.was_unavailable(target, window))
-            || self.faults.has_cluster_outage(window)
-    }
-
-    /// Whether the lab dropped a packet of the flow during `window`.
-    fn has_drop(&self, end: &JudgedEnd, window: &Span) -> bool {
-        let session = end.record.session;
-        let first = self
-            .drops
-            .partition_point(|drop| (drop.session, drop.at) < (session, window.start));
-        self.drops
-            .get(first)
-            .is_some_and(|drop| drop.session == session && drop.at <= window.end)
-    }
-
     /// Whether the flow's path was down for longer than the promises assume.
     fn has_long_outage(&self, end: &JudgedEnd) -> bool {
         let lifetime = end.record.opened_at..end.record.ended_at;

@@ -40,6 +40,12 @@ pub struct History {
     pub identities: Vec<IdentityRecord>,
     /// Samples of counters.
     pub samples: Vec<SampleRecord>,
+    /// Waits that may break P4.
+    pub late_acknowledgements: Vec<LateAcknowledgementRecord>,
+    /// Segments that may have been misdelivered.
+    pub unknown_sessions: Vec<UnknownSessionRecord>,
+    /// Window updates.
+    pub windows: Vec<WindowRecord>,
 }
 
 impl History {
@@ -53,6 +59,9 @@ impl History {
             strays: Vec::new(),
             identities: Vec::new(),
             samples: Vec::new(),
+            late_acknowledgements: Vec::new(),
+            unknown_sessions: Vec::new(),
+            windows: Vec::new(),
         }
     }
 
@@ -65,6 +74,9 @@ impl History {
             Record::Stray(stray) => self.strays.push(stray),
             Record::Identity(identity) => self.identities.push(identity),
             Record::Sample(sample) => self.samples.push(sample),
+            Record::LateAcknowledgement(wait) => self.late_acknowledgements.push(wait),
+            Record::UnknownSession(arrival) => self.unknown_sessions.push(arrival),
+            Record::Window(window) => self.windows.push(window),
         }
     }
 

@@ -21,6 +21,12 @@ pub enum Record {
     Identity(IdentityRecord),
     /// See [`SampleRecord`].
     Sample(SampleRecord),
+    /// See [`LateAcknowledgementRecord`].
+    LateAcknowledgement(LateAcknowledgementRecord),
+    /// See [`UnknownSessionRecord`].
+    UnknownSession(UnknownSessionRecord),
+    /// See [`WindowRecord`].
+    Window(WindowRecord),
 }
 
 /// One life of an endpoint.
@@ -146,8 +152,6 @@ pub struct Unanswered {
     pub first_sent_at: Micros,
     /// The last of them.
     pub last_sent_at: Micros,
-    /// See [`ExchangeRecord::is_exempt`].
-    pub is_exempt: bool,
 }
 
 /// How a connection ended at one end.
@@ -167,7 +171,7 @@ pub enum Outcome {
     Reset,
     /// The application got an error because its own `user_timeout` or keepalive expired.
     TimedOut,
-    /// Aborted by a `forget` event.
+    /// Aborted by a `forget` or an `abort` event.
     Forgotten,
     /// The endpoint was stopped by a fault, in a process that could still write.
     Died,
@@ -233,10 +237,72 @@ pub struct ExchangeRecord {
     pub acknowledged_at: Option<Micros>,
     /// When the response's last byte was read.
     pub completed_at: Option<Micros>,
-    /// Whether, from `first_live_at` on, the emulated network dropped a packet of this flow or cut
-    /// off its holder. A packet lost at a failed gateway does not count. The checker adds what
-    /// [`DropRecord`]s and the fault log show.
-    pub is_exempt: bool,
+}
+
+/// Bytes or a FIN waited longer than [`RECOVERY_BOUND`](crate::RECOVERY_BOUND) for their
+/// acknowledgement. It covers what an [`ExchangeRecord`] does not: all but a request's first byte.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LateAcknowledgementRecord {
+    /// The flow.
+    pub flow: FlowId,
+    /// The sender.
+    pub side: Side,
+    /// See [`ExchangeRecord::previous_at`].
+    pub previous_at: Micros,
+    /// The path at `previous_at`.
+    pub path_before: GatewayPath,
+    /// The path at `acknowledged_at`.
+    pub path_after: GatewayPath,
+    /// The first transmission to a gateway that survived.
+    pub first_live_at: Micros,
+    /// When the acknowledgement arrived.
+    pub acknowledged_at: Micros,
+}
+
+/// A segment arrived at a backend, client or server that did not have its session.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnknownSessionRecord {
+    /// The writer.
+    pub receiver: Target,
+    /// The segment's `session_id`.
+    pub session: u64,
+    /// When it arrived.
+    pub at: Micros,
+}
+
+/// A receive window that had been closed was advertised as open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WindowRecord {
+    /// The `session_id`.
+    pub session: u64,
+    /// The end whose window it is.
+    pub reader: Side,
+    /// Whether the times are those at which `reader` sent, rather than its peer received.
+    pub is_sent: bool,
+    /// The first segment with a zero window.
+    pub closed_at: Micros,
+    /// The next one with an open window, or [`NEVER`](crate::NEVER).
+    pub opened_at: Micros,
+}
+
+/// Why a flow need not meet the 2 s bounds of P4 and P5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiver {
+    /// The emulated network lost or much delayed one of its packets.
+    LostPacket,
+    /// One of its ends was paused, isolated or stopped.
+    UnavailableEnd,
+    /// No gateway was running and reachable.
+    NoGateway,
+    /// In the simulator: a recovery table that the seed had shrunk was full.
+    FullRecoveryTable,
+    /// In the simulator: the gateway had lost heartbeats of the flow's holder.
+    UnheardHolder,
+    /// In the simulator: an end's probe of a surviving gateway was lost.
+    LostProbe,
+    /// In the simulator: routers sent to failed gateways for over half of the bound.
+    RouterBlackhole,
 }
 
 /// The emulated network dropped a segment, query or backup of a session. Any process may write it.
@@ -246,6 +312,8 @@ pub struct DropRecord {
     pub session: u64,
     /// When.
     pub at: Micros,
+    /// The kind of loss.
+    pub waiver: Waiver,
 }
 
 /// Flow traffic for a departed endpoint arrived at its former address.
@@ -261,10 +329,10 @@ pub struct StrayRecord {
     pub accepted_by: Option<Endpoint>,
 }
 
-/// The identifier that an inside endpoint started with.
+/// An identifier of an inside endpoint: one that it signed with, or that an opener learned.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IdentityRecord {
-    /// The writer.
+    /// The inside endpoint.
     pub endpoint: Endpoint,
     /// Its `endpoint_id`.
     pub endpoint_id: u32,

@@ -96,6 +96,7 @@ fn build_report(schedule: &Schedule, summary: Summary) -> Report {
         valid: invalid_reasons.is_empty(),
         invalid_reasons,
         violations: build_violations(&summary),
+        waivers: summary.waivers.clone(),
         total: build_class_report(&summary.classes),
         storm_arrival_ms: to_millis(
             arrivals
@@ -210,6 +211,11 @@ fn describe_operation(scenario: &Scenario, operation: &Operation) -> String {
         Operation::Process { action, target } => return format!("{action} {target}"),
         Operation::Burst(burst) => ("burst", &burst.flows),
         Operation::DamageBackups { flows, .. } => ("damage_backups", flows),
+        Operation::Forget {
+            flows,
+            sends_reset: true,
+            ..
+        } => ("abort", flows),
         Operation::Forget { flows, .. } => ("forget", flows),
     };
     let name = scenario

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use html::render_html;
 pub use merge::merge_summaries;
 
-use crate::{Percentiles, Promise, StormReport, TrunkUsage, Violation};
+use crate::{Percentiles, Promise, StormReport, TrunkUsage, Violation, Waiver};
 
 /// The verdict and the measurements. Serializes to the JSON report, and displays as a summary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Report {
     pub invalid_reasons: Vec<String>,
     /// Broken promises.
     pub violations: Violations,
+    /// How many waits above the bound of P4 each waiver excused.
+    pub waivers: BTreeMap<Waiver, u64>,
     /// The figures of all classes together.
     #[serde(flatten)]
     pub total: ClassReport,

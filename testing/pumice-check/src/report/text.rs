@@ -169,6 +169,9 @@ impl fmt::Display for Report {
         for example in &self.violations.examples {
             writeln!(formatter, "  {}", sanitize_text(example))?;
         }
+        for (waiver, &count) in &self.waivers {
+            writeln!(formatter, "P4 waived for {waiver}: {}", group_digits(count))?;
+        }
         for reason in &self.invalid_reasons {
             writeln!(formatter, "invalid: {}", sanitize_text(reason))?;
         }

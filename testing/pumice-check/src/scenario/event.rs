@@ -5,7 +5,7 @@ use std::fmt;
 use pumice_config::{ConfigDuration, deserialize_ignoring_case, deserialize_option_ignoring_case};
 use serde::{Deserialize, Serialize};
 
-use crate::{Initiator, Side};
+use crate::{Initiator, Side, Waiver};
 
 /// One `[[events]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,12 +96,17 @@ pub enum Action {
     DamageBackups,
     /// Abort flows at one end, silently.
     Forget,
+    /// Abort flows at one end, with an RST.
+    Abort,
 }
 
 impl Action {
     /// Whether the action selects flows rather than targets.
     pub fn is_flow_action(self) -> bool {
-        matches!(self, Self::Burst | Self::DamageBackups | Self::Forget)
+        matches!(
+            self,
+            Self::Burst | Self::DamageBackups | Self::Forget | Self::Abort
+        )
     }
 }
 
@@ -153,6 +158,16 @@ pub enum Role {
     Server,
     /// An outside opener. Never the target of an event.
     Device,
+}
+
+impl Role {
+    /// Returns which end of its flows an endpoint of this role is.
+    pub fn get_side(self) -> Side {
+        match self {
+            Self::Device | Self::Client => Side::Opener,
+            _ => Side::Acceptor,
+        }
+    }
 }
 
 /// One gateway or endpoint, across its restarts and replacements.
@@ -235,4 +250,4 @@ macro_rules! implement_display_as_serialized {
     )*};
 }
 
-implement_display_as_serialized!(Role, Action, Side);
+implement_display_as_serialized!(Role, Action, Side, Waiver);

@@ -46,12 +46,14 @@ pub enum Operation {
         /// The kind of damage.
         mode: DamageMode,
     },
-    /// A silent abort of the flows that are live at that time.
+    /// An abort of the flows that are live at that time.
     Forget {
         /// The flows.
         flows: FlowRange,
         /// The ends that abort.
         sides: Sides,
+        /// Whether the action is `abort`, rather than the silent `forget`.
+        sends_reset: bool,
     },
 }
 
@@ -344,7 +346,11 @@ fn build_flow_operation(
             initiator: event.initiator.unwrap_or(scenario.flows[class].initiator),
             via: via.iter().map(|target| target.index).collect(),
         }),
-        Action::Forget => Operation::Forget { flows, sides },
+        Action::Forget | Action::Abort => Operation::Forget {
+            flows,
+            sides,
+            sends_reset: event.action == Action::Abort,
+        },
         _ => Operation::DamageBackups {
             flows,
             sides,

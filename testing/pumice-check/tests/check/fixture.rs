@@ -50,7 +50,6 @@ pub fn create_exchange(flow: FlowId, side: Side, kind: ExchangeKind, at: Micros)
         first_live_at: Some(at),
         acknowledged_at: Some(at + ROUND_TRIP),
         completed_at: Some(at + ROUND_TRIP),
-        is_exempt: false,
     }
 }
 
@@ -160,6 +159,15 @@ impl Run {
         self.0.log.faults.push(fault);
     }
 
+    /// Records that the network dropped a packet of [`FLOW`].
+    pub fn add_drop(&mut self, at: Micros) {
+        self.0.drops.push(DropRecord {
+            session: 1,
+            at,
+            waiver: Waiver::LostPacket,
+        });
+    }
+
     /// Ends one end of [`FLOW`], and removes the flow's exchanges after 3 s.
     pub fn end_flow(&mut self, side: Side, outcome: Outcome, at: Micros) -> &mut EndRecord {
         self.0
@@ -211,6 +219,7 @@ impl Run {
             history.ends.retain(|end| end.side == side);
             history.exchanges.retain(|exchange| exchange.side == side);
             if side == Side::Opener {
+                history.unknown_sessions.clear();
                 history.strays.clear();
                 history.identities.clear();
             }

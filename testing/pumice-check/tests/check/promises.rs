@@ -177,11 +177,13 @@ fn p4_fails_for_a_recovery_that_never_completes() {
 }
 
 #[test]
-fn p4_exempts_only_drops_of_the_flow_from_its_first_live_transmission_on() {
+fn p4_exempts_only_drops_of_the_flow_from_its_first_live_transmission_to_its_deadline() {
     for (session, at, expected) in [
         (1, 5200, &[][..]),
         (1, 5199, &[P4]),
         (2, 5300, &[P4]),
+        (1, 7220, &[]),
+        (1, 7221, &[P4]),
         (1, 9000, &[P4]),
     ] {
         let mut run = Run::new();
@@ -189,12 +191,79 @@ fn p4_exempts_only_drops_of_the_flow_from_its_first_live_transmission_on() {
         run.0.push(Record::Drop(DropRecord {
             session,
             at: at * MILLISECOND,
+            waiver: Waiver::LostPacket,
         }));
         run.assert_violations(expected);
     }
-    let mut run = Run::new();
-    run.add_stall(3 * SECOND).is_exempt = true;
-    run.assert_violations(&[]);
+}
+
+#[test]
+fn report_counts_only_the_waivers_that_were_needed() {
+    for (recovery, expected) in [(SECOND, None), (3 * SECOND, Some((Waiver::LostPacket, 1)))] {
+        let mut run = Run::new();
+        run.add_stall(recovery);
+        run.add_drop(5300 * MILLISECOND);
+        assert_eq!(run.check_split().waivers, expected.into_iter().collect());
+    }
+}
+
+#[test]
+fn p4_fails_for_a_response_that_is_acknowledged_late_after_a_gateway_failed() {
+    for (is_killed, acknowledged_millis, expected) in [
+        (true, 7021, &[P4][..]),
+        (true, 7020, &[]),
+        (false, 9000, &[]),
+    ] {
+        let mut run = Run::new();
+        if is_killed {
+            run.add_fault(Action::Kill, GATEWAY, 4900 * MILLISECOND);
+        }
+        run.0.late_acknowledgements.push(LateAcknowledgementRecord {
+            flow: FLOW,
+            side: Acceptor,
+            previous_at: 4800 * MILLISECOND,
+            path_before: GatewayPath::default(),
+            path_after: GatewayPath::default(),
+            first_live_at: 5 * SECOND,
+            acknowledged_at: acknowledged_millis * MILLISECOND,
+        });
+        run.assert_violations(expected);
+    }
+}
+
+#[test]
+fn p4_fails_for_a_window_update_that_arrives_late_or_never() {
+    for (received_at, expected) in [
+        (7020 * MILLISECOND, &[][..]),
+        (7021 * MILLISECOND, &[P4]),
+        (NEVER, &[P4]),
+    ] {
+        let mut run = Run::new();
+        for (is_sent, opened_at) in [(true, 5 * SECOND), (false, received_at)] {
+            run.0.windows.push(WindowRecord {
+                session: 1,
+                reader: Opener,
+                is_sent,
+                closed_at: SECOND,
+                opened_at,
+            });
+        }
+        run.assert_violations(expected);
+    }
+}
+
+#[test]
+fn p2_fails_when_another_backend_discards_a_segment_of_the_flow() {
+    for (index, session, expected) in [(1, 1, &[P2][..]), (0, 1, &[]), (1, 999, &[])] {
+        let mut run = Run::new();
+        let receiver = Target::new(Role::Backend, index);
+        run.0.unknown_sessions.push(UnknownSessionRecord {
+            receiver,
+            session,
+            at: SECOND,
+        });
+        run.assert_violations(expected);
+    }
 }
 
 #[test]

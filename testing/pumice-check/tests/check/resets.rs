@@ -16,7 +16,14 @@ fn create_run_after(action: Action) -> Run {
         Sides::Acceptor,
     );
     let (operation, outcome) = match action {
-        Action::Forget => (Operation::Forget { flows, sides }, Outcome::Forgotten),
+        Action::Forget | Action::Abort => (
+            Operation::Forget {
+                flows,
+                sides,
+                sends_reset: action == Action::Abort,
+            },
+            Outcome::Forgotten,
+        ),
         Action::DamageBackups => (
             Operation::DamageBackups {
                 flows,
@@ -56,7 +63,6 @@ fn end_opener(
     end.unanswered.insert(Unanswered {
         first_sent_at: sent_millis * MILLISECOND,
         last_sent_at: end.ended_at,
-        is_exempt: false,
     })
 }
 
@@ -118,7 +124,8 @@ fn silent_survivor_and_damaged_flow_that_continues_pass() {
 fn dropped_packet_extends_the_bound_to_user_timeout() {
     for (ended_millis, expected) in [(17_000, &[][..]), (17_001, &[P5])] {
         let mut run = create_run_after(Action::Restart);
-        end_opener(&mut run, Outcome::TimedOut, 5000, ended_millis).is_exempt = true;
+        end_opener(&mut run, Outcome::TimedOut, 5000, ended_millis);
+        run.add_drop(5100 * MILLISECOND);
         run.assert_violations(expected);
     }
 }
@@ -177,4 +184,22 @@ fn opener_that_never_heard_from_its_killed_backend_may_be_reset() {
     let opener = run.end_flow(Opener, Outcome::TimedOut, 11 * SECOND);
     (opener.peer, opener.completed_exchanges) = (None, 0);
     run.assert_violations(&[]);
+}
+
+#[test]
+fn rst_must_reach_a_silent_peer_within_two_seconds() {
+    for (action, outcome, ended_millis, is_dropped, expected) in [
+        (Action::Abort, Outcome::Reset, 5120, false, &[][..]),
+        (Action::Abort, Outcome::Reset, 5121, false, &[P5]),
+        (Action::Abort, Outcome::Open, 30_000, false, &[P5]),
+        (Action::Abort, Outcome::Reset, 5121, true, &[]),
+        (Action::Forget, Outcome::Open, 30_000, false, &[]),
+    ] {
+        let mut run = create_run_after(action);
+        run.end_flow(Opener, outcome, ended_millis * MILLISECOND);
+        if is_dropped {
+            run.add_drop(3 * SECOND);
+        }
+        assert_eq!(list_violated(&run.check_alone()), expected);
+    }
 }

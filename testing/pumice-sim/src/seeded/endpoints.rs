@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use pumice_agent::Stack;
 use pumice_check::{Endpoint, Micros, Outcome, Record, Role, Target};
 use pumice_gateway::issue_credential;
-use pumice_wire::{Instant, Packet, SessionId, TcpFlags};
+use pumice_wire::{Instant, SessionId};
 use pumice_workload::{Host, HostId};
 
 use super::addresses::get_socket_address;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
+use super::windows::WindowMonitor;
 use crate::{Datagram, Gateway, Process, ProcessId, Program};
 
 const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
@@ -18,18 +19,17 @@ const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
 pub struct LoadEndpoint<'a> {
     pub host: Host<'a>,
     pub address: SocketAddr,
-    /// The segments received with a window of 0. Absent unless the seed stops applications reading.
-    pub closed_window_count: Option<u64>,
+    /// Absent unless the seed stops applications reading.
+    pub window_monitor: Option<WindowMonitor>,
 }
 
 impl Process for LoadEndpoint<'_> {
     fn run_turn(&mut self, now: Instant, inbox: &[Datagram], outbox: &mut Vec<Datagram>) {
+        let (time, first_sent_index) = (self.host.get_time(now), outbox.len());
         for datagram in inbox {
-            if let Some(count) = &mut self.closed_window_count {
-                let packets = datagram.iter_packets().filter(has_closed_window);
-                for option in packets.filter_map(|packet| packet.get_session_option().ok()) {
-                    self.host.note_closed_window(now, option.session_id);
-                    *count += 1;
+            if let Some(monitor) = &mut self.window_monitor {
+                for session_id in monitor.note_received(time, datagram) {
+                    self.host.note_closed_window(now, session_id);
                 }
             }
             self.host
@@ -49,16 +49,15 @@ impl Process for LoadEndpoint<'_> {
                 }),
             );
         });
+        if let Some(monitor) = &mut self.window_monitor {
+            (outbox[first_sent_index..].iter())
+                .for_each(|datagram| monitor.note_sent(time, datagram));
+        }
     }
 
     fn get_deadline(&self) -> Option<Instant> {
         self.host.get_deadline()
     }
-}
-
-fn has_closed_window(packet: &Packet<'_>) -> bool {
-    (packet.parse_header())
-        .is_ok_and(|header| header.window == 0 && !header.flags.contains(TcpFlags::RST))
 }
 
 impl Run<'_> {
@@ -135,9 +134,10 @@ impl Run<'_> {
         host.start_load(Instant::from_micros(clock.as_micros() - time));
         let address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
         let endpoint = LoadEndpoint {
+            window_monitor: (tuning.has_closed_windows)
+                .then(|| WindowMonitor::new(id.endpoint.target.role.get_side())),
             host,
             address,
-            closed_window_count: tuning.has_closed_windows.then_some(0),
         };
         let program = Program::Endpoint(endpoint.into());
         let process = self.cluster.spawn(program, &[address], clock);
@@ -163,29 +163,38 @@ impl Run<'_> {
     /// Collects the records and notices of a host, with `outcome` for the flows that it still has.
     /// If that is [`Outcome::Open`], it then closes those flows.
     pub fn finish_host(&mut self, id: ProcessId, outcome: Outcome) {
-        self.cluster
-            .update_endpoint(id, |LoadEndpoint { host, .. }, now| {
-                let mut open_sessions = Vec::new();
-                host.finish(now, outcome, |record| {
-                    if let Record::End(end) = record
-                        && end.outcome == Outcome::Open
-                    {
-                        open_sessions.push(SessionId(end.session));
-                    }
-                    self.history.push(record);
-                });
-                for notice in host.drain_notices() {
-                    if let Some(fault) = self.faults.get_mut(&notice.event) {
-                        fault.finished_at = fault.finished_at.max(notice.at);
-                    }
+        self.cluster.update_endpoint(id, |endpoint, now| {
+            let LoadEndpoint {
+                host,
+                window_monitor,
+                ..
+            } = endpoint;
+            (self.history.windows).extend(
+                window_monitor
+                    .iter_mut()
+                    .flat_map(WindowMonitor::take_records),
+            );
+            let mut open_sessions = Vec::new();
+            host.finish(now, outcome, |record| {
+                if let Record::End(end) = record
+                    && end.outcome == Outcome::Open
+                {
+                    open_sessions.push(SessionId(end.session));
                 }
-                let stack = host.get_stack_mut();
-                for session_id in open_sessions {
-                    if let Some((flow, _)) = stack.find_flow(session_id) {
-                        stack.close(now, flow);
-                    }
-                }
+                self.history.push(record);
             });
+            for notice in host.drain_notices() {
+                if let Some(fault) = self.faults.get_mut(&notice.event) {
+                    fault.finished_at = fault.finished_at.max(notice.at);
+                }
+            }
+            let stack = host.get_stack_mut();
+            for session_id in open_sessions {
+                if let Some((flow, _)) = stack.find_flow(session_id) {
+                    stack.close(now, flow);
+                }
+            }
+        });
     }
 
     pub fn list_hosts(&self) -> Vec<(ProcessId, HostId)> {

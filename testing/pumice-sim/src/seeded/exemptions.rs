@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use hashbrown::HashMap;
 use pumice_check::{
-    DropRecord, EndRecord, History, Micros, Operation, Role, SECOND, Steering, Target, to_micros,
+    DropRecord, EndRecord, History, Micros, Operation, Role, SECOND, Steering, Target, Waiver,
+    to_micros,
 };
 use pumice_wire::{Frame, SessionId};
 use pumice_workload::Plan;
@@ -98,25 +99,32 @@ impl LossLog {
                     .any(|&at| plan.routes.is_live(gateway, at))
             })
         });
-        let mut drops = std::mem::take(&mut self.overflows);
+        let mut add_drops = |waiver, drops: &mut dyn Iterator<Item = (Micros, SessionId)>| {
+            (history.drops).extend(drops.map(|(at, SessionId(session))| DropRecord {
+                session,
+                at,
+                waiver,
+            }));
+        };
+        add_drops(
+            Waiver::FullRecoveryTable,
+            &mut self.overflows.iter().copied(),
+        );
         for Loss { span, sessions, .. } in &self.losses {
-            drops.extend(
-                sessions
-                    .iter()
-                    .flat_map(|&id| [(span.start, id), (span.end, id)]),
+            let mut drops = (sessions.iter()).flat_map(|&id| [(span.start, id), (span.end, id)]);
+            add_drops(Waiver::LostPacket, &mut drops);
+        }
+        add_drops(
+            Waiver::UnheardHolder,
+            &mut self.iter_unreachable_holders(plan, ends, lease),
+        );
+        add_drops(Waiver::LostProbe, &mut self.iter_failed_searches(unbound));
+        for at in iter_long_blackholes(plan) {
+            add_drops(
+                Waiver::RouterBlackhole,
+                &mut ends.iter().map(|end| (at, SessionId(end.session))),
             );
         }
-        drops.extend(self.iter_unreachable_holders(plan, ends, lease));
-        drops.extend(self.iter_failed_searches(unbound));
-        for at in iter_long_blackholes(plan) {
-            drops.extend(ends.iter().map(|end| (at, SessionId(end.session))));
-        }
-        history
-            .drops
-            .extend(drops.into_iter().map(|(at, session_id)| DropRecord {
-                session: session_id.0,
-                at,
-            }));
     }
 
     /// Yields the redirections by a gateway whose heartbeats or probes with an inside end of that

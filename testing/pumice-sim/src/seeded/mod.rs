@@ -10,10 +10,12 @@ mod run;
 mod script;
 mod superseded;
 mod verdict;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 
+use pumice_check::Waiver;
 use pumice_workload::MemoryTally;
 use rayon::prelude::*;
 
@@ -33,6 +35,8 @@ pub struct SeedResult {
     pub failures: Vec<String>,
     /// The gateways' counters, and counts of flows.
     pub marks: Marks,
+    /// How many waits above the bound of P4 each waiver excused.
+    pub waivers: BTreeMap<Waiver, u64>,
     /// A hash of every datagram and of the time at which it was sent.
     pub digest: u32,
 }
@@ -44,6 +48,8 @@ pub struct SweepResult {
     pub failures: BTreeMap<u64, Vec<String>>,
     /// The sums of the seeds' marks.
     pub marks: Marks,
+    /// The sums of the seeds' waivers.
+    pub waivers: BTreeMap<Waiver, u64>,
 }
 
 /// Runs `seed`.
@@ -90,12 +96,16 @@ pub fn run_seeds(
         SweepResult {
             failures: failures.into_iter().collect(),
             marks: result.marks,
+            waivers: result.waivers,
         }
     });
     results.reduce(SweepResult::default, |mut total, other| {
         total.failures.extend(other.failures);
         for (name, count) in other.marks {
             *total.marks.entry(name).or_default() += count;
+        }
+        for (waiver, count) in other.waivers {
+            *total.waivers.entry(waiver).or_default() += count;
         }
         total
     })

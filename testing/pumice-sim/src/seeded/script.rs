@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use pumice_check::{
-    Cluster, Direction, FlowClass, Initiator, Micros, SECOND, Scenario, Steering, Target,
+    Action, Cluster, Direction, Event, FlowClass, Initiator, Micros, Role, SECOND, Scenario, Sides,
+    Steering, Target,
 };
 use pumice_config::{ConfigDuration, PortRange};
 use rand::seq::IndexedRandom;
@@ -169,8 +170,31 @@ impl Script {
         script.scenario.duration =
             to_duration(end + generator.draw_scale(MILLISECOND..=4 * SECOND));
         add_faults(&mut script, generator, &windows);
+        if matches!(seed % 47, 1 | 19 | 23) {
+            script.add_abort(generator);
+        }
         script.steps.sort_by_key(|step| step.0);
         script
+    }
+
+    /// Makes one end abort the flows of the first class, just after a gateway fault if there is one.
+    fn add_abort(&mut self, generator: &mut Generator) {
+        let scenario = &mut self.scenario;
+        let times: Vec<_> = (scenario.events.iter())
+            .filter(|event| {
+                event
+                    .targets
+                    .iter()
+                    .any(|target| target.role == Role::Gateway)
+            })
+            .map(|event| event.at)
+            .chain([to_duration(SECOND)])
+            .collect();
+        scenario.events.push(Event {
+            flows: Some(scenario.flows[0].name.clone()),
+            side: Some(generator.draw_item(&[Sides::Opener, Sides::Acceptor])),
+            ..Event::new(generator.draw_item(&times), Action::Abort)
+        });
     }
 
     /// Remainders select these variants, because a draw would change the script of every regression

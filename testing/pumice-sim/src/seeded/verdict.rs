@@ -51,7 +51,8 @@ impl Run<'_> {
         result.marks.extend(marks);
         let network = &self.cluster.network;
         let closed_window_counts = (self.list_hosts().into_iter())
-            .filter_map(|(id, _)| self.cluster.get_endpoint(id)?.closed_window_count);
+            .filter_map(|(id, _)| self.cluster.get_endpoint(id)?.window_monitor.as_ref())
+            .map(|monitor| monitor.zero_window_count);
         result.marks.extend([
             (("run", "retired_keys"), self.retired_key_count),
             (("run", "fenced_processes"), superseded_hosts.len() as u64),
@@ -207,8 +208,10 @@ impl Run<'_> {
             .failures
             .extend(report.violations.examples.iter().map(ToString::to_string));
         result.failures.extend(self.list_unanswered_connects());
+        result.waivers = report.waivers;
         let flows = report.total.flows;
         result.marks.extend([
+            (("flow", "recoveries"), report.total.recovery_ms.count),
             (("flow", "established"), flows.established),
             (("flow", "swept"), flows.swept),
             (("flow", "reset"), flows.reset),

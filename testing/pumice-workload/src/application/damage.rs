@@ -1,4 +1,4 @@
-//! The `forget` and `damage_backups` actions.
+//! The `forget`, `abort` and `damage_backups` actions.
 
 use pumice_agent::Stack;
 use pumice_check::{DamageMode, FlowRange, Operation, Outcome};
@@ -14,11 +14,18 @@ impl Application<'_> {
             && event.at <= self.time
         {
             let changed_count = match &event.operation {
-                Operation::Forget { flows, sides } if sides.contains(self.side) => {
+                Operation::Forget {
+                    flows,
+                    sides,
+                    sends_reset,
+                } if sides.contains(self.side) => {
                     let indices = self.find_flows(flows);
                     for &index in &indices {
                         let handle = self.remove_flow(stack, index, Outcome::Forgotten);
-                        stack.forget(handle);
+                        match sends_reset {
+                            true => stack.abort(self.now, handle),
+                            false => stack.forget(handle),
+                        }
                     }
                     indices.len()
                 }

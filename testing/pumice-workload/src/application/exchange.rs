@@ -1,7 +1,9 @@
 //! Requests and responses. Any call here may end its flow, so callers look the index up again.
 
 use pumice_agent::Stack;
-use pumice_check::{ExchangeKind, FlowId, Micros, Outcome, Record, SECOND, Side, Sweep, to_micros};
+use pumice_check::{
+    ExchangeKind, FlowId, IdentityRecord, Micros, Outcome, Record, Side, Sweep, to_micros,
+};
 
 use super::flow::Exchange;
 use super::framing::{Format, Item, MessageKind, decode_acceptor, encode_acceptor};
@@ -125,7 +127,18 @@ impl Application<'_> {
         let (plan, flow) = (self.plan, &mut self.flows[index]);
         if let Some(id) = flow.id {
             let acceptor = decode_acceptor(greeting);
-            flow.acceptor = plan.find_life(acceptor).map(|life| life.endpoint);
+            let life = plan.find_life(acceptor);
+            flow.acceptor = life.map(|life| life.endpoint);
+            // The acceptor's own record may be on another host, so both identifiers are recorded.
+            if let Some(life) = life.filter(|life| life.endpoint_id != flow.identity.peer_id) {
+                self.records
+                    .extend([life.endpoint_id, flow.identity.peer_id].map(|id| {
+                        Record::Identity(IdentityRecord {
+                            endpoint: acceptor,
+                            endpoint_id: id.0,
+                        })
+                    }));
+            }
             return flow.acceptor.is_some() && plan.is_destination(acceptor.target, id);
         }
         let id = FlowId(greeting);
@@ -157,15 +170,8 @@ impl Application<'_> {
             return false;
         };
         let acknowledged_at = *exchange.acknowledged_at.get_or_insert(self.time);
-        // A gateway that failed during the recovery was no survivor.
-        exchange.first_live.take_if(|first| {
-            let span = first.at..acknowledged_at.min(first.at + 2 * SECOND);
-            !self
-                .plan
-                .routes
-                .has_left(first.gateway, span.start..span.start)
-                && self.plan.routes.has_left(first.gateway, span)
-        });
+        (exchange.first_live)
+            .take_if(|first| first.has_gateway_failed(&self.plan.routes, acknowledged_at));
         let record = flow.build_exchange_record((id, self.side), &exchange, Some(self.time));
         self.records.push(Record::Exchange(record));
         self.progress.exchange_count += 1;

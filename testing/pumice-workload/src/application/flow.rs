@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use pumice_agent::FlowInfo;
 use pumice_check::{
     EndRecord, Endpoint, ExchangeKind, ExchangeRecord, FlowId, GatewayPath, Micros, Outcome, Peer,
-    Side, Sweep, Unanswered,
+    RECOVERY_BOUND, Side, Sweep, Unanswered,
 };
 use pumice_wire::inline_queue::InlineQueue;
 use pumice_wire::{EndpointId, InnerAddress, Tuple};
@@ -15,7 +15,7 @@ use crate::Routes;
 use crate::plan::shorten_address;
 
 /// The first transmission, among those of the same bytes, to a gateway that survived.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LiveTransmission {
     pub at: Micros,
     pub gateway: u16,
@@ -32,6 +32,15 @@ impl LiveTransmission {
         if first.is_none_or(is_superseded) {
             *first = Some(self);
         }
+    }
+
+    /// Whether the gateway failed before `acknowledged_at` and within the bound, so was no survivor.
+    pub fn has_gateway_failed(self, routes: &Routes, acknowledged_at: Micros) -> bool {
+        !routes.has_left(self.gateway, self.at..self.at)
+            && routes.has_left(
+                self.gateway,
+                self.at..acknowledged_at.min(self.at + RECOVERY_BOUND),
+            )
     }
 }
 
@@ -182,19 +191,29 @@ impl Flow {
             .take_while(|exchange| exchange.acknowledged_at.is_none())
     }
 
-    /// Notes that the peer has acknowledged all written bytes but `unacknowledged_length`.
-    pub fn update_acknowledged(&mut self, unacknowledged_length: usize, time: Micros) {
+    /// Notes that the peer has acknowledged all written bytes but `unacknowledged_length`. Returns
+    /// the first transmission of the newly acknowledged bytes, unless an exchange has timed them.
+    pub fn update_acknowledged(
+        &mut self,
+        unacknowledged_length: usize,
+        time: Micros,
+    ) -> Option<LiveTransmission> {
         let acknowledged_bytes = self
             .writer
             .offset
             .saturating_sub(unacknowledged_length as u64);
-        if acknowledged_bytes > self.acknowledged_bytes {
-            self.acknowledged_bytes = acknowledged_bytes;
-            self.first_unanswered = None;
-            self.iter_unacknowledged()
-                .filter(|exchange| exchange.request_offset < acknowledged_bytes)
-                .for_each(|exchange| exchange.acknowledged_at = Some(time));
+        if acknowledged_bytes <= self.acknowledged_bytes {
+            return None;
         }
+        self.acknowledged_bytes = acknowledged_bytes;
+        let mut first_unanswered = self.first_unanswered.take();
+        for exchange in self.iter_unacknowledged() {
+            if exchange.request_offset < acknowledged_bytes {
+                exchange.acknowledged_at = Some(time);
+                first_unanswered.take_if(|first| exchange.first_live == Some(*first));
+            }
+        }
+        first_unanswered
     }
 
     /// Makes the present path the one that the next exchange is compared with.
@@ -221,7 +240,6 @@ impl Flow {
             first_live_at: exchange.first_live.map(|transmission| transmission.at),
             acknowledged_at: exchange.acknowledged_at,
             completed_at,
-            is_exempt: false,
         }
     }
 
@@ -252,7 +270,6 @@ impl Flow {
             unanswered: self.first_unanswered.map(|first| Unanswered {
                 first_sent_at: first.at,
                 last_sent_at: self.last_sent_at,
-                is_exempt: false,
             }),
             ..EndRecord::new(side, endpoint, identity.get_tuple(), self.opened_at)
         }

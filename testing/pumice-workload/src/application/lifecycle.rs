@@ -76,9 +76,8 @@ impl Application<'_> {
         }
         let flow = &mut self.flows[index];
         flow.path.receive = gateway.unwrap_or(flow.path.receive);
-        if let Some(length) = stack.get_unacknowledged_length(flow.handle) {
-            flow.update_acknowledged(length, self.time);
-        }
+        self.update_acknowledged(stack, index, self.time);
+        let flow = &self.flows[index];
         match event.kind {
             EventKind::Connected | EventKind::Accepted(_) => {
                 self.establish_flow(stack, index);
@@ -88,8 +87,8 @@ impl Application<'_> {
             EventKind::Writable => self.write_messages(stack, index),
             EventKind::Closed => {
                 self.read_messages(stack, index);
-                if let Some(flow) = self.flows.get_mut(index) {
-                    flow.first_unanswered = None;
+                if self.flows.contains(index) {
+                    self.note_fin_acknowledged(index);
                     let handle = self.remove_flow(stack, index, Outcome::Closed);
                     stack.close(self.now, handle);
                 }
@@ -97,7 +96,7 @@ impl Application<'_> {
             EventKind::Acknowledged
                 if flow.is_shut_down && !stack.is_awaiting_answer(flow.handle) =>
             {
-                flow.first_unanswered = None;
+                self.note_fin_acknowledged(index);
             }
             EventKind::Acknowledged | EventKind::Failed(_) => {}
         }

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use pumice_agent::{Listener, Stack, Trace};
 use pumice_check::{
-    ExchangeKind, FlowId, IdentityRecord, Micros, NEVER, Operation, Record, Role, Side,
+    ExchangeKind, FlowId, LateAcknowledgementRecord, Micros, NEVER, Operation, RECOVERY_BOUND,
+    Record, Side,
 };
 use pumice_wire::Instant;
 use pumice_wire::prefetch::prefetch_value;
@@ -143,21 +144,11 @@ impl<'a> Application<'a> {
             let next = rest.find(|&(at, _)| at >= life_start);
             Some(Opens { next, rest })
         });
-        let identity = (life.filter(|life| life.endpoint_id.is_inside())).map(|life| {
-            let endpoint_id = life.endpoint_id.0;
-            Record::Identity(IdentityRecord {
-                endpoint,
-                endpoint_id,
-            })
-        });
         let mut application = Self {
             plan,
             tally,
             host,
-            side: match endpoint.target.role {
-                Role::Device | Role::Client => Side::Opener,
-                _ => Side::Acceptor,
-            },
+            side: endpoint.target.role.get_side(),
             load_start: Instant::MAX,
             now,
             time: 0,
@@ -174,7 +165,7 @@ impl<'a> Application<'a> {
             read_buffer: vec![0; BUFFER_BYTES],
             write_buffer: vec![0; BUFFER_BYTES],
             progress: Progress::default(),
-            records: identity.into_iter().collect(),
+            records: Vec::new(),
             notices: Vec::new(),
         };
         application.next_selection_event = application.find_event(first_event, is_burst);
@@ -277,9 +268,8 @@ impl<'a> Application<'a> {
             return;
         }
         // A partial acknowledgement raises no event, but it releases further segments.
-        if let Some(length) = stack.get_unacknowledged_length(flow.handle) {
-            flow.update_acknowledged(length, time);
-        }
+        self.update_acknowledged(stack, index, time);
+        let flow = &mut self.flows[index];
         flow.last_sent_at = time;
         for exchange in flow.iter_unacknowledged() {
             exchange.first_sent_at.get_or_insert(time);
@@ -330,6 +320,43 @@ impl<'a> Application<'a> {
             let flow = &mut self.flows[index];
             flow.first_unanswered = None;
             (flow.iter_unacknowledged()).for_each(|exchange| exchange.acknowledged_at = Some(time));
+        }
+    }
+
+    fn update_acknowledged(&mut self, stack: &Stack, index: usize, time: Micros) {
+        let flow = &mut self.flows[index];
+        let first = (stack.get_unacknowledged_length(flow.handle))
+            .and_then(|length| flow.update_acknowledged(length, time));
+        self.record_if_late(index, first, time);
+    }
+
+    fn note_fin_acknowledged(&mut self, index: usize) {
+        let first = self.flows[index].first_unanswered.take();
+        self.record_if_late(index, first, self.time);
+    }
+
+    /// Records the wait from the transmission `first` to `acknowledged_at`, if it may break P4.
+    fn record_if_late(
+        &mut self,
+        index: usize,
+        first: Option<LiveTransmission>,
+        acknowledged_at: Micros,
+    ) {
+        let flow = &self.flows[index];
+        if let Some((first, id)) = first.zip(flow.id)
+            && acknowledged_at > first.at + RECOVERY_BOUND
+            && !first.has_gateway_failed(&self.plan.routes, acknowledged_at)
+        {
+            self.records
+                .push(Record::LateAcknowledgement(LateAcknowledgementRecord {
+                    flow: id,
+                    side: self.side,
+                    previous_at: flow.previous_at,
+                    path_before: flow.previous_path,
+                    path_after: flow.path,
+                    first_live_at: first.at,
+                    acknowledged_at,
+                }));
         }
     }
 

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use pumice_check::{DropRecord, Micros, Record, to_micros};
+use pumice_check::{DropRecord, Micros, Record, Waiver, to_micros};
 use pumice_wire::{Instant, Transmit};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -264,5 +264,11 @@ impl<'a> Link<'a> {
 
 fn record_drop(datagram: &[u8], at: Micros, records: &mut Vec<Record>) {
     let sessions = iter_sessions(datagram).map(|session_id| session_id.0);
-    records.extend(sessions.map(|session| Record::Drop(DropRecord { session, at })));
+    records.extend(sessions.map(|session| {
+        Record::Drop(DropRecord {
+            session,
+            at,
+            waiver: Waiver::LostPacket,
+        })
+    }));
 }
