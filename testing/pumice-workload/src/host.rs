@@ -1,6 +1,5 @@
 //! Everything behind one UDP socket.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_agent::{Stack, Trace};
@@ -8,8 +7,11 @@ use pumice_check::{IdentityRecord, Micros, NEVER, Outcome, Record, Role, Unknown
 use pumice_wire::{Credential, Datagram, EndpointId, Frame, Instant, SessionId, Transmit};
 use serde::{Deserialize, Serialize};
 
-use crate::network::iter_frames;
-use crate::{Application, HostId, Link, Plan, Progress, StrayDetector, Tally};
+use crate::network::{iter_frames, iter_sessions};
+use crate::{
+    Application, HostId, IncomingDatagram, Link, OutgoingDatagram, Plan, Progress, StrayDetector,
+    Tally,
+};
 
 /// How long a backlog of input can defer the stack's timers.
 const MAX_TIMER_DEFERRAL: Duration = Duration::from_millis(500);
@@ -74,6 +76,9 @@ pub struct Host<'a> {
     unreported_event: Option<usize>,
     /// The traces of one flush, each with its gateway.
     traces: Vec<(Trace, u16)>,
+    /// The session and the device of each datagram since the last flush. The answer about a session
+    /// that no flow has carries no trace, and must leave from the address that was asked.
+    addressed_devices: Vec<(SessionId, u32)>,
     traffic: Traffic,
     /// The identifier in the last signed datagram that the stack sent.
     signer_id: EndpointId,
@@ -116,6 +121,7 @@ impl<'a> Host<'a> {
             seed_change_time: (plan.routes).get_next_change(life.map_or(0, |life| life.start)),
             unreported_event: life.and_then(|life| life.start_event),
             traces: Vec::new(),
+            addressed_devices: Vec::new(),
             traffic: Traffic::default(),
             signer_id: EndpointId::OUTSIDE,
         }
@@ -139,17 +145,18 @@ impl<'a> Host<'a> {
     }
 
     /// Takes a datagram from the socket.
-    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
+    pub fn handle_datagram(&mut self, now: Instant, datagram: IncomingDatagram<'_>) {
         let times = (now, self.application.get_time(now));
         let records = &mut self.application.records;
-        if self.link.receive_datagram(times, source, bytes, records) {
+        if self.link.receive_datagram(times, datagram, records) {
             deliver_datagram(
                 self.plan,
                 self.id,
                 &mut self.stack,
                 &mut self.application,
                 &self.detector,
-                (now, source, bytes),
+                &mut self.addressed_devices,
+                (now, datagram),
             );
         }
     }
@@ -162,6 +169,7 @@ impl<'a> Host<'a> {
             stack,
             application,
             detector,
+            addressed_devices,
             ..
         } = self;
         let time = application.get_time(now);
@@ -170,16 +178,17 @@ impl<'a> Host<'a> {
             self.seed_change_time = plan.routes.get_next_change(time);
         }
         self.link.deliver_due(now, |datagrams| {
-            let payloads = datagrams.iter().map(|&(_, bytes)| bytes);
+            let payloads = datagrams.iter().map(|datagram| datagram.bytes);
             stack.prefetch_flows(payloads, |token| application.prefetch_flow(token));
-            for &(source, bytes) in datagrams {
+            for &datagram in datagrams {
                 deliver_datagram(
                     plan,
                     *id,
                     stack,
                     application,
                     detector,
-                    (now, source, bytes),
+                    addressed_devices,
+                    (now, datagram),
                 );
             }
         });
@@ -196,13 +205,15 @@ impl<'a> Host<'a> {
     pub fn flush(
         &mut self,
         now: Instant,
-        mut send: impl FnMut(&mut dyn Iterator<Item = Transmit<'_>>),
+        mut send: impl FnMut(&mut dyn Iterator<Item = OutgoingDatagram<'_>>),
     ) {
         let time = self.application.get_time(now);
         self.stack.flush(now, |transmits| {
             send(&mut transmits.filter_map(|transmit| {
                 let packet_count = self.traffic.count_datagram(transmit.bytes);
-                let token = transmit.traces.first().map_or(0, |trace| trace.token);
+                let token = (transmit.traces.first().map(|trace| trace.token))
+                    .or_else(|| find_addressed_device(&self.addressed_devices, transmit.bytes))
+                    .unwrap_or(0);
                 let datagram = Transmit {
                     destination: transmit.destination,
                     bytes: transmit.bytes,
@@ -232,12 +243,15 @@ impl<'a> Host<'a> {
                             .map(|&trace| (trace, departure.gateway)),
                     );
                 }
-                departure.is_immediate.then_some(Transmit {
+                departure.is_immediate.then_some(OutgoingDatagram {
                     destination: departure.destination,
-                    ..datagram
+                    bytes: transmit.bytes,
+                    is_bundled: transmit.is_bundled,
+                    device: 0,
                 })
             }));
         });
+        self.addressed_devices.clear();
         let delay = self.link.get_delay();
         (self.traces.iter()).for_each(|(trace, _)| self.application.prefetch_flow(trace.token));
         for (trace, gateway) in self.traces.drain(..) {
@@ -365,14 +379,34 @@ impl Traffic {
     }
 }
 
+fn find_addressed_device(addressed_devices: &[(SessionId, u32)], answer: &[u8]) -> Option<u64> {
+    addressed_devices.first()?;
+    let session_id = iter_sessions(answer).next()?;
+    let (_, device) = addressed_devices
+        .iter()
+        .rfind(|entry| entry.0 == session_id)?;
+    Some((*device).into())
+}
+
 fn deliver_datagram(
     plan: &Plan,
     id: HostId,
     stack: &mut Stack,
     application: &mut Application<'_>,
     detector: &StrayDetector<'_>,
-    (now, source, bytes): (Instant, SocketAddr, &[u8]),
+    addressed_devices: &mut Vec<(SessionId, u32)>,
+    (
+        now,
+        IncomingDatagram {
+            source,
+            bytes,
+            device,
+        },
+    ): (Instant, IncomingDatagram<'_>),
 ) {
+    if device != 0 {
+        addressed_devices.extend(iter_sessions(bytes).map(|session_id| (session_id, device)));
+    }
     // A segment may end its flow or complete its handshake, so its session is looked up both
     // before and after. The devices of a shard share one stack, which cannot tell them apart.
     let receiver = id.endpoint.target;

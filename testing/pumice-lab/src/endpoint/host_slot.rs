@@ -200,14 +200,14 @@ impl<'a> HostSlot<'a> {
         self.socket.receive(&mut buffers.io, |datagrams| {
             let now = read_clock();
             if let Some(running) = &self.running {
-                (running.host).prefetch_flows(datagrams.iter().map(|&(_, bytes)| bytes));
+                (running.host).prefetch_flows(datagrams.iter().map(|datagram| datagram.bytes));
             }
-            for &(source, bytes) in datagrams {
+            for &datagram in datagrams {
                 match &mut self.running {
-                    Some(running) => running.host.handle_datagram(now, source, bytes),
+                    Some(running) => running.host.handle_datagram(now, datagram),
                     None => (self.detector.find_strays(
                         to_micros(now - load_start),
-                        bytes,
+                        datagram.bytes,
                         None,
                         |_| false,
                     ))
@@ -221,16 +221,10 @@ impl<'a> HostSlot<'a> {
         let Some(running) = &mut self.running else {
             return;
         };
-        // A gateway's socket for unbundled traffic has no GRO, so the kernel splits a run of device
-        // datagrams before the gateway reads them.
         let is_device = self.id.target.role == Role::Device;
         running.host.flush(read_clock(), |transmits| {
-            let transmits = transmits.map(|transmit| pumice_io::Transmit {
-                destination: transmit.destination,
-                payload: transmit.bytes,
-                is_coalescible: transmit.is_bundled || is_device,
-            });
-            self.traffic.overflow_count += self.socket.send(&mut buffers.io, transmits) as u64;
+            self.traffic.overflow_count +=
+                self.socket.send(&mut buffers.io, transmits, is_device) as u64;
         });
     }
 

@@ -123,15 +123,15 @@ impl<'a> Worker<'a> {
             process,
             index,
             states: vec![state; slots.len()],
-            slots,
             poller,
             buffers: Buffers {
-                io: ThreadIo::new(trunk),
+                io: ThreadIo::new(trunk, slots.len()),
                 recorder: Recorder {
                     batch: Vec::new(),
                     sender,
                 },
             },
+            slots,
             last_status: None,
             sampler: Sampler::new(Counter::SentPackets),
         })

@@ -6,7 +6,7 @@ use pumice_agent::Stack;
 use pumice_check::{Endpoint, Micros, Outcome, Record, Role, Target};
 use pumice_gateway::issue_credential;
 use pumice_wire::{Instant, SessionId};
-use pumice_workload::{Host, HostId};
+use pumice_workload::{Host, HostId, IncomingDatagram};
 
 use super::addresses::get_socket_address;
 use super::run::{Run, Task};
@@ -33,7 +33,7 @@ impl Process for LoadEndpoint<'_> {
                 }
             }
             self.host
-                .handle_datagram(now, datagram.source, &datagram.bytes);
+                .handle_datagram(now, IncomingDatagram::new(datagram.source, &datagram.bytes));
         }
         if self
             .host

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use pumice_wire::Instant;
 
+use super::OutgoingDatagram;
+
 /// 1 GiB is 10 ms of 800 Gbit/s, or 1 s of 8 Gbit/s. Past it, datagrams are dropped and counted.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
 /// A bucket of this size takes no further datagram. The flows of one bucket are then loaded
@@ -20,7 +22,7 @@ pub(super) struct Envelope {
     pub address: SocketAddr,
     /// The gateway's index, in a sent datagram.
     pub gateway: u16,
-    /// Tells the devices of a shard apart, in a sent datagram.
+    /// Tells the devices of a shard apart.
     pub device: u32,
     pub is_bundled: bool,
 }
@@ -32,6 +34,15 @@ impl Envelope {
             gateway: 0,
             device: 0,
             is_bundled: false,
+        }
+    }
+
+    pub fn to_outgoing(self, bytes: &[u8]) -> OutgoingDatagram<'_> {
+        OutgoingDatagram {
+            destination: self.address,
+            bytes,
+            is_bundled: self.is_bundled,
+            device: self.device,
         }
     }
 }

@@ -37,6 +37,41 @@ pub struct Departure {
     pub is_immediate: bool,
 }
 
+/// A datagram that leaves a host's socket.
+#[derive(Clone, Copy, Debug)]
+pub struct OutgoingDatagram<'a> {
+    /// The gateway's address.
+    pub destination: SocketAddr,
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+    /// Whether several flows may share the datagram.
+    pub is_bundled: bool,
+    /// Tells the live devices of a shard apart, and is 0 for any other host.
+    pub device: u32,
+}
+
+/// A datagram that arrives at a host's socket.
+#[derive(Clone, Copy, Debug)]
+pub struct IncomingDatagram<'a> {
+    /// The gateway's address.
+    pub source: SocketAddr,
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+    /// The [`OutgoingDatagram::device`] that has its destination address, or 0 if all share one.
+    pub device: u32,
+}
+
+impl<'a> IncomingDatagram<'a> {
+    /// A datagram for a host with one address.
+    pub fn new(source: SocketAddr, bytes: &'a [u8]) -> Self {
+        Self {
+            source,
+            bytes,
+            device: 0,
+        }
+    }
+}
+
 /// The path between one host and the gateways.
 #[derive(Debug)]
 pub struct Link<'a> {
@@ -138,8 +173,11 @@ impl<'a> Link<'a> {
     pub fn receive_datagram(
         &mut self,
         (now, time): (Instant, Micros),
-        source: SocketAddr,
-        bytes: &[u8],
+        IncomingDatagram {
+            source,
+            bytes,
+            device,
+        }: IncomingDatagram<'_>,
         records: &mut Vec<Record>,
     ) -> bool {
         let gateway = self.plan.find_gateway(source);
@@ -154,27 +192,36 @@ impl<'a> Link<'a> {
         for _ in 0..copy_count {
             match self.draw_due_time(now) {
                 due if due == now && !is_immediate => is_immediate = true,
-                due => self
-                    .inbound
-                    .push_datagram(due, Envelope::new(source), bytes),
+                due => self.inbound.push_datagram(
+                    due,
+                    Envelope {
+                        device,
+                        ..Envelope::new(source)
+                    },
+                    bytes,
+                ),
             }
         }
         is_immediate
     }
 
     /// Passes a bounded number of the received datagrams that are due to `deliver`, in batches.
-    pub fn deliver_due(&mut self, now: Instant, mut deliver: impl FnMut(&[(SocketAddr, &[u8])])) {
+    pub fn deliver_due(&mut self, now: Instant, mut deliver: impl FnMut(&[IncomingDatagram<'_>])) {
         let mut delivered_bytes = 0;
         while delivered_bytes < DELIVERY_BUDGET_BYTES
             && let Some(bucket) = self.inbound.pop_due_bucket(now)
         {
             let datagrams: Vec<_> = bucket
                 .iter_datagrams()
-                .map(|(envelope, bytes)| (envelope.address, bytes))
+                .map(|(envelope, bytes)| IncomingDatagram {
+                    source: envelope.address,
+                    bytes,
+                    device: envelope.device,
+                })
                 .collect();
             delivered_bytes += datagrams
                 .iter()
-                .map(|(_, bytes)| bytes.len())
+                .map(|datagram| datagram.bytes.len())
                 .sum::<usize>();
             deliver(&datagrams);
             self.inbound.recycle_bucket(bucket);
@@ -190,17 +237,15 @@ impl<'a> Link<'a> {
     pub fn send_due(
         &mut self,
         now: Instant,
-        mut send: impl FnMut(&mut dyn Iterator<Item = Transmit<'_>>),
+        mut send: impl FnMut(&mut dyn Iterator<Item = OutgoingDatagram<'_>>),
     ) {
         let worker_count = self.plan.schedule.scenario().cluster.workers as u8;
         while let Some(bucket) = self.outbound.pop_due_bucket(now) {
             let Some(sorter) = &mut self.sorter else {
                 send(
-                    &mut bucket.iter_datagrams().map(|(envelope, bytes)| Transmit {
-                        destination: envelope.address,
-                        bytes,
-                        is_bundled: envelope.is_bundled,
-                    }),
+                    &mut bucket
+                        .iter_datagrams()
+                        .map(|(envelope, bytes)| envelope.to_outgoing(bytes)),
                 );
                 self.outbound.recycle_bucket(bucket);
                 continue;

@@ -11,7 +11,7 @@ mod tests;
 
 use pumice_wire::{Datagram, Frame, Packet, SessionId};
 
-pub use link::{Departure, Link};
+pub use link::{Departure, IncomingDatagram, Link, OutgoingDatagram};
 pub use plain::{unwrap_plain_packets, wrap_plain_packet};
 pub use routes::Routes;
 pub use stray::StrayDetector;

@@ -1,11 +1,11 @@
 //! Orders the datagrams of many devices so that one system call can send a run of them.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use foldhash::HashMap;
-use pumice_wire::{DatagramHeader, HEADER_LENGTH, Transmit};
+use pumice_wire::{DatagramHeader, HEADER_LENGTH};
 
+use super::OutgoingDatagram;
 use super::delay_queue::{Bucket, Envelope};
 
 /// Reusable buffers. A gateway's socket has no GRO, so it still reads one packet a datagram.
@@ -15,7 +15,7 @@ pub(super) struct OffloadSorter {
     ranks: HashMap<u32, u16>,
     /// Each datagram's sort key, and its index in the batch.
     keys: Vec<(u64, u32)>,
-    datagrams: Vec<(SocketAddr, Range<usize>)>,
+    datagrams: Vec<(Envelope, Range<usize>)>,
     bytes: Vec<u8>,
 }
 
@@ -27,7 +27,7 @@ impl OffloadSorter {
         &mut self,
         buckets: &[Bucket],
         worker_count: u8,
-    ) -> impl Iterator<Item = Transmit<'_>> {
+    ) -> impl Iterator<Item = OutgoingDatagram<'_>> {
         let batch: Vec<_> = buckets.iter().flat_map(Bucket::iter_datagrams).collect();
         self.ranks.clear();
         self.keys.clear();
@@ -59,14 +59,10 @@ impl OffloadSorter {
             if let Some(header) = reduce_lane(bytes, worker_count) {
                 self.bytes[start..][..HEADER_LENGTH].copy_from_slice(&header.to_bytes());
             }
-            self.datagrams
-                .push((envelope.address, start..self.bytes.len()));
+            self.datagrams.push((*envelope, start..self.bytes.len()));
         }
-        self.datagrams.iter().map(|(destination, range)| Transmit {
-            destination: *destination,
-            bytes: &self.bytes[range.clone()],
-            is_bundled: false,
-        })
+        (self.datagrams.iter())
+            .map(|(envelope, range)| envelope.to_outgoing(&self.bytes[range.clone()]))
     }
 }
 
@@ -101,7 +97,7 @@ mod tests {
         }
         let buckets: Vec<_> = std::iter::from_fn(|| queue.pop_due_bucket(Instant::MAX)).collect();
         let lanes_and_values: Vec<_> = (OffloadSorter::default().sort_datagrams(&buckets, 2))
-            .map(|Transmit { bytes, .. }| {
+            .map(|OutgoingDatagram { bytes, .. }| {
                 (
                     reduce_lane(bytes, u8::MAX).unwrap().lane,
                     bytes[HEADER_LENGTH],
