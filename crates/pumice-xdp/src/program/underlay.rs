@@ -122,7 +122,9 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
     /// returns `None`, the frame is unchanged.
     #[inline(always)]
     pub fn resize_payload(self, length: usize) -> Option<Self> {
-        let growth = (Self::PAYLOAD_OFFSET + length).wrapping_sub(self.get_frame_length()) as i32;
+        // The optimizer would subtract the pointers in 32 bits, which Linux 6.18's verifier refuses.
+        let frame_length = hide_value(self.get_frame_length());
+        let growth = (Self::PAYLOAD_OFFSET + length).wrapping_sub(frame_length) as i32;
         let context = self.context.ctx;
         // SAFETY: the helpers invalidate the pointers of `self`, which is consumed. A frame that
         // was made from an `sk_buff` has headroom but may have no tailroom.
