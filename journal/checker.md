@@ -103,3 +103,26 @@ the kernel's zeroing of fresh pages is 24%, with system time near half of the to
 records would not be faster; smaller records in memory, or huge pages, would. Neither was tried, since the
 check is a quarter of the run that it judges. Memory grows with a host's records, so a long run at a high rate needs
 either more hosts or a checker that retires closed flows as it reads.
+
+## Five gaps, found by reading the rules
+
+| gap | why it could not fail | now |
+|---|---|---|
+| P6's stable identifier | Each record was copied from the plan. | It is read from the trailers that the endpoint sends, and openers report an acceptor whose identifier differs. |
+| P4 for a response | Only a request's first byte was timed. A response that follows a think time, or needs several segments, travels on its own. | Every wait above 2 s for bytes or a FIN leaves a record. Shorter ones leave none, so histories do not grow. |
+| A late drop | Any drop until the acknowledgement excused the flow. The longer a flow hung, the likelier its excuse. | Only a drop before the deadline counts. |
+| A segment at the wrong backend | The backend denied it, and the flow's retransmission hid that. | Each segment of an unknown session leaves a record. It counts under P2 if that session's ends are two other endpoints. |
+| A window update or an RST | Neither expects an answer, so no timer of the checker ran. | The simulator records when windows reopen at both ends. The action `abort` sends RSTs, at a gateway fault in 3 of 47 seeds. |
+
+The first 60,000 seeds under the new rules had ten failures of P4 or P5.
+
+| seeds | cause |
+|---|---|
+| 2021, 18829, 32593 | The workload's error: it timed a keepalive after the FIN's acknowledgement as if it were the FIN. |
+| 4137 | The checker's: it charged a flow to an `abort` that came before its establishment. |
+| 11491, 56329 | The rule's: the only inside backup was damaged, so no gateway could know where the RST should go. |
+| 15858, 55779 | The product's: a backend took 2 s to move an RST or a window update off a dead gateway. |
+| 16745, 41813 | Behind routers, a live gateway forwarded none of one direction's packets for over 2 s. |
+
+In those seeds, 206,134 requests were recovered and 6,625 waits above 2 s were excused: 5,658 by a lost packet, 519 by an unavailable end, 229 by an unheard holder, 172 by having no gateway,
+42 by a full recovery table, 4 by a lost probe and 1 by routers.

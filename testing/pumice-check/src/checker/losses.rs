@@ -213,8 +213,12 @@ impl Checker<'_> {
                     && sides.contains(record.side.opposite())
                     && (forgot_at.is_some() || may_have_forgotten) =>
                 {
+                    // A later `forget` may have ended the flow, and no RST passes without a backup.
+                    let is_aborted = *sends_reset
+                        && forgot_at.is_some_and(|at| at <= fault.finished_at)
+                        && !self.has_damage(flow);
                     (
-                        if *sends_reset {
+                        if is_aborted {
                             LossKind::PeerAborted
                         } else {
                             LossKind::PeerForgot
@@ -239,6 +243,12 @@ impl Checker<'_> {
             }
         }
         found
+    }
+
+    fn has_damage(&self, flow: FlowId) -> bool {
+        self.faults.flow_faults.iter().any(|fault| {
+            matches!(&fault.operation, Operation::DamageBackups { flows, .. } if flows.contains(flow))
+        })
     }
 
     /// Returns when the end must have been reset, or `None` if neither end has sent since the loss.

@@ -19,7 +19,12 @@ pub struct WindowMonitor {
 impl WindowMonitor {
     /// The monitor of an endpoint that is the `side` of all its flows.
     pub fn new(side: Side) -> Self {
-        Self { side, closed_windows: BTreeMap::new(), records: Vec::new(), zero_window_count: 0 }
+        Self {
+            side,
+            closed_windows: BTreeMap::new(),
+            records: Vec::new(),
+            zero_window_count: 0,
+        }
     }
 
     pub fn note_sent(&mut self, time: Micros, datagram: &Datagram) {
@@ -44,7 +49,8 @@ impl WindowMonitor {
     fn note_windows(&mut self, time: Micros, datagram: &Datagram, reader: Side) -> Vec<SessionId> {
         let mut closed_sessions = Vec::new();
         for packet in datagram.iter_packets() {
-            let (Ok(header), Ok(option)) = (packet.parse_header(), packet.get_session_option()) else {
+            let (Ok(header), Ok(option)) = (packet.parse_header(), packet.get_session_option())
+            else {
                 continue;
             };
             let key = (option.session_id.0, reader);
@@ -61,7 +67,13 @@ impl WindowMonitor {
     fn note_open_window(&mut self, key @ (session, reader): (u64, Side), opened_at: Micros) {
         if let Some(closed_at) = self.closed_windows.remove(&key) {
             let is_sent = reader == self.side;
-            self.records.push(WindowRecord { session, reader, is_sent, closed_at, opened_at });
+            self.records.push(WindowRecord {
+                session,
+                reader,
+                is_sent,
+                closed_at,
+                opened_at,
+            });
         }
     }
 }

@@ -331,7 +331,10 @@ impl<'a> Application<'a> {
     }
 
     fn note_fin_acknowledged(&mut self, index: usize) {
-        let first = self.flows[index].first_unanswered.take();
+        let flow = &mut self.flows[index];
+        // Later transmissions are keepalives, whose answers raise no event.
+        let was_acknowledged = std::mem::replace(&mut flow.is_fin_acknowledged, true);
+        let first = flow.first_unanswered.take().filter(|_| !was_acknowledged);
         self.record_if_late(index, first, self.time);
     }
 

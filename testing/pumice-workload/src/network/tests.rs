@@ -4,13 +4,19 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use pumice_check::{Endpoint, Record, Role, SECOND, Scenario, Schedule, Target};
+use pumice_check::{
+    Endpoint, IdentityRecord, Record, Role, SECOND, Scenario, Schedule, Target,
+    UnknownSessionRecord,
+};
 use pumice_wire::{
-    DatagramHeader, EndpointId, Frame, Instant, Outbox, PacketBuilder, Route, SegmentHeader,
-    SessionId, SessionOption, Transmit, Tuple,
+    Credential, DatagramHeader, EndpointId, Frame, Instant, MacKey, Outbox, PacketBuilder, Route,
+    SegmentHeader, SessionId, SessionOption, Transmit, Tuple,
 };
 
-use crate::{GatewayAddresses, HostId, Link, Plan, PlanOptions, StrayDetector};
+use crate::{
+    GatewayAddresses, Host, HostId, IncomingDatagram, Link, MemoryTally, Plan, PlanOptions,
+    StrayDetector,
+};
 
 const SESSION_ID: SessionId = SessionId(7);
 const BACKEND: HostId = HostId {
@@ -199,4 +205,36 @@ fn traffic_is_stray_only_while_its_identity_is_gone_from_the_address() {
             "at {seconds} s"
         );
     }
+}
+
+#[test]
+fn host_records_the_identifier_that_it_signs_with_and_each_segment_of_an_unknown_session() {
+    let (plan, tally) = (create_plan("endpoint", ""), MemoryTally::default());
+    let mut claims = plan.get_claims(BACKEND.endpoint).unwrap();
+    claims.endpoint_id = EndpointId(99);
+    let credential = Credential {
+        claims,
+        endpoint_key: MacKey([1; 16]),
+        gateway_key: MacKey([2; 16]),
+    };
+    let now = Instant::ZERO;
+    let mut host = Host::new((&plan, &tally), BACKEND, Some(credential), [0; 32], 0, now);
+    host.handle_datagram(
+        now,
+        IncomingDatagram::new(get_address(100), &build_datagram(&plan)),
+    );
+    host.handle_timeout(now);
+    host.flush(now, |datagrams| datagrams.for_each(drop));
+    let expected = [
+        Record::UnknownSession(UnknownSessionRecord {
+            receiver: BACKEND.endpoint.target,
+            session: SESSION_ID.0,
+            at: 0,
+        }),
+        Record::Identity(IdentityRecord {
+            endpoint: BACKEND.endpoint,
+            endpoint_id: 99,
+        }),
+    ];
+    assert_eq!(Vec::from_iter(host.drain_records()), expected);
 }
