@@ -128,50 +128,60 @@ impl CommonArguments {
         }
     }
 
-    /// Measures each of `cases` once a round, and prints a table of `columns`. A cell has the
-    /// median, the minimum and the maximum. Returns the medians.
+    /// Calls [`compare_cases`] with `--rounds`.
     pub fn compare_cases<C, const N: usize>(
         &self,
         cases: &[(String, C)],
         columns: [&str; N],
-        mut measure_case: impl FnMut(&C) -> [f64; N],
+        measure_case: impl FnMut(&C) -> [f64; N],
     ) -> Vec<[f64; N]> {
-        let mut runs = vec![Vec::new(); cases.len()];
-        for _ in 0..self.rounds {
-            for ((name, case), runs) in cases.iter().zip(&mut runs) {
-                let values = measure_case(case);
-                let load_averages = fs::read_to_string("/proc/loadavg").unwrap();
-                eprintln!(
-                    "{name:<32}{values:.2?}, load average {}",
-                    load_averages.split(' ').next().unwrap()
-                );
-                runs.push(values);
-            }
-        }
-        println!(
-            "\n| case | {} |\n|---|{}",
-            columns.join(" | "),
-            "---|".repeat(N)
-        );
-        let print_row = |((name, _), runs): (&(String, C), Vec<[f64; N]>)| {
-            print!("| {name} |");
-            let medians = std::array::from_fn(|column| {
-                let mut values: Vec<_> = runs.iter().map(|run| run[column]).collect();
-                values.sort_by(f64::total_cmp);
-                let median = values[values.len() / 2];
-                let digits = usize::from(median < 100.0);
-                print!(
-                    " {median:.digits$} ({:.digits$} to {:.digits$}) |",
-                    values[0],
-                    values[values.len() - 1]
-                );
-                median
-            });
-            println!();
-            medians
-        };
-        cases.iter().zip(runs).map(print_row).collect()
+        compare_cases(self.rounds.into(), cases, columns, measure_case)
     }
+}
+
+/// Measures each of `cases` once a round, and prints a table of `columns`. A cell has the
+/// median, the minimum and the maximum. Returns the medians.
+pub fn compare_cases<C, const N: usize>(
+    round_count: u32,
+    cases: &[(String, C)],
+    columns: [&str; N],
+    mut measure_case: impl FnMut(&C) -> [f64; N],
+) -> Vec<[f64; N]> {
+    let mut runs = vec![Vec::new(); cases.len()];
+    for _ in 0..round_count {
+        for ((name, case), runs) in cases.iter().zip(&mut runs) {
+            let values = measure_case(case);
+            let load_averages = fs::read_to_string("/proc/loadavg").unwrap();
+            eprintln!(
+                "{name:<32}{values:.2?}, load average {}",
+                load_averages.split(' ').next().unwrap()
+            );
+            runs.push(values);
+        }
+    }
+    println!(
+        "\n| case | {} |\n|---|{}",
+        columns.join(" | "),
+        "---|".repeat(N)
+    );
+    let print_row = |((name, _), runs): (&(String, C), Vec<[f64; N]>)| {
+        print!("| {name} |");
+        let medians = std::array::from_fn(|column| {
+            let mut values: Vec<_> = runs.iter().map(|run| run[column]).collect();
+            values.sort_by(f64::total_cmp);
+            let median = values[values.len() / 2];
+            let digits = usize::from(median < 100.0);
+            print!(
+                " {median:.digits$} ({:.digits$} to {:.digits$}) |",
+                values[0],
+                values[values.len() - 1]
+            );
+            median
+        });
+        println!();
+        medians
+    };
+    cases.iter().zip(runs).map(print_row).collect()
 }
 
 /// `cases` with their names on the command line, or all cases if there is none.

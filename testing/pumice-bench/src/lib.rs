@@ -11,6 +11,7 @@ pub mod connections;
 mod contenders;
 mod cpu;
 pub mod forwarding;
+pub mod linux_hosts;
 mod load;
 pub mod memory;
 pub mod recovery;

@@ -135,7 +135,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 5] {
     })
 }
 
-fn read_process_bytes(process_id: u32) -> f64 {
+pub(crate) fn read_process_bytes(process_id: u32) -> f64 {
     let [kibibytes] = read_numbers(&format!("/proc/{process_id}/smaps_rollup"), "Rss:");
     kibibytes * 1024.0
 }
@@ -146,7 +146,7 @@ fn read_slab_bytes(name: &str) -> f64 {
 }
 
 /// The numbers after the word `key` in the file `path`.
-fn read_numbers<const N: usize>(path: &str, key: &str) -> [f64; N] {
+pub(crate) fn read_numbers<const N: usize>(path: &str, key: &str) -> [f64; N] {
     let text = fs::read_to_string(path).unwrap();
     let mut words = text
         .split_whitespace()

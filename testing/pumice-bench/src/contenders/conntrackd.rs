@@ -26,24 +26,7 @@ pub struct Replication {
 impl Replication {
     pub(super) fn start(gateway: &Namespace, directory: &Path) -> Self {
         let standby = Namespace::create("standby");
-        gateway.connect("sync", &["10.3.0.1/24"], &standby, "sync", &["10.3.0.2/24"]);
-        let rules_path = directory.join("events.nft");
-        fs::write(&rules_path, EVENT_RULES).unwrap();
-        gateway.run(&format!("nft --file {}", rules_path.display()));
-        gateway.set_sysctl("net/netfilter/nf_conntrack_events", "1");
-        let daemons = [(gateway, 1), (&standby, 2)].map(|(namespace, host)| {
-            let base_path = directory.join(format!("conntrackd{host}"));
-            fs::write(
-                base_path.with_extension("conf"),
-                format_config(&base_path, host),
-            )
-            .unwrap();
-            let daemon = namespace.start(&format!("conntrackd -C {}.conf", base_path.display()));
-            wait_until("conntrackd listens", || {
-                base_path.with_extension("socket").exists()
-            });
-            daemon
-        });
+        let daemons = start_conntrackd(gateway, &standby, directory, false);
         Self {
             daemons,
             standby,
@@ -64,11 +47,41 @@ impl Replication {
     }
 }
 
-fn format_config(base_path: &Path, host: u8) -> String {
+/// Links the two gateways and starts their daemons. With `is_injected`, each writes the other's
+/// connections to its kernel as they arrive.
+pub fn start_conntrackd(
+    gateway: &Namespace,
+    standby: &Namespace,
+    directory: &Path,
+    is_injected: bool,
+) -> [Process; 2] {
+    gateway.connect("sync", &["10.3.0.1/24"], standby, "sync", &["10.3.0.2/24"]);
+    let rules_path = directory.join("events.nft");
+    fs::write(&rules_path, EVENT_RULES).unwrap();
+    gateway.run(&format!("nft --file {}", rules_path.display()));
+    gateway.set_sysctl("net/netfilter/nf_conntrack_events", "1");
+    [(gateway, 1), (standby, 2)].map(|(namespace, host)| {
+        let base_path = directory.join(format!("conntrackd{host}"));
+        fs::write(
+            base_path.with_extension("conf"),
+            format_config(&base_path, host, is_injected),
+        )
+        .unwrap();
+        let daemon = namespace.start(&format!("conntrackd -C {}.conf", base_path.display()));
+        wait_until("conntrackd listens", || {
+            base_path.with_extension("socket").exists()
+        });
+        daemon
+    })
+}
+
+fn format_config(base_path: &Path, host: u8, is_injected: bool) -> String {
+    let disable_cache = if is_injected { "yes" } else { "no" };
     let (base_path, peer_host) = (base_path.display(), 3 - host);
     format!(
         "Sync {{
             Mode FTFW {{
+                DisableExternalCache {disable_cache}
             }}
             UDP {{
                 IPv4_address 10.3.0.{host}

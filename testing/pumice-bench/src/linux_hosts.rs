@@ -1,0 +1,7 @@
+//! Comparisons whose clients and backends use Linux's own TCP, each in a network namespace.
+
+mod balancer;
+mod exchanges;
+pub mod failover;
+mod network;
+pub mod programs;

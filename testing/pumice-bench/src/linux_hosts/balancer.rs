@@ -1,0 +1,162 @@
+//! The clusters that carry the clients' connections to the backends.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use pumice_node::config::NodeConfig;
+use pumice_node::local_cluster::LocalCluster;
+use pumice_testbed::{Process, wait_until};
+use pumice_tun::TunInstance;
+
+use super::network::{Host, Network};
+use crate::contenders::start_conntrackd;
+
+pub const SERVICE_ADDRESS: SocketAddr = LocalCluster::SERVICE_ADDRESS;
+pub const BACKEND_PORT: u16 = 8000;
+pub const PUBLIC_PREFIX: &str = "203.0.113.0/29";
+
+/// Pumice, with a TUN agent on every client and backend.
+pub struct PumiceCluster {
+    pub cluster: LocalCluster,
+    pub agents: Vec<(Process, TunInstance)>,
+}
+
+impl PumiceCluster {
+    /// Starts the first gateway, and the agents with `endpoint_settings` in their configuration.
+    pub fn start(
+        program: &Path,
+        network: &Network,
+        directory: &Path,
+        endpoint_settings: &str,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> Self {
+        let mut template = LocalCluster::create_template();
+        template.public.addresses = vec![PUBLIC_PREFIX.to_owned().try_into().unwrap()];
+        configure(&mut template);
+        let mut pumice = Self {
+            cluster: LocalCluster::start(program, directory, template, 0).unwrap(),
+            agents: Vec::new(),
+        };
+        pumice.add_gateway(network);
+        let (config_path, seed) = (
+            directory.join("endpoint.toml"),
+            pumice.cluster.get_data_addresses()[0],
+        );
+        fs::write(
+            &config_path,
+            format!("gateways = ['{seed}']\n{endpoint_settings}"),
+        )
+        .unwrap();
+        let start_agent = |host: &Host, options: String| {
+            let state_path = directory.join(format!("{}.state", host.router_device));
+            let process = host.start_process(&format!(
+                "{} agent --config {} --state-file {} {options}",
+                program.display(),
+                config_path.display(),
+                state_path.display()
+            ));
+            (
+                process,
+                TunInstance {
+                    device: "pumice0".into(),
+                    state_file: Some(state_path),
+                },
+            )
+        };
+        let service = LocalCluster::SERVICE_NAME;
+        for host in &network.backends {
+            let credential = pumice
+                .cluster
+                .issue_credential(&host.router_device, &[service])
+                .unwrap();
+            let options = format!(
+                "--credential {} --service {service}={BACKEND_PORT}",
+                credential.display()
+            );
+            pumice.agents.push(start_agent(host, options));
+        }
+        for host in &network.clients {
+            pumice.agents.push(start_agent(
+                host,
+                format!("--route {}", SERVICE_ADDRESS.ip()),
+            ));
+        }
+        pumice.wait_for_agents();
+        pumice
+    }
+
+    /// Starts the next gateway, and waits until every agent knows it.
+    pub fn add_gateway(&mut self, network: &Network) {
+        let host = &network.gateways[self.cluster.gateways().len()];
+        if !self.cluster.get_template_mut().xdp.interfaces.is_empty() {
+            network.router.enable_napi(&host.router_device);
+        }
+        host.call(|| self.cluster.add_gateway_at(host.ip.into()))
+            .unwrap();
+        self.wait_for_agents();
+    }
+
+    fn wait_for_agents(&self) {
+        let addresses = self.cluster.get_data_addresses();
+        for (_, instance) in &self.agents {
+            wait_until("the agent knows every gateway", || {
+                instance.fetch_status().is_ok_and(|status| {
+                    status.state == "ready"
+                        && addresses
+                            .iter()
+                            .all(|address| status.gateways.contains(address))
+                })
+            });
+        }
+    }
+}
+
+/// Installs the same NAT rules on both gateways, and starts conntrackd, which writes each of the
+/// first one's connections to the second one's kernel as it is established.
+pub fn start_linux_nat(network: &Network, directory: &Path) -> [Process; 2] {
+    let format_element = |(index, host): (usize, &Host)| format!("{index} : {}", host.ip);
+    let elements: Vec<_> = network
+        .backends
+        .iter()
+        .enumerate()
+        .map(format_element)
+        .collect();
+    let rules = format!(
+        "table ip balancer {{
+            chain prerouting {{
+                type nat hook prerouting priority dstnat;
+                ip daddr {} tcp dport {} dnat to jhash ip saddr . tcp sport mod {} map {{ {} }} : {BACKEND_PORT}
+            }}
+            chain forward {{
+                type filter hook forward priority filter;
+                ct status ! dnat drop
+            }}
+            chain postrouting {{
+                type nat hook postrouting priority srcnat;
+                ct status dnat snat to {PUBLIC_PREFIX}
+            }}
+        }}",
+        SERVICE_ADDRESS.ip(), SERVICE_ADDRESS.port(), elements.len(), elements.join(", ")
+    );
+    let path = directory.join("rules.nft");
+    fs::write(&path, rules).unwrap();
+    let [active, standby] = network.gateways.each_ref().map(|host| &host.namespace);
+    for namespace in [active, standby] {
+        namespace.run(&format!("nft --file {}", path.display()));
+        namespace.enable_forwarding();
+        for key in [
+            "netfilter/nf_conntrack_checksum",
+            "ipv4/ip_early_demux",
+            "ipv4/conf/all/send_redirects",
+            "ipv4/conf/eth0/send_redirects",
+        ] {
+            namespace.set_sysctl(&format!("net/{key}"), "0");
+        }
+    }
+    network.router.run(&format!(
+        "ip route add default via {}",
+        network.gateways[0].ip
+    ));
+    start_conntrackd(active, standby, directory, true)
+}

@@ -1,0 +1,130 @@
+//! Gateways, clients and backends, each with one veth link to a router.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::process::Command;
+
+use pumice_testbed::cpu::{get_affinity, set_affinity};
+use pumice_testbed::{Namespace, Process};
+
+/// A namespace, and the cores on which its processes run.
+pub struct Host {
+    pub namespace: Namespace,
+    pub ip: Ipv4Addr,
+    /// The router's device of its link.
+    pub router_device: String,
+    pub cores: Vec<usize>,
+}
+
+impl Host {
+    /// Calls `action` in this namespace and on these cores, which its child processes inherit.
+    pub fn call<T>(&self, action: impl FnOnce() -> T) -> T {
+        let previous_cores = get_affinity().unwrap();
+        set_affinity(0, &self.cores).unwrap();
+        let result = self.namespace.call(action);
+        set_affinity(0, &previous_cores).unwrap();
+        result
+    }
+
+    pub fn start_process(&self, command_line: &str) -> Process {
+        self.call(|| self.namespace.start(command_line))
+    }
+
+    /// The segments that this host's TCP has retransmitted.
+    pub fn read_retransmission_count(&self) -> u64 {
+        let text = self
+            .namespace
+            .call(|| fs::read_to_string("/proc/thread-self/net/snmp"))
+            .unwrap();
+        let mut rows = text
+            .lines()
+            .filter(|line| line.starts_with("Tcp:"))
+            .map(|line| line.split(' '));
+        let mut fields = rows.next().unwrap().zip(rows.next().unwrap());
+        fields
+            .find(|(name, _)| *name == "RetransSegs")
+            .unwrap()
+            .1
+            .parse()
+            .unwrap()
+    }
+}
+
+pub struct Network {
+    pub router: Namespace,
+    pub gateways: [Host; 2],
+    pub clients: Vec<Host>,
+    pub backends: Vec<Host>,
+}
+
+impl Network {
+    /// If the two sets of cores differ, the router moves each packet to the set of its receiver, so
+    /// that the kernel's work for gateways and for hosts can be told apart.
+    pub fn create(host_count: usize, gateway_cores: &[usize], host_cores: &[usize]) -> Self {
+        let router = Namespace::create("router");
+        router.enable_forwarding();
+        for device in ["all", "default"] {
+            router.set_sysctl(&format!("net/ipv4/conf/{device}/rp_filter"), "0");
+        }
+        let create_host = |subnet: usize| {
+            let (cores, other_cores) = match subnet {
+                0 | 1 => (gateway_cores, host_cores),
+                _ => (host_cores, gateway_cores),
+            };
+            let (ip, router_device) = (
+                Ipv4Addr::new(10, 1, subnet as u8, 2),
+                format!("link{subnet}"),
+            );
+            let namespace = Namespace::create(&router_device);
+            router.connect(
+                &router_device,
+                &[&format!("10.1.{subnet}.1/24")],
+                &namespace,
+                "eth0",
+                &[&format!("{ip}/24")],
+            );
+            namespace.run(&format!("ip route add default via 10.1.{subnet}.1"));
+            if cores != other_cores {
+                let script = format!(
+                    "echo {} >/sys/class/net/{router_device}/queues/rx-0/rps_cpus",
+                    format_mask(other_cores)
+                );
+                let arguments = ["netns", "exec", router.get_name(), "sh", "-c", &script];
+                Process::spawn(Command::new("ip").args(arguments)).wait_for_success();
+            }
+            Host {
+                namespace,
+                ip,
+                router_device,
+                cores: cores.to_vec(),
+            }
+        };
+        let mut hosts = std::thread::scope(|scope| {
+            let create_host = &create_host;
+            let threads: Vec<_> = (0..2 + 2 * host_count)
+                .map(|subnet| scope.spawn(move || create_host(subnet)))
+                .collect();
+            threads
+                .into_iter()
+                .map(|thread| thread.join().unwrap())
+                .collect::<Vec<_>>()
+                .into_iter()
+        });
+        Self {
+            gateways: [(); 2].map(|()| hosts.next().unwrap()),
+            clients: hosts.by_ref().take(host_count).collect(),
+            backends: hosts.collect(),
+            router,
+        }
+    }
+}
+
+/// A CPU mask as sysfs takes it: 32-bit words, the highest first.
+fn format_mask(cores: &[usize]) -> String {
+    let mut words = vec![0u32; cores.iter().max().unwrap() / 32 + 1];
+    cores
+        .iter()
+        .for_each(|core| words[core / 32] |= 1 << (core % 32));
+    let words: Vec<_> = words.iter().rev().map(|word| format!("{word:x}")).collect();
+    words.join(",")
+}
