@@ -9,6 +9,7 @@ mod opener;
 mod output;
 mod plain_handshake;
 mod plain_segments;
+mod prefetch;
 mod resends;
 mod restore;
 mod steering;

@@ -39,6 +39,14 @@ impl<K: Hash + Eq> HashIndex<K> {
             .copied()
     }
 
+    fn guess_indexes(&self, keys: &[K]) -> ArrayVec<u32, BATCH_LENGTH> {
+        let entries: ArrayVec<_, BATCH_LENGTH> = (keys.iter().take(BATCH_LENGTH))
+            .filter_map(|key| self.indexes.iter_hash(self.hasher.hash_one(key)).next())
+            .inspect(|index| prefetch_value(*index))
+            .collect();
+        entries.into_iter().copied().collect()
+    }
+
     fn insert(&mut self, flows: &Slab<Flow>, index: u32) {
         let hash = |index: &u32| {
             self.hasher
@@ -130,15 +138,12 @@ impl FlowTable {
 
     /// The likely indexes of the flows with `session_ids`, found without reading a flow.
     pub fn guess_indexes(&self, session_ids: &[SessionId]) -> ArrayVec<u32, BATCH_LENGTH> {
-        let HashIndex {
-            indexes, hasher, ..
-        } = &self.by_session;
-        let entries: ArrayVec<_, BATCH_LENGTH> = session_ids
-            .iter()
-            .filter_map(|session_id| indexes.iter_hash(hasher.hash_one(session_id)).next())
-            .inspect(|index| prefetch_value(*index))
-            .collect();
-        entries.into_iter().copied().collect()
+        self.by_session.guess_indexes(session_ids)
+    }
+
+    /// Like [`Self::guess_indexes`], for the flows that hold `tuples`.
+    pub fn guess_indexes_by_tuple(&self, tuples: &[Tuple]) -> ArrayVec<u32, BATCH_LENGTH> {
+        self.by_tuple.guess_indexes(tuples)
     }
 
     pub fn find_by_tuple(&self, tuple: &Tuple) -> Option<u32> {

@@ -83,8 +83,14 @@ impl TunAgent {
             "the agent has started"
         );
 
-        let path = DataPath::new(bridge, socket, queues, config.endpoint.create_busy_poll())
-            .map_err(TunError::describe("create an eventfd"))?;
+        let path = DataPath::new(
+            bridge,
+            socket,
+            queues,
+            config.endpoint.create_busy_poll(),
+            config.max_batch_delay,
+        )
+        .map_err(TunError::describe("create an eventfd"))?;
         let local_addresses = (config.listeners.iter()).flat_map(|listener| {
             addresses
                 .iter()

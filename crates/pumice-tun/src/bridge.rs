@@ -10,10 +10,12 @@ use std::collections::{BTreeSet, HashSet};
 use std::net::IpAddr;
 
 use pumice_agent::{Agent, FlowId};
+use pumice_wire::prefetch::prefetch_value;
 use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Stage};
+use super::moderation::Moderator;
 use super::records::{FlowRecord, FlowTrailer};
 use super::state_file::StateFile;
 
@@ -49,6 +51,18 @@ impl Connections {
     fn get_mut(&mut self, id: FlowId) -> Option<&mut Connection> {
         let connection = self.0.get_mut(id.get_index())?.as_mut();
         connection.filter(|connection| connection.id == id)
+    }
+
+    #[inline]
+    fn prefetch_connection(&self, index: usize) {
+        self.0
+            .get(index)
+            .inspect(|connection| prefetch_value(*connection));
+    }
+
+    /// Whether the flows are too many to stay in the CPU's cache.
+    fn needs_prefetch(&self) -> bool {
+        self.0.len() > 256
     }
 
     fn insert(&mut self, connection: Connection) -> &mut Connection {
@@ -90,6 +104,7 @@ pub(super) struct Bridge {
     pub agent: Agent,
     pub state_file: StateFile,
     pub counters: TunCounters,
+    pub moderator: Moderator,
     /// The kernel drops a packet whose source is one of these.
     pub host_addresses: HashSet<IpAddr>,
     /// Why the last repair of the device and its routing has failed.
@@ -113,6 +128,7 @@ impl Bridge {
             agent,
             host_addresses: HashSet::new(),
             host_error: None,
+            moderator: Moderator::default(),
             segment_limits: SegmentLimits { ipv4, ipv6 },
             held_segments: accept::HeldSegments::default(),
             state_file,

@@ -83,7 +83,8 @@ fn reset_connections(
             bridge,
             socket,
             vec![queue],
-            BusyPoll::new(Default::default()),
+            BusyPoll::new(Duration::ZERO),
+            Duration::ZERO,
         )?;
         Ok((path.spawn_threads()?, path, diagnostics))
     };

@@ -70,6 +70,8 @@ pub struct TunConfig {
     /// The device's queues, from 1 to 64. Four about double the throughput of several flows and
     /// the cores used, so the command defaults to one. See `journal/tun-agent.md`.
     pub queue_count: u8,
+    /// The longest that a packet waits for its batch, while thousands of idle flows resume each second.
+    pub max_batch_delay: Duration,
     /// How long flows may continue after a request to stop.
     pub drain_timeout: Duration,
 }

@@ -106,6 +106,8 @@ pub(super) struct Connection {
     /// When to ask whether the socket still exists, and how often that was asked in this stage.
     pub check_time: Instant,
     pub check_count: u8,
+    /// When the kernel last sent a segment.
+    pub last_send_time: Instant,
     /// Whether the listener has ignored a valid final ACK, as it does while its queue is full.
     pub is_accept_deferred: bool,
     /// Whether the kernel was given the peer's data in [`Stage::Completing`].
@@ -138,6 +140,7 @@ impl Connection {
             queue_index: id.get_index() as u8,
             check_time: Instant::MAX,
             check_count: 0,
+            last_send_time: Instant::MAX,
             is_accept_deferred: false,
             has_delivered_data: false,
             pending_reset: None,
@@ -181,6 +184,18 @@ impl Connection {
                 payload: payload.into(),
             });
         }
+    }
+
+    /// Records `header` and returns `true` if it only advances the cumulative acknowledgment, which
+    /// the flow's next segment does as well. Duplicate and selective ACKs must reach the peer.
+    pub fn absorb_ack(&mut self, header: &SegmentHeader) -> bool {
+        let is_plain = self.stage == Stage::Established
+            && header.flags == TcpFlags::ACK
+            && header.sack_blocks.is_empty();
+        (self.position.as_mut())
+            .filter(|position| is_plain && header.acknowledgment.is_after(position.receive_next))
+            .map(|position| position.receive_next = header.acknowledgment)
+            .is_some()
     }
 
     /// Passes on a segment from the peer, which has neither SYN nor RST.

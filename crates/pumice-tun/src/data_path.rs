@@ -23,11 +23,19 @@ use super::coalescer::Coalescer;
 const RECEIVE_BATCH_LENGTH: usize = 32;
 const MAX_PACKET_LENGTH: usize = OFFLOAD_HEADER_LENGTH + (1 << 16) + 40;
 /// A batch from a queue ends at this many packets or bytes.
-const MAX_READ_COUNT: usize = 64;
+const MAX_READ_COUNT: usize = 1024;
 const READ_BATCH_BYTES: usize = 1 << 16;
+/// A turn reads up to this many full batches before the socket, unless a batch has fewer packets
+/// than the minimum: those are of a bulk transfer, which needs its ACKs.
+const MAX_DRAIN_BATCH_COUNT: usize = 8;
+const MIN_DRAIN_PACKET_COUNT: usize = 32;
 
 /// A deleted device is always readable, so its reader sleeps this long between attempts.
 const DETACHED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The kernel's own packet processing preempts programs, and the agent's must too. Otherwise a busy
+/// host keeps starting requests while the answers to earlier ones wait past their timeouts.
+const NICE_VALUE: i32 = -10;
 
 pub(super) struct DataPath {
     pub bridge: Mutex<Bridge>,
@@ -40,6 +48,8 @@ pub(super) struct DataPath {
     is_stopping: AtomicBool,
     /// Each thread starts with a copy.
     busy_poll: BusyPoll,
+    /// The least duration of a turn while the bridge's moderator is active.
+    max_batch_delay: Duration,
 }
 
 /// The running threads of a [`DataPath`], which stop on drop.
@@ -95,6 +105,7 @@ impl DataPath {
         socket: UdpSocket,
         queues: Vec<TunQueue>,
         busy_poll: BusyPoll,
+        max_batch_delay: Duration,
     ) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             bridge: Mutex::new(bridge),
@@ -105,6 +116,7 @@ impl DataPath {
             stop_waker: Waker::new()?,
             is_stopping: AtomicBool::new(false),
             busy_poll,
+            max_batch_delay,
         }))
     }
 
@@ -182,6 +194,7 @@ impl DataPath {
     }
 
     fn run_receiver(&self) -> io::Result<()> {
+        raise_priority();
         let (mut output, mut reader) = (Output::default(), PacketReader::new());
         let mut batch = ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH);
         let other_source = match &self.queues[..] {
@@ -204,57 +217,82 @@ impl DataPath {
             if is_woken {
                 self.timer_waker.reset();
             }
-            if has_datagrams && batch.receive(&self.socket)? > 0 {
+            let start_time = read_clock();
+            // Each delivered segment can make the kernel queue another, so the queue is drained first.
+            // The socket's buffer is larger, and a peer resends what it drops.
+            let mut is_backlogged =
+                has_packets && self.queues.len() == 1 && reader.read_batch(&self.queues[0])?;
+            for _ in 1..MAX_DRAIN_BATCH_COUNT {
+                if !is_backlogged || reader.packets.len() < MIN_DRAIN_PACKET_COUNT {
+                    break;
+                }
                 self.update_bridge(&mut output, |bridge, now, packets| {
+                    bridge.handle_packets(now, 0, reader.drain_packets(), packets)
+                });
+                is_backlogged = reader.read_batch(&self.queues[0])?;
+            }
+            let message_count = if has_datagrams {
+                batch.receive(&self.socket)?
+            } else {
+                0
+            };
+            if message_count == 0 && reader.packets.is_empty() && !timeout.is_zero() {
+                continue;
+            }
+            let is_moderated = self.update_bridge(&mut output, |bridge, now, packets| {
+                bridge.handle_packets(now, 0, reader.drain_packets(), packets);
+                if message_count > 0 {
+                    bridge.prefetch_datagrams(batch.iter().map(|(_, bytes)| bytes));
                     for (source, bytes) in batch.iter() {
                         bridge.handle_datagram(now, source, bytes, packets);
                     }
-                });
-            }
-            if has_packets && self.queues.len() == 1 {
-                self.forward_packets(0, &mut reader, &mut output)?;
-            }
-            if timeout.is_zero() {
-                self.update_bridge(&mut output, |bridge, now, packets| {
+                }
+                if timeout.is_zero() {
                     bridge.handle_timeout(now, packets);
-                    let deadline = bridge.get_deadline();
-                    (self.planned_timeout).store(deadline.as_micros(), Ordering::Relaxed);
-                });
+                }
+                (self.planned_timeout).store(bridge.get_deadline().as_micros(), Ordering::Relaxed);
+                bridge.moderator.is_active(now)
+            });
+            if is_moderated && !is_backlogged && message_count < RECEIVE_BATCH_LENGTH {
+                self.wait_for_batch(start_time);
             }
         }
         Ok(())
     }
 
     fn run_queue(&self, index: usize) -> io::Result<()> {
+        raise_priority();
         let (mut output, mut reader) = (Output::default(), PacketReader::new());
         let sources = [self.queues[index].as_fd(), self.stop_waker.as_fd()];
         let mut busy_poll = self.busy_poll.clone();
         while !self.is_stopping.load(Ordering::Acquire) {
             if wait_for_input(sources, None, &mut busy_poll)?[0] {
-                self.forward_packets(index, &mut reader, &mut output)?;
+                let start_time = read_clock();
+                let is_backlogged = reader.read_batch(&self.queues[index])?;
+                let is_moderated = self.update_bridge(&mut output, |bridge, now, packets| {
+                    bridge.handle_packets(now, index as u8, reader.drain_packets(), packets);
+                    bridge.moderator.is_active(now)
+                });
+                if is_moderated && !is_backlogged {
+                    self.wait_for_batch(start_time);
+                }
             }
         }
         Ok(())
     }
 
-    fn forward_packets(
-        &self,
-        index: usize,
-        reader: &mut PacketReader,
-        output: &mut Output,
-    ) -> io::Result<()> {
-        match reader.read_batch(&self.queues[index]) {
-            Err(error) if TunQueue::is_detached(&error) => {
-                std::thread::sleep(DETACHED_RETRY_INTERVAL)
-            }
-            result => result?,
-        }
-        self.update_bridge(output, |bridge, now, packets| {
-            for range in reader.packets.drain(..) {
-                bridge.handle_packet(now, index as u8, &reader.buffer[range], packets);
-            }
-        });
-        Ok(())
+    fn wait_for_batch(&self, turn_start_time: Instant) {
+        std::thread::sleep(
+            self.max_batch_delay
+                .saturating_sub(read_clock() - turn_start_time),
+        );
+    }
+}
+
+/// Gives the calling thread [`NICE_VALUE`], if it may and the operator has not chosen a value.
+fn raise_priority() {
+    if rustix::process::getpriority_process(None) == Ok(0) {
+        let _ = rustix::process::setpriority_process(None, NICE_VALUE);
     }
 }
 
@@ -280,16 +318,28 @@ impl PacketReader {
         }
     }
 
-    fn read_batch(&mut self, queue: &TunQueue) -> io::Result<()> {
+    /// Returns whether the batch is full.
+    fn read_batch(&mut self, queue: &TunQueue) -> io::Result<bool> {
         let mut end = 0;
         while end < READ_BATCH_BYTES && self.packets.len() < MAX_READ_COUNT {
-            let Some(packet) = queue.read_packet(&mut self.buffer[end..])? else {
-                break;
+            let packet = match queue.read_packet(&mut self.buffer[end..]) {
+                Err(error) if TunQueue::is_detached(&error) => {
+                    std::thread::sleep(DETACHED_RETRY_INTERVAL);
+                    None
+                }
+                result => result?,
+            };
+            let Some(packet) = packet else {
+                return Ok(false);
             };
             let start = end + OFFLOAD_HEADER_LENGTH;
             end = start + packet.len();
             self.packets.push(start..end);
         }
-        Ok(())
+        Ok(true)
+    }
+
+    fn drain_packets(&mut self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.packets.drain(..).map(|range| &self.buffer[range])
     }
 }

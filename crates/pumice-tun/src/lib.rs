@@ -14,6 +14,7 @@ mod data_path;
 mod dry_run;
 mod error;
 mod host;
+mod moderation;
 mod queries;
 mod records;
 mod setup;

@@ -48,6 +48,9 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", default_value_t = 1,
           value_parser = clap::value_parser!(u8).range(1..=64))]
     queues: u8,
+    /// The longest that a packet waits for its batch, while over 5,000 idle connections resume each second
+    #[arg(long, value_name = "DURATION", default_value = "1ms", value_parser = parse_batch_delay)]
+    max_batch_delay: ConfigDuration,
     /// How long connections may continue after SIGTERM
     #[arg(long, value_name = "DURATION", default_value = "30s")]
     drain_timeout: ConfigDuration,
@@ -101,6 +104,12 @@ fn parse_prefix(text: &str) -> Result<Prefix, String> {
     text.to_owned().try_into()
 }
 
+fn parse_batch_delay(text: &str) -> Result<ConfigDuration, &'static str> {
+    (text.parse().ok())
+        .filter(|delay: &ConfigDuration| delay.0.as_micros() <= 5000)
+        .ok_or("expected a duration from 0s to 5ms")
+}
+
 fn parse_service(text: &str) -> Result<(String, NonZeroU16), &'static str> {
     text.split_once('=')
         .and_then(|(name, port)| Some((name.trim().to_owned(), port.trim().parse().ok()?)))
@@ -144,6 +153,7 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         routes: arguments.routes.iter().map(|prefix| prefix.0).collect(),
         listeners: Vec::new(),
         queue_count: arguments.queues,
+        max_batch_delay: arguments.max_batch_delay.0,
         drain_timeout: arguments.drain_timeout.0,
     };
     let addresses = config.get_inner_addresses()?;

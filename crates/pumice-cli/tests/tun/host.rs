@@ -48,6 +48,18 @@ fn device_addresses_routes_and_rules_are_restored() {
     }
     let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
     exchange_messages(&client, &server);
+    assert!(
+        network
+            .backend
+            .run("ip link show backend0")
+            .contains("qdisc noqueue")
+    );
+    assert!(
+        network
+            .backend
+            .run("ip -details link show backend0")
+            .contains("user root")
+    );
     let rules = network.backend.run("ip -details rule show priority 32765");
     assert_eq!(
         (rules.lines().count(), rules.contains("proto kernel")),

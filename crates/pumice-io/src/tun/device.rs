@@ -5,16 +5,17 @@ use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
-use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_REPLACE};
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
 use netlink_packet_route::AddressFamily;
 use netlink_packet_route::RouteNetlinkMessage::{
-    self, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewRoute,
+    self, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewQdisc, NewRoute,
 };
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteMetric, RouteProtocol, RouteScope, RouteType,
 };
+use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
 use super::netlink::Netlink;
 use super::policy_rules::{delete_rules, update_rules};
@@ -23,11 +24,10 @@ use crate::socket::check_result;
 /// A device's routing table has this number plus the device's index.
 pub(super) const FIRST_TABLE: u32 = 0x5055_0000;
 pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
-/// Packets that wait for the agent. The default of 500 drops ACKs of fast flows.
-const QUEUE_LENGTH: u32 = 4096;
+/// Packets that wait for the agent: the most that every kernel accepts. The agent cannot resend a
+/// packet that it never read, so each one dropped here costs a retransmission timeout.
+const QUEUE_LENGTH: u32 = 32_767;
 
-/// The same for a gateway's worker, whose share of a storm arrives at once. Linux allows no more.
-const TRANSIT_QUEUE_LENGTH: u32 = 32_767;
 const MIN_IPV6_MTU: u16 = 1280;
 
 /// The expected configuration of a device.
@@ -92,6 +92,7 @@ impl Device {
                 .iter()
                 .any(|attribute| !self.link.attributes.contains(attribute))
         {
+            self.remove_default_qdisc()?;
             requests.push(("link".to_owned(), NewLink(link)));
         }
         for &ip in &settings.addresses {
@@ -135,8 +136,9 @@ impl Device {
         (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
         link.attributes = vec![
             LinkAttribute::Mtu(settings.mtu.into()),
-            LinkAttribute::TxQueueLen(TRANSIT_QUEUE_LENGTH),
+            LinkAttribute::TxQueueLen(QUEUE_LENGTH),
         ];
+        self.remove_default_qdisc()?;
         self.netlink.apply_change(NewLink(link), 0, libc::EEXIST)?;
         for prefix in self
             .list_routes()?
@@ -164,6 +166,16 @@ impl Device {
         self.netlink
             .apply_change(DelLink(self.build_link()), 0, libc::ENODEV)
             .map(drop)
+    }
+
+    /// A TUN device never queues in its qdisc, but `pfifo_fast` would allocate three rings of
+    /// [`QUEUE_LENGTH`] for each of the 256 possible queues: 200 MB.
+    fn remove_default_qdisc(&mut self) -> io::Result<bool> {
+        let mut qdisc = TcMessage::default();
+        (qdisc.header.index, qdisc.header.parent) = (self.get_index() as _, TcHandle::ROOT);
+        qdisc.attributes.push(TcAttribute::Kind("noqueue".into()));
+        self.netlink
+            .apply_change(NewQdisc(qdisc), NLM_F_CREATE | NLM_F_EXCL, libc::EEXIST)
     }
 
     fn get_table(&self) -> u32 {

@@ -23,6 +23,15 @@ pub(super) struct DeferredSegment {
 }
 
 impl Bridge {
+    /// Starts to load the flows and connections of `datagrams`.
+    pub fn prefetch_datagrams<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        if self.connections.needs_prefetch() {
+            self.agent.prefetch_datagrams(datagrams, |index| {
+                self.connections.prefetch_connection(index)
+            });
+        }
+    }
+
     /// Handles one UDP payload.
     #[inline]
     pub fn handle_datagram(

@@ -1,6 +1,8 @@
 //! Packets from the kernel.
 
+use arrayvec::ArrayVec;
 use pumice_agent::FlowId;
+use pumice_wire::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;
@@ -13,16 +15,53 @@ const MIN_SEGMENT_SIZE: usize = 16;
 const EMPTY: [&[u8]; 2] = [&[], &[]];
 
 impl Bridge {
-    /// Handles an IP packet from queue `queue_index`. It may stand for many segments.
-    pub fn handle_packet(
+    /// Handles IP packets from queue `queue_index`. Each may stand for many segments.
+    pub fn handle_packets<'a>(
         &mut self,
         now: Instant,
         queue_index: u8,
-        bytes: &[u8],
+        packets: impl ExactSizeIterator<Item = &'a [u8]>,
         output: &mut Coalescer,
     ) {
-        let parsed = Packet::parse(bytes).and_then(|packet| Ok((packet, packet.parse_header()?)));
-        let Ok((packet, header)) = parsed else {
+        let mut parsed = Vec::with_capacity(packets.len());
+        let (mut last_data_indexes, mut has_empty_packet) = (foldhash::HashMap::default(), false);
+        for bytes in packets {
+            let Ok(packet) = Packet::parse(bytes) else {
+                self.counters.unsupported_packets += 1;
+                continue;
+            };
+            has_empty_packet |= packet.payload.is_empty();
+            if has_empty_packet && !packet.payload.is_empty() {
+                last_data_indexes.insert(packet.tuple, parsed.len());
+            }
+            parsed.push((parsed.len(), packet));
+        }
+        for chunk in parsed.chunks(BATCH_LENGTH) {
+            if self.connections.needs_prefetch() {
+                let tuples: ArrayVec<_, BATCH_LENGTH> =
+                    chunk.iter().map(|(_, packet)| packet.tuple).collect();
+                self.agent
+                    .prefetch_tuples(&tuples, |index| self.connections.prefetch_connection(index));
+            }
+            for (index, packet) in chunk {
+                let is_superseded =
+                    packet.payload.is_empty() && last_data_indexes.get(&packet.tuple) > Some(index);
+                self.handle_packet(now, queue_index, packet, is_superseded, output);
+            }
+        }
+    }
+
+    /// `is_superseded` says that `packet` has no payload, and a later one of its flow and batch has.
+    #[inline]
+    fn handle_packet(
+        &mut self,
+        now: Instant,
+        queue_index: u8,
+        packet: &Packet<'_>,
+        is_superseded: bool,
+        output: &mut Coalescer,
+    ) {
+        let Ok(header) = packet.parse_header() else {
             self.counters.unsupported_packets += 1;
             return;
         };
@@ -30,6 +69,12 @@ impl Bridge {
         let mut connection = id.and_then(|id| self.connections.get_mut(id));
         if let Some(connection) = &mut connection {
             connection.queue_index = queue_index;
+            let previous_time = std::mem::replace(&mut connection.last_send_time, now);
+            self.moderator
+                .record_packet(now, now - previous_time.min(now));
+            if is_superseded && connection.absorb_ack(&header) {
+                return;
+            }
         }
         // A SYN with another sequence number comes from a new socket.
         let is_new = header.flags == TcpFlags::SYN
