@@ -1,7 +1,7 @@
 //! Packets from the kernel.
 
 use arrayvec::ArrayVec;
-use pumice_agent::FlowId;
+use pumice_agent::{ConnectError, FlowId};
 use pumice_wire::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Tuple};
 
@@ -178,8 +178,10 @@ impl Bridge {
         if !self.inner_addresses.contains(&tuple.source.ip) {
             return false;
         }
-        let Ok(id) = self.agent.open_flow(now, tuple, 0) else {
-            return false;
+        let id = match self.agent.open_flow(now, tuple, 0) {
+            Ok(id) => id,
+            // Under overload the SYN is dropped, and the kernel repeats it with backoff.
+            Err(error) => return matches!(error, ConnectError::Overloaded),
         };
         let handshake = Handshake {
             is_opener: true,
