@@ -36,8 +36,10 @@ This also replaced two guesses about time: a replay after 0.9 s, and no socket c
 ## What the design had missed
 
 `TCP_DEFER_ACCEPT`, which Apache sets by default, ignores a bare ACK. Holding all data until there is a socket would stall each connection for the whole deferral.
-So after the probe's first reset, the first data segment is the final ACK. From then on the SYN is never repeated, and that is saved. A queue that stays full for longer than the kernel
-remembers the SYN, about 63 s, then resets the flow, as it does for plain TCP.
+So after the probe's first reset, the first data segment is the final ACK.
+
+The first version then never repeated the SYN, on the guess that Linux remembers one for 63 s. It passed with 1,000 connections, and reset 798 of 15,000 on one core: a crowded
+listener forgets after about 7 s. Now the SYN is repeated if every earlier probe was reset, which shows that no socket has had the data. After a restart that is unknown, and the flow is reset.
 
 ## Cookies' options
 

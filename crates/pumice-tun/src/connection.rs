@@ -112,6 +112,10 @@ pub(super) struct Connection {
     pub is_accept_deferred: bool,
     /// Whether the kernel was given the peer's data in [`Stage::Completing`].
     pub has_delivered_data: bool,
+    /// The handshake's probes that no listener has reset. Any of them may have met a socket.
+    pub unanswered_probe_count: u8,
+    /// The final ACKs that the kernel has reset while an earlier probe was unanswered.
+    pub rejected_ack_count: u8,
     /// The sequence number of a reset that the kernel sent without a socket, until the next check.
     pub pending_reset: Option<SequenceNumber>,
     /// Those of the kernel's last segment.
@@ -140,6 +144,8 @@ impl Connection {
             queue_index: id.get_index() as u8,
             check_time: Instant::MAX,
             check_count: 0,
+            unanswered_probe_count: 0,
+            rejected_ack_count: 0,
             last_send_time: Instant::MAX,
             is_accept_deferred: false,
             has_delivered_data: false,

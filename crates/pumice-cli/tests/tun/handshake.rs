@@ -11,7 +11,7 @@ use pumice_testbed::{FilterAction, LinkFilter, set_timeouts, wait_until};
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::fixture::{CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
+use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
 use crate::streams::{Transfer, assert_reset, build_payload, exchange_messages};
 
 /// Drops each datagram on the client's link that has a frame for which `should_drop` holds.
@@ -103,13 +103,31 @@ fn syn_cookies_carry_a_flow() {
 
 #[test]
 fn cookie_connections_wait_for_room_in_the_accept_queue() {
+    overflow_accept_queue(("tcp_syncookies", "2"), |network, agent| {
+        agent.restart(&network.backend)
+    });
+}
+
+#[test]
+fn connections_wait_for_the_accept_queue_longer_than_the_kernel_remembers_them() {
+    overflow_accept_queue(("tcp_synack_retries", "1"), |_, agent| {
+        wait_until("a SYN with data is replayed", || {
+            agent.get_status().counters.replayed_handshakes > 2
+        });
+    });
+}
+
+/// Completes eight handshakes, six of them with data, on a listener that has room for two. Calls
+/// `action` before the server accepts them.
+fn overflow_accept_queue((key, value): (&str, &str), action: impl FnOnce(&Network, &mut Agent)) {
     let Some(network) = Network::start(&["nstat"]) else {
         return;
     };
-    network.backend.set_sysctl("net/ipv4/tcp_syncookies", "2");
+    network
+        .backend
+        .set_sysctl(&format!("net/ipv4/{key}"), value);
     let [_client_agent, mut agent] = network.start_agents();
     let listener = network.listen();
-    SockRef::from(&listener).listen(1).unwrap();
     // The queue stays empty until every client has its SYN-ACK.
     let is_blocked = Arc::new(AtomicBool::new(true));
     let is_filtering = is_blocked.clone();
@@ -121,6 +139,7 @@ fn cookie_connections_wait_for_room_in_the_accept_queue() {
         .into_iter()
         .map(|address| network.connect(address).unwrap());
     let (clients, request): (Vec<_>, _) = (clients.collect(), build_payload(3000));
+    SockRef::from(&listener).listen(1).unwrap();
     is_blocked.store(false, Relaxed);
     let send_request = |mut client: &TcpStream| {
         // A SYN cookie also validates a segment that starts one byte late.
@@ -131,7 +150,7 @@ fn cookie_connections_wait_for_room_in_the_accept_queue() {
     wait_until("the accept queue overflows", || {
         network.backend.run("nstat -as").contains("ListenOverflows")
     });
-    agent.restart(&network.backend);
+    action(&network, &mut agent);
     let servers: Vec<_> = clients.iter().map(|_| accept_stream(&listener)).collect();
     clients[6..].iter().for_each(send_request);
     for mut server in servers {

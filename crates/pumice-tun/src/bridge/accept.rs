@@ -28,6 +28,8 @@ const PROBE_ACKNOWLEDGMENT_OFFSET: u32 = 8;
 /// The mean wait before the first retry. It doubles up to 1.6 s.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 4;
+/// After this many rejected final ACKs, a probe's answer is lost and not merely queued.
+const MAX_REJECTED_ACK_COUNT: u8 = 4;
 /// An IPv4 SYN cookie rounds an MSS below this down to 536. The MTU of the device's routes keeps
 /// the kernel's segments within the path.
 const COOKIE_SEGMENT_SIZE: u16 = 1300;
@@ -210,11 +212,19 @@ impl Bridge {
             (_, TcpFlags::RST) if header.flags.contains(TcpFlags::ACK) => {
                 self.abort_connection(now, id)
             }
-            // The kernel has forgotten the SYN. A second connection must not get the same data.
+            // The kernel has forgotten the SYN. A second connection must not get the same data, so
+            // every earlier attempt to deliver it must be known to have found no socket.
             (Stage::Completing, TcpFlags::RST) if relative_sequence == 0 => {
-                if connection.has_delivered_data {
-                    self.abort_connection(now, id);
+                if connection.has_delivered_data && connection.unanswered_probe_count > 1 {
+                    connection.rejected_ack_count += 1;
+                    if connection.rejected_ack_count > MAX_REJECTED_ACK_COUNT {
+                        self.abort_connection(now, id);
+                    }
                 } else {
+                    (
+                        connection.has_delivered_data,
+                        connection.unanswered_probe_count,
+                    ) = (false, 0);
                     (connection.stage, connection.is_accept_deferred) = (Stage::Replaying, false);
                     connection.check_count = 0;
                     self.counters.replayed_handshakes += 1;
@@ -224,6 +234,8 @@ impl Bridge {
             (Stage::Completing, TcpFlags::RST)
                 if relative_sequence == PROBE_ACKNOWLEDGMENT_OFFSET.wrapping_neg() =>
             {
+                connection.unanswered_probe_count =
+                    connection.unanswered_probe_count.saturating_sub(1);
                 if !std::mem::replace(&mut connection.is_accept_deferred, true)
                     && !self.held_segments.get(id).is_empty()
                 {
@@ -290,6 +302,7 @@ impl Bridge {
             return;
         };
         connection.stage = Stage::Completing;
+        connection.unanswered_probe_count = connection.unanswered_probe_count.saturating_add(1);
         let mut ack = connection.handshake.build_final_ack();
         let is_first_data = |(header, payload): &Segment| {
             header.sequence == ack.sequence

@@ -59,6 +59,7 @@ impl Bridge {
                     (self.connections).insert(Connection::new(id, record.tuple, stage, handshake));
                 (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
                 connection.has_delivered_data = trailer.has_delivered_data;
+                connection.unanswered_probe_count = trailer.has_delivered_data.into();
                 restored_ids.push(id);
                 true
             })?;
