@@ -101,6 +101,14 @@ fn hide_value(mut value: usize) -> usize {
     value
 }
 
+/// Returns `value` in a register about which the verifier knows nothing. Before Linux 7 it would
+/// otherwise check the rest of the program once for each exit of the loop that found `value`.
+#[inline(always)]
+pub(crate) fn erase_bounds(value: usize) -> usize {
+    static ZERO: atomic::AtomicU64 = atomic::AtomicU64::new(0);
+    hide_value(hide_value(value) ^ ZERO.load(core::sync::atomic::Ordering::Relaxed) as usize)
+}
+
 /// Under this licence the kernel refuses its GPL-only helpers, such as `bpf_fib_lookup`.
 #[unsafe(link_section = "license")]
 #[unsafe(no_mangle)]

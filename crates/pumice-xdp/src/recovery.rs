@@ -97,13 +97,12 @@ impl RecoveryTable {
     #[inline(always)]
     pub fn find_index(&self, session_id: u64, phase: Phase) -> Option<usize> {
         let bucket = get_first_index(session_id, BUCKET_COUNT as u32) as usize;
-        for way in 0..WAY_COUNT {
-            let index = bucket * WAY_COUNT + way;
-            if self.states[index].load(Relaxed) == phase.to_state(session_id) {
-                return Some(index);
-            }
-        }
-        None
+        let states: &[_; WAY_COUNT] = &self.states.as_chunks().0[bucket];
+        let expected_state = phase.to_state(session_id);
+        let way = (states.iter()).position(|state| state.load(Relaxed) == expected_state)?;
+        #[cfg(target_arch = "bpf")]
+        let way = crate::program::erase_bounds(way);
+        Some(bucket * WAY_COUNT + way)
     }
 
     /// The slot at `index`.

@@ -15,6 +15,10 @@ pub type AtomicU32 = Atomic<u32>;
 pub type AtomicU64 = Atomic<u64>;
 
 impl<T: Copy> Atomic<T> {
+    pub const fn new(value: T) -> Self {
+        Self(UnsafeCell::new(value))
+    }
+
     #[inline(always)]
     pub fn load(&self, _: Ordering) -> T {
         // SAFETY: an aligned access of up to 64 bits is one instruction.

@@ -1,22 +1,23 @@
 //! Opens a backup, and turns its frame into the packet that waited for it or that follows it.
 
+use core::num::NonZeroUsize;
 use core::sync::atomic::Ordering::Relaxed;
 
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     AddressCounter, BACKUP_FRAME_TYPE, BACKUP_OVERHEAD, BACKUP_VERSION, DatagramFlags,
-    DatagramHeader, EndpointId, HEADER_LENGTH, KeyId, PACKET_FRAME_TYPE, SEAL_OVERHEAD, SessionId,
-    TRAILER_LENGTH,
+    DatagramHeader, EndpointId, FRAME_HEADER_LENGTH, HEADER_LENGTH, KeyId, PACKET_FRAME_TYPE,
+    SEAL_OVERHEAD, SessionId, TRAILER_LENGTH,
 };
 
 use super::forwarding::find_address;
 use super::maps;
 use super::record::{get_record_length, read_record};
 use super::underlay::Underlay;
-use super::{Dispatch, PACKET_OFFSET, get_worker_lane, hide_value};
+use super::{Dispatch, PACKET_OFFSET, erase_bounds, get_worker_lane, hide_value};
 use crate::recovery::MAX_PARKED_LENGTH;
-use crate::{FlowContainer, Phase, RecoverySlot, RingHeader, Slot};
+use crate::{FlowContainer, Outcome, Phase, RecoverySlot, RingHeader, Slot, SlotLock};
 
 /// The offset of the backup in a datagram that starts with one, after its length byte.
 const BACKUP_OFFSET: usize = PACKET_OFFSET + 1;
@@ -29,86 +30,158 @@ type Envelope = ((u8, KeyId), (SessionId, AddressCounter));
 
 /// Handles a datagram of one `Backup`, or of one `Backup` and one `Packet`. Afterwards the frame is
 /// a datagram of one packet, or unchanged if the result is `None`.
-#[inline(never)]
+#[inline(always)]
 pub(super) fn handle_backup<const IS_IPV4: bool>(
     context: &XdpContext,
     dispatch: &mut Dispatch,
 ) -> Option<()> {
+    let frames_end = copy_datagram::<IS_IPV4>(context, dispatch)?.get();
+    let datagram: &mut Datagram = maps::get_record_buffer()?.datagram.first_chunk_mut()?;
+    if frames_end == get_backup_end(datagram) {
+        return handle_answer::<IS_IPV4>(context, dispatch, datagram);
+    }
+    cache_attachment::<IS_IPV4>(context, dispatch, datagram, frames_end)?;
+    strip_attachment::<IS_IPV4>(context, frames_end)
+}
+
+/// Copies such a datagram to the record buffer, and returns the offset at which its frames end.
+#[inline(never)]
+fn copy_datagram<const IS_IPV4: bool>(
+    context: &XdpContext,
+    dispatch: &mut Dispatch,
+) -> Option<NonZeroUsize> {
     let mut underlay = Underlay::<IS_IPV4>::load(context)?;
     let mut input: &[u8] = underlay.get_payload(MIN_DATAGRAM_LENGTH)?;
-    let mut header = DatagramHeader::from_bytes(Field::read(&mut input).ok()?).ok()?;
+    let header = DatagramHeader::from_bytes(Field::read(&mut input).ok()?).ok()?;
     let ((frame_type, body_length), backup_length) = <((u8, u16), u8)>::read(&mut input).ok()?;
     if frame_type != BACKUP_FRAME_TYPE || body_length != 1 + u16::from(backup_length) {
         return None;
     }
     let (_, (session_id, _)) = Envelope::read(&mut input).ok()?;
     (dispatch.session_id, dispatch.lane) = (session_id, get_worker_lane(header.lane));
-    let table = maps::get_recovery_table(dispatch.lane)?;
     let buffer = maps::get_record_buffer()?;
     buffer.header = RingHeader::from(underlay.read_source());
     let datagram: &mut Datagram = buffer.datagram.first_chunk_mut()?;
-    let mut length = underlay.copy_payload(datagram)?;
-    dispatch.peer_id = EndpointId::OUTSIDE;
-    if header.flags.contains(DatagramFlags::AUTHENTICATED) {
-        length = length.checked_sub(TRAILER_LENGTH)?;
+    let mut frames_end = underlay.copy_payload(datagram)?;
+    if is_authenticated(datagram) {
+        frames_end = frames_end.checked_sub(TRAILER_LENGTH)?;
     }
-    let backup_end = BACKUP_OFFSET + usize::from(backup_length);
-    let is_answer = length == backup_end;
-    if !is_answer {
-        let next_frame = <(u8, u16)>::read(&mut &datagram[backup_end..]).ok()?;
-        if (next_frame.0, backup_end + 3 + usize::from(next_frame.1)) != (PACKET_FRAME_TYPE, length)
-        {
-            return None;
-        }
+    let backup_end = get_backup_end(datagram);
+    if frames_end == backup_end {
+        return NonZeroUsize::new(erase_bounds(frames_end));
     }
-
-    if is_answer || !has_entry::<IS_IPV4>(dispatch, backup_length) {
-        let old_phase = if is_answer {
-            Phase::Parked
-        } else {
-            Phase::Vacant
-        };
-        if !is_answer && dispatch.now_nanos >= table.permit_end_nanos.load(Relaxed) {
-            return None;
-        }
-        let mut lock = table.lock_slot(session_id.0, old_phase)?;
-        if header.flags.contains(DatagramFlags::AUTHENTICATED)
-            && authenticate(datagram, length, dispatch).is_none()
-            || open_backup::<IS_IPV4>(context, datagram, dispatch, lock.slot).is_none()
-        {
-            lock.unlock(old_phase);
-            return None;
-        }
-        let mut latency_nanos = 0;
-        if is_answer {
-            latency_nanos = (dispatch.now_nanos).saturating_sub(lock.slot.time_nanos.load(Relaxed));
-            let parked = lock.get_datagram();
-            let length = parked.length as usize;
-            if Underlay::<IS_IPV4>::replace_datagram(context, &parked.source, &parked.bytes, length)
-                .is_none()
-            {
-                lock.unlock(Phase::Parked);
-                return None;
-            }
-            (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
-        }
-        lock.slot.time_nanos.store(latency_nanos, Relaxed);
-        lock.unlock(Phase::Recovered);
-        maps::count_outcome(crate::Outcome::Recovered);
-        if is_answer {
-            return Some(());
-        }
+    let (frame_type, body_length) = <(u8, u16)>::read(&mut &datagram[backup_end..]).ok()?;
+    if frame_type != PACKET_FRAME_TYPE
+        || backup_end + FRAME_HEADER_LENGTH + usize::from(body_length) != frames_end
+    {
+        return None;
     }
-    header.flags.remove(DatagramFlags::AUTHENTICATED);
-    let start = backup_end - HEADER_LENGTH;
-    let rest: &mut [u8; MAX_PARKED_LENGTH] = buffer.datagram[start..].first_chunk_mut()?;
-    *rest.first_chunk_mut()? = header.to_bytes();
-    Underlay::<IS_IPV4>::replace_datagram(context, &buffer.header, rest, length.wrapping_sub(start))
+    NonZeroUsize::new(erase_bounds(frames_end))
 }
 
-/// Verifies the trailer at `trailer_offset`, and stores its endpoint as `dispatch.peer_id`.
+#[inline(never)]
+fn strip_attachment<const IS_IPV4: bool>(context: &XdpContext, frames_end: usize) -> Option<()> {
+    let buffer = maps::get_record_buffer()?;
+    let datagram: &Datagram = buffer.datagram.first_chunk()?;
+    let start = get_backup_end(datagram) - HEADER_LENGTH;
+    let mut header = DatagramHeader::from_bytes(*datagram.first_chunk()?).ok()?;
+    header.flags.remove(DatagramFlags::AUTHENTICATED);
+    let rest: &mut [u8; MAX_PARKED_LENGTH] = buffer.datagram[start..].first_chunk_mut()?;
+    *rest.first_chunk_mut()? = header.to_bytes();
+    Underlay::<IS_IPV4>::replace_datagram(
+        context,
+        &buffer.header,
+        rest,
+        frames_end.wrapping_sub(start),
+    )
+}
+
+#[inline(never)]
+fn handle_answer<const IS_IPV4: bool>(
+    context: &XdpContext,
+    dispatch: &mut Dispatch,
+    datagram: &mut Datagram,
+) -> Option<()> {
+    let mut lock =
+        maps::get_recovery_table(dispatch.lane)?.lock_slot(dispatch.session_id.0, Phase::Parked)?;
+    let (slot, parked) = (lock.slot, lock.get_datagram());
+    if authenticate(datagram, get_backup_end(datagram), dispatch).is_none()
+        || open_backup::<IS_IPV4>(context, datagram, dispatch, slot).is_none()
+        || Underlay::<IS_IPV4>::replace_datagram(
+            context,
+            &parked.source,
+            &parked.bytes,
+            parked.length as usize,
+        )
+        .is_none()
+    {
+        lock.unlock(Phase::Parked);
+        return None;
+    }
+    if let Some(table) = maps::get_recovery_table(dispatch.lane) {
+        (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
+    }
+    finish_recovery(
+        lock,
+        (dispatch.now_nanos).saturating_sub(slot.time_nanos.load(Relaxed)),
+    );
+    Some(())
+}
+
+#[inline(never)]
+fn cache_attachment<const IS_IPV4: bool>(
+    context: &XdpContext,
+    dispatch: &mut Dispatch,
+    datagram: &mut Datagram,
+    frames_end: usize,
+) -> Option<()> {
+    let (table, session_id) = (
+        maps::get_recovery_table(dispatch.lane)?,
+        dispatch.session_id.0,
+    );
+    if has_entry::<IS_IPV4>(dispatch, datagram[PACKET_OFFSET])
+        || table.find_index(session_id, Phase::Recovered).is_some()
+    {
+        return Some(());
+    }
+    if dispatch.now_nanos >= table.permit_end_nanos.load(Relaxed) {
+        return None;
+    }
+    let lock = table.lock_slot(session_id, Phase::Vacant)?;
+    if authenticate(datagram, frames_end, dispatch).is_none()
+        || open_backup::<IS_IPV4>(context, datagram, dispatch, lock.slot).is_none()
+    {
+        lock.unlock(Phase::Vacant);
+        return None;
+    }
+    finish_recovery(lock, 0);
+    Some(())
+}
+
+#[inline(always)]
+fn finish_recovery(lock: SlotLock<'_>, latency_nanos: u64) {
+    lock.slot.time_nanos.store(latency_nanos, Relaxed);
+    lock.unlock(Phase::Recovered);
+    maps::count_outcome(Outcome::Recovered);
+}
+
+#[inline(always)]
+fn get_backup_end(datagram: &Datagram) -> usize {
+    BACKUP_OFFSET + usize::from(datagram[PACKET_OFFSET])
+}
+
+#[inline(always)]
+fn is_authenticated([_, flags, ..]: &Datagram) -> bool {
+    DatagramFlags::from_bits_retain(*flags).contains(DatagramFlags::AUTHENTICATED)
+}
+
+/// Verifies the trailer at `trailer_offset`, if there is one, and stores the sender as `dispatch.peer_id`.
 #[inline(never)]
 fn authenticate(datagram: &Datagram, trailer_offset: usize, dispatch: &mut Dispatch) -> Option<()> {
+    dispatch.peer_id = EndpointId::OUTSIDE;
+    if !is_authenticated(datagram) {
+        return Some(());
+    }
     let trailer_offset = hide_value(trailer_offset);
     if trailer_offset > MAX_DATAGRAM_LENGTH - TRAILER_LENGTH {
         return None;

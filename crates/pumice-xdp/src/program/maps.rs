@@ -144,13 +144,16 @@ impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
 pub(super) fn find_endpoint(endpoint_id: u32) -> Option<(EndpointEntry, u32)> {
     let key = endpoint_id.into();
     let first_index = get_first_index(key, get_parameters().endpoint_capacity);
-    for offset in 0..PROBE_COUNT {
-        let slot = ENDPOINTS.get(first_index + offset)?;
-        if slot.get_key() == key {
-            return Some((slot.read(key)?, first_index + offset));
-        }
-    }
-    None
+    let has_key = |&index: &u32| {
+        ENDPOINTS
+            .get(index)
+            .is_some_and(|slot| slot.get_key() == key)
+    };
+    let index = (0..PROBE_COUNT)
+        .map(|offset| first_index + offset)
+        .find(has_key)?;
+    let index = super::erase_bounds(index as usize) as u32;
+    Some((ENDPOINTS.get(index)?.read(key)?, index))
 }
 
 /// Tells worker `lane` that `session_id` is closing, and returns whether it could. If two CPUs
