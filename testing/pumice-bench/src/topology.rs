@@ -13,7 +13,7 @@ use std::process::Command;
 
 use pumice_testbed::Namespace;
 
-use crate::cpu::{iter_process_files, pin_thread};
+use crate::cpu::pin_thread;
 
 /// The address to which devices send.
 pub const GATEWAY_ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 1, 0, 1), 7400);
@@ -223,16 +223,8 @@ fn set_device_attribute(
     namespace.spawn(&mut command).wait_for_success();
 }
 
-/// The kernel numbers a device's NAPI instances in the order of its queues.
 fn list_napi_threads(device: &str) -> Vec<u32> {
-    let prefix = format!("napi/{device}-");
-    let mut threads: Vec<(u32, u32)> = iter_process_files("comm")
-        .filter_map(|(id, name)| Some((name.strip_prefix(&prefix)?.trim().parse().ok()?, id)))
-        .collect();
-    assert!(!threads.is_empty(), "{device} has no NAPI thread");
-    threads.sort_unstable();
-    threads
-        .into_iter()
-        .map(|(_, thread_id)| thread_id)
-        .collect()
+    let thread_ids = pumice_testbed::cpu::list_napi_threads(device);
+    assert!(!thread_ids.is_empty(), "{device} has no NAPI thread");
+    thread_ids
 }

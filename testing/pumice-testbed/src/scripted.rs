@@ -6,11 +6,10 @@ use std::time::Instant;
 use pumice_gateway::{ClusterKeys, issue_credential};
 use pumice_wire::codec::{Field, Padding, encode};
 use pumice_wire::{
-    Claims, Credential, DEFAULT_PATH_MTU, DatagramFlags, DatagramHeader, EndpointId, Frame,
-    Heartbeat, HeartbeatAck, Incarnation, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH,
-    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Outbox, Packet, PacketBuilder, Route, SegmentHeader,
-    SequenceNumber, ServiceId, ServiceOffer, SessionId, SessionOption, Signer, TcpFlags, Tuple,
-    Verdict, get_datagram_limit,
+    Claims, Credential, DatagramFlags, DatagramHeader, EndpointId, Frame, Heartbeat, HeartbeatAck,
+    Incarnation, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Outbox,
+    Packet, PacketBuilder, Route, SegmentHeader, SequenceNumber, ServiceId, ServiceOffer,
+    SessionId, SessionOption, Signer, TcpFlags, Tuple, Verdict,
 };
 
 /// The header of a datagram from an outside device.
@@ -30,13 +29,14 @@ pub fn create_inside_header(lane: u8) -> DatagramHeader {
     }
 }
 
-/// One datagram of `frames`, which must fit the default path MTU.
+/// One datagram of `frames`, of any length. `signer` signs it if a frame requires that.
 pub fn encode_datagram(
     header: DatagramHeader,
     signer: Option<&Signer>,
     frames: &[Frame<'_>],
 ) -> Vec<u8> {
-    let mut outbox = Outbox::new(get_datagram_limit(DEFAULT_PATH_MTU));
+    let frame_lengths = frames.iter().map(|frame| frame.get_body_length() + 32);
+    let mut outbox = Outbox::new(frame_lengths.sum());
     let route = Route {
         address: (Ipv4Addr::UNSPECIFIED, 0).into(),
         header,
@@ -101,6 +101,27 @@ pub fn encode_open(header: DatagramHeader, tuple: Tuple, number: u32) -> Vec<u8>
     encode_datagram(header, None, &[frame])
 }
 
+/// The credential of the backend `number` of `service_id`, which also selects its inner addresses.
+pub fn create_credential(keys: &ClusterKeys, service_id: ServiceId, number: u16) -> Credential {
+    let [high_byte, low_byte] = number.to_be_bytes();
+    let claims = Claims {
+        endpoint_id: EndpointId(number.into()),
+        ipv4: Some(Ipv4Addr::new(10, 0, high_byte, low_byte)),
+        ipv6: Some(Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, number)),
+        services: [service_id].into_iter().collect(),
+    };
+    issue_credential(&keys.cluster_secret, claims)
+}
+
+/// Signs the datagrams that `incarnation` of the holder of `credential` sends.
+pub fn create_signer(credential: &Credential, incarnation: Incarnation) -> Signer {
+    Signer {
+        endpoint_id: credential.claims.endpoint_id,
+        incarnation,
+        key: credential.endpoint_key,
+    }
+}
+
 /// One incarnation of a backend, which registers and accepts every SYN.
 #[derive(Clone, Debug)]
 pub struct ScriptedBackend {
@@ -114,20 +135,9 @@ pub struct ScriptedBackend {
 impl ScriptedBackend {
     /// A backend of `service_name`. Of two with one `number`, the later needs the higher `incarnation`.
     pub fn new(keys: &ClusterKeys, service_name: &str, number: u16, incarnation: u32) -> Self {
-        let [high_byte, low_byte] = number.to_be_bytes();
-        let claims = Claims {
-            endpoint_id: EndpointId(number.into()),
-            ipv4: Some(Ipv4Addr::new(10, 0, high_byte, low_byte)),
-            ipv6: Some(Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, number)),
-            services: [ServiceId::from_name(service_name)].into_iter().collect(),
-        };
-        let credential = issue_credential(&keys.cluster_secret, claims);
+        let credential = create_credential(keys, ServiceId::from_name(service_name), number);
         Self {
-            signer: Signer {
-                endpoint_id: EndpointId(number.into()),
-                incarnation: Incarnation(incarnation),
-                key: credential.endpoint_key,
-            },
+            signer: create_signer(&credential, Incarnation(incarnation)),
             credential,
             start: Instant::now(),
         }

@@ -2,10 +2,8 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{
-    DatagramHeader, Frame, Outbox, PacketBuilder, Route, SegmentHeader, SessionOption, Signer,
-    TcpFlags, Tuple,
-};
+use pumice_testbed::scripted::{encode_datagram, encode_packet};
+use pumice_wire::{DatagramHeader, Frame, SegmentHeader, SessionOption, Signer, TcpFlags, Tuple};
 
 use crate::{Datagram, End, TestCluster};
 
@@ -18,19 +16,11 @@ impl Datagram {
         signer: Option<&Signer>,
         frames: &[Frame<'_>],
     ) -> Self {
-        let frame_lengths = frames.iter().map(|frame| frame.get_body_length() + 32);
-        let mut outbox = Outbox::new(frame_lengths.sum());
-        let route = Route {
-            address: destination,
-            header,
-            is_bundled: true,
-            signer,
-        };
-        for frame in frames {
-            outbox.push_frame(&route, frame);
-        }
-        let transmit = outbox.finish().next().expect("frames is not empty");
-        Self::new(source, destination, transmit.bytes)
+        Self::new(
+            source,
+            destination,
+            &encode_datagram(header, signer, frames),
+        )
     }
 
     /// An unsigned datagram with `frame` and the default header.
@@ -57,15 +47,7 @@ pub struct CraftedSegment {
 impl CraftedSegment {
     /// The inner packet with `payload` and valid checksums.
     pub fn build_packet(&self, payload: &[u8]) -> Vec<u8> {
-        let builder = PacketBuilder {
-            tuple: self.tuple,
-            session: Some(self.option),
-            header: &self.header,
-            payload: [payload, &[]],
-        };
-        let mut packet = vec![0; builder.get_length()];
-        builder.write(&mut packet);
-        packet
+        encode_packet(self.tuple, self.option, &self.header, payload)
     }
 
     /// A datagram with that packet in a `Packet` frame.
