@@ -39,7 +39,9 @@ Downloads on a 4 Mbit/s uplink, beside 200 short requests. A cell is their media
 | 50 | 3,604 ms, 0 | 686 ms, 0 | 10 s, 123 |
 | 1, after the link falls from 1,000 Mbit/s | 1,992 ms, **124** | 78 and 334 ms, 0 (two runs) | 274 ms, 0 |
 
-Fifty downloads delivered only 1.8 Mbit/s, and 2.7 with the throttle, where Linux delivers 3.9.
+Fifty downloads delivered only 1.8 Mbit/s, and 2.7 with the throttle, where Linux delivers 3.9. The receiver counted 4,383 duplicates. An older rule probed at any ACK without progress while the timer
+was backed off. After the round trip had jumped above the timeout, each duplicate's ACK caused the next duplicate, and voided the sample that would have ended the backoff. The rule now applies only until
+something is delivered: 3.7 Mbit/s, with 206 and 264 duplicates in two runs.
 
 Timestamps and the controller together cost a little CPU. On a 32-core VM whose speed drifted, three alternating runs of `e1c8bda` and `ebc2526`:
 

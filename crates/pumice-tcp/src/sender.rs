@@ -50,6 +50,11 @@ impl Path {
         }
     }
 
+    /// Whether nothing was delivered since the last retransmission timeout.
+    pub fn is_timed_out(&self) -> bool {
+        self.window == 1
+    }
+
     fn get_window(&self) -> u32 {
         self.window.into()
     }

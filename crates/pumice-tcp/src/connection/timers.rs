@@ -101,10 +101,11 @@ impl Connection {
         }
     }
 
-    /// An ACK that acknowledges nothing still shows that the path works, so a backed-off sender
-    /// probes at once, unless its last transmission may still be in flight.
+    /// An ACK that acknowledges nothing still shows that the path works, so a timed-out sender
+    /// probes at once, unless its last transmission may still be in flight. After any delivery such
+    /// an ACK only answers a duplicate, and a probe would cause the next one and void the RTT sample.
     pub(super) fn resume_after_outage(&mut self, now: Instant) {
-        if !self.path.rtt.is_backed_off() || self.send_window == 0 {
+        if !self.path.is_timed_out() || self.send_window == 0 {
             return;
         }
         self.path.rtt.limit_backoff();

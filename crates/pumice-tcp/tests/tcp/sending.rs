@@ -231,6 +231,20 @@ fn ack_without_progress_restarts_the_flow_after_a_long_outage() {
 }
 
 #[test]
+fn ack_of_a_spurious_retransmission_causes_no_further_one() {
+    let mut script = Script::with_flight(1);
+    script.expire_timer();
+    script.expect_data([0]);
+    script.advance(100);
+    script.receive_sack(1001, &[]);
+    script.write(1000);
+    script.expect_data([1]);
+    script.advance(200);
+    script.receive_sack(1001, &[]);
+    script.expect(&[]);
+}
+
+#[test]
 fn ack_that_an_outage_delayed_is_no_rtt_sample() {
     let mut script = build_long_outage();
     script.receive_sack(5001, &[]);
