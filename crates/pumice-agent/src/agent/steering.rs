@@ -193,7 +193,9 @@ impl Agent {
             > u8::from(flow.resend_timer.is_peer_waiting)
             && flow.can_resend();
         let old_gateway = flow.gateway;
-        if !is_resending && (is_alternating || is_followed) {
+        // A flow that is resending follows only one duplicate, since late copies must not pin it.
+        let is_first_duplicate = observation.is_duplicate && duplicate_count == 1;
+        if (!is_resending || is_first_duplicate) && (is_alternating || is_followed) {
             flow.gateway_epoch = gateways.epoch;
             flow.gateway = match duplicate_count / 2 {
                 _ if !is_alternating => arrival.key,
