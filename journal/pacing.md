@@ -64,3 +64,5 @@ Timestamps and the controller together cost a little CPU. On a 32-core VM whose 
 CUBIC's undo went with it. With 3 ms of jitter, a simulated transfer that needs 2.0 s now takes 2.44 s instead of 2.14 s.
 
 Not measured: fairness against CUBIC flows at a shared bottleneck.
+
+Removing those probes changed the timing of regression seed 97835, which then missed P4 by 25 ms: a flow that was resending answered its peer's duplicates through a dead gateway. It now follows the first duplicate.
