@@ -169,6 +169,8 @@ end
 
 local backup_field = define_field("backup", "bytes")
 local backup_header = { define_integer("backup.version", 1), read_key_id, read_session_id }
+local read_address_counter = define_integer("address_counter", 2)
+local read_address_tag = define_hex("address_tag", 8)
 local read_sealed_record = define_rest("backup.sealed_record", "bytes")
 local read_crc = define_hex("backup.crc", 4)
 
@@ -177,6 +179,9 @@ local function read_backup(cursor, tree)
     local subtree = tree:add(backup_field, range)
     local inner = { buffer = range, offset = 0, limit = range:len() - 4 }
     read_all(backup_header, inner, subtree)
+    if range(0, 1):uint() ~= 1 then
+        read_address_counter(inner, subtree)
+    end
     read_sealed_record(inner, subtree)
     inner.limit = range:len()
     local crc, item = read_crc(inner, subtree)
@@ -268,7 +273,7 @@ local frames = {
     [21] = { "Gossip", { define_rest("gossip", "bytes") } },
     [22] = { "Relay", { define_address("source"), read_relayed_datagram } },
     [23] = { "PeerStatus", {
-        read_gateway, define_integer("leased_endpoint_count", 4),
+        read_gateway, define_integer("leased_endpoint_count", 4), define_list(define_address("advertised address")),
         define_repetition(define_group("unserved service", { read_service_id, define_integer("is_ipv4", 1) })),
     } },
     [24] = { "DirectoryRequest", { read_token, define_address("requester"), read_first_id } },
@@ -282,6 +287,13 @@ local frames = {
     } },
     [26] = { "PeerSummary", { define_address("data address"), define_rest("summary", "string") } },
     [28] = { "Queued", { read_session_id, define_integer("wait_millis", 2) } },
+    [31] = { "AddressChallenge", { read_session_id, read_address_counter, read_cookie } },
+    [32] = { "AddressProof", {
+        read_session_id, read_endpoint_id, read_address_counter, read_cookie, read_address_tag,
+        define_list(define_address("device address")), read_backup,
+    } },
+    [33] = { "AddressUpdate", { read_address_tag, read_backup } },
+    [34] = { "NatKeepalive", { define_hex("keepalive_token", 4), define_hex("address_hash", 4) } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
         define_list(read_key), define_integer("is_confirmed", 1),

@@ -5,6 +5,8 @@ mod backups;
 mod cluster;
 mod discovery;
 mod input;
+mod migration;
+mod nat;
 mod opener;
 mod output;
 mod plain_handshake;
@@ -36,6 +38,7 @@ use crate::flow_table::FlowTable;
 use crate::host::{Host, LOCAL_HOST};
 use crate::link::{Link, Target};
 use crate::listeners::Listeners;
+use crate::migration::RecentProofs;
 use crate::plain::PlainTable;
 use crate::registration::Registration;
 use crate::timer_queue::TimerQueue;
@@ -123,6 +126,10 @@ pub struct Agent {
     plain: PlainTable,
     listeners: Listeners,
     tombstones: Tombstones,
+    recent_proofs: RecentProofs,
+    /// The source of this host's datagrams before any NAT, if the runtime reports it.
+    local_address_hash: Option<u32>,
+    has_accepted_flow: bool,
     key_usages: KeyUsages,
     reseal: backups::Reseal,
     timers: TimerQueue,
@@ -215,6 +222,9 @@ impl Agent {
             listeners: Listeners::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
+            recent_proofs: RecentProofs::default(),
+            local_address_hash: None,
+            has_accepted_flow: false,
             reseal: backups::Reseal::default(),
             timers: TimerQueue::default(),
             grace_end: now,
@@ -236,6 +246,7 @@ impl Agent {
                     identity.counter,
                 )
             }),
+
             rng,
             config,
         };
@@ -283,6 +294,11 @@ impl Agent {
             accepted_gateway_count,
             counters: self.counters,
         }
+    }
+
+    /// Whether the agent has ever been the acceptor of a flow.
+    pub fn has_accepted_flow(&self) -> bool {
+        self.has_accepted_flow
     }
 
     /// The next notice.
@@ -392,6 +408,7 @@ impl Agent {
 
     fn insert_flow(&mut self, now: Instant, flow: Flow) -> FlowId {
         self.start_keepalive_scan(now);
+        self.has_accepted_flow |= !flow.is_opener;
         self.flows.insert(flow)
     }
 

@@ -26,6 +26,10 @@ pub struct AgentConfig {
     /// How often an idle outside endpoint asks a seed whether the gateway list has changed. With `None`
     /// the cluster decides.
     pub list_refresh_interval: Option<Duration>,
+    /// How often an idle device behind a NAT refreshes its mapping. Zero means never.
+    pub nat_keepalive_interval: Duration,
+    /// Whether a device does so even if gateways see its own address, as behind a stateful firewall.
+    pub assume_nat: bool,
     /// Whether a flow's backup goes with its retransmissions and with its first segment after a
     /// silence. It saves a gateway's query, and is off because it lengthens those segments on cache
     /// hits too. Turn it on where inside endpoints are far from the gateways. See
@@ -54,6 +58,8 @@ impl Default for AgentConfig {
             user_timeout: Duration::from_secs(120),
             keepalive_interval: Duration::from_secs(2 * 3600),
             list_refresh_interval: None,
+            nat_keepalive_interval: Duration::from_secs(28),
+            assume_nat: false,
             attach_backup: false,
             path_mtu: DEFAULT_PATH_MTU,
             max_flow_count: 16 << 20,

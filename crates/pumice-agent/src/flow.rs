@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::prefetch::prefetch_bytes;
-use pumice_wire::{EndpointId, Instant, SegmentHeader, SessionId, TcpFlags, Tuple};
+use pumice_wire::{
+    AddressCounter, EndpointId, Instant, Nonce, SegmentHeader, SessionId, TcpFlags, Tuple,
+};
 
 use crate::backup_store::StoredBackup;
 use crate::discovery::GatewayKey;
@@ -86,6 +88,41 @@ pub(crate) enum Phase {
     Expired,
 }
 
+/// What one end knows about the path to the flow's device. Its values are bytes, which need no alignment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReturnPath {
+    /// Any gateway reaches the peer, and this end cannot migrate.
+    Fixed,
+    /// This end is the device, and proves a new address with this nonce.
+    Device([u8; 8]),
+    /// The peer is the device, and was last heard through this gateway. Its NAT may admit no other.
+    Holder([u8; 8]),
+}
+
+impl ReturnPath {
+    pub fn from_nonce(nonce: Nonce) -> Self {
+        Self::Device(nonce.0.to_ne_bytes())
+    }
+
+    pub fn from_gateway(key: GatewayKey) -> Self {
+        Self::Holder(key.0.to_ne_bytes())
+    }
+
+    pub fn get_nonce(self) -> Option<Nonce> {
+        match self {
+            Self::Device(bytes) => Some(Nonce(u64::from_ne_bytes(bytes))),
+            _ => None,
+        }
+    }
+
+    pub fn get_peer_gateway(self) -> Option<GatewayKey> {
+        match self {
+            Self::Holder(bytes) => Some(GatewayKey(u64::from_ne_bytes(bytes))),
+            _ => None,
+        }
+    }
+}
+
 /// The layout is fixed so that the backup, which segments do not need, comes last.
 #[derive(Debug)]
 #[repr(C)]
@@ -114,6 +151,9 @@ pub(crate) struct Flow {
     pub host_index: u32,
     /// The epoch of the host's gateway table in which `gateway` was chosen.
     pub gateway_epoch: u32,
+    /// The latest counter that this end has stored or claimed.
+    pub address_counter: AddressCounter,
+    pub return_path: ReturnPath,
     pub backup: StoredBackup,
 }
 
@@ -138,6 +178,8 @@ impl Flow {
             sequences: SequenceTracker::new(now),
             resend_timer: ResendTimer::default(),
             timer: Timer::STOPPED,
+            address_counter: AddressCounter::INITIAL,
+            return_path: ReturnPath::Fixed,
             backup: StoredBackup::EMPTY,
         }
     }

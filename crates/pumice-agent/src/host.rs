@@ -8,6 +8,7 @@ use pumice_wire::{Horizon, Instant};
 
 use crate::discovery::{GatewayList, ListFetch, Prober, RefreshTimer};
 use crate::failover::{ConnectLimiter, GatewayTable, Search};
+use crate::nat_keepalive::NatKeepalive;
 use crate::timer_queue::Timer;
 
 /// The index of the host on which the agent itself runs.
@@ -44,6 +45,7 @@ pub(crate) struct Host {
     pub flow_indexes: Range<u32>,
     pub connect_limiter: ConnectLimiter,
     pub list_fetch: ListFetch,
+    pub nat: NatKeepalive,
 }
 
 impl Host {
@@ -65,6 +67,7 @@ impl Host {
             flow_indexes: 0..u32::MAX,
             connect_limiter: ConnectLimiter::UNLIMITED,
             list_fetch: ListFetch::default(),
+            nat: NatKeepalive::STOPPED,
         }
     }
 
@@ -105,7 +108,8 @@ impl Host {
             true => Instant::ZERO,
             false => (self.gateways.deadline)
                 .min(self.search.deadline)
-                .min(self.refresh_timer.deadline),
+                .min(self.refresh_timer.deadline)
+                .min(self.nat.deadline),
         }
     }
 

@@ -15,6 +15,8 @@ mod flow_table;
 mod host;
 mod link;
 mod listeners;
+mod migration;
+mod nat_keepalive;
 mod plain;
 mod registration;
 mod sequence_tracker;

@@ -121,15 +121,14 @@ impl Link {
     }
 
     #[inline]
-    pub fn push_packet(&mut self, target: Target, packet: &PacketBuilder<'_>) {
+    pub fn allocate_packet(&mut self, target: Target, length: usize) -> &mut [u8] {
         let route = self.get_route(target);
-        let is_single = self.is_unbundled_requested;
-        packet.write(self.outbox.allocate_body(
+        (self.outbox).allocate_body(
             &route,
-            is_single,
+            self.is_unbundled_requested,
             PACKET_FRAME_TYPE,
-            packet.get_length(),
-        ));
+            length,
+        )
     }
 
     #[inline]
@@ -153,13 +152,13 @@ impl Link {
         packet.write(body);
     }
 
-    /// Sends `backup` ahead of `packet`, in the same datagram if both fit.
-    pub fn push_packet_with_backup(
+    /// Sends `backup` ahead of the packet, in the same datagram if both fit.
+    pub fn allocate_packet_with_backup(
         &mut self,
         target: Target,
-        packet: &PacketBuilder<'_>,
+        length: usize,
         backup: Backup<'_>,
-    ) {
+    ) -> &mut [u8] {
         let mut route = Route {
             signer: self.signer.as_ref(),
             ..self.get_route(target)
@@ -167,7 +166,7 @@ impl Link {
         // An open bundle would leave ahead of the flow's earlier single packets.
         route.is_bundled &= !self.is_unbundled_requested;
         let frame = Frame::Backup { backup };
-        packet.write((self.outbox).allocate_packet_after(&route, &frame, packet.get_length()));
+        self.outbox.allocate_packet_after(&route, &frame, length)
     }
 
     /// Attributes the latest frame to a flow.

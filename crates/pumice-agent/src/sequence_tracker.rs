@@ -6,6 +6,8 @@ use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
 
 /// Duplicates that arrive less than this apart are one burst.
 const DUPLICATE_BURST_GAP: Duration = Duration::from_millis(35);
+/// A duplicate after a longer silence is a new keepalive, and no sign that the last answer was lost.
+const MAX_RESEND_GAP: Duration = Duration::from_secs(25);
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -289,7 +291,9 @@ impl SequenceTracker {
         if header.flags.contains(TcpFlags::FIN) {
             self.flags.insert(Flags::FIN_RECEIVED);
         }
-        self.duplicate_count = if is_duplicate {
+        self.duplicate_count = if idle_time >= MAX_RESEND_GAP {
+            is_duplicate.into()
+        } else if is_duplicate {
             self.duplicate_count.wrapping_add(u8::from(
                 self.duplicate_count == 0 || idle_time >= DUPLICATE_BURST_GAP,
             ))

@@ -249,6 +249,16 @@ impl Stack {
         self.agent.get_incarnation()
     }
 
+    /// The agent below the TCP, for inspection.
+    pub fn get_agent(&self) -> &Agent {
+        &self.agent
+    }
+
+    /// See [`Agent::set_local_address`].
+    pub fn set_local_address(&mut self, now: Instant, address: SocketAddr) {
+        self.agent.set_local_address(now, address);
+    }
+
     /// See [`Agent::get_flow_info`].
     pub fn get_flow_info(&self, id: FlowId) -> Option<FlowInfo> {
         self.agent.get_flow_info(id)

@@ -56,6 +56,8 @@ pub struct Counters {
     pub resend_count: u64,
     /// Times that a silent flow changed its gateway.
     pub move_count: u64,
+    /// Proofs of a new underlay address.
+    pub migration_count: u64,
 }
 
 /// A snapshot of an agent.

@@ -247,8 +247,14 @@ impl Controller {
             Frame::PeerStatus {
                 gateway,
                 leased_endpoint_count,
+                advertised_address,
                 unserved_services,
-            } => self.handle_peer_status(now, gateway, leased_endpoint_count, unserved_services),
+            } => self.handle_peer_status(
+                now,
+                (gateway, advertised_address),
+                leased_endpoint_count,
+                unserved_services,
+            ),
             Frame::SecretCheck { .. } => {}
             Frame::Relay { source, datagram } if is_heartbeat_datagram(datagram) => {
                 self.handle_datagram(now, source, datagram)

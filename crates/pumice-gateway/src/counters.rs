@@ -57,6 +57,10 @@ labelled_enum! {
         OpenRedirected = "open_redirected",
         /// A backup was sealed under the current key for its holder.
         BackupResealed = "backup_resealed",
+        /// A device's segment came from another address than its record names.
+        AddressChallenged = "address_challenged",
+        /// A device proved a new address.
+        SessionMigrated = "session_migrated",
         /// A cache entry made room for another.
         CapacityEviction = "capacity_eviction",
         /// An idle or closed cache entry was removed.
@@ -95,6 +99,8 @@ labelled_enum! {
         UnclaimedSegmentReset = "unclaimed_segment_reset",
         /// A heartbeat registered an endpoint or renewed its lease.
         HeartbeatAccepted = "heartbeat_accepted",
+        /// A gap in an endpoint's sequence numbers showed a lost heartbeat.
+        HeartbeatLost = "heartbeat_lost",
         /// An endpoint was challenged, with or without a heartbeat of its own.
         ChallengeSent = "challenge_sent",
         /// An endpoint was told to raise its counter.
@@ -157,6 +163,12 @@ labelled_enum! {
         InvalidSessionId = "invalid_session_id",
         /// Its source, tuple or identifier is not the record's.
         RecordMismatch = "record_mismatch",
+        /// A device's segment came from an address that it has yet to prove.
+        UnprovenAddress = "unproven_address",
+        /// An address proof had a wrong cookie or tag.
+        InvalidAddressProof = "invalid_address_proof",
+        /// A device moved to an address outside its service's `allowed_sources`.
+        SourceNotAllowed = "source_not_allowed",
         /// Its backup does not verify.
         InvalidBackup = "invalid_backup",
         /// Its backup is under a key or version that this gateway does not have yet.
@@ -204,9 +216,9 @@ impl From<ParseError> for DropReason {
 }
 
 /// Indexed by [`ResetCause`].
-const RESET_LABELS: [&str; 4] = ["denied", "closed", "peer_departed", "backup_lost"];
+pub(crate) const RESET_LABELS: [&str; 4] = ["denied", "closed", "peer_departed", "backup_lost"];
 /// Indexed by [`RefuseReason`].
-const REFUSAL_LABELS: [&str; 10] = [
+pub(crate) const REFUSAL_LABELS: [&str; 10] = [
     "missing_option",
     "no_route",
     "no_backend",

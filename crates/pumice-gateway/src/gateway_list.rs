@@ -11,6 +11,8 @@ pub(crate) struct GatewayList {
     /// The cluster's identifier in the upper 32 bits, then a hash of the encoded list, so gateways
     /// that agree on the list have the same version.
     pub version: u64,
+    /// The list for outside endpoints, if any gateway advertises another address to them.
+    pub advertised: Option<Box<Self>>,
     encoding: Vec<u8>,
     /// Where each gateway starts in `encoding`, then its length.
     offsets: Vec<usize>,
@@ -28,6 +30,7 @@ impl GatewayList {
         Self {
             version: u64::from(cluster_id) << 32 | SipHasher24::new().hash(&encoding) >> 32,
             gateways,
+            advertised: None,
             encoding,
             offsets,
         }

@@ -27,6 +27,7 @@ mod sealer;
 mod session_cache;
 mod settings;
 mod snapshot;
+mod statistics;
 mod token_bucket;
 mod worker;
 
@@ -46,4 +47,5 @@ pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
     Access, Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,
 };
+pub use statistics::{BackendCounts, CONNECTED, FlowSample, ResultName, TrafficStatistics};
 pub use worker::{Prediction, Worker, WorkerGauges};

@@ -102,6 +102,12 @@ impl Session {
         })
     }
 
+    /// Whether `side` is an outside opener, the only kind of end whose address may change.
+    #[inline]
+    pub(crate) fn is_device(&self, side: Side) -> bool {
+        side == Side::Opener && matches!(self.opener, Locator::Outside(_))
+    }
+
     /// Whether the sender of a packet with `key` holds a later version of this session.
     #[inline]
     pub(crate) fn is_outdated_by(&self, key: &PacketKey) -> bool {

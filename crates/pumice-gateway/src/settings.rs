@@ -201,6 +201,8 @@ pub struct GatewayConfig {
     pub data_address: SocketAddr,
     /// The address of the controller's socket, as peers reach it.
     pub control_address: SocketAddr,
+    /// Where outside endpoints reach the data address, if a one-to-one NAT translates it.
+    pub advertised_address: Option<SocketAddr>,
     /// The number of workers.
     pub worker_count: u8,
     /// The smallest MTU of any underlay path.
@@ -239,6 +241,7 @@ impl GatewayConfig {
         Self {
             data_address,
             control_address,
+            advertised_address: None,
             worker_count: 1,
             path_mtu: DEFAULT_PATH_MTU,
             heartbeat_period: Duration::from_secs(1),

@@ -6,6 +6,7 @@ mod forwarding;
 mod handshake;
 mod input;
 mod inspection;
+mod migration;
 mod offer;
 mod outcomes;
 mod output;
@@ -37,6 +38,7 @@ use crate::recovery_rate::RateMeter;
 use crate::scheduler::Scheduler;
 use crate::session_cache::SessionCache;
 use crate::snapshot::{Snapshot, Subscriber};
+use crate::statistics::TrafficStatistics;
 use crate::token_bucket::TokenBucket;
 use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, SessionStore};
 
@@ -85,6 +87,7 @@ struct WorkerState {
     recovery_latency: Histogram<u64>,
     flow_events: FlowEvents,
     pool_use: PoolUse,
+    statistics: TrafficStatistics,
     /// Limits the retries of SYNs that many backends have rejected.
     backend_retry_budget: TokenBucket,
     is_refusing: bool,
@@ -130,6 +133,7 @@ impl Worker {
                 .expect("the bounds are valid constants"),
             flow_events: FlowEvents::default(),
             pool_use: PoolUse::new(seed),
+            statistics: TrafficStatistics::default(),
             backend_retry_budget: TokenBucket::default(),
             is_refusing: false,
         };
@@ -238,6 +242,11 @@ impl Worker {
     /// The totals since the worker was created.
     pub fn get_counters(&self) -> &Counters {
         &self.state.counters
+    }
+
+    /// The counts for each destination and backend since the last call.
+    pub fn take_statistics(&mut self) -> TrafficStatistics {
+        std::mem::take(&mut self.state.statistics)
     }
 
     /// The current size of the tables. It takes time linear in the cache's shard count.

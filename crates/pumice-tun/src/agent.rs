@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pumice::offer::{Offer, warn_of_unknown_service};
-use pumice::underlay::{Resolver, Underlay};
+use pumice::underlay::{AddressMonitor, Resolver, Underlay};
 use pumice_agent::AgentState;
 use pumice_io::read_clock;
 use pumice_io::tun::SocketDiagnostics;
@@ -29,6 +29,7 @@ pub struct TunAgent {
     diagnostics: SocketDiagnostics,
     output: Output,
     saved_cluster: ClusterRecord,
+    address_monitor: AddressMonitor,
     /// For each listener, its latest offer, and the one that the agent has.
     listener_states: Vec<(watch::Receiver<Offer>, Option<Offer>)>,
     is_draining: bool,
@@ -51,6 +52,11 @@ impl TunAgent {
         } = setup::open_underlay(&config.endpoint, saved).await?;
         config.validate_settings(&agent_config, &addresses)?;
         let underlay = socket.local_address();
+        if let Some(mut table) = socket.lock_source_table()
+            && let Some(server_ip) = table.get_server_ip_mut()
+        {
+            *server_ip = saved.and_then(|_| state_file.read_cluster()?.server_ip);
+        }
         let mut bridge = setup::create_bridge(
             &config,
             agent_config,
@@ -122,6 +128,7 @@ impl TunAgent {
             diagnostics,
             output: Output::default(),
             saved_cluster: ClusterRecord::default(),
+            address_monitor: AddressMonitor::default(),
             is_draining: false,
             has_been_ready: false,
         })
@@ -178,6 +185,13 @@ impl TunAgent {
             self.repair_host();
         }
         self.update_weights();
+        self.path.update_bridge(&mut self.output, |bridge, now, _| {
+            if let Some(address) =
+                (self.address_monitor).poll_local_address(now, &self.path.socket, &bridge.agent)
+            {
+                bridge.agent.set_local_address(now, address);
+            }
+        });
         self.save_cluster();
         check_sockets(&self.path, &mut self.diagnostics, &mut self.output)
     }
@@ -229,6 +243,8 @@ impl TunAgent {
         let mut bridge = self.path.bridge.lock();
         let cluster = ClusterRecord {
             counter: bridge.agent.get_counter(),
+            server_ip: (self.path.socket.lock_source_table())
+                .and_then(|mut table| *table.get_server_ip_mut()?),
             gateways: bridge
                 .agent
                 .iter_gateways()

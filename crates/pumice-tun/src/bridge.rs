@@ -184,6 +184,7 @@ impl Bridge {
             origin: connection.origin.as_deref().copied(),
         };
         let trailer = FlowTrailer {
+            migration_key: self.agent.get_migration_key(id),
             syn_timestamp: connection.handshake.syn.timestamp,
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
             has_delivered_data: connection.has_delivered_data,

@@ -39,7 +39,7 @@ const NICE_VALUE: i32 = -10;
 
 pub(super) struct DataPath {
     pub bridge: Mutex<Bridge>,
-    socket: UdpSocket,
+    pub socket: UdpSocket,
     pub queues: Vec<TunQueue>,
     /// When the receiver thread runs the timers next, in microseconds. Changed under the lock.
     planned_timeout: AtomicU64,

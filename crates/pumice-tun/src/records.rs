@@ -3,7 +3,7 @@
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    EndpointId, Incarnation, Origin, ParseError, SegmentHeader, SequenceNumber, SessionId,
+    EndpointId, Incarnation, Nonce, Origin, ParseError, SegmentHeader, SequenceNumber, SessionId,
     TcpFlags, Timestamps, Tuple, wire_struct,
 };
 use std::net::SocketAddr;
@@ -63,6 +63,8 @@ wire_struct! {
     pub(super) struct ClusterRecord {
         pub counter: Option<u64>,
         pub gateways: arrayvec::ArrayVec<SocketAddr, MAX_SAVED_GATEWAYS>,
+        /// The address at which gateways reach an outside server that is bound to a wildcard.
+        pub server_ip: Option<std::net::IpAddr>,
     }
 }
 
@@ -216,5 +218,6 @@ wire_struct! {
         pub syn_ack_timestamp: Option<u32>,
         /// Whether the kernel was given the peer's data before it had shown a socket.
         pub has_delivered_data: bool,
+        pub migration_key: Option<Nonce>,
     }
 }

@@ -90,10 +90,12 @@ pub(super) fn create_bridge(
     let endpoint_id = credential.map_or(EndpointId::OUTSIDE, |credential| {
         credential.claims.endpoint_id
     });
-    // Records locate an outside endpoint by its underlay address.
+    // Records locate an outside server by its underlay address, while a device's flows migrate.
     let saved = saved.filter(|saved| {
         saved.endpoint_id == endpoint_id
-            && (endpoint_id.is_inside() || saved.underlay_address == underlay_address)
+            && (endpoint_id.is_inside()
+                || config.listeners.is_empty()
+                || saved.underlay_address == underlay_address)
     });
     let mut agent = create_agent(agent_config, &state_file, saved, rand::random(), now);
     for listener in &config.listeners {
@@ -124,6 +126,7 @@ pub(super) fn create_bridge(
     let cluster = state_file.read_cluster().unwrap_or_else(|| ClusterRecord {
         counter: agent.get_counter(),
         gateways: seeds.take(MAX_SAVED_GATEWAYS).collect(),
+        server_ip: None,
     });
     let result = result.and_then(|()| state_file.write_cluster(&cluster));
     result.map_err(TunError::describe("write the state file"))?;

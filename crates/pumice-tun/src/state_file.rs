@@ -195,6 +195,7 @@ mod tests {
     const BACKUP: Backup<'_> = Backup(&[7; MAX_BACKUP_LENGTH]);
 
     const TRAILER: FlowTrailer = FlowTrailer {
+        migration_key: Some(pumice_wire::Nonce(7)),
         syn_timestamp: Some(8),
         syn_ack_timestamp: Some(9),
         has_delivered_data: true,
@@ -272,6 +273,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [path, new_path] = ["golden", "new"].map(|name| directory.path().join(name));
         let cluster = ClusterRecord {
+            server_ip: None,
             counter: Some(6),
             gateways: [get_address()].into_iter().collect(),
         };
@@ -317,6 +319,7 @@ mod tests {
             file.clear_flow(slot.unwrap()).unwrap();
         }
         let cluster = ClusterRecord {
+            server_ip: None,
             counter: Some(1),
             gateways: [get_address(); MAX_SAVED_GATEWAYS].into(),
         };

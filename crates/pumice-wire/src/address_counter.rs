@@ -1,4 +1,4 @@
-//! The version of a session's return address, and its position in inner packets.
+//! The version of a session's return address, and what the inner IP header says about that address.
 
 use core::ops::Range;
 
@@ -11,6 +11,10 @@ const IPV4_POSITION: Range<usize> = 4..6;
 const IPV4_CHECKSUM: Range<usize> = 10..12;
 /// The low 16 bits of the flow label.
 const IPV6_POSITION: Range<usize> = 2..4;
+const IPV4_HOP_LIMIT: usize = 8;
+const IPV6_HOP_LIMIT: usize = 7;
+/// Any other inner packet has 64, and no gateway decrements it.
+const NAT_HOP_LIMIT: u8 = 63;
 
 /// Counts the changes of a device's underlay address in one session, modulo 2^16.
 ///
@@ -27,6 +31,16 @@ impl AddressCounter {
     #[inline(always)]
     pub const fn is_after(self, other: Self) -> bool {
         self.0.wrapping_sub(other.0).cast_signed() > 0
+    }
+
+    /// The first counter that is after both `self` and `other`.
+    #[must_use]
+    pub const fn get_next_after(self, other: Self) -> Self {
+        Self(
+            if other.is_after(self) { other } else { self }
+                .0
+                .wrapping_add(1),
+        )
     }
 
     /// The counter of the inner `packet`, which has at least its IP header.
@@ -53,6 +67,29 @@ impl AddressCounter {
             packet[IPV6_POSITION].copy_from_slice(&bytes);
         }
     }
+}
+
+/// Marks the inner `packet` as that of a device whose NAT may admit only the gateway that it sends to.
+#[inline]
+pub fn set_nat_mark(packet: &mut [u8], is_ipv4: bool) {
+    if is_ipv4 {
+        let old_sum = sum_bytes(&packet[IPV4_HOP_LIMIT..][..2]);
+        packet[IPV4_HOP_LIMIT] = NAT_HOP_LIMIT;
+        let new_sum = sum_bytes(&packet[IPV4_HOP_LIMIT..][..2]);
+        update_checksum(&mut packet[IPV4_CHECKSUM], old_sum, new_sum);
+    } else {
+        packet[IPV6_HOP_LIMIT] = NAT_HOP_LIMIT;
+    }
+}
+
+/// Whether [`set_nat_mark`] was applied to `packet`.
+#[inline]
+pub fn has_nat_mark(packet: &[u8], is_ipv4: bool) -> bool {
+    packet[if is_ipv4 {
+        IPV4_HOP_LIMIT
+    } else {
+        IPV6_HOP_LIMIT
+    }] == NAT_HOP_LIMIT
 }
 
 impl Field<'_> for AddressCounter {
@@ -105,6 +142,8 @@ mod tests {
             assert_eq!(read_counter(&packet), AddressCounter::INITIAL);
             for counter in [1, 0xffff, 0x1234, 0].map(AddressCounter) {
                 counter.write_to_packet(&mut packet, address.is_ipv4());
+                set_nat_mark(&mut packet, address.is_ipv4());
+                assert!(has_nat_mark(&packet, address.is_ipv4()));
                 assert_eq!(read_counter(&packet), counter);
                 assert_eq!(Packet::parse(&packet).unwrap().verify_checksums(), Ok(()));
             }

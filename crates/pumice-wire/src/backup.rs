@@ -18,6 +18,8 @@ bitflags::bitflags! {
     pub struct SessionFlags: u8 {
         /// The opener gets one packet a datagram.
         const UNBUNDLED = 0x01;
+        /// The outside opener sends to the anycast address, and gets its packets from there.
+        const ANYCAST = 0x04;
     }
 }
 

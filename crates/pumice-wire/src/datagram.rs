@@ -39,7 +39,8 @@ bitflags::bitflags! {
         /// From an outside opener: send this flow's packets one a datagram. From a gateway: send
         /// it each packet in a datagram of its own, if that is convenient.
         const UNBUNDLED = 0x04;
-        /// From an endpoint: routers chose the gateway, so the sender cannot choose another.
+        /// From an endpoint: routers chose the gateway, so the sender cannot choose another. From a
+        /// gateway: the source is the anycast address, if the gateway has one.
         const ANYCAST = 0x08;
         /// From a gateway: it is starting or draining, so flows should use another one.
         const NOT_READY = 0x10;

@@ -4,9 +4,9 @@ use core::net::SocketAddr;
 
 use crate::codec::{Field, Padding};
 use crate::{
-    Backup, Claim, EndpointId, GatewayInfo, IcmpError, InnerAddress, LinkToken, Nonce,
-    PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer, SegmentSummary, SessionId, wire_enum,
-    wire_struct,
+    AddressClaim, AddressCounter, Backup, Claim, EndpointId, GatewayInfo, IcmpError, InnerAddress,
+    LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer, SegmentSummary, SessionId,
+    wire_enum, wire_struct,
 };
 
 /// The type byte of [`Frame::Packet`], whose body is just the inner packet.
@@ -247,6 +247,8 @@ frames! {
     PeerStatus = 23 {
         gateway: GatewayInfo,
         leased_endpoint_count: u32,
+        /// Where outside endpoints reach the sender, unless that is its data address.
+        advertised_address: Option<SocketAddr>,
         /// The services without a healthy backend there: each a service id and whether it is IPv4.
         unserved_services: &'a [u8],
     }
@@ -270,6 +272,21 @@ frames! {
     /// Gateway to endpoint: the packet is held, and is expected to wait this much longer. For a
     /// SYN, `session_id` is the nonce.
     Queued = 28 { session_id: SessionId, wait_millis: u16 }
+    /// Gateway to the source of a device's segment, if its record names another: prove that you are the device.
+    AddressChallenge = 31 { session_id: SessionId, address_counter: AddressCounter, cookie: u64 }
+    /// Device to gateway: the answer to that. A gateway that cannot open `backup` sends the frame on
+    /// to the holder, which returns it with its own.
+    AddressProof = 32 {
+        claim: AddressClaim,
+        tag: u64,
+        /// Between gateway and holder: the source of the device's frame.
+        address: Option<SocketAddr>,
+        backup: Backup<'a>,
+    }
+    /// Gateway to device: replace your backup with this one, which has the proven address.
+    AddressUpdate = 33 { tag: u64, backup: Backup<'a> }
+    /// Device to gateway, and back with the hash of the device's address as the gateway sees it.
+    NatKeepalive = 34 { token: u32, address_hash: u32 }
     /// To a configured peer's control address: answer if this datagram's tag does not verify.
     SecretCheck = 36 { token: u64 }
     /// That answer, which has no tag.

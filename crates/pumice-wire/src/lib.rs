@@ -4,6 +4,7 @@
 //! real IP and TCP. Parsers return a [`ParseError`] for any input and never panic.
 #![cfg_attr(not(feature = "std"), no_std)]
 
+mod address_claim;
 mod address_counter;
 mod authentication;
 mod backup;
@@ -30,7 +31,10 @@ mod segment;
 mod tcp_options;
 mod time;
 
-pub use address_counter::AddressCounter;
+pub use address_claim::AddressClaim;
+#[cfg(feature = "std")]
+pub use address_claim::hash_underlay_address;
+pub use address_counter::{AddressCounter, has_nat_mark, set_nat_mark};
 pub use authentication::{Credential, MacKey, Signer};
 pub use backup::{
     BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,

@@ -32,6 +32,13 @@ pub struct EndpointConfig {
     pub user_timeout: ConfigDuration,
     /// How long a flow may be silent before its peer is probed.
     pub keepalive_interval: ConfigDuration,
+    /// How often a device that is behind a NAT refreshes its mapping while its flows are idle. The
+    /// default is just below the shortest common NAT timeout. With 0 it sends nothing, and a server's
+    /// push then fails once the mapping has expired.
+    pub nat_keepalive_interval: ConfigDuration,
+    /// Whether a device sends those keepalives even if its address is not translated. It is off because
+    /// they cost 8 MB a month. Turn it on behind a stateful firewall, if servers push. See `journal/nat.md`.
+    pub assume_nat: bool,
     /// The time between DNS lookups of the names in `gateways`.
     pub resolve_interval: ConfigDuration,
     /// How often an outside endpoint asks one gateway whether the list of gateways has changed.
@@ -67,6 +74,8 @@ impl Default for EndpointConfig {
             inner_addresses: Vec::new(),
             user_timeout: agent.user_timeout.into(),
             keepalive_interval: agent.keepalive_interval.into(),
+            nat_keepalive_interval: agent.nat_keepalive_interval.into(),
+            assume_nat: agent.assume_nat,
             resolve_interval: Duration::from_secs(30).into(),
             refresh_interval: Duration::from_secs(5).into(),
             path_mtu: agent.path_mtu,

@@ -19,6 +19,7 @@ use tokio::time::Sleep;
 
 use crate::resolver::Resolver;
 use crate::state::State;
+use crate::underlay::AddressMonitor;
 use crate::uplink::UplinkMonitor;
 
 /// Messages of one turn. With GRO each holds up to 64 KiB, so a turn handles at most 1 MiB.
@@ -49,6 +50,7 @@ pub(crate) struct Driver {
     /// The value of `timer`, which is only moved earlier until it fires.
     timer_deadline: Instant,
     busy_poll: BusyPoll,
+    address_monitor: AddressMonitor,
     wakers: Vec<Waker>,
     close_phase: ClosePhase,
     /// Its receivers see the channel close when the driver has ended.
@@ -62,6 +64,7 @@ impl Driver {
         busy_poll: BusyPoll,
         is_ready: watch::Sender<bool>,
     ) -> io::Result<Self> {
+        let is_outside = (state.lock().stack.get_agent().get_config().credential).is_none();
         Ok(Self {
             state,
             readiness: ReadReadiness::register(&socket)?,
@@ -72,6 +75,10 @@ impl Driver {
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             timer_deadline: Instant::ZERO,
             busy_poll,
+            address_monitor: match is_outside {
+                true => AddressMonitor::with_notifications(),
+                false => AddressMonitor::default(),
+            },
             wakers: Vec::new(),
             close_phase: ClosePhase::Open,
             is_ready,
@@ -114,6 +121,12 @@ impl Driver {
             for (source, datagram) in self.receive_batch.iter() {
                 state.stack.handle_datagram(now, source, datagram);
             }
+        }
+        self.address_monitor.poll_notifications(context);
+        if let Some(address) =
+            (self.address_monitor).poll_local_address(now, &self.socket, state.stack.get_agent())
+        {
+            state.stack.set_local_address(now, address);
         }
         let is_timer_due = now >= self.timer_deadline;
         if is_timer_due {

@@ -1,5 +1,7 @@
 //! Turns an [`EndpointConfig`] into a bound socket and the agent's configuration.
 
+mod address_monitor;
+
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::SystemTime;
 
@@ -7,6 +9,7 @@ use pumice_agent::AgentConfig;
 use pumice_config::load_credential;
 use pumice_io::{SocketOptions, SourceTable, UdpSocket};
 
+pub use self::address_monitor::AddressMonitor;
 pub use crate::resolver::Resolver;
 use crate::{EndpointConfig, StartError};
 
@@ -62,6 +65,8 @@ impl Underlay {
             user_timeout: config.user_timeout.0,
             keepalive_interval: config.keepalive_interval.0,
             list_refresh_interval: Some(config.refresh_interval.0),
+            nat_keepalive_interval: config.nat_keepalive_interval.0,
+            assume_nat: config.assume_nat,
             attach_backup: config.attach_backup,
             path_mtu: config.path_mtu,
             max_flow_count: config.max_flows,

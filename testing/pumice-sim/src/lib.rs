@@ -12,7 +12,8 @@ mod seeded;
 mod trace;
 
 pub use cluster::{
-    Backlog, Cluster, Datagram, Gateway, Network, Process, ProcessId, Processor, Program,
+    Backlog, Cluster, Datagram, Gateway, Nat, NatKind, Network, Process, ProcessId, Processor,
+    Program,
 };
 pub use plain::FIRST_PLAIN_SEED;
 pub use pumice_check::{Micros, SECOND};

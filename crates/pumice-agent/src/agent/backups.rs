@@ -84,19 +84,34 @@ impl Agent {
         Ok(())
     }
 
-    pub(super) fn handle_repair(&mut self, backup: Backup<'_>) -> Result<(), DropReason> {
+    pub(super) fn handle_repair(
+        &mut self,
+        arrival: &Arrival,
+        backup: Backup<'_>,
+    ) -> Result<(), DropReason> {
         let contents = backup.parse()?;
         let index = self
             .flows
             .find_by_session(contents.session_id)
             .filter(|index| self.endpoint_id.is_inside() && self.flows[*index].has_session)
             .ok_or(DropReason::Unexpected)?;
-        let stored = &mut self.flows[index].backup;
-        // A delayed frame must not bring back a key that has been reported as unused.
-        if check_backup(stored.as_backup(), contents.session_id) > Some(contents.key_id) {
+        let flow = &mut self.flows[index];
+        let stored = &mut flow.backup;
+        // A delayed frame must not bring back an earlier address, or a key that has been reported as unused.
+        if check_backup(stored.as_backup(), contents.session_id) > Some(contents.key_id)
+            || flow.address_counter.is_after(contents.address_counter)
+        {
             return Err(DropReason::Unexpected);
         }
         self.key_usages.store(stored, backup, Some(contents.key_id));
+        if flow.address_counter != contents.address_counter {
+            flow.address_counter = contents.address_counter;
+            // The device's segment then need not wait for a query, which a storm would delay.
+            self.io
+                .link
+                .push_frame(arrival.sender, &Frame::Backup { backup });
+            self.resume_flow(arrival, index);
+        }
         self.notify(index, NoticeKind::BackupReplaced);
         Ok(())
     }

@@ -12,6 +12,7 @@ use super::{Agent, Arrival, build_seed_list};
 use crate::discovery::{ListPage, RefreshTimer, RequestKind};
 use crate::failover::Evidence;
 use crate::host::LOCAL_HOST;
+use crate::nat_keepalive::NatPresence;
 
 /// An inside endpoint probes the seeds that have not accepted it at intervals that double from the
 /// first of these to the second or, once a gateway is usable, to [`ACTIVE_REFRESH_INTERVAL`].
@@ -24,6 +25,8 @@ const FIRST_REFRESH_DELAY: Duration = Duration::from_millis(500);
 const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// An idle device then sends and receives under 4 MB a month.
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(180);
+/// Behind a NAT, keepalives show that a listed gateway answers, and take most of the 10 MB a month.
+const NAT_REFRESH_INTERVAL: Duration = Duration::from_secs(900);
 
 impl Agent {
     /// Replaces the seed addresses, for example after resolving their names again.
@@ -68,13 +71,17 @@ impl Agent {
         self.schedule_host(host_index);
     }
 
-    fn get_refresh_interval(&self) -> Duration {
-        (self.config.list_refresh_interval).unwrap_or(IDLE_REFRESH_INTERVAL)
+    fn get_refresh_interval(&self, host_index: u32) -> Duration {
+        let default_interval = match self.hosts[host_index as usize].nat.presence {
+            NatPresence::Present => NAT_REFRESH_INTERVAL,
+            _ => IDLE_REFRESH_INTERVAL,
+        };
+        (self.config.list_refresh_interval).unwrap_or(default_interval)
     }
 
     /// Asks one seed for the list's version, and then ever more gateways until one answers.
     pub(super) fn start_refresh(&mut self, now: Instant, host_index: u32) {
-        let refresh_interval = self.get_refresh_interval();
+        let refresh_interval = self.get_refresh_interval(host_index);
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(now, host_index);
         if self.final_state.is_some() {
@@ -111,7 +118,8 @@ impl Agent {
 
     fn finish_refresh(&mut self, now: Instant, host_index: u32) {
         if self.registration.is_none() {
-            let interval = (self.get_refresh_interval()).mul_f32(self.rng.random_range(0.9..1.0));
+            let interval =
+                (self.get_refresh_interval(host_index)).mul_f32(self.rng.random_range(0.9..1.0));
             (self.hosts[host_index as usize].refresh_timer).finish_attempt(now + interval);
         }
     }
@@ -123,7 +131,7 @@ impl Agent {
         kind: RequestKind,
         token: u64,
     ) -> Result<(u32, Evidence), DropReason> {
-        // The gateway that routers chose for the anycast address answers from its own.
+        // A gateway answers an inside endpoint's request to the anycast address from its own.
         let (host_index, age) = (std::iter::once(arrival.sender.address)
             .chain(self.config.anycast))
         .filter_map(|address| self.io.codec.decode(arrival.now, kind, address, token))
@@ -149,6 +157,10 @@ impl Agent {
             if !is_listed {
                 registration.expedite_heartbeat(arrival.now, arrival.key);
             }
+        } else if self.config.anycast == Some(arrival.sender.address) {
+            // Behind routers a host needs no list.
+            self.finish_refresh(arrival.now, host_index);
+            return Ok(());
         } else {
             // A starting gateway's list is incomplete, so it is fetched only if it may add something.
             let is_redundant = arrival.header.flags.contains(DatagramFlags::NOT_READY)
@@ -171,7 +183,7 @@ impl Agent {
         page: ListPage<'_>,
     ) -> Result<(), DropReason> {
         let (host_index, evidence) = self.accept_answer(arrival, RequestKind::List, token)?;
-        let (now, refresh_interval) = (arrival.now, self.get_refresh_interval());
+        let (now, refresh_interval) = (arrival.now, self.get_refresh_interval(host_index));
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(now, host_index);
         if self.registration.is_none() && !host.is_list_source(&prober, arrival.key) {

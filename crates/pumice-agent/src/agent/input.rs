@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use pumice_wire::{
     Datagram, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError, ResetCause,
-    SegmentHeader, SessionId, SessionOption, TcpFlags,
+    SegmentHeader, SessionId, SessionOption, TcpFlags, has_nat_mark,
 };
 use rand::Rng;
 
 use super::{Agent, Arrival, Delivery};
 use crate::discovery::{GatewayKey, ListPage};
-use crate::flow::Phase;
+use crate::flow::{Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
 use crate::link::Target;
 use crate::{Ending, FlowError};
+
+/// Below the least MSS, less the longest TCP options.
+const MIN_FULL_SEGMENT_LENGTH: usize = 1000;
 
 /// Why a frame was dropped.
 #[derive(Clone, Copy, Debug)]
@@ -172,7 +175,25 @@ impl Agent {
             }
             Frame::Cookie { nonce, cookie } => self.handle_cookie(arrival, nonce, cookie),
             Frame::Query { session_id } => self.handle_query(arrival, session_id),
-            Frame::Repair { backup } => self.handle_repair(backup),
+            Frame::Repair { backup } => self.handle_repair(arrival, backup),
+            Frame::AddressChallenge {
+                session_id,
+                address_counter,
+                cookie,
+            } => self.handle_address_challenge(arrival, session_id, address_counter, cookie),
+            Frame::AddressProof {
+                claim,
+                tag,
+                address,
+                ..
+            } => self.echo_address_proof(arrival, (claim, tag), address),
+            Frame::AddressUpdate { tag, backup } => {
+                self.handle_address_update(arrival, tag, backup)
+            }
+            Frame::NatKeepalive {
+                token,
+                address_hash,
+            } => self.handle_nat_keepalive(arrival, token, address_hash),
             Frame::Reset { session_id, cause } => {
                 self.handle_reset(arrival.now, session_id, cause, deliver)
             }
@@ -255,6 +276,13 @@ impl Agent {
     ) {
         let flow = &mut self.flows[index];
         let payload = segment.packet.payload;
+        if !flow.is_opener {
+            let is_marked = has_nat_mark(segment.packet.as_bytes(), flow.tuple.source.ip.is_ipv4());
+            flow.return_path = match is_marked && self.plain.get(index).is_none() {
+                true => ReturnPath::from_gateway(arrival.key),
+                false => ReturnPath::Fixed,
+            };
+        }
         let observation = flow.handle_received(arrival.now, &segment.header, payload.len());
         deliver(Delivery {
             flow: flow.get_id(index),
@@ -265,6 +293,9 @@ impl Agent {
             is_new: origin.is_some(),
             origin: origin.flatten(),
         });
+        if payload.len() >= MIN_FULL_SEGMENT_LENGTH && self.local_address_hash.is_some() {
+            self.watch_download(arrival.now, index);
+        }
         self.follow_arrival(arrival, index, observation);
         self.schedule_flow(index);
     }

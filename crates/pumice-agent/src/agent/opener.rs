@@ -10,7 +10,7 @@ use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::discovery::RefreshTimer;
 use crate::failover::Evidence;
-use crate::flow::{Flow, Phase};
+use crate::flow::{Flow, Phase, ReturnPath};
 use crate::host::{Host, LOCAL_HOST};
 use crate::{AgentState, ConnectError, FlowId};
 
@@ -175,6 +175,12 @@ impl Agent {
         let flow = &mut self.flows[index];
         flow.peer_id = segment.session.endpoint_id;
         flow.has_session = true;
+        if !self.endpoint_id.is_inside() {
+            flow.return_path = ReturnPath::from_nonce(nonce);
+            let host_index = flow.host_index;
+            self.start_nat_timer(arrival.now, host_index);
+        }
+        let flow = &mut self.flows[index];
         // An answer through the gateway that the SYN last moved to says nothing about a queue.
         let timer = &flow.resend_timer;
         let is_duration_valid =

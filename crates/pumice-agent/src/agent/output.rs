@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    Frame, Instant, MIN_OUTSIDE_OPEN_LENGTH, Nonce, PacketBuilder, SegmentHeader, SessionOption,
-    TcpFlags, get_max_segment_size,
+    AddressCounter, Frame, Instant, MIN_OUTSIDE_OPEN_LENGTH, Nonce, PacketBuilder, SegmentHeader,
+    SessionOption, TcpFlags, get_max_segment_size, set_nat_mark,
 };
 
 use super::Agent;
 use crate::FlowId;
 use crate::flow::Phase;
 use crate::link::Target;
+use crate::nat_keepalive::NatPresence;
 
 /// After this long without a received segment, a flow's gateway may have changed or evicted it.
 const ATTACHMENT_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -93,12 +94,31 @@ impl Agent {
             && expects_reply
             && (flow.resend_timer.timeout_count > 0
                 || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
-        if is_attached && let Some(backup) = flow.backup.get_intact(flow.session_id) {
-            self.io
-                .link
-                .push_packet_with_backup(target, &packet, backup);
-        } else {
-            self.io.link.push_packet(target, &packet);
+        let backup = is_attached.then(|| flow.backup.get_intact(flow.session_id));
+        // A device's NAT may admit only the gateway through which it was heard. So that one gets a copy of
+        // each ACK, resend and first segment that takes another.
+        let host = &self.hosts[flow.host_index as usize];
+        let may_have_nat =
+            flow.is_opener && self.can_detect_nat() && host.nat.presence != NatPresence::Absent;
+        let gateways = &host.gateways;
+        let copy_target = (flow.return_path.get_peer_gateway())
+            .filter(|&key| key != flow.gateway && self.config.anycast.is_none())
+            .filter(|_| length == 0 || !was_waiting || flow.resend_timer.timeout_count > 0)
+            .filter(|&key| matches!(flow.phase, Phase::Established) && !gateways.is_failed(key))
+            .and_then(|key| gateways.get_target(key, flow.flow_key));
+        for target in copy_target.into_iter().chain([target]) {
+            let (link, length) = (&mut self.io.link, packet.get_length());
+            let bytes = match backup.flatten() {
+                Some(backup) => link.allocate_packet_with_backup(target, length, backup),
+                None => link.allocate_packet(target, length),
+            };
+            packet.write(bytes);
+            if may_have_nat {
+                set_nat_mark(bytes, flow.tuple.source.ip.is_ipv4());
+            }
+            if flow.address_counter != AddressCounter::INITIAL {
+                (flow.address_counter).write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
+            }
         }
         self.io.link.add_trace(flow.token, expects_reply);
     }

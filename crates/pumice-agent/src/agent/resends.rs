@@ -150,7 +150,7 @@ impl Agent {
     }
 
     /// Sends something that the peer of the flow at `index` must answer.
-    fn repeat_segment(&mut self, now: Instant, index: u32) {
+    pub(super) fn repeat_segment(&mut self, now: Instant, index: u32) {
         let sequences = &self.flows[index].sequences;
         if sequences.is_content_awaited() {
             return self.request_resend(index);

@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{Backup, EndpointId, Incarnation, Instant, SegmentHeader, SessionId, Tuple};
+use pumice_wire::{
+    Backup, EndpointId, Incarnation, Instant, Nonce, SegmentHeader, SessionId, Tuple,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::Agent;
 use crate::backup_store::check_backup;
-use crate::flow::{Flow, Phase};
+use crate::flow::{Flow, Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
 use crate::{AgentConfig, FlowId};
 
@@ -40,6 +42,8 @@ pub struct SavedFlow<'a> {
     pub phase: SavedPhase<'a>,
     /// The backup, which may be damaged.
     pub backup: Backup<'a>,
+    /// The result of [`Agent::get_migration_key`].
+    pub migration_key: Option<Nonce>,
 }
 
 /// The progress of a saved flow's handshake.
@@ -82,6 +86,11 @@ impl Agent {
             .map(|gateway| gateway.address)
     }
 
+    /// The secret with which the device of a flow proves a new address.
+    pub fn get_migration_key(&self, id: FlowId) -> Option<Nonce> {
+        self.flows.get_by_id(id)?.return_path.get_nonce()
+    }
+
     /// Adds a flow of an earlier process, unless its tuple or session id is taken.
     pub fn restore_flow(&mut self, now: Instant, saved: SavedFlow<'_>) -> Option<FlowId> {
         if self.flows.find_by_tuple(&saved.tuple).is_some()
@@ -109,6 +118,13 @@ impl Agent {
                 flow.expect_confirmation(now);
             }
             SavedPhase::Established => flow.sequences.relearn_sequences(),
+        }
+        if let Ok(contents) = saved.backup.parse() {
+            flow.address_counter = contents.address_counter;
+        }
+        if let Some(nonce) = saved.migration_key {
+            flow.return_path = ReturnPath::from_nonce(nonce);
+            self.handle_local_move(now, flow.host_index);
         }
         let key_id = check_backup(saved.backup, saved.session_id);
         self.key_usages

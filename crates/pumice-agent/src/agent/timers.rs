@@ -115,6 +115,9 @@ impl Agent {
         if std::mem::take(&mut host.is_flow_scan_due) {
             self.expedite_waiting_flows(now, host_index);
         }
+        if self.hosts[host_index as usize].nat.deadline <= now {
+            self.handle_nat_timeout(now, host_index);
+        }
         if is_refresh_due {
             self.start_refresh(now, host_index);
         }

@@ -14,7 +14,7 @@ const fn mix_bits(value: u64) -> u64 {
 
 /// The hash of a gateway's data address, which names it in 8 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct GatewayKey(u64);
+pub(crate) struct GatewayKey(pub u64);
 
 impl GatewayKey {
     pub const NONE: Self = Self(0);

@@ -44,7 +44,8 @@ pub(crate) struct ResendTimer {
     /// The next timeout, counted from `wait_start`.
     deadline_millis: u32,
     /// When a gateway first reported on the flow, counted from `wait_start`. 0 until then.
-    contact_millis: u32,
+    /// Its 24 bits keep the timer within 24 bytes.
+    contact_millis: [u8; 3],
     /// 0 before the first sample.
     round_trip_micros: u32,
     /// The timeouts since `wait_start`. After 255 it continues at 128.
@@ -64,7 +65,7 @@ impl ResendTimer {
     #[inline]
     pub fn restart(&mut self, now: Instant) {
         (self.wait_start, self.is_peer_waiting) = (now, false);
-        (self.timeout_count, self.contact_millis) = (0, 0);
+        (self.timeout_count, self.contact_millis) = (0, [0; 3]);
         (self.is_sample_valid, self.is_queued) = (false, false);
         self.set_deadline(now + self.get_base_timeout());
     }
@@ -104,6 +105,20 @@ impl ResendTimer {
         }
     }
 
+    fn get_contact_age(&self) -> Duration {
+        let [high, middle, low] = self.contact_millis;
+        Duration::from_millis(u32::from_be_bytes([0, high, middle, low]).into())
+    }
+
+    /// Leaves a segment that is resent at `now` the time for its answer or its `Queued`.
+    pub fn postpone(&mut self, now: Instant) {
+        self.is_sample_valid = false;
+        self.set_deadline(
+            self.get_deadline()
+                .max(now + self.get_base_timeout() + MIN_RESEND_INTERVAL),
+        );
+    }
+
     /// Counts a timeout and sets the next one.
     pub fn back_off(&mut self, now: Instant, input: BackoffInput) {
         let BackoffInput {
@@ -111,7 +126,7 @@ impl ResendTimer {
         } = input;
         let age = now - self.wait_start;
         let backoff_age = age
-            .saturating_sub(Duration::from_millis(self.contact_millis.into()))
+            .saturating_sub(self.get_contact_age())
             .min(input.idle_time);
         let interval = match input.is_syn {
             true => backoff_age.saturating_sub(INITIAL_BASE_TIMEOUT),
@@ -160,8 +175,9 @@ impl ResendTimer {
     /// Restarts the backoff when a segment has first reached a gateway, since a gateway that is still
     /// starting serves the flow a moment later.
     pub fn handle_gateway_contact(&mut self, now: Instant) {
-        if self.contact_millis == 0 && self.timeout_count > 0 && !self.is_queued {
-            self.contact_millis = self.get_age_millis(now);
+        if self.contact_millis == [0; 3] && self.timeout_count > 0 && !self.is_queued {
+            let [_, bytes @ ..] = self.get_age_millis(now).min(0xff_ffff).to_be_bytes();
+            self.contact_millis = bytes;
             let deadline = now + self.get_base_timeout() + MIN_RESEND_INTERVAL;
             self.set_deadline(self.get_deadline().min(deadline));
         }

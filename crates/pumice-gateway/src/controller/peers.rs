@@ -18,6 +18,7 @@ const MAX_UNSERVED_COUNT: usize = 120;
 
 struct PeerReport {
     gateway: GatewayInfo,
+    advertised_address: Option<SocketAddr>,
     leased_count: u32,
     /// Sorted.
     unserved_services: Vec<BalancerKey>,
@@ -110,7 +111,7 @@ impl Controller {
     pub(super) fn handle_peer_status(
         &mut self,
         now: Instant,
-        gateway: GatewayInfo,
+        (gateway, advertised_address): (GatewayInfo, Option<SocketAddr>),
         leased_count: u32,
         mut unserved_services: &[u8],
     ) {
@@ -119,7 +120,7 @@ impl Controller {
             .peers
             .reports
             .get(&address)
-            .map(|report| report.gateway);
+            .map(|report| (report.gateway, report.advertised_address));
         let is_full = old_info.is_none() && self.peers.reports.len() >= MAX_REPORT_COUNT;
         if address == self.config.data_address || is_full {
             return;
@@ -131,12 +132,13 @@ impl Controller {
             .is_none_or(|report| report.unserved_services != unserved_services);
         let report = PeerReport {
             gateway,
+            advertised_address,
             leased_count,
             unserved_services,
             expires_at: now + self.get_lease_duration(),
         };
         self.peers.reports.insert(address, report);
-        if old_info != Some(gateway) {
+        if old_info != Some((gateway, advertised_address)) {
             // The peer may have restarted, and then needs this gateway's state to catch up.
             self.send_status(gateway.control_address);
             self.rebuild_gateway_list();
@@ -179,6 +181,7 @@ impl Controller {
         let frame = Frame::PeerStatus {
             unserved_services: &Vec::from_iter(unserved_services.flat_map(encode)),
             gateway: self.get_info(),
+            advertised_address: self.config.advertised_address,
             leased_endpoint_count: self.leased_count,
         };
         self.send_to_peer(address, &frame);
@@ -197,7 +200,25 @@ impl Controller {
 
     pub(super) fn rebuild_gateway_list(&mut self) {
         let gateways = self.peers.iter().chain([self.get_info()]).collect();
-        let list = GatewayList::new(self.policy.settings.keys.get_cluster_id(), gateways);
+        let cluster_id = self.policy.settings.keys.get_cluster_id();
+        let mut list = GatewayList::new(cluster_id, gateways);
+        // Where this gateway needs an advertised address, a member's data address is of no use outside.
+        let advertise = |gateway: &GatewayInfo| {
+            let own_address = self.config.advertised_address;
+            let address = match self.peers.reports.get(&gateway.data_address) {
+                Some(report) => report.advertised_address,
+                None if gateway.data_address == self.config.data_address => own_address,
+                None if own_address.is_some() => return None,
+                None => None,
+            };
+            Some(GatewayInfo {
+                data_address: address.unwrap_or(gateway.data_address),
+                ..*gateway
+            })
+        };
+        let advertised = Vec::from_iter(list.gateways.iter().filter_map(advertise));
+        list.advertised = (advertised != list.gateways)
+            .then(|| Box::new(GatewayList::new(cluster_id, advertised)));
         if (list.version, &list.gateways)
             != (self.gateway_list.version, &self.gateway_list.gateways)
         {

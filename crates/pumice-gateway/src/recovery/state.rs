@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{EndpointId, Incarnation, Instant, ResetCause, SequenceNumber, SessionId};
+use pumice_wire::{
+    EndpointId, Incarnation, Instant, ResetCause, SequenceNumber, SessionFlags, SessionId,
+};
 
 use super::held_packets::PacketQueue;
 use super::quota::Accounts;
@@ -14,7 +16,10 @@ use crate::record::PacketKey;
 pub(crate) struct Source {
     pub address: SocketAddr,
     pub lane: u8,
-    pub is_unbundled: bool,
+    /// How an outside sender gets its answers.
+    pub flags: SessionFlags,
+    /// Whether a peer has relayed the datagram.
+    pub is_relayed: bool,
     /// Whether the sender cannot choose its gateway, and no gateway has relayed the datagram yet.
     pub is_relayable: bool,
     /// Whether the sender says that it is inside, and so ignores a `Reset` without a tag.

@@ -76,7 +76,7 @@ impl<'a> Turn<'a> {
             return Err(DropReason::StaleAnswer);
         }
         let (answer, reason) = match self.snapshot.open_backup(&contents) {
-            Ok(record) if record.session.find_side(locator).is_some() => {
+            Ok(record) if self.is_own_backup(&record.session, locator) => {
                 // If the entry is evicted before each denial returns, only a query leads to the reset.
                 if self.is_denied_attachment(&record.session, locator) {
                     return Err(DropReason::StaleAnswer);
@@ -110,6 +110,14 @@ impl<'a> Turn<'a> {
         Err(reason.into())
     }
 
+    /// Whether `sender` may hold a backup of `session`. A device that is asked for its copy may have moved since.
+    fn is_own_backup(&self, session: &Session, sender: Locator) -> bool {
+        session.find_side(sender).is_some()
+            || matches!(sender, Locator::Outside(_))
+                && session.is_device(Side::Opener)
+                && !self.state.recoveries.find(session.session_id).is_empty()
+    }
+
     /// Whether `sender` offers a backup that nobody asked for, of a session that its peer has denied.
     fn is_denied_attachment(&self, session: &Session, sender: Locator) -> bool {
         let (recoveries, session_id) = (&self.state.recoveries, session.session_id);
@@ -141,7 +149,7 @@ impl<'a> Turn<'a> {
             && peer.is_none()
             && self.snapshot.policy.sealer.is_plausible(session_id)
         {
-            (input.needs_relay, input.source.is_relayable) = (true, !input.is_relayed);
+            (input.needs_relay, input.source.is_relayable) = (true, !input.source.is_relayed);
         }
         if self.reset_peer(session_id, locator, cause) {
             return Ok(());
@@ -209,7 +217,7 @@ impl<'a> Turn<'a> {
             return false;
         };
         if let Some(route) = self.find_route(&session, side.get_opposite()) {
-            self.send_reset(&route, session_id, cause);
+            self.send_reset(&route, session_id, session.opener_tuple, cause);
             self.count_event(Event::SegmentDenied);
         }
         true
@@ -287,7 +295,9 @@ impl<'a> Turn<'a> {
                 if receiver.is_none_or(|receiver| self.is_stale(receiver)) {
                     return self.abandon_recovery(id, DropReason::RecordMismatch);
                 }
-                self.advance_recovery(id);
+                if !self.try_repeat_challenge(id, recovery, &record.session) {
+                    self.advance_recovery(id);
+                }
             }
             Answer::Closed => self.reset_sender(id, Event::SessionClosed, ResetCause::Closed),
             // The sender is the holder, and has nothing to reset.
@@ -341,6 +351,9 @@ impl<'a> Turn<'a> {
                     && let Some(holder) = holder.filter(|holder| holder.is_leased(self.now))
                 {
                     self.send_repair(holder, record, Event::BackupRepaired);
+                    if self.try_repeat_challenge(id, recovery, &record.session) {
+                        return;
+                    }
                 }
                 SenderCopy::Verified(Generation {
                     incarnation,

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    Datagram, DatagramFlags, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, is_heartbeat_datagram,
+    Datagram, DatagramFlags, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, SessionFlags,
+    is_heartbeat_datagram,
 };
 
 use super::Turn;
@@ -26,14 +27,14 @@ impl<'a> Turn<'a> {
             source: Source {
                 address,
                 lane: datagram.header.lane,
-                is_unbundled: flags.contains(DatagramFlags::UNBUNDLED),
+                flags: get_session_flags(flags),
+                is_relayed,
                 is_relayable: flags.contains(DatagramFlags::ANYCAST) && !is_relayed,
                 requires_tag: flags.contains(DatagramFlags::PRIORITY),
             },
             sender: self.authenticate(address, &datagram),
             reply_budget: 0,
             needs_relay: false,
-            is_relayed,
         };
         let is_unverified = matches!(input.sender, Sender::Unverified);
         if is_unverified && self.relay_datagram(&input.source, bytes) {
@@ -89,7 +90,10 @@ impl<'a> Turn<'a> {
 
     #[inline]
     fn handle_frame(&mut self, input: &mut Input<'a>, frame: Frame<'_>) -> Result<(), DropReason> {
-        if matches!(frame, Frame::Probe { .. } | Frame::ListRequest { .. }) {
+        if matches!(
+            frame,
+            Frame::Probe { .. } | Frame::NatKeepalive { .. } | Frame::ListRequest { .. }
+        ) {
             input.reply_budget += (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
         }
         match frame {
@@ -138,6 +142,13 @@ impl<'a> Turn<'a> {
                 reason,
             } => self.handle_deny(input, session_id, peer_id, reason),
             Frame::Reseal { backup } => self.handle_reseal(input, backup),
+            Frame::AddressProof {
+                claim,
+                tag,
+                address,
+                backup,
+            } => self.handle_address_proof(input, (claim, tag), address, backup),
+            Frame::NatKeepalive { token, .. } => self.handle_nat_keepalive(input, token),
             Frame::Probe { token, .. } => self.handle_probe(input, token),
             Frame::ListRequest { token, offset, .. } => {
                 self.handle_list_request(input, token, offset)
@@ -152,4 +163,19 @@ impl<'a> Turn<'a> {
             _ => Err(DropReason::UnexpectedFrame),
         }
     }
+}
+
+/// An inside endpoint tells gateways apart by their data addresses, so it is never answered from the anycast address.
+#[inline]
+fn get_session_flags(flags: DatagramFlags) -> SessionFlags {
+    let mut session_flags = SessionFlags::empty();
+    session_flags.set(
+        SessionFlags::UNBUNDLED,
+        flags.contains(DatagramFlags::UNBUNDLED),
+    );
+    session_flags.set(
+        SessionFlags::ANYCAST,
+        flags.contains(DatagramFlags::ANYCAST) && !flags.contains(DatagramFlags::PRIORITY),
+    );
+    session_flags
 }

@@ -62,7 +62,9 @@ impl<'a> Turn<'a> {
                         }
                         return Ok(());
                     }
-                    Err(TranslationError::WrongSource) => return Err(DropReason::RecordMismatch),
+                    Err(TranslationError::WrongSource) => {
+                        return Err(self.handle_wrong_source(&session, sender, source.address));
+                    }
                     Err(_) if self.is_stale(session.get_locator(sender.get_opposite())) => {
                         self.count_event(Event::StaleIncarnation);
                     }

@@ -13,10 +13,11 @@ use super::Turn;
 use super::input::{Input, Sender};
 use super::offer::{MAX_SYN_LENGTH, Offer, create_option, write_syn};
 use super::placement::Failure;
+use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
 use crate::sealer::OpenError;
-use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
+use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
 /// From this retransmission on, a SYN gets an independent choice of backend.
 const REPICK_RETRANSMISSION_COUNT: u8 = 2;
@@ -34,12 +35,17 @@ impl<'a> Turn<'a> {
         let (opener_route, opener_counter) = match input.sender {
             Sender::Inside(endpoint) => (self.get_inside_route(endpoint), endpoint.counter),
             _ => (
-                self.get_outside_route(input.source.address, input.source.is_unbundled),
+                self.get_outside_route(input.source.address, input.source.flags),
                 0,
             ),
         };
         let Ok(option) = packet.get_session_option() else {
-            self.send_refusal(&opener_route, Nonce(0), RefuseReason::MissingOption);
+            self.send_refusal(
+                &opener_route,
+                Nonce(0),
+                packet.tuple,
+                RefuseReason::MissingOption,
+            );
             return Ok(());
         };
         let is_inside = opener_route.signer.is_some();
@@ -89,9 +95,9 @@ impl<'a> Turn<'a> {
                     opener,
                     acceptor: placement.locator,
                     address_counter: AddressCounter::INITIAL,
-                    flags: match opener_route.is_bundled {
+                    flags: match is_inside {
                         true => SessionFlags::empty(),
-                        false => SessionFlags::UNBUNDLED,
+                        false => input.source.flags,
                     },
                 };
                 let counters = [
@@ -112,7 +118,7 @@ impl<'a> Turn<'a> {
                 })
             });
         if let Err(failure) = result {
-            self.report_failure(input, &opener_route, nonce, failure);
+            self.report_failure(input, &opener_route, nonce, packet.tuple, failure);
         }
         Ok(())
     }
@@ -205,6 +211,9 @@ impl<'a> Turn<'a> {
             },
         );
         self.count_event(Event::AcceptForwarded);
+        self.record_result(CONNECTED, session.opener_tuple, opener_route.address);
+        (self.state.statistics)
+            .update_backend(option.endpoint_id, |counts| counts.accept_count += 1);
         Ok(())
     }
 
@@ -232,8 +241,13 @@ impl<'a> Turn<'a> {
             _ => false,
         };
         if is_forged {
-            let route = self.get_outside_route(input.source.address, false);
-            self.send_reset(&route, option.session_id, ResetCause::BackupLost);
+            let route = self.get_outside_route(input.source.address, SessionFlags::empty());
+            self.send_reset(
+                &route,
+                option.session_id,
+                syn_ack.tuple,
+                ResetCause::BackupLost,
+            );
         }
     }
 
@@ -261,13 +275,14 @@ impl<'a> Turn<'a> {
         input: &mut Input<'_>,
         route: &Route<'_>,
         nonce: Nonce,
+        tuple: Tuple,
         failure: Failure,
     ) {
         let unreachable = Frame::Unreachable {
             session_id: SessionId(nonce.0),
         };
         match failure {
-            Failure::Refused(reason) => self.send_refusal(route, nonce, reason),
+            Failure::Refused(reason) => self.send_refusal(route, nonce, tuple, reason),
             Failure::Unreachable if self.find_relay(&input.source).is_some() => {
                 input.needs_relay = true
             }
@@ -278,7 +293,18 @@ impl<'a> Turn<'a> {
         }
     }
 
-    pub(super) fn send_refusal(&mut self, route: &Route<'_>, nonce: Nonce, reason: RefuseReason) {
+    pub(super) fn send_refusal(
+        &mut self,
+        route: &Route<'_>,
+        nonce: Nonce,
+        tuple: Tuple,
+        reason: RefuseReason,
+    ) {
+        self.record_result(
+            ("refusal", REFUSAL_LABELS[reason as usize]),
+            tuple,
+            route.address,
+        );
         self.state.counters.count_refusal(reason);
         self.send_frame(route, &Frame::Refuse { nonce, reason });
     }

@@ -24,8 +24,6 @@ pub(super) struct Input<'a> {
     pub reply_budget: isize,
     /// Set by a handler that another gateway could serve better, if the source is relayable.
     pub needs_relay: bool,
-    /// Whether a peer has relayed the datagram.
-    pub is_relayed: bool,
 }
 
 impl Input<'_> {

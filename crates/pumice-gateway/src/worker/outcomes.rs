@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, PACKET_FRAME_TYPE,
-    Packet, ResetCause,
+    Packet, ResetCause, SessionFlags,
 };
 
 use super::Turn;
@@ -68,7 +68,9 @@ impl<'a> Turn<'a> {
             return match self.find_translation(&session, sender, recovery.source.address) {
                 Ok(translation) => self.release_packets(id, &key, &translation),
                 Err(TranslationError::WrongSource) => {
-                    self.abandon_recovery(id, DropReason::RecordMismatch)
+                    let reason =
+                        self.handle_wrong_source(&session, sender, recovery.source.address);
+                    self.abandon_recovery(id, reason)
                 }
                 Err(TranslationError::UnknownSender) => {
                     self.block_recovery(id, Event::EndpointUnknown)
@@ -90,6 +92,7 @@ impl<'a> Turn<'a> {
                 self.send_reset(
                     &self.get_inside_route(holder),
                     key.session_id,
+                    key.tuple,
                     ResetCause::BackupLost,
                 );
                 self.reset_sender(id, Event::BackupLost, ResetCause::BackupLost);
@@ -257,6 +260,7 @@ impl<'a> Turn<'a> {
                 self.send_reset(
                     &self.get_source_route(&recovery.source),
                     key.session_id,
+                    key.tuple,
                     cause,
                 );
             }
@@ -270,7 +274,11 @@ impl<'a> Turn<'a> {
         let recovery = self.finish_recovery(id, prefix_length, |turn, recovery, datagram| {
             let source = &recovery.source;
             let mut flags = DatagramFlags::ANYCAST;
-            flags.set(DatagramFlags::UNBUNDLED, source.is_unbundled);
+            flags.set(
+                DatagramFlags::UNBUNDLED,
+                source.flags.contains(SessionFlags::UNBUNDLED),
+            );
+            flags.set(DatagramFlags::PRIORITY, source.requires_tag);
             let header = DatagramHeader {
                 flags,
                 lane: source.lane,

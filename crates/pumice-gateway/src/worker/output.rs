@@ -2,26 +2,38 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{DatagramHeader, Frame, ResetCause, Route, SessionFlags, SessionId};
+use pumice_wire::{
+    DatagramFlags, DatagramHeader, Frame, ResetCause, Route, SessionFlags, SessionId, Tuple,
+};
 
 use super::Turn;
+use crate::counters::RESET_LABELS;
 use crate::directory::Endpoint;
 use crate::record::Side;
 use crate::recovery::Source;
-use crate::{Locator, Session};
+use crate::{CONNECTED, FlowSample, Locator, ResultName, Session};
 
 impl<'a> Turn<'a> {
     /// A route without a signer.
     #[inline]
-    pub(super) fn get_outside_route(&self, address: SocketAddr, is_unbundled: bool) -> Route<'a> {
+    pub(super) fn get_outside_route(
+        &self,
+        address: SocketAddr,
+        session_flags: SessionFlags,
+    ) -> Route<'a> {
+        let mut flags = self.get_datagram_flags();
+        flags.set(
+            DatagramFlags::ANYCAST,
+            session_flags.contains(SessionFlags::ANYCAST),
+        );
         Route {
             address,
             header: DatagramHeader {
-                flags: self.get_datagram_flags(),
+                flags,
                 lane: self.state.lane,
                 lane_count: self.state.config.worker_count,
             },
-            is_bundled: !is_unbundled,
+            is_bundled: !session_flags.contains(SessionFlags::UNBUNDLED),
             signer: None,
         }
     }
@@ -30,7 +42,7 @@ impl<'a> Turn<'a> {
     pub(super) fn get_inside_route(&self, endpoint: &'a Endpoint) -> Route<'a> {
         Route {
             signer: Some(&endpoint.signer),
-            ..self.get_outside_route(endpoint.address, false)
+            ..self.get_outside_route(endpoint.address, SessionFlags::empty())
         }
     }
 
@@ -42,7 +54,7 @@ impl<'a> Turn<'a> {
             .find_leased_by_address(self.now, source.address)
         {
             Some(endpoint) => self.get_inside_route(endpoint),
-            None => self.get_outside_route(source.address, source.is_unbundled),
+            None => self.get_outside_route(source.address, source.flags),
         }
     }
 
@@ -51,8 +63,11 @@ impl<'a> Turn<'a> {
     pub(super) fn find_route(&self, session: &Session, side: Side) -> Option<Route<'a>> {
         match session.get_locator(side) {
             Locator::Outside(address) => {
-                let is_unbundled = session.flags.contains(SessionFlags::UNBUNDLED);
-                Some(self.get_outside_route(address, is_unbundled && side == Side::Opener))
+                let flags = match side {
+                    Side::Opener => session.flags,
+                    Side::Acceptor => SessionFlags::empty(),
+                };
+                Some(self.get_outside_route(address, flags))
             }
             Locator::Inside {
                 endpoint_id,
@@ -68,12 +83,35 @@ impl<'a> Turn<'a> {
         self.state.outbox.push_frame(route, frame);
     }
 
+    /// Counts `name` for the flow whose segment with `tuple` came from `underlay`.
+    pub(super) fn record_result(&mut self, name: ResultName, tuple: Tuple, underlay: SocketAddr) {
+        let is_named = name.1 == "ports_exhausted"
+            || self
+                .snapshot
+                .policy
+                .find_service(tuple.destination)
+                .is_some();
+        let statistics = &mut self.state.statistics;
+        statistics.count_result(is_named.then_some(tuple.destination), name);
+        if name != CONNECTED {
+            statistics
+                .failures
+                .insert(name, FlowSample { tuple, underlay });
+        }
+    }
+
     pub(super) fn send_reset(
         &mut self,
         route: &Route<'_>,
         session_id: SessionId,
+        tuple: Tuple,
         cause: ResetCause,
     ) {
+        self.record_result(
+            ("reset", RESET_LABELS[cause as usize]),
+            tuple,
+            route.address,
+        );
         self.state.counters.count_reset(cause);
         self.send_frame(route, &Frame::Reset { session_id, cause });
     }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use pumice_wire::{
-    EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Horizon, Packet, Route, TcpFlags,
+    DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Horizon, Packet, Route,
+    TcpFlags,
 };
 
 use super::Turn;
@@ -209,7 +210,11 @@ impl<'a> Turn<'a> {
         {
             self.abandon_recovery(oldest_id, DropReason::RecoveryFull);
         }
-        let route = self.get_source_route(&recovery.source);
+        let mut route = self.get_source_route(&recovery.source);
+        // An answer to the anycast address would reach the gateway that has relayed the packet.
+        if recovery.source.is_relayed {
+            route.header.flags.remove(DatagramFlags::ANYCAST);
+        }
         // An outside source may be spoofed, so it never gets more bytes than it sent.
         let is_within_budget = recovery.reply_budget >= QUERY_LENGTH + FINAL_ANSWER_LENGTH;
         if is_within_budget && let Some(recovery) = self.state.recoveries.get_mut(id) {

@@ -62,6 +62,11 @@ impl<'a> Turn<'a> {
             self.send_cookie(&opener_route, record.nonce);
             return Ok(());
         }
+        if rejection.reason == RejectReason::NotListening {
+            let acceptor_id = record.session.acceptor.get_endpoint_id();
+            (self.state.statistics)
+                .update_backend(acceptor_id, |counts| counts.not_listening_count += 1);
+        }
         let result = self.revise_record(&mut record, &rejection).and_then(|()| {
             let (attempt, is_validated) = (rejection.attempt + 1, rejection.is_validated);
             self.send_offer(&Offer {
@@ -73,7 +78,13 @@ impl<'a> Turn<'a> {
             })
         });
         if let Err(failure) = result {
-            self.report_failure(input, &opener_route, record.nonce, failure);
+            self.report_failure(
+                input,
+                &opener_route,
+                record.nonce,
+                record.session.opener_tuple,
+                failure,
+            );
         }
         Ok(())
     }

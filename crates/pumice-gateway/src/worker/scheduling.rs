@@ -95,6 +95,9 @@ impl Turn<'_> {
     }
 
     fn release_syn_slot(&mut self, acceptor_id: EndpointId, sent_at: Instant) {
+        (self.state.statistics).update_backend(acceptor_id, |counts| {
+            counts.record_latency(self.now - sent_at)
+        });
         let release_at = (self.state.scheduler).release_syn_slot(self.now, acceptor_id, sent_at);
         if release_at > self.now
             && let Some(acceptor) = self.snapshot.directory.get(acceptor_id)
@@ -117,7 +120,12 @@ impl Turn<'_> {
             return self.report_delayed_offer();
         };
         if let Some(route) = self.find_route(&record.session, Side::Opener) {
-            self.send_refusal(&route, record.nonce, RefuseReason::Overloaded);
+            self.send_refusal(
+                &route,
+                record.nonce,
+                record.session.opener_tuple,
+                RefuseReason::Overloaded,
+            );
         }
         true
     }

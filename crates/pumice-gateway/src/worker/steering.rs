@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 
 use pumice_wire::{
     DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, GatewayState, HEADER_LENGTH, Route,
-    get_datagram_limit,
+    SessionFlags, get_datagram_limit, hash_underlay_address,
 };
 
 use super::Turn;
 use super::input::Input;
+use crate::gateway_list::GatewayList;
 use crate::recovery::Source;
 use crate::{DropReason, Event};
 
@@ -23,7 +24,7 @@ impl<'a> Turn<'a> {
         input: &mut Input<'_>,
         token: u64,
     ) -> Result<(), DropReason> {
-        let list_version = self.snapshot.gateway_list.version;
+        let list_version = self.get_gateway_list(input).version;
         self.send_bounded_reply(
             input,
             &Frame::ProbeReply {
@@ -33,13 +34,36 @@ impl<'a> Turn<'a> {
         )
     }
 
+    pub(super) fn handle_nat_keepalive(
+        &mut self,
+        input: &mut Input<'_>,
+        token: u32,
+    ) -> Result<(), DropReason> {
+        let address_hash = hash_underlay_address(input.source.address);
+        self.send_bounded_reply(
+            input,
+            &Frame::NatKeepalive {
+                token,
+                address_hash,
+            },
+        )
+    }
+
+    /// The list with the addresses at which the sender of `input` reaches the gateways.
+    fn get_gateway_list(&self, input: &Input<'_>) -> &'a GatewayList {
+        let list = &self.snapshot.gateway_list;
+        (list.advertised.as_deref())
+            .filter(|_| !input.source.requires_tag)
+            .unwrap_or(list)
+    }
+
     pub(super) fn handle_list_request(
         &mut self,
         input: &mut Input<'_>,
         token: u64,
         offset: u16,
     ) -> Result<(), DropReason> {
-        let list = &self.snapshot.gateway_list;
+        let list = self.get_gateway_list(input);
         let frame_limit = get_datagram_limit(self.state.config.path_mtu) - HEADER_LENGTH;
         let max_length = (input.reply_budget.max(0) as usize)
             .min(frame_limit)
@@ -65,7 +89,7 @@ impl<'a> Turn<'a> {
         if remainder < 0 {
             return Err(DropReason::InsufficientPadding);
         }
-        let route = self.get_outside_route(input.source.address, input.source.is_unbundled);
+        let route = self.get_outside_route(input.source.address, input.source.flags);
         // A further reply may need a datagram header of its own.
         input.reply_budget = remainder - HEADER_LENGTH as isize;
         self.send_frame(&route, frame);
@@ -108,7 +132,7 @@ impl<'a> Turn<'a> {
         }
         let route = Route {
             signer: Some(&self.snapshot.policy.peer_signer),
-            ..self.get_outside_route(self.state.config.control_address, false)
+            ..self.get_outside_route(self.state.config.control_address, SessionFlags::empty())
         };
         self.send_frame(&route, &Frame::Relay { source, datagram });
     }

@@ -148,6 +148,13 @@ fn every_frame_type_has_its_bytes() {
             unreported_ids: [endpoint_id].into_iter().collect(),
         }),
     ];
+    let address_counter = AddressCounter(3);
+    let claim = AddressClaim {
+        session_id,
+        holder_id: endpoint_id,
+        address_counter,
+        cookie: token,
+    };
     let origin = Some(Origin {
         client,
         service,
@@ -177,12 +184,16 @@ fn every_frame_type_has_its_bytes() {
         Frame::HeartbeatAck { body: ack },
         Frame::Gossip { message: b"swim" },
         Frame::Relay { source: address, datagram: b"datagram" },
-        Frame::PeerStatus { gateway, leased_endpoint_count: 5, unserved_services: &[0, 0, 0, 0, 0, 0, 0, 80, 1] },
+        Frame::PeerStatus { gateway, leased_endpoint_count: 5, advertised_address: Some(ipv6_address), unserved_services: &[0, 0, 0, 0, 0, 0, 0, 80, 1] },
         Frame::DirectoryRequest { token, requester: address, first_id: endpoint_id },
         Frame::DirectoryPage { token, first_id: endpoint_id, next_id: EndpointId(9), is_continued: true, entries: hints },
         Frame::PeerSummary { data_address: address, summary: b"{}" },
         Frame::KeyReport { body: key_report },
         Frame::Queued { session_id, wait_millis: 300 },
+        Frame::AddressChallenge { session_id, address_counter, cookie: token },
+        Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: Some(address), backup },
+        Frame::AddressUpdate { tag: nonce.compute_update_tag(backup), backup },
+        Frame::NatKeepalive { token: 5, address_hash: hash_underlay_address(address) },
         Frame::SecretCheck { token },
         Frame::SecretMismatch { token, has_endpoints: true },
         Frame::Plain { token: link_token, packet },

@@ -51,6 +51,14 @@ impl SourceTable {
         }
     }
 
+    /// The `server_ip` of an outside endpoint's table.
+    pub fn get_server_ip_mut(&mut self) -> Option<&mut Option<IpAddr>> {
+        match self {
+            Self::Outside { server_ip, .. } => Some(server_ip),
+            Self::Inside(_) => None,
+        }
+    }
+
     /// The source of a datagram to `remote_ip`, or `None` if the routing table chooses it.
     pub(crate) fn select_source(&mut self, now: Instant, remote_ip: IpAddr) -> Option<IpAddr> {
         match self {

@@ -285,6 +285,12 @@ pub fn list_host_addresses() -> io::Result<Vec<HostAddress>> {
 /// Detects changes to the links, addresses, routes and rules of this thread's network namespace.
 pub struct RoutingMonitor(netlink_sys::Socket);
 
+impl std::os::fd::AsFd for RoutingMonitor {
+    fn as_fd(&self) -> std::os::fd::BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl RoutingMonitor {
     /// Subscribes to the kernel's notifications.
     pub fn open() -> io::Result<Self> {

@@ -39,7 +39,9 @@ pub struct NodeConfig {
     pub listen: SocketAddr,
     /// The control address. See [`get_control_address`](Self::get_control_address).
     pub control: Option<SocketAddr>,
-    /// An address that all gateways share, on which they only receive.
+    /// Where outside endpoints reach `listen`, if a one-to-one NAT translates it.
+    pub advertise: Option<SocketAddr>,
+    /// An address that all gateways share. Outside endpoints that send to it are answered from it.
     pub anycast: Option<SocketAddr>,
     /// Where the admin API listens. Without it there is no admin API.
     pub admin: Option<AdminAddress>,
@@ -201,6 +203,7 @@ impl Default for NodeConfig {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 7400).into(),
             control: None,
+            advertise: None,
             anycast: None,
             admin: None,
             admin_token_file: None,

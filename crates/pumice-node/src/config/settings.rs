@@ -99,6 +99,7 @@ impl NodeConfig {
         control_address: SocketAddr,
     ) -> GatewayConfig {
         GatewayConfig {
+            advertised_address: self.advertise,
             worker_count: self.workers as u8,
             path_mtu: self.path_mtu,
             cache_capacity: self.cache.capacity,

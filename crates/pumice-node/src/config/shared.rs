@@ -29,6 +29,7 @@ impl SharedSettings {
             plain,
             egress,
             listen: _,
+            advertise: _,
             control: _,
             admin: _,
             admin_token_file: _,

@@ -98,6 +98,10 @@ impl NodeConfig {
         if control == self.listen && control.port() != 0 {
             return refuse("control", "expected an address that differs from `listen`");
         }
+        if let Some(advertise) = self.advertise {
+            self.check_underlay("advertise", advertise)?;
+            check_port("advertise", advertise)?;
+        }
         if let Some(anycast) = self.anycast {
             self.check_underlay("anycast", anycast)?;
             check_port("anycast", anycast)?;

@@ -106,7 +106,7 @@ impl ControlLoop {
             membership.leave_cluster(now);
             forward_gossip(&mut membership, &mut self.controller);
             self.io
-                .send(&self.socket, self.controller.flush(now), now, drop);
+                .send((&self.socket, None), self.controller.flush(now), now, drop);
         }
     }
 
@@ -181,9 +181,10 @@ impl EventLoop for ControlLoop {
             xdp.publish_changes(now, &self.controller)?;
         }
         self.io
-            .send(&self.socket, self.controller.flush(now), now, drop);
+            .send((&self.socket, None), self.controller.flush(now), now, drop);
         let acks = self.controller.get_ack_outbox();
-        self.io.send(&self.heartbeat_socket, acks, now, drop);
+        self.io
+            .send((&self.heartbeat_socket, None), acks, now, drop);
         self.event_logger.log_changes(&mut self.controller);
         // A wake-up with cold caches costs several times as much as a heartbeat.
         if !is_woken

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_io::tun::TunQueue;
-use pumice_io::{ReceiveBatch, SendBatch, Transmit, UdpSocket, read_clock};
-use pumice_wire::{Instant, Outbox};
+use pumice_io::{ReceiveBatch, SendBatch, SendReport, Transmit, UdpSocket, read_clock};
+use pumice_wire::{DatagramFlags, Instant, Outbox};
 
 use super::xdp::{RawSender, ReceiveRing};
 
@@ -100,11 +100,11 @@ impl SocketIo {
         Ok(true)
     }
 
-    /// Sends the contents of `outbox` from `socket`, and clears it. `observe_bundle` gets the
-    /// destination of each bundle.
+    /// Sends the contents of `outbox` and clears it. Datagrams with the flag ANYCAST leave from
+    /// `anycast_socket`, if there is one. `observe_bundle` gets the destination of each bundle.
     pub(super) fn send(
         &mut self,
-        socket: &UdpSocket,
+        (socket, anycast_socket): (&UdpSocket, Option<&UdpSocket>),
         outbox: &mut Outbox,
         now: Instant,
         mut observe_bundle: impl FnMut(SocketAddr),
@@ -112,21 +112,37 @@ impl SocketIo {
         let pending = outbox.finish();
         // Bundles go first, so that inside endpoints answer while the single datagrams are sent.
         // Sent last, each query would just miss the next turn, and wait for all of it.
-        let bundles = pending
-            .clone()
-            .filter(|transmit| transmit.is_bundled)
-            .inspect(|transmit| observe_bundle(transmit.destination));
+        let bundles = pending.clone().filter(|transmit| transmit.is_bundled);
         let singles = pending.filter(|transmit| !transmit.is_bundled);
         let transmits = bundles.chain(singles).map(|transmit| Transmit {
             destination: transmit.destination,
             payload: transmit.bytes,
             is_coalescible: transmit.is_bundled,
         });
+        let is_anycast = |transmit: &Transmit<'_>| {
+            anycast_socket.is_some() && transmit.payload[1] & DatagramFlags::ANYCAST.bits() != 0
+        };
+        let anycast_transmits = transmits.clone().filter(is_anycast);
+        let transmits = transmits
+            .filter(|transmit| !is_anycast(transmit))
+            .inspect(|transmit| {
+                if transmit.is_coalescible {
+                    observe_bundle(transmit.destination);
+                }
+            });
         let report = match &mut self.raw_sender {
             Some(sender) => sender.send(now, (&mut self.send_batch, socket), transmits),
             None => self.send_batch.send(socket, transmits),
         };
+        self.record_report(socket, report, now);
+        if let Some((socket, transmits)) = anycast_socket.zip(Some(anycast_transmits)) {
+            let report = self.send_batch.send(socket, transmits);
+            self.record_report(socket, report, now);
+        }
         outbox.clear();
+    }
+
+    fn record_report(&mut self, socket: &UdpSocket, report: SendReport, now: Instant) {
         self.counters.sent_count += report.sent_count as u64;
         self.counters.send_failure_count += report.dropped_count as u64;
         if let Some(error) = report.last_error

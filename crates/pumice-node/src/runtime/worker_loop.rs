@@ -228,10 +228,13 @@ impl EventLoop for WorkerLoop {
             self.worker.drain_plain_packets(|_| {});
         }
         let outbox = self.worker.flush(now);
-        self.io
-            .send(&self.sockets.data.priority, outbox, now, |destination| {
-                self.moderator.record_bundle(destination)
-            });
+        let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);
+        self.io.send(
+            (&self.sockets.data.priority, anycast_socket),
+            outbox,
+            now,
+            |destination| self.moderator.record_bundle(destination),
+        );
         if let Some(queue) = &mut self.plain_queue {
             queue.send_packets(&mut self.worker, has_input, |queue, packet| {
                 self.io.send_plain_packet(queue, packet)

@@ -44,6 +44,7 @@ impl Bridge {
                     (false, false) => (Stage::Accepting, SavedPhase::Accepting(&syn_ack)),
                 };
                 let saved = SavedFlow {
+                    migration_key: trailer.migration_key,
                     tuple: record.tuple,
                     session_id: record.session_id,
                     peer_id: record.peer_id,

@@ -23,6 +23,8 @@ pub struct Gateway {
     /// Old processes, which the controller hears only while it serves their identity at another address.
     pub superseded_addresses: Vec<SocketAddr>,
     has_plain_peers: bool,
+    /// The source of datagrams with the flag ANYCAST.
+    pub anycast_address: SocketAddr,
     data_address: SocketAddr,
     control_address: SocketAddr,
 }
@@ -48,6 +50,7 @@ impl Gateway {
             overflows: Vec::new(),
             superseded_addresses: Vec::new(),
             has_plain_peers,
+            anycast_address: data_address,
             data_address,
             control_address,
         })
@@ -134,7 +137,13 @@ impl Process for Gateway {
             }
             if is_due {
                 worker.handle_timeout(now);
+                let first_index = outbox.len();
                 drain_outbox(worker.flush(now), self.data_address, outbox);
+                for datagram in &mut outbox[first_index..] {
+                    if datagram.has_flags(pumice_wire::DatagramFlags::ANYCAST) {
+                        datagram.source = self.anycast_address;
+                    }
+                }
                 worker.drain_plain_packets(|bytes| {
                     let packet = Packet::parse(bytes).expect("a worker sends valid packets");
                     let mut datagram = Datagram::new(

@@ -1,6 +1,7 @@
 //! Gateways and endpoints on a virtual clock, connected by a [`Network`].
 
 mod gateway;
+mod nat;
 mod processor;
 
 use std::cmp::Reverse;
@@ -13,6 +14,7 @@ use pumice_wire::{Frame, Instant};
 use slab::Slab;
 
 pub use gateway::Gateway;
+pub use nat::{Nat, NatKind};
 pub use processor::{Backlog, Processor};
 
 use crate::trace::describe_datagram;
@@ -127,6 +129,8 @@ pub struct Cluster<E, N> {
     pub batch_delay: Micros,
     /// Prints each datagram when it is sent and when it is dropped.
     pub is_tracing: bool,
+    /// They stand between their hosts and `network`.
+    pub nats: Vec<Nat>,
     now: Micros,
     nodes: Vec<Node<E>>,
     bindings: HashMap<SocketAddr, ProcessId>,
@@ -143,6 +147,7 @@ impl<E: Process, N: Network> Cluster<E, N> {
             network,
             batch_delay: 0,
             is_tracing: false,
+            nats: Vec::new(),
             now: 0,
             nodes: Vec::new(),
             bindings: HashMap::new(),
@@ -313,7 +318,8 @@ impl<E: Process, N: Network> Cluster<E, N> {
     }
 
     fn handle_arrival(&mut self, key: usize) {
-        let datagram = self.in_flight.remove(key);
+        let mut datagram = self.in_flight.remove(key);
+        (self.nats.iter()).for_each(|nat| nat.translate_inbound(self.now, &mut datagram));
         let binding = self.bindings.get(&datagram.destination).copied();
         let Some(id) = binding.filter(|id| self.nodes[id.0].program.is_some()) else {
             return self.network.handle_unbound(self.now, datagram);
@@ -372,7 +378,8 @@ impl<E: Process, N: Network> Cluster<E, N> {
         self.outbox = outbox;
     }
 
-    fn send(&mut self, datagram: Datagram) {
+    fn send(&mut self, mut datagram: Datagram) {
+        (self.nats.iter_mut()).for_each(|nat| nat.translate_outbound(self.now, &mut datagram));
         let description = self.is_tracing.then(|| describe_datagram(&datagram));
         let mut delays = Vec::new();
         self.network.route(self.now, datagram, |delay, datagram| {

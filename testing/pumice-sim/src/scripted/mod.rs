@@ -166,8 +166,9 @@ impl TestCluster {
         config.control_address = SocketAddr::new(data_address.ip(), data_address.port() + 1);
         config.expects_peers = self.iter_gateways().next().is_some();
         let clock = self.draw_clock();
-        let gateway = Gateway::new(config, self.settings.clone(), self.random.random(), clock)
+        let mut gateway = Gateway::new(config, self.settings.clone(), self.random.random(), clock)
             .expect("the settings are valid");
+        gateway.anycast_address = ANYCAST;
         let addresses = gateway.get_addresses();
         let id = self.spawn(Program::Gateway(gateway.into()), &addresses, clock);
         self.gateways.push((id, data_address));

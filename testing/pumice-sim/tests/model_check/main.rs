@@ -1,9 +1,10 @@
-//! Exhaustive checks of two small models of `docs/protocol.md`.
+//! Exhaustive checks of three small models of `docs/protocol.md`.
 //!
-//! In both, the network is a set that only grows. Any message in it can be delivered at any time,
+//! In each, the network is a set that only grows. Any message in it can be delivered at any time,
 //! or never, which covers loss, duplication, reordering, delay and partitions.
 
 mod handshake;
+mod migration;
 mod reset_rules;
 
 use std::fmt::Debug;

@@ -9,6 +9,7 @@ mod devices;
 mod failure_cases;
 mod fixtures;
 mod harness;
+mod migration;
 mod overload;
 mod readiness;
 mod regressions;

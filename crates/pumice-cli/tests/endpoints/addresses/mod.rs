@@ -1,6 +1,7 @@
 //! Endpoints whose underlay address is not fixed: multi-homed hosts, and devices behind NATs.
 
 mod multi_homing;
+mod nat;
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -75,7 +76,7 @@ struct Network {
     fixture: Fixture,
     host: Site,
     cluster: Site,
-    _router: Namespace,
+    router: Namespace,
 }
 
 impl Network {
@@ -103,7 +104,7 @@ impl Network {
             fixture,
             host,
             cluster,
-            _router: router,
+            router,
         })
     }
 }

@@ -9,6 +9,7 @@ const SERVER_ADDRESS: &str = "198.51.100.1:443";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
+    Device,
     Backend,
     Client,
     Server,
@@ -54,10 +55,7 @@ fn check_role(role: Role, family: Family) {
     } else {
         (None, SERVICE_ADDRESS, acceptor_site.start_backend(fixture))
     };
-    let opener = opener_site.start_endpoint(EndpointConfig {
-        bind: (role == Role::Backend).then(|| SocketAddr::new(family.get_ip(CLUSTER_SUBNET, 2), 0)),
-        ..fixture.create_config(credential.as_deref())
-    });
+    let opener = opener_site.start_endpoint(fixture.create_config(credential.as_deref()));
     let runtime = &opener_site.runtime;
     let mut streams = open_streams(runtime, &opener, destination, 20);
     assert_echoes(runtime, &mut streams);
@@ -75,14 +73,14 @@ fn check_role(role: Role, family: Family) {
 
 #[test]
 fn every_role_keeps_its_flows_on_ipv4() {
-    for role in [Role::Backend, Role::Client, Role::Server] {
+    for role in [Role::Device, Role::Backend, Role::Client, Role::Server] {
         check_role(role, Family::Ipv4);
     }
 }
 
 #[test]
 fn every_role_keeps_its_flows_on_ipv6() {
-    for role in [Role::Backend, Role::Client, Role::Server] {
+    for role in [Role::Device, Role::Backend, Role::Client, Role::Server] {
         check_role(role, Family::Ipv6);
     }
 }

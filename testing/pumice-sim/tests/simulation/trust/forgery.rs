@@ -186,7 +186,10 @@ fn stolen_session_id_and_backup_do_not_redirect_a_flow_to_another_address() {
             expected_stream
         );
         exchange_all(&mut cluster, &[connection]);
-        assert_eq!(count_bytes_to(&cluster, STRANGER), 0);
+        let leak_count = count_frames(&cluster, |datagram, frame| {
+            datagram.destination == STRANGER && !matches!(frame, Frame::AddressChallenge { .. })
+        });
+        assert_eq!(leak_count, 0);
     }
 }
 
@@ -277,6 +280,7 @@ fn gossip_and_directory_frames_need_the_peer_key() {
     let frames = [
         Frame::Gossip { message: b"forged" },
         Frame::PeerStatus {
+            advertised_address: None,
             unserved_services: &[],
             gateway: false_peer,
             leased_endpoint_count: 1,

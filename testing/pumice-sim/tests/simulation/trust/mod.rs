@@ -7,6 +7,7 @@ mod gateway_list;
 mod lying_endpoint;
 mod memory;
 mod replay;
+mod takeover;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 

@@ -1,0 +1,273 @@
+//! Keeps the idle flows of a device reachable through its NAT.
+//!
+//! Idle flows move to one gateway, so that one keepalive serves them all. When a reply shows another
+//! address or comes from another gateway, each flow probes its peer, and so migrates as an active one does.
+//! No flow probes before a reply, so an outage of any length starts no `user_timeout`.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use pumice_wire::{Frame, Instant, hash_underlay_address};
+use rand::Rng;
+
+use super::input::DropReason;
+use super::{Agent, Arrival};
+use crate::FlowId;
+use crate::discovery::GatewayKey;
+use crate::failover::Evidence;
+use crate::flow::{Flow, Phase};
+use crate::host::LOCAL_HOST;
+use crate::link::Target;
+use crate::nat_keepalive::NatPresence;
+
+/// With the interval below, a host probes at most 25,600 flows a second.
+const PROBE_BATCH_LENGTH: u32 = 256;
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a download is checked for a pause.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Agent {
+    /// Sets the source of this host's datagrams, as its own routing table gives it. A host that is
+    /// seen at another address is behind a NAT. A change makes every flow migrate at once.
+    pub fn set_local_address(&mut self, now: Instant, address: SocketAddr) {
+        let (hash, is_first) = (
+            hash_underlay_address(address),
+            self.local_address_hash.is_none(),
+        );
+        if (self.local_address_hash.replace(hash)).is_some_and(|old_hash| old_hash != hash) {
+            self.handle_local_move(now, LOCAL_HOST);
+        } else if is_first {
+            self.start_nat_timer(now, LOCAL_HOST);
+        }
+    }
+
+    /// False until the runtime has reported the host's own address, and always for an inside endpoint.
+    #[inline]
+    pub(super) fn can_detect_nat(&self) -> bool {
+        (self.local_address_hash.is_some() || self.config.assume_nat)
+            && !self.endpoint_id.is_inside()
+    }
+
+    /// Starts the keepalive timer of a device, unless it runs or is not needed.
+    pub(super) fn start_nat_timer(&mut self, now: Instant, host_index: u32) {
+        if self.can_detect_nat() && self.hosts[host_index as usize].nat.deadline == Instant::MAX {
+            self.restart_nat_timer(now, host_index);
+        }
+    }
+
+    /// Records that a gateway has seen the host at a new address.
+    pub(super) fn note_address_change(&mut self, now: Instant, host_index: u32) {
+        let nat = &mut self.hosts[host_index as usize].nat;
+        if nat.presence == NatPresence::Absent {
+            nat.presence = NatPresence::Unknown;
+        }
+        nat.forget_mapping();
+        self.start_nat_timer(now, host_index);
+    }
+
+    fn restart_nat_timer(&mut self, start_time: Instant, host_index: u32) {
+        let (nat, interval) = (
+            &mut self.hosts[host_index as usize].nat,
+            self.config.nat_keepalive_interval,
+        );
+        nat.deadline = match interval.is_zero() || nat.presence == NatPresence::Absent {
+            true => Instant::MAX,
+            false => start_time + interval,
+        };
+        self.schedule_host(host_index);
+    }
+
+    pub(super) fn handle_nat_timeout(&mut self, now: Instant, host_index: u32) {
+        let nat = &self.hosts[host_index as usize].nat;
+        if let Some(cursor) = nat.probe_cursor {
+            return self.probe_batch(now, host_index, cursor);
+        }
+        if !nat.is_awaiting_reply() && nat.presence != NatPresence::Moved {
+            let is_downloading = self.check_download(now, host_index);
+            if !self.select_keepalive_gateway(now, host_index) {
+                if is_downloading {
+                    let nat = &mut self.hosts[host_index as usize].nat;
+                    nat.deadline = nat.deadline.min(now + STALL_TIMEOUT);
+                }
+                return;
+            }
+        }
+        let host = &mut self.hosts[host_index as usize];
+        let selector = self.rng.random();
+        if host.nat.start_attempt(now) || host.gateways.get_list().find(host.nat.gateway).is_none()
+        {
+            host.nat.gateway = (host.gateways).select_any(selector, host.nat.gateway, 0);
+            host.nat.forget_mapping();
+        }
+        let target = match self.config.anycast {
+            Some(address) => Some(Target::for_flow(address, host.anycast_lane_count, selector)),
+            None => host.gateways.get_target(host.nat.gateway, selector),
+        };
+        if let Some(target) = target {
+            // An outside endpoint's incarnation is random, and is sent nowhere else.
+            let token = self.incarnation.0 ^ host_index;
+            (self.io.link).push_frame(
+                target,
+                &Frame::NatKeepalive {
+                    token,
+                    address_hash: 0,
+                },
+            );
+        }
+    }
+
+    /// Records that the device's flow at `index` has received a full segment. If its mapping changes
+    /// while a whole window is on its way, the device has nothing to send that would reveal it.
+    #[inline]
+    pub(super) fn watch_download(&mut self, now: Instant, index: u32) {
+        let (flow, host_index) = (&self.flows[index], self.flows[index].host_index);
+        let nat = &mut self.hosts[host_index as usize].nat;
+        if nat.deadline != Instant::MAX && nat.download.replace(flow.get_id(index)).is_none() {
+            nat.deadline = nat.deadline.min(now + STALL_TIMEOUT);
+            self.schedule_host(host_index);
+        }
+    }
+
+    /// Probes the watched download once it has paused. Returns whether it is still running.
+    fn check_download(&mut self, now: Instant, host_index: u32) -> bool {
+        let download = &mut self.hosts[host_index as usize].nat.download;
+        let has_paused = |id: &mut FlowId| {
+            (self.flows.get_by_id(*id))
+                .is_none_or(|flow| flow.sequences.get_idle_time(now) >= STALL_TIMEOUT / 2)
+        };
+        let (paused_id, is_running) = (download.take_if(has_paused), download.is_some());
+        if let Some(id) = paused_id.filter(|&id| !self.is_awaiting_answer(id)) {
+            self.probe_flow(now, id);
+        }
+        is_running
+    }
+
+    /// Returns whether any flow is idle. Otherwise it sets the timer to when one will be.
+    fn select_keepalive_gateway(&mut self, now: Instant, host_index: u32) -> bool {
+        let min_idle_time = self.get_min_idle_time();
+        let host = &mut self.hosts[host_index as usize];
+        let (mut max_idle_time, mut other_gateway, mut is_gateway_used) = (None, None, false);
+        for index in host.flow_indexes.start..host.flow_indexes.end.min(self.flows.index_limit) {
+            let Some(flow) =
+                (self.flows.get_mut(index)).filter(|flow| is_device_flow(flow, host_index))
+            else {
+                continue;
+            };
+            // A flow that awaits an answer finds its own way.
+            let idle_time =
+                flow.sequences.get_idle_time(now) * u32::from(!flow.sequences.is_waiting());
+            max_idle_time = max_idle_time.max(Some(idle_time));
+            if idle_time >= min_idle_time && self.config.anycast.is_none() {
+                match flow.gateway == host.nat.gateway {
+                    true => is_gateway_used = true,
+                    false => other_gateway = Some(flow.gateway),
+                }
+            }
+        }
+        if let Some(gateway) = other_gateway {
+            host.nat.forget_mapping();
+            if !is_gateway_used {
+                host.nat.gateway = gateway;
+            }
+        }
+        match max_idle_time {
+            None => host.nat.deadline = Instant::MAX,
+            Some(idle_time) if idle_time < min_idle_time => {
+                self.restart_nat_timer(now - idle_time, host_index)
+            }
+            Some(_) => return true,
+        }
+        false
+    }
+
+    /// The slack bounds how often a host with many flows scans them.
+    fn get_min_idle_time(&self) -> Duration {
+        self.config.nat_keepalive_interval * 3 / 4
+    }
+
+    pub(super) fn handle_nat_keepalive(
+        &mut self,
+        arrival: &Arrival,
+        token: u32,
+        address_hash: u32,
+    ) -> Result<(), DropReason> {
+        let host_index = self.incarnation.0 ^ token;
+        let nat = &mut (self.hosts.get_mut(host_index as usize))
+            .ok_or(DropReason::Unexpected)?
+            .nat;
+        let mut has_changed = (nat.handle_reply(address_hash)).ok_or(DropReason::Unexpected)?;
+        let is_translated = self
+            .local_address_hash
+            .is_some_and(|hash| hash != address_hash);
+        let is_present = is_translated || self.config.assume_nat;
+        let has_moved = nat.presence == NatPresence::Moved;
+        nat.presence = if is_present {
+            NatPresence::Present
+        } else {
+            NatPresence::Absent
+        };
+        nat.download = None;
+        self.note_gateway_heard_by_host(arrival, host_index, Evidence::None);
+        let host = &mut self.hosts[host_index as usize];
+        if self.config.anycast.is_none() {
+            // A flow on a gateway that drains chooses another when it probes.
+            let gateway = if host.gateways.is_usable(arrival.key) {
+                arrival.key
+            } else {
+                GatewayKey::NONE
+            };
+            has_changed |= std::mem::replace(&mut host.nat.gateway, gateway) != gateway;
+        }
+        if has_moved || is_present && has_changed {
+            (host.nat.probe_cursor, host.nat.deadline) =
+                (Some(host.flow_indexes.start), arrival.now);
+            self.schedule_host(host_index);
+        } else {
+            self.restart_nat_timer(arrival.now, host_index);
+        }
+        Ok(())
+    }
+
+    /// Makes the host's flows probe their peers as soon as a gateway answers.
+    pub(super) fn handle_local_move(&mut self, now: Instant, host_index: u32) {
+        let nat = &mut self.hosts[host_index as usize].nat;
+        nat.handle_move(now);
+        self.schedule_host(host_index);
+    }
+
+    /// Probes the host's flows from `first_index` on, the idle ones through the keepalive's gateway.
+    fn probe_batch(&mut self, now: Instant, host_index: u32, first_index: u32) {
+        let index_limit =
+            (self.hosts[host_index as usize].flow_indexes.end).min(self.flows.index_limit);
+        let end_index = index_limit.min(first_index.saturating_add(PROBE_BATCH_LENGTH));
+        let min_idle_time = self.get_min_idle_time();
+        for index in first_index..end_index {
+            let host = &self.hosts[host_index as usize];
+            if let Some(flow) = self.flows.get_mut(index)
+                && is_device_flow(flow, host_index)
+                && !flow.sequences.is_waiting()
+            {
+                if flow.sequences.get_idle_time(now) >= min_idle_time
+                    && host.gateways.is_usable(host.nat.gateway)
+                {
+                    (flow.gateway, flow.gateway_epoch) = (host.nat.gateway, host.gateways.epoch);
+                }
+                let id = flow.get_id(index);
+                self.probe_flow(now, id);
+            }
+        }
+        let nat = &mut self.hosts[host_index as usize].nat;
+        nat.probe_cursor = Some(end_index).filter(|&index| index < index_limit);
+        nat.deadline = now + PROBE_INTERVAL;
+        match nat.probe_cursor {
+            Some(_) => self.schedule_host(host_index),
+            None => self.restart_nat_timer(now, host_index),
+        }
+    }
+}
+
+fn is_device_flow(flow: &Flow, host_index: u32) -> bool {
+    flow.host_index == host_index
+        && matches!(flow.phase, Phase::Established)
+        && flow.return_path.get_nonce().is_some()
+}

@@ -1,0 +1,85 @@
+//! Keeps one NAT mapping of an idle device open, and notices when it changes or its gateway fails.
+
+use std::time::Duration;
+
+use pumice_wire::Instant;
+
+use crate::FlowId;
+use crate::discovery::GatewayKey;
+
+/// The wait for the first reply. It doubles up to 32 s, so that retries do not sustain an overload.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many unanswered keepalives, each further one tries another gateway.
+const ATTEMPTS_BEFORE_MOVE: u8 = 2;
+
+/// What a host knows about a NAT between it and the gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum NatPresence {
+    /// The first reply decides.
+    Unknown,
+    /// Likewise, and the flows probe in either case, because the host's own address has changed.
+    Moved,
+    Present,
+    Absent,
+}
+
+#[derive(Debug)]
+pub(crate) struct NatKeepalive {
+    pub deadline: Instant,
+    /// The gateway through which idle flows are reachable.
+    pub gateway: GatewayKey,
+    pub presence: NatPresence,
+    /// The next flow index to probe, while a pass over the flows is in progress.
+    pub probe_cursor: Option<u32>,
+    /// The flow that last received a full segment, until it is checked for a stall.
+    pub download: Option<FlowId>,
+    /// The hash of the address that the idle flows' backups name, if it is known.
+    address_hash: Option<u32>,
+    /// The keepalives since the last reply.
+    attempt_count: u8,
+}
+
+impl NatKeepalive {
+    pub const STOPPED: Self = Self {
+        deadline: Instant::MAX,
+        gateway: GatewayKey::NONE,
+        presence: NatPresence::Unknown,
+        probe_cursor: None,
+        download: None,
+        address_hash: None,
+        attempt_count: 0,
+    };
+
+    /// Makes a keepalive due, because the host has another address.
+    pub fn handle_move(&mut self, now: Instant) {
+        *self = Self {
+            deadline: now,
+            gateway: self.gateway,
+            presence: NatPresence::Moved,
+            ..Self::STOPPED
+        };
+    }
+
+    pub fn is_awaiting_reply(&self) -> bool {
+        self.attempt_count > 0
+    }
+
+    /// Counts a keepalive. Returns whether it must try another gateway.
+    pub fn start_attempt(&mut self, now: Instant) -> bool {
+        let interval = RETRY_INTERVAL * (1 << self.attempt_count.min(4));
+        self.deadline = now + interval;
+        self.attempt_count = self.attempt_count.checked_add(1).unwrap_or(128);
+        self.attempt_count > ATTEMPTS_BEFORE_MOVE
+    }
+
+    /// Returns whether the address may have changed, or `None` if no keepalive awaits a reply.
+    pub fn handle_reply(&mut self, address_hash: u32) -> Option<bool> {
+        (std::mem::take(&mut self.attempt_count) > 0)
+            .then(|| self.address_hash.replace(address_hash) != Some(address_hash))
+    }
+
+    /// Makes the next reply count as a change of address.
+    pub fn forget_mapping(&mut self) {
+        self.address_hash = None;
+    }
+}

@@ -1,0 +1,74 @@
+//! Follows the host's own addresses and routes, for an outside endpoint.
+
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use pumice_agent::Agent;
+use pumice_io::tun::RoutingMonitor;
+use pumice_io::{ReadReadiness, SourceTable, UdpSocket};
+use pumice_wire::Instant;
+
+/// The least time between two checks, unless the kernel reports a change.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Looks up the host's source address, which needs no privilege.
+#[derive(Default)]
+pub struct AddressMonitor {
+    next_check_time: Instant,
+    notifications: Option<(RoutingMonitor, ReadReadiness)>,
+}
+
+impl AddressMonitor {
+    /// A monitor for a caller that sleeps while it is idle. In a sandbox without netlink, it notices
+    /// a change at the caller's next turn.
+    pub(crate) fn with_notifications() -> Self {
+        let notifications = RoutingMonitor::open().and_then(|monitor| {
+            let readiness = ReadReadiness::register(&monitor)?;
+            Ok((monitor, readiness))
+        });
+        Self {
+            notifications: notifications.ok(),
+            ..Self::default()
+        }
+    }
+
+    /// Makes a check due if the routing has changed, and wakes `context` at the next change.
+    pub(crate) fn poll_notifications(&mut self, context: &mut Context<'_>) {
+        while let Some((monitor, readiness)) = &self.notifications
+            && let Poll::Ready(Ok(mut guard)) = readiness.poll_ready(context)
+        {
+            guard.clear_ready();
+            if monitor.take_changes() {
+                self.next_check_time = Instant::ZERO;
+            }
+        }
+    }
+
+    /// Updates the socket's source table, if a check is due, and then returns the argument for
+    /// [`Agent::set_local_address`].
+    pub fn poll_local_address(
+        &mut self,
+        now: Instant,
+        socket: &UdpSocket,
+        agent: &Agent,
+    ) -> Option<SocketAddr> {
+        let config = agent.get_config();
+        if now < self.next_check_time || config.credential.is_some() {
+            return None;
+        }
+        self.next_check_time = now + CHECK_INTERVAL;
+        let status = agent.get_status();
+        if let Some(SourceTable::Outside {
+            server_ip,
+            is_locked,
+        }) = socket.lock_source_table().as_deref_mut()
+        {
+            // Anyone can send a device a SYN, which must not tie it to one address.
+            server_ip.take_if(|_| !agent.has_accepted_flow());
+            *is_locked = status.active_flow_count > status.handshake_count;
+        }
+        let gateway = config.anycast.or(config.seeds.first().copied())?;
+        socket.find_routed_source(gateway).ok()
+    }
+}
