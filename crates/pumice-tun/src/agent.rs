@@ -138,6 +138,7 @@ impl TunAgent {
     /// the remaining flows, says goodbye, and removes the device and the state file. It does the
     /// same when it is fenced or revoked, but after any other error it leaves them in place.
     pub async fn run(mut self, stop_count: watch::Receiver<u8>) -> Result<(), TunError> {
+        self.path.bridge.lock().agent.refresh_gateways(read_clock());
         let mut drain_deadline = None;
         let result = loop {
             self.run_tick().await?;
@@ -145,7 +146,10 @@ impl TunAgent {
             match status.state {
                 AgentState::Fenced => break Err(TunError::Fenced),
                 AgentState::Revoked => break Err(TunError::Revoked),
-                AgentState::Ready if !std::mem::replace(&mut self.has_been_ready, true) => {
+                AgentState::Ready
+                    if status.has_heard_gateway
+                        && !std::mem::replace(&mut self.has_been_ready, true) =>
+                {
                     tracing::info!("the agent is ready");
                 }
                 _ => {}
