@@ -148,6 +148,8 @@ local read_tcp_sequence = define_integer("tcp_sequence", 4)
 local read_threshold = define_group("threshold", {
     read_service_id, define_enum("flow_hash_kind", { "tuple", "source" }), define_hex("max_draw", 4),
 })
+local read_group_id = define_list(define_integer("group_id", 4))
+local read_secret = define_hex("secret_fingerprint", 8)
 local read_key_usage = define_group("key usage", { read_key_id, define_integer("backup_count", 4) })
 local read_key = define_group("key", { read_key_id, define_hex("fingerprint", 8) })
 local read_key_summary = define_group("keys", { define_integer("oldest_key_id", 2), read_key })
@@ -252,7 +254,7 @@ local frames = {
         read_token, read_list_version, define_integer("total_count", 2), read_offset, define_repetition(read_gateway),
     } },
     [19] = { "Heartbeat", {
-        read_claims, define_integer("counter", 8), define_integer("uptime_millis", 8),
+        read_claims, read_group_id, define_integer("counter", 8), define_integer("uptime_millis", 8),
         define_integer("sequence", 1), read_lease_nonce, define_integer("nonce_credit_millis", 4),
         define_list(define_integer("rank", 8)), define_integer("moved_at_millis", 8), define_integer("is_leased", 1),
         define_list(read_key_summary),
@@ -281,7 +283,9 @@ local frames = {
         read_token, read_first_id, define_integer("next_id", 4), define_integer("is_continued", 1),
         define_repetition(define_group("entry", {
             read_endpoint_id,
-            define_list(define_group("hint", { read_claims, read_incarnation, define_address("underlay") })),
+            define_list(define_group("hint", {
+                read_claims, read_group_id, read_secret, read_incarnation, define_address("underlay"),
+            })),
             define_list(read_incarnation),
         })),
     } },
@@ -296,12 +300,15 @@ local frames = {
     [34] = { "NatKeepalive", { define_hex("keepalive_token", 4), define_hex("address_hash", 4) } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
-        define_list(read_key), define_integer("is_confirmed", 1),
+        define_list(read_key), define_list(read_secret), define_integer("is_confirmed", 1),
         define_integer("is_settled", 1), define_integer("old_backup_count", 8), define_integer("reported_count", 4),
-        define_integer("unreported_count", 4), define_list(read_endpoint_id),
+        define_integer("unreported_count", 4), define_list(read_endpoint_id), define_list(read_endpoint_id),
+        define_integer("leased_endpoint_count", 4), define_integer("min_silence_millis", 8),
     } },
     [36] = { "SecretCheck", { read_token } },
     [37] = { "SecretMismatch", { read_token, define_integer("has_endpoints", 1) } },
+    [38] = { "Enroll", { read_token, read_padding, read_claims, read_ip, define_integer("prefix_length", 1) } },
+    [39] = { "Enrolled", { read_token, define_rest("sealed_enrollments", "bytes") } },
 [45] = { "Plain", { read_link_token, read_packet } },
     [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_packet } },
     [47] = { "PlainReject", { define_integer("plain_reject_reason", 1), read_attempt, read_packet } },

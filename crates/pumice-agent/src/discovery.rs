@@ -1,5 +1,6 @@
 //! How a host learns the gateway list and keeps it current.
 
+mod cluster_identity;
 mod gateway_list;
 mod list_fetch;
 mod prober;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, Frame, LinkToken, Outbox, PACKET_FRAME_TYPE,
+    Backup, DatagramFlags, DatagramHeader, Frame, LinkToken, MacKey, Outbox, PACKET_FRAME_TYPE,
     PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer,
 };
 
@@ -108,6 +108,10 @@ impl Link {
             ..self.get_route(target)
         };
         self.outbox.push_frame(&route, frame);
+    }
+
+    pub fn set_signing_key(&mut self, key: MacKey) {
+        self.signer = self.signer.map(|signer| Signer { key, ..signer });
     }
 
     /// Sends a heartbeat in a datagram of its own, which the gateway's kernel gives to its controller.

@@ -7,7 +7,7 @@ mod sockets;
 use std::net::SocketAddr;
 
 use pumice_wire::prefetch::{prefetch_value, visit_sessions};
-use pumice_wire::{Incarnation, InnerAddress, Instant, Origin, ServiceId, SessionId};
+use pumice_wire::{Credential, Incarnation, InnerAddress, Instant, Origin, ServiceId, SessionId};
 
 use self::sockets::Sockets;
 use crate::{
@@ -199,6 +199,11 @@ impl Stack {
     /// See [`Agent::set_weight`].
     pub fn set_weight(&mut self, now: Instant, address: InnerAddress, weight: u16) {
         self.agent.set_weight(now, address, weight);
+    }
+
+    /// See [`Agent::replace_keys`].
+    pub fn replace_keys(&mut self, now: Instant, credential: &Credential) {
+        self.agent.replace_keys(now, credential);
     }
 
     /// See [`Agent::set_healthy`].

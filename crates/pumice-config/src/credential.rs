@@ -1,10 +1,13 @@
-//! The credential file of an inside endpoint.
+//! The credential file of an inside endpoint, or of a group of them.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::num::NonZero;
 use std::path::Path;
 
-use pumice_wire::{Claims, Credential, EndpointId, MAX_SERVICES, MacKey, ServiceId};
+use ipnet::IpNet;
+use pumice_wire::{
+    Claims, Credential, EndpointId, GroupClaims, GroupCredential, MAX_SERVICES, MacKey, ServiceId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,13 +18,36 @@ const FILE_COMMENT: &str = "\
 # A Pumice endpoint credential. Keep it secret, and use it in one process at a time.
 # The keys derive from the other values, so gateways ignore an edited copy.
 ";
+const GROUP_FILE_COMMENT: &str = "\
+# A Pumice group credential. Keep it secret, and use it in one process on each of `hosts`.
+# The key derives from the other values, so gateways ignore an edited copy.
+";
+
+/// What a credential file holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CredentialKind {
+    /// The credential of one endpoint.
+    Endpoint(Credential),
+    /// The credential from which each host of a prefix gets its own.
+    Group(GroupCredential),
+}
+
+impl CredentialKind {
+    /// The identifier, inner addresses and services of the endpoint or of the group.
+    pub fn get_claims(&self) -> &Claims {
+        match self {
+            Self::Endpoint(credential) => &credential.claims,
+            Self::Group(group) => &group.claims.base,
+        }
+    }
+}
 
 /// A credential with the names of its services, of which its claims hold only hashes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CredentialFile {
     /// The credential.
-    pub credential: Credential,
-    /// The name of each of `credential.claims.services`, in the same order.
+    pub credential: CredentialKind,
+    /// The name of each service of the claims, in the same order.
     pub service_names: Vec<String>,
 }
 
@@ -33,13 +59,10 @@ struct Document {
     ipv4: Option<Ipv4Addr>,
     ipv6: Option<Ipv6Addr>,
     services: Vec<String>,
-    endpoint_key: SecretBytes<16>,
-    gateway_key: SecretBytes<16>,
-}
-
-/// Reads the credential in the file at `path`.
-pub fn load_credential(path: &Path) -> Result<Credential, ConfigError> {
-    CredentialFile::load(path).map(|file| file.credential)
+    endpoint_key: Option<SecretBytes<16>>,
+    gateway_key: Option<SecretBytes<16>>,
+    hosts: Option<IpNet>,
+    group_key: Option<SecretBytes<16>>,
 }
 
 impl CredentialFile {
@@ -56,19 +79,38 @@ impl CredentialFile {
             ipv6: document.ipv6,
             services: hash_names(&document.services).collect(),
         };
+        let endpoint_keys = (document.endpoint_key, document.gateway_key);
+        let credential = match (endpoint_keys, (document.hosts, document.group_key)) {
+            ((Some(endpoint_key), Some(gateway_key)), (None, None)) => {
+                CredentialKind::Endpoint(Credential {
+                    claims,
+                    group_id: None,
+                    endpoint_key: MacKey(endpoint_key.0),
+                    gateway_key: MacKey(gateway_key.0),
+                })
+            }
+            ((None, None), (Some(hosts), Some(key))) => CredentialKind::Group(GroupCredential {
+                claims: GroupClaims {
+                    base: claims,
+                    network: hosts.network(),
+                    prefix_length: hosts.prefix_len(),
+                },
+                key: MacKey(key.0),
+            }),
+            _ => {
+                let cause = "expected `endpoint_key` and `gateway_key`, or `hosts` and `group_key`";
+                return Err(ConfigError::for_file(path, cause));
+            }
+        };
         Ok(Self {
-            credential: Credential {
-                claims,
-                endpoint_key: MacKey(document.endpoint_key.0),
-                gateway_key: MacKey(document.gateway_key.0),
-            },
+            credential,
             service_names: document.services,
         })
     }
 
     /// Writes the file at `path` with mode 0600.
     pub fn save(&self, path: &Path, existing_file: ExistingFile) -> Result<(), ConfigError> {
-        let claims = &self.credential.claims;
+        let claims = self.credential.get_claims();
         if !hash_names(&self.service_names).eq(claims.services.iter().copied()) {
             return Err(ConfigError::for_key(
                 path,
@@ -76,19 +118,35 @@ impl CredentialFile {
                 "the names differ from the claims",
             ));
         }
-        let document = Document {
+        let mut document = Document {
             version: FormatVersion,
             endpoint_id: NonZero::new(claims.endpoint_id.0)
                 .ok_or_else(|| ConfigError::for_key(path, "endpoint_id", "expected 1 or more"))?,
             ipv4: claims.ipv4,
             ipv6: claims.ipv6,
             services: self.service_names.clone(),
-            endpoint_key: SecretBytes(self.credential.endpoint_key.0),
-            gateway_key: SecretBytes(self.credential.gateway_key.0),
+            endpoint_key: None,
+            gateway_key: None,
+            hosts: None,
+            group_key: None,
+        };
+        let comment = match &self.credential {
+            CredentialKind::Endpoint(credential) => {
+                document.endpoint_key = Some(SecretBytes(credential.endpoint_key.0));
+                document.gateway_key = Some(SecretBytes(credential.gateway_key.0));
+                FILE_COMMENT
+            }
+            CredentialKind::Group(GroupCredential { claims, key }) => {
+                let hosts = IpNet::new(claims.network, claims.prefix_length);
+                document.hosts =
+                    Some(hosts.map_err(|error| ConfigError::for_key(path, "hosts", error))?);
+                document.group_key = Some(SecretBytes(key.0));
+                GROUP_FILE_COMMENT
+            }
         };
         let text =
             toml::to_string(&document).map_err(|error| ConfigError::for_file(path, error))?;
-        write_secret_file(path, &format!("{FILE_COMMENT}{text}"), existing_file)
+        write_secret_file(path, &format!("{comment}{text}"), existing_file)
     }
 }
 
@@ -113,12 +171,15 @@ gateway_key = "abababababababababababababababab"
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(file.path(), VERSION_1).unwrap();
         let loaded = CredentialFile::load(file.path()).unwrap();
-        assert_eq!(loaded.credential.claims.endpoint_id, EndpointId(7));
+        let CredentialKind::Endpoint(credential) = &loaded.credential else {
+            panic!("{loaded:?}")
+        };
+        assert_eq!(credential.claims.endpoint_id, EndpointId(7));
         assert_eq!(
-            loaded.credential.claims.services[..],
+            credential.claims.services[..],
             [ServiceId::from_name("web")]
         );
-        assert_eq!(loaded.credential.gateway_key, MacKey([0xab; 16]));
+        assert_eq!(credential.gateway_key, MacKey([0xab; 16]));
         loaded.save(file.path(), ExistingFile::Replace).unwrap();
         let saved = std::fs::read_to_string(file.path()).unwrap();
         assert_eq!(saved, format!("{FILE_COMMENT}{VERSION_1}"));
@@ -135,7 +196,7 @@ gateway_key = "abababababababababababababababab"
         ] {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(file.path(), VERSION_1.replace(old, new)).unwrap();
-            let error = load_credential(file.path()).unwrap_err();
+            let error = CredentialFile::load(file.path()).unwrap_err();
             assert_eq!(error.key.as_deref(), Some(expected_key), "{error}");
             assert!(!error.cause.contains("abab"), "{error}");
         }

@@ -9,7 +9,7 @@ mod load;
 mod secret;
 mod values;
 
-pub use credential::{CredentialFile, load_credential};
+pub use credential::{CredentialFile, CredentialKind};
 pub use error::ConfigError;
 pub use load::{MAX_FILE_BYTES, load_toml, parse_toml, resolve_path};
 pub use secret::{ExistingFile, load_secret_text, load_secret_toml, write_secret_file};

@@ -187,10 +187,7 @@ impl Controller {
             Ok(datagram) => datagram,
             Err(error) => return self.counters.count_drop(error.into()),
         };
-        let is_from_peer = datagram
-            .trailer
-            .is_some_and(|trailer| !trailer.endpoint_id.is_inside())
-            && self.policy.peer_signer.key.verify(&datagram);
+        let is_from_peer = self.policy.is_from_peer(&datagram);
         if is_from_peer {
             self.configured_peers.clear_rejection(source);
         }
@@ -386,7 +383,9 @@ impl Controller {
         settings: Settings,
     ) -> Result<(), SettingsError> {
         let old_keys = &self.policy.settings.keys;
-        if settings.keys.cluster_secret != old_keys.cluster_secret && !self.has_wrong_key_file() {
+        let is_same_cluster = settings.keys.hash_secret == old_keys.hash_secret
+            && (settings.keys.iter_secrets()).any(|secret| *secret == old_keys.cluster_secret);
+        if !is_same_cluster && !self.has_wrong_key_file() {
             return Err(SettingsError::ChangedClusterSecret);
         }
         let has_other_keys = settings.keys != *old_keys;
@@ -400,9 +399,7 @@ impl Controller {
         }
         self.next_status_at = now;
         self.registry.pools.invalidate_balancers();
-        for &endpoint_id in &self.policy.settings.revoked_endpoints {
-            self.registry.remove(endpoint_id);
-        }
+        self.registry.remove_invalid_credentials(&self.policy);
         self.is_snapshot_stale = true;
         Ok(())
     }

@@ -37,12 +37,12 @@ pub use controller::{
 };
 pub use counters::{Counters, DropReason, Event};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
-pub use keys::{ClusterKeys, Secret, issue_credential};
+pub use keys::{ClusterKeys, Secret, StandbySecret, issue_credential, issue_group_credential};
 pub use offload::{FinSource, Lease};
 pub use plain::{EgressError, EgressRule, HolderCache, HolderSlots, PortBlock};
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
-pub use rotation::{ClusterKeyReports, EndpointCoverage, RotationBlocker};
+pub use rotation::{ClusterKeyReports, EndpointCoverage, KeyInUse, RotationBlocker};
 pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
     Access, Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,

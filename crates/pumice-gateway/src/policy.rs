@@ -3,12 +3,14 @@
 use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::HashMap;
-use pumice_wire::{EndpointId, Incarnation, InnerAddress, MacKey, ServiceId, Signer};
+use pumice_wire::{
+    Credential, Datagram, EndpointId, Incarnation, InnerAddress, MacKey, ServiceId, Signer,
+};
 
 use crate::keys::KeyedHasher;
 use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
-use crate::{Access, EgressRule, Service, Settings, SettingsError};
+use crate::{Access, EgressRule, Secret, Service, Settings, SettingsError};
 
 /// Validated settings, with their lookup tables and expanded keys.
 pub(crate) struct Policy {
@@ -19,6 +21,8 @@ pub(crate) struct Policy {
     pub cookie_hasher: KeyedHasher,
     /// Authenticates datagrams between gateways.
     pub peer_signer: Signer,
+    /// The accepted cluster secrets, first the one in use.
+    pub secrets: Vec<AcceptedSecret>,
     services: HashMap<InnerAddress, ServicePolicy>,
     routes: PrefixMap<SocketAddr>,
     egress_rules: PrefixMap<EgressRule>,
@@ -52,6 +56,13 @@ impl ServicePolicy {
     }
 }
 
+/// A cluster secret whose credentials and peers are accepted.
+pub(crate) struct AcceptedSecret {
+    pub secret: Secret,
+    pub fingerprint: u64,
+    peer_key: MacKey,
+}
+
 impl Policy {
     pub fn new(settings: Settings) -> Result<Self, SettingsError> {
         settings.validate()?;
@@ -59,15 +70,24 @@ impl Policy {
         let mut public_addresses = settings.public_addresses.clone();
         public_addresses.sort_unstable();
         let (services, routes) = (settings.services.iter(), settings.routes.iter());
+        let secrets = Vec::from_iter(settings.keys.iter_secrets().map(|secret| AcceptedSecret {
+            secret: secret.clone(),
+            fingerprint: secret.get_fingerprint(),
+            peer_key: MacKey(secret.derive_key("pumice v1 peer")),
+        }));
         Ok(Self {
             sealer: Sealer::new(&settings.keys)?,
-            placement_hasher: secret.derive_hasher("pumice v1 placement"),
+            placement_hasher: settings
+                .keys
+                .hash_secret
+                .derive_hasher("pumice v1 placement"),
             cookie_hasher: secret.derive_hasher("pumice v1 cookie"),
             peer_signer: Signer {
                 endpoint_id: EndpointId::OUTSIDE,
                 incarnation: Incarnation(0),
-                key: MacKey(secret.derive_key("pumice v1 peer")),
+                key: secrets[0].peer_key,
             },
+            secrets,
             services: services
                 .map(|service| (service.address, ServicePolicy::new(service)))
                 .collect(),
@@ -78,6 +98,28 @@ impl Policy {
             public_addresses,
             settings,
         })
+    }
+
+    /// Whether a gateway of this cluster has signed `datagram`.
+    pub fn is_from_peer(&self, datagram: &Datagram<'_>) -> bool {
+        (datagram.trailer).is_some_and(|trailer| !trailer.endpoint_id.is_inside())
+            && (self.secrets.iter()).any(|secret| secret.peer_key.verify(datagram))
+    }
+
+    pub fn find_secret(&self, fingerprint: u64) -> Option<&Secret> {
+        let accepted = self
+            .secrets
+            .iter()
+            .find(|secret| secret.fingerprint == fingerprint);
+        accepted.map(|accepted| &accepted.secret)
+    }
+
+    /// Whether the holder of `credential` or its group is revoked.
+    pub fn is_credential_revoked(&self, credential: &Credential) -> bool {
+        self.is_revoked(credential.claims.endpoint_id)
+            || credential
+                .group_id
+                .is_some_and(|group_id| self.is_revoked(group_id))
     }
 
     pub fn find_service(&self, address: InnerAddress) -> Option<&ServicePolicy> {

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use pumice_wire::{EndpointId, KeyFingerprint, KeyId, KeyReport};
 
+use crate::Secret;
+
 /// What one gateway knows of the keys of all members.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
@@ -20,11 +22,24 @@ pub struct ClusterKeyReports {
 /// does not know an endpoint that has been silent since before it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EndpointCoverage {
-    /// The operator knows that this many inside endpoints run.
+    /// The operator knows that this many inside endpoints run. If exactly as many are in lease, the
+    /// others are dead.
     Count(u32),
     /// No flow outlives this much silence of its endpoint, so a gateway that has run for as long
-    /// has seen every endpoint that matters.
+    /// has seen every endpoint that matters, and one that has been silent for as long is dead.
     MaxSilence(Duration),
+}
+
+/// Why a gateway does not reload a key file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum KeyInUse {
+    #[error("sealing key {0} is missing or changed, but {1} backups are sealed with it")]
+    Backups(KeyId, u64),
+    #[error("sealing key {0} is missing or changed, but this gateway seals with it")]
+    Sealing(KeyId),
+    #[error("a cluster secret is missing, but the credential of endpoint {0} is from it")]
+    Credential(EndpointId),
 }
 
 /// Why a phase is not safe yet.
@@ -44,6 +59,10 @@ pub enum RotationBlocker {
     DifferentKey(SocketAddr, KeyId),
     #[error("gateway {0} still seals with key {1}")]
     OtherSealingKey(SocketAddr, KeyId),
+    #[error("gateway {0} does not have the new cluster secret")]
+    MissingSecret(SocketAddr),
+    #[error("some endpoints still have a credential from the previous cluster secret, such as {}", join_ids(.0))]
+    OldCredentials(BTreeSet<EndpointId>),
     #[error("handshakes under an older key may still be in flight")]
     Unsettled,
     #[error("{0} backups are still sealed with an older key")]
@@ -62,6 +81,18 @@ pub enum RotationBlocker {
         "{reported_count} endpoints have reported, but no gateway has run long enough to know one that fell silent earlier"
     )]
     ColdGateways { reported_count: u32 },
+}
+
+impl EndpointCoverage {
+    /// Whether every endpoint that blocks a retirement in `report` is dead.
+    fn shows_blockers_dead(self, report: &KeyReport) -> bool {
+        let silence = Duration::from_millis(report.min_silence_millis);
+        !silence.is_zero()
+            && match self {
+                Self::Count(running_count) => report.leased_count == running_count,
+                Self::MaxSilence(max_silence) => silence >= max_silence,
+            }
+    }
 }
 
 impl ClusterKeyReports {
@@ -92,6 +123,23 @@ impl ClusterKeyReports {
         blockers
     }
 
+    /// Why `secret` may not become the cluster secret yet.
+    pub fn find_secret_blockers(&self, secret: &Secret) -> impl Iterator<Item = RotationBlocker> {
+        let fingerprint = secret.get_fingerprint();
+        (self.reports.iter())
+            .filter(move |report| !report.secrets.contains(&fingerprint))
+            .map(|report| RotationBlocker::MissingSecret(report.data_address))
+    }
+
+    /// The shortest silence of the endpoints that would block a retirement, were they not dead.
+    pub fn find_dead_endpoint_silence(&self) -> Option<Duration> {
+        let silences = self.reports.iter().map(|report| report.min_silence_millis);
+        silences
+            .filter(|&millis| millis > 0)
+            .min()
+            .map(Duration::from_millis)
+    }
+
     /// Why the keys below `sealing_key` may not be removed yet. It is empty if no flow needs them.
     pub fn find_retirement_blockers(
         &self,
@@ -115,13 +163,18 @@ impl ClusterKeyReports {
         if !reports.clone().all(|report| report.is_settled) {
             return vec![RotationBlocker::Unsettled];
         }
+        let reports = reports.filter(|report| !coverage.shows_blockers_dead(report));
         // Every gateway counts the same endpoints, so the counts do not add up.
-        let old_backup_count = self.find_maximum(|report| report.old_backup_count);
-        if old_backup_count > 0 {
-            blockers.push(RotationBlocker::OldBackups(old_backup_count));
+        if let Some(count @ 1..) = reports.clone().map(|report| report.old_backup_count).max() {
+            blockers.push(RotationBlocker::OldBackups(count));
         }
-        let count = self.find_maximum(|report| report.unreported_count);
-        if count > 0 {
+        let old_ids = reports
+            .clone()
+            .flat_map(|report| &report.old_credential_ids);
+        if old_ids.clone().next().is_some() {
+            blockers.push(RotationBlocker::OldCredentials(old_ids.copied().collect()));
+        }
+        if let Some(count @ 1..) = reports.clone().map(|report| report.unreported_count).max() {
             let ids: BTreeSet<_> = (reports.flat_map(|report| &report.unreported_ids))
                 .copied()
                 .collect();

@@ -80,8 +80,8 @@ impl Sealer {
         let &(sealing_key, _) = (expanded_keys.get(&keys.sealing_key_id))
             .ok_or(SettingsError::MissingSealingKey(keys.sealing_key_id))?;
         Ok(Self {
-            record_hasher: keys.cluster_secret.derive_hasher("pumice v1 session id"),
-            check_key: keys.cluster_secret.derive_session_check_key(),
+            record_hasher: keys.hash_secret.derive_hasher("pumice v1 session id"),
+            check_key: keys.hash_secret.derive_session_check_key(),
             keys: expanded_keys,
             sealing_key,
             sealing_key_id: keys.sealing_key_id,

@@ -123,7 +123,9 @@ pub enum SettingsError {
     DuplicatePublicAddress(IpAddr),
     #[error("public_addresses has no address of the IP version of {0}")]
     MissingPublicAddress(IpAddr),
-    #[error("the cluster secret cannot change while a gateway runs")]
+    #[error(
+        "the cluster secret cannot change while a gateway runs, except by the phases of `pumice key`"
+    )]
     ChangedClusterSecret,
     #[error(transparent)]
     Egress(#[from] EgressError),

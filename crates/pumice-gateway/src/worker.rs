@@ -2,6 +2,7 @@
 
 mod answers;
 mod dispatch;
+mod enrollment;
 mod forwarding;
 mod handshake;
 mod input;

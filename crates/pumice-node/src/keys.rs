@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use pumice_config::{
-    ConfigError, ExistingFile, FormatVersion, SecretBytes, load_secret_toml, write_secret_file,
+    ConfigDuration, ConfigError, ExistingFile, FormatVersion, SecretBytes, load_secret_toml,
+    write_secret_file,
 };
-use pumice_gateway::{ClusterKeys, Secret};
+use pumice_gateway::{ClusterKeys, Secret, StandbySecret};
 use pumice_wire::{KeyId, MAX_REPORTED_KEYS};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,11 @@ const FILE_COMMENT: &str = "\
 struct Document {
     version: FormatVersion<1>,
     cluster_secret: SecretBytes<32>,
+    next_cluster_secret: Option<SecretBytes<32>>,
+    previous_cluster_secret: Option<SecretBytes<32>>,
+    /// Absent while it equals `cluster_secret`.
+    hash_secret: Option<SecretBytes<32>>,
+    dead_endpoint_silence: Option<ConfigDuration>,
     sealing_key_id: u16,
     sealing_keys: Vec<SealingKey>,
 }
@@ -30,14 +36,14 @@ struct SealingKey {
     key: SecretBytes<32>,
 }
 
-/// Generates the keys of a new cluster, with a generator that the operating system seeds.
+/// Generates a secret, with a generator that the operating system seeds.
+pub fn generate_secret() -> Secret {
+    Secret(rand::random())
+}
+
+/// Generates the keys of a new cluster.
 pub fn generate_keys() -> ClusterKeys {
-    let sealing_key_id = KeyId(1);
-    ClusterKeys {
-        cluster_secret: Secret(rand::random()),
-        sealing_keys: [(sealing_key_id, Secret(rand::random()))].into(),
-        sealing_key_id,
-    }
+    ClusterKeys::new(generate_secret(), generate_secret())
 }
 
 /// Adds a random key with the next id to `keys`, and returns that id. It does not seal yet.
@@ -49,7 +55,7 @@ pub fn add_sealing_key(keys: &mut ClusterKeys) -> Result<KeyId, String> {
     }
     let newest_id = keys.sealing_keys.keys().max().map_or(0, |id| id.0);
     let key_id = KeyId((newest_id.checked_add(1)).ok_or("key id 65535 has no successor")?);
-    keys.sealing_keys.insert(key_id, Secret(rand::random()));
+    keys.sealing_keys.insert(key_id, generate_secret());
     Ok(key_id)
 }
 
@@ -72,7 +78,26 @@ pub fn load_keys(path: &Path) -> Result<ClusterKeys, ConfigError> {
         let cause = format_args!("no entry of `sealing_keys` has id {sealing_key_id}");
         return Err(ConfigError::for_key(path, "sealing_key_id", cause));
     }
+    let standby_secret = match (
+        document.next_cluster_secret,
+        document.previous_cluster_secret,
+    ) {
+        (None, None) => None,
+        (Some(next), None) => Some(StandbySecret::Next(Secret(next.0))),
+        (None, Some(previous)) => Some(StandbySecret::Previous(Secret(previous.0))),
+        (Some(_), Some(_)) => {
+            let cause = "expected either this key or `previous_cluster_secret`";
+            return Err(ConfigError::for_key(path, "next_cluster_secret", cause));
+        }
+    };
     Ok(ClusterKeys {
+        standby_secret,
+        hash_secret: Secret(
+            document
+                .hash_secret
+                .map_or(document.cluster_secret.0, |secret| secret.0),
+        ),
+        dead_endpoint_silence: document.dead_endpoint_silence.map(|silence| silence.0),
         cluster_secret: Secret(document.cluster_secret.0),
         sealing_keys,
         sealing_key_id,
@@ -89,9 +114,19 @@ pub fn save_keys(
         id: id.0,
         key: SecretBytes(key.0),
     };
+    let (next_cluster_secret, previous_cluster_secret) = match &keys.standby_secret {
+        None => (None, None),
+        Some(StandbySecret::Next(next)) => (Some(SecretBytes(next.0)), None),
+        Some(StandbySecret::Previous(previous)) => (None, Some(SecretBytes(previous.0))),
+    };
     let document = Document {
         version: FormatVersion,
         cluster_secret: SecretBytes(keys.cluster_secret.0),
+        next_cluster_secret,
+        previous_cluster_secret,
+        hash_secret: (keys.hash_secret != keys.cluster_secret)
+            .then_some(SecretBytes(keys.hash_secret.0)),
+        dead_endpoint_silence: keys.dead_endpoint_silence.map(ConfigDuration),
         sealing_key_id: keys.sealing_key_id.0,
         sealing_keys: keys.sealing_keys.iter().map(convert_key).collect(),
     };

@@ -8,7 +8,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use pumice_config::{ConfigError, CredentialFile, ExistingFile};
+use pumice_config::{ConfigError, CredentialFile, CredentialKind, ExistingFile};
 use pumice_gateway::{ClusterKeys, issue_credential};
 use pumice_io::{PortReservation, Signal, kill_on_parent_exit, send_signal};
 use pumice_wire::{Claims, EndpointId, GatewayState, MAX_SERVICES, ServiceId};
@@ -247,7 +247,10 @@ impl LocalCluster {
             services: service_ids.take(MAX_SERVICES).collect(),
         };
         let file = CredentialFile {
-            credential: issue_credential(&self.keys.cluster_secret, claims),
+            credential: CredentialKind::Endpoint(issue_credential(
+                &self.keys.cluster_secret,
+                claims,
+            )),
             service_names: services.iter().map(|name| (*name).to_owned()).collect(),
         };
         let path = self.directory.join(format!("{name}.credential"));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pumice_config::ConfigError;
-use pumice_gateway::{ClusterKeys, Controller, Settings};
+use pumice_gateway::{Controller, Settings};
 use pumice_io::read_clock;
 use pumice_wire::KeyId;
 use serde::{Deserialize, Serialize};
@@ -106,8 +106,12 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
     .await??;
     let new_config = Arc::clone(&config);
     let apply_config = move |control: &mut ControlLoop| {
-        replace_settings(&mut control.controller, settings)
-            .map_err(|cause| ConfigError::for_file(&new_config.key_file, cause))?;
+        replace_settings(
+            &mut control.controller,
+            settings,
+            new_config.xdp.is_enabled(),
+        )
+        .map_err(|cause| ConfigError::for_file(&new_config.key_file, cause))?;
         control.set_seeds(&new_config.peers);
         Ok::<_, ConfigError>(())
     };
@@ -145,30 +149,15 @@ fn list_different_keys(left: &NodeConfig, right: &NodeConfig) -> Vec<String> {
         .collect()
 }
 
-fn replace_settings(controller: &mut Controller, settings: Settings) -> Result<(), String> {
-    if settings.keys.cluster_secret == controller.get_settings().keys.cluster_secret
-        && !controller.has_wrong_key_file()
-    {
-        check_keys_in_use(controller, &settings.keys)?;
+fn replace_settings(
+    controller: &mut Controller,
+    settings: Settings,
+    has_xdp: bool,
+) -> Result<(), String> {
+    if has_xdp && settings.keys.hash_secret != controller.get_settings().keys.hash_secret {
+        return Err("the XDP program changes to another cluster's secret only at a restart".into());
     }
+    (controller.check_keys_in_use(read_clock(), &settings.keys))
+        .map_err(|error| format!("{error}; only a restart drops a key in use"))?;
     (controller.replace_settings(read_clock(), settings)).map_err(|error| error.to_string())
-}
-
-/// A stale or hand-edited key file must not take away a key that flows need.
-fn check_keys_in_use(controller: &Controller, new_keys: &ClusterKeys) -> Result<(), String> {
-    let (old_keys, backup_counts) = (&controller.get_settings().keys, controller.get_key_usage());
-    for (key_id, key) in &old_keys.sealing_keys {
-        let backup_count = backup_counts.get(key_id).copied().unwrap_or(0);
-        let is_sealing = *key_id == old_keys.sealing_key_id;
-        let user = match (backup_count, is_sealing) {
-            _ if new_keys.sealing_keys.get(key_id) == Some(key) => continue,
-            (1.., _) => format!("{backup_count} backups are sealed with it"),
-            (0, true) => "this gateway seals with it".into(),
-            (0, false) => continue,
-        };
-        return Err(format!(
-            "sealing key {key_id} is missing or changed, but {user}; only a restart drops a key in use"
-        ));
-    }
-    Ok(())
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pumice::offer::{Offer, warn_of_unknown_service};
-use pumice::underlay::{AddressMonitor, Resolver, Underlay};
+use pumice::underlay::{AddressMonitor, CredentialWatcher, Resolver, Underlay};
 use pumice_agent::AgentState;
 use pumice_io::read_clock;
 use pumice_io::tun::SocketDiagnostics;
@@ -49,6 +49,7 @@ impl TunAgent {
             socket,
             agent_config,
             resolver,
+            credential_watcher,
         } = setup::open_underlay(&config.endpoint, saved).await?;
         config.validate_settings(&agent_config, &addresses)?;
         let underlay = socket.local_address();
@@ -108,6 +109,7 @@ impl TunAgent {
             path.clone(),
             local_addresses.collect(),
         ));
+        tasks.spawn(follow_credential(credential_watcher, path.clone()));
         tasks.spawn(follow_seeds(resolver, path.clone()));
         for name in (config.listeners.iter()).filter_map(|listener| listener.service.clone()) {
             let path = path.clone();
@@ -261,6 +263,15 @@ impl TunAgent {
                 Err(error) => bridge.count_state_file_error(&error),
             }
         }
+    }
+}
+
+async fn follow_credential(mut watcher: CredentialWatcher, path: Arc<DataPath>) {
+    loop {
+        let credential = watcher.wait_for_change().await;
+        path.update_bridge(&mut Output::default(), |bridge, now, _| {
+            bridge.agent.replace_keys(now, &credential)
+        });
     }
 }
 

@@ -55,12 +55,16 @@ fn reset_connections(
         .read_access()
         .filter(|_| saved.is_some())
         .unwrap_or_default();
+    let gateways = state_file.read_cluster().unwrap_or_default().gateways;
+    let endpoint = pumice::EndpointConfig {
+        gateways: gateways.into_iter().map(Into::into).collect(),
+        credential: Some(OsStr::from_bytes(&access.credential_path).into()),
+        bind: saved.map(|saved| saved.underlay_address),
+        ..Default::default()
+    };
     let config = AgentConfig {
         anycast: access.anycast,
-        credential: pumice_config::load_credential(
-            OsStr::from_bytes(&access.credential_path).as_ref(),
-        )
-        .ok(),
+        credential: endpoint.load_credential(JOIN_TIMEOUT).ok().flatten(),
         ..AgentConfig::default()
     };
     let open = || {

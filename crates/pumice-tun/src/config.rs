@@ -10,7 +10,7 @@ use pumice_agent::AgentConfig;
 use super::TunError;
 use pumice::EndpointConfig;
 use pumice::offer::OfferSource;
-use pumice::underlay::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6};
+use pumice::underlay::{CREDENTIAL_TIMEOUT, DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6};
 
 /// The device's name and the files that belong to it.
 #[derive(Clone, Debug)]
@@ -80,9 +80,7 @@ impl TunConfig {
     /// The addresses of the device. An outside endpoint gets a default one for each IP version of
     /// `routes` that it has none for.
     pub fn get_inner_addresses(&self) -> Result<Vec<IpAddr>, TunError> {
-        if let Some(path) = &self.endpoint.credential {
-            let credential =
-                pumice_config::load_credential(path).map_err(pumice::StartError::from)?;
+        if let Some(credential) = self.endpoint.load_credential(CREDENTIAL_TIMEOUT)? {
             return Ok(credential.claims.iter_addresses().collect());
         }
         let mut addresses = self.endpoint.inner_addresses.clone();

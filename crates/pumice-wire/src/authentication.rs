@@ -88,6 +88,8 @@ impl Signer {
 pub struct Credential {
     /// What the holder is entitled to.
     pub claims: Claims,
+    /// The group that the holder is a host of. The keys then count only from that host's address.
+    pub group_id: Option<EndpointId>,
     /// Authenticates datagrams from the endpoint to gateways.
     pub endpoint_key: MacKey,
     /// Authenticates datagrams from gateways to the endpoint.

@@ -115,6 +115,8 @@ wire_struct! {
     pub struct Heartbeat {
         /// The credential's claims, from which the gateway derives the key.
         pub claims: Claims,
+        /// The credential's group.
+        pub group_id: Option<EndpointId>,
         /// Orders the incarnations of one identifier.
         pub counter: u64,
         /// The time since the process started.
@@ -148,6 +150,7 @@ impl Heartbeat {
     pub fn new(claims: Claims, counter: u64, uptime_millis: u64) -> Self {
         Self {
             claims,
+            group_id: None,
             counter,
             uptime_millis,
             sequence: 0,
@@ -243,6 +246,10 @@ wire_struct! {
     pub struct EndpointHint {
         /// The endpoint's claims, from which the key derives.
         pub claims: Claims,
+        /// Its group.
+        pub group_id: Option<EndpointId>,
+        /// The fingerprint of the cluster secret that issued its credential.
+        pub secret_fingerprint: u64,
         /// The endpoint's incarnation.
         pub incarnation: Incarnation,
         /// The endpoint's underlay address.

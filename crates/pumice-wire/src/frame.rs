@@ -291,6 +291,10 @@ frames! {
     SecretCheck = 36 { token: u64 }
     /// That answer, which has no tag.
     SecretMismatch = 37 { token: u64, has_endpoints: bool }
+    /// A host of a group to a gateway: send my credential. `claims` is an encoded `GroupClaims`.
+    Enroll = 38 { token: u64, padding: Padding, claims: &'a [u8] }
+    /// The answer to a [`Frame::Enroll`]: a sealed `Enrollment` for each cluster secret.
+    Enrolled = 39 { token: u64, answers: &'a [u8] }
     /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
     Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
     /// Gateway to backend: a plain client's SYN.
@@ -360,6 +364,8 @@ impl<'a> Frame<'a> {
                 | Self::ProbeReply { .. }
                 | Self::ListRequest { .. }
                 | Self::List { .. }
+                | Self::Enroll { .. }
+                | Self::Enrolled { .. }
         )
     }
 }

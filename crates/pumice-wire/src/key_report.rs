@@ -50,6 +50,8 @@ wire_struct! {
         pub sealing_key_id: KeyId,
         /// The keys that open backups, newest first.
         pub keys: ArrayVec<KeyFingerprint, MAX_REPORTED_KEYS>,
+        /// The fingerprints of the cluster secrets that it accepts, first the one that it uses.
+        pub secrets: ArrayVec<u64, 2>,
         /// Whether the gateway has finished starting, and has found no conflict in its keys.
         pub is_confirmed: bool,
         /// Whether every gateway has sealed with `sealing_key_id` for one lease.
@@ -62,5 +64,12 @@ wire_struct! {
         pub unreported_count: u32,
         /// The lowest identifiers of those.
         pub unreported_ids: ArrayVec<EndpointId, MAX_UNREPORTED_IDS>,
+        /// The lowest identifiers of the endpoints whose credentials are not from its first secret.
+        pub old_credential_ids: ArrayVec<EndpointId, MAX_UNREPORTED_IDS>,
+        /// The endpoints in lease.
+        pub leased_count: u32,
+        /// The shortest silence of the endpoints that have not reported, or have an old backup or an
+        /// old credential. It is 0 if one of them is in lease, or there is none.
+        pub min_silence_millis: u64,
     }
 }

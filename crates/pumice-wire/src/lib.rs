@@ -14,6 +14,8 @@ mod control;
 mod datagram;
 mod error;
 mod frame;
+#[cfg(feature = "std")]
+mod group;
 mod horizon;
 mod icmp;
 mod identifiers;
@@ -55,6 +57,11 @@ pub use frame::{
     BACKUP_FRAME_TYPE, DenyReason, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_PADDING,
     MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, QUERY_FRAME_TYPE,
     RefuseReason, RejectReason, ResetCause,
+};
+#[cfg(feature = "std")]
+pub use group::{
+    Enrollment, EnrollmentError, GroupClaims, GroupCredential, MAX_GROUP_HOST_BITS,
+    SEALED_ENROLLMENT_LENGTH,
 };
 pub use horizon::Horizon;
 pub use icmp::IcmpError;

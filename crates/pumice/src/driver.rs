@@ -17,6 +17,7 @@ use pumice_wire::Instant;
 use tokio::sync::watch;
 use tokio::time::Sleep;
 
+use crate::credential::CredentialWatcher;
 use crate::resolver::Resolver;
 use crate::state::State;
 use crate::underlay::AddressMonitor;
@@ -86,13 +87,21 @@ impl Driver {
     }
 
     /// Runs until the endpoint has closed, or the cluster has fenced or revoked it.
-    pub async fn run(mut self, mut resolver: Resolver) {
+    pub async fn run(mut self, mut resolver: Resolver, mut credential_watcher: CredentialWatcher) {
         let state = self.state.clone();
         let update_seeds = async {
             loop {
                 let seeds = resolver.wait_for_change().await;
                 let mut state = state.lock();
                 state.stack.set_seeds(read_clock(), &seeds);
+                state.wake_driver();
+            }
+        };
+        let update_keys = async {
+            loop {
+                let credential = credential_watcher.wait_for_change().await;
+                let mut state = state.lock();
+                state.stack.replace_keys(read_clock(), &credential);
                 state.wake_driver();
             }
         };
@@ -105,6 +114,7 @@ impl Driver {
             biased;
             () = run_turns => {}
             () = update_seeds => {}
+            () = update_keys => {}
         }
     }
 

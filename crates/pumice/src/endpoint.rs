@@ -63,7 +63,7 @@ impl Endpoint {
             ready_sender,
         )
         .map_err(|source| StartError::Bind { address, source })?;
-        tokio::spawn(driver.run(underlay.resolver));
+        tokio::spawn(driver.run(underlay.resolver, underlay.credential_watcher));
         Ok(Self {
             shared: Arc::new(SharedState {
                 state,

@@ -22,6 +22,14 @@ pub enum StartError {
     /// The credential file cannot be read or is invalid.
     #[error("cannot load the credential")]
     Credential(#[from] ConfigError),
+    /// No gateway answered a request under this credential within this time.
+    #[error(
+        "no gateway has accepted the credential within {0:?}; check the gateway addresses, and that the credential is from this cluster"
+    )]
+    CredentialNotAccepted(std::time::Duration),
+    /// The gateways do not let this host join the credential's group.
+    #[error("cannot join the credential's group: {0}")]
+    Enrollment(pumice_wire::EnrollmentError),
     /// The UDP socket cannot be opened.
     #[error("cannot bind the UDP address {address}")]
     Bind {

@@ -46,6 +46,7 @@
 //! The [`proxy`] module carries the connections of unmodified TCP programs over these streams.
 
 mod config;
+mod credential;
 mod driver;
 mod endpoint;
 mod error;

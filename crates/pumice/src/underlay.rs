@@ -6,10 +6,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::SystemTime;
 
 use pumice_agent::AgentConfig;
-use pumice_config::load_credential;
 use pumice_io::{SocketOptions, SourceTable, UdpSocket};
 
 pub use self::address_monitor::AddressMonitor;
+pub use crate::credential::{CREDENTIAL_TIMEOUT, CredentialWatcher};
 pub use crate::resolver::Resolver;
 use crate::{EndpointConfig, StartError};
 
@@ -28,6 +28,8 @@ pub struct Underlay {
     pub agent_config: AgentConfig,
     /// Yields later values of `agent_config.seeds`.
     pub resolver: Resolver,
+    /// Yields later values of `agent_config.credential`.
+    pub credential_watcher: CredentialWatcher,
 }
 
 impl Underlay {
@@ -36,11 +38,8 @@ impl Underlay {
         if let Some((key, cause)) = config.find_invalid_key() {
             return Err(StartError::InvalidSetting { key, cause });
         }
-        let credential = config
-            .credential
-            .as_deref()
-            .map(load_credential)
-            .transpose()?;
+        let credential_watcher = CredentialWatcher::start(config).await?;
+        let credential = credential_watcher.get_credential();
         let mut resolver = Resolver::new(&config.gateways, config.resolve_interval.0);
         let seeds = resolver.resolve().await;
         let gateways = seeds.iter().chain(&config.anycast).map(SocketAddr::ip);
@@ -77,6 +76,7 @@ impl Underlay {
             socket,
             agent_config,
             resolver,
+            credential_watcher,
         })
     }
 }

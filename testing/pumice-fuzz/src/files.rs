@@ -5,7 +5,7 @@ use std::path::Path;
 
 use pumice::EndpointConfig;
 use pumice_check::{Scenario, StreamEnd, StreamWriter, decode_stream};
-use pumice_config::{CredentialFile, ExistingFile};
+use pumice_config::{CredentialFile, CredentialKind, ExistingFile};
 use pumice_gateway::{ClusterKeys, issue_credential};
 use pumice_node::config::{CONFIG_TEMPLATE, NodeConfig};
 use pumice_node::keys::{load_keys, save_keys};
@@ -48,7 +48,10 @@ pub fn create_config_corpus() -> Vec<Vec<u8>> {
     let keys = ClusterKeys::from_seed([1; 32]);
     save_keys(&key_path, &keys, ExistingFile::Refuse).expect("the file is new");
     let credential_file = CredentialFile {
-        credential: issue_credential(&keys.cluster_secret, TestCluster::create_claims(1)),
+        credential: CredentialKind::Endpoint(issue_credential(
+            &keys.cluster_secret,
+            TestCluster::create_claims(1),
+        )),
         service_names: vec!["web".into()],
     };
     (credential_file.save(&credential_path, ExistingFile::Refuse)).expect("the file is new");

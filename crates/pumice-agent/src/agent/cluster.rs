@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::codec::Field;
-use pumice_wire::{Frame, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, Verdict};
+use pumice_wire::{
+    Credential, Frame, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, Verdict,
+};
 
 use super::input::DropReason;
 use super::{Agent, Arrival};
@@ -20,6 +22,20 @@ impl Agent {
     pub fn set_healthy(&mut self, now: Instant, address: InnerAddress, is_healthy: bool) {
         self.listeners.set_healthy(address, is_healthy);
         if let Some(registration) = &mut self.registration {
+            registration.expedite_all_heartbeats(now);
+        }
+    }
+
+    /// Changes to the keys of `credential`, if it has this endpoint's claims. Each gateway follows
+    /// at the next heartbeat, and frames that it signs before then count as lost.
+    pub fn replace_keys(&mut self, now: Instant, credential: &Credential) {
+        if let (Some(own), Some(registration)) =
+            (&mut self.config.credential, &mut self.registration)
+            && own.claims == credential.claims
+        {
+            *own = credential.clone();
+            self.io.link.set_signing_key(credential.endpoint_key);
+            self.plain.token = Some(credential.compute_link_token(self.incarnation));
             registration.expedite_all_heartbeats(now);
         }
     }
@@ -119,6 +135,7 @@ impl Agent {
             return;
         };
         let heartbeat = Heartbeat {
+            group_id: self.config.credential.as_ref().and_then(|own| own.group_id),
             flow_count: self.flows.active_count as u32,
             offers: (self.listeners).get_offers(|port| self.flows.count_accepted_flows(port)),
             key_usages: self.key_usages.get_report(),

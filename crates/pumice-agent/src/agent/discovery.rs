@@ -27,6 +27,8 @@ const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(180);
 /// Behind a NAT, keepalives show that a listed gateway answers, and take most of the 10 MB a month.
 const NAT_REFRESH_INTERVAL: Duration = Duration::from_secs(900);
+/// A host without flows changes clusters after its own has been silent for twice this time.
+const CLUSTER_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Agent {
     /// Replaces the seed addresses, for example after resolving their names again.
@@ -130,6 +132,7 @@ impl Agent {
         arrival: &Arrival,
         kind: RequestKind,
         token: u64,
+        list_version: u64,
     ) -> Result<(u32, Evidence), DropReason> {
         // A gateway answers an inside endpoint's request to the anycast address from its own.
         let (host_index, age) = (std::iter::once(arrival.sender.address)
@@ -137,6 +140,20 @@ impl Agent {
         .filter_map(|address| self.io.codec.decode(arrival.now, kind, address, token))
         .find(|(host_index, _)| self.hosts.contains(*host_index as usize))
         .ok_or(DropReason::Unauthenticated)?;
+        // Another cluster cannot carry a flow that has a backup, so those get their whole timeout.
+        let min_interval = match self.key_usages.get_report().is_empty() {
+            true => CLUSTER_CHANGE_INTERVAL,
+            false => self.config.user_timeout / 2,
+        };
+        let is_ready_seed = !arrival.header.flags.contains(DatagramFlags::NOT_READY)
+            && self.io.seeds.find(arrival.key).is_some();
+        let cluster = &mut self.hosts[host_index as usize].list_fetch.cluster;
+        // An inside endpoint uses only the gateways that accept its credential.
+        if self.registration.is_none()
+            && !cluster.accept_answer(arrival.now, list_version, is_ready_seed, min_interval)
+        {
+            return Err(DropReason::Unauthenticated);
+        }
         self.hosts[host_index as usize].add_request_sample(arrival.now, age);
         let evidence = Evidence::AliveSince(arrival.now - age);
         self.note_gateway_heard_by_host(arrival, host_index, evidence);
@@ -149,7 +166,8 @@ impl Agent {
         token: u64,
         list_version: u64,
     ) -> Result<(), DropReason> {
-        let (host_index, _) = self.accept_answer(arrival, RequestKind::Probe, token)?;
+        let (host_index, _) =
+            self.accept_answer(arrival, RequestKind::Probe, token, list_version)?;
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(arrival.now, host_index);
         let is_listed = host.gateways.get_list().find(arrival.key).is_some();
@@ -182,7 +200,8 @@ impl Agent {
         token: u64,
         page: ListPage<'_>,
     ) -> Result<(), DropReason> {
-        let (host_index, evidence) = self.accept_answer(arrival, RequestKind::List, token)?;
+        let (host_index, evidence) =
+            self.accept_answer(arrival, RequestKind::List, token, page.version)?;
         let (now, refresh_interval) = (arrival.now, self.get_refresh_interval(host_index));
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(now, host_index);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use pumice_wire::codec::Field;
 use pumice_wire::{GatewayInfo, Instant};
 
+use super::cluster_identity::ClusterIdentity;
 use super::{Gateway, GatewayKey, GatewayList, Prober};
 use crate::host::Host;
 
@@ -27,6 +28,7 @@ const MAX_GATEWAY_COUNT: u16 = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct ListFetch {
+    pub cluster: ClusterIdentity,
     /// The version of the last complete list.
     known_version: Option<u64>,
     last_request: Option<Instant>,

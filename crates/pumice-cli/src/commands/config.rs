@@ -158,7 +158,7 @@ fn check_endpoint(path: &Path) -> Result<String, ConfigError> {
 
 fn check_credential(path: &Path) -> Result<String, ConfigError> {
     let file = CredentialFile::load(path)?;
-    let claims = file.credential.claims;
+    let claims = file.credential.get_claims();
     let addresses = claims.iter_addresses().map(|ip| ip.to_string());
     Ok(format!(
         "endpoint: {}, addresses: [{}], services: {:?}",

@@ -2,30 +2,37 @@
 
 use std::io::Write;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::bail;
 use clap::error::ErrorKind;
-use pumice_config::{CredentialFile, ExistingFile};
-use pumice_gateway::issue_credential;
-use pumice_node::config::parse_service_name;
+use pumice_config::{CredentialFile, CredentialKind, ExistingFile};
+use pumice_gateway::{Secret, issue_credential, issue_group_credential};
+use pumice_node::config::{Prefix, parse_service_name};
 use pumice_node::keys::load_keys;
-use pumice_wire::{Claims, EndpointId, MAX_SERVICES, ServiceId};
+use pumice_wire::{Claims, EndpointId, GroupClaims, MAX_GROUP_HOST_BITS, MAX_SERVICES, ServiceId};
 
 #[derive(clap::Subcommand)]
 #[command(
     after_help = "Example:\n  pumice credential issue --id 1 --address 10.0.0.1 --output client-1.toml"
 )]
 pub enum Command {
-    /// Write the credential of a backend or of an outbound client
+    /// Write the credential of a backend, of an outbound client, or of a group of them
     Issue(IssueArguments),
+    /// Rewrite credential files with keys from the current cluster secret
+    Renew(RenewArguments),
 }
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Gateways keep no list of credentials: give each endpoint its own --id and --address.
 
-Example:
+With --hosts, the host at offset N of that prefix gets the identifier --id + 1 + N and the inner
+address --address + N. Keep both ranges apart from those of other credentials.
+
+Examples:
+  pumice credential issue --hosts 10.1.16.0/20 --id 100000 --address 100.64.0.0 --service web --output web.toml
   pumice credential issue --id 1 --address 10.0.0.1 --service web --output backend-1.toml")]
 pub struct IssueArguments {
     /// The cluster's key file
@@ -40,6 +47,9 @@ pub struct IssueArguments {
     /// A service that the endpoint may serve. Repeatable; a client needs none
     #[arg(long = "service", value_name = "NAME", value_parser = parse_service_name)]
     services: Vec<String>,
+    /// Make one credential for every host whose underlay address is in this prefix
+    #[arg(long, value_name = "PREFIX", value_parser = |text: &str| Prefix::try_from(text.to_owned()))]
+    hosts: Option<Prefix>,
     /// The file to write, with mode 0600
     #[arg(long, short, value_name = "FILE")]
     output: PathBuf,
@@ -48,15 +58,84 @@ pub struct IssueArguments {
     force: bool,
 }
 
-pub fn run(Command::Issue(mut arguments): Command) -> anyhow::Result<ExitCode> {
+#[derive(clap::Args)]
+#[command(after_help = "\
+Copy each file over the one that its endpoint uses. A running endpoint changes keys within seconds.
+
+Example:
+  pumice credential renew --keys keys.toml backend-1.toml web.toml")]
+pub struct RenewArguments {
+    /// The cluster's key file
+    #[arg(long, value_name = "FILE", default_value = "keys.toml")]
+    keys: PathBuf,
+    /// The credential files
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Issue(arguments) => issue_file(arguments)?,
+        Command::Renew(arguments) => {
+            for path in &arguments.files {
+                renew_file(&arguments.keys, path)?;
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn renew_file(key_path: &Path, path: &Path) -> anyhow::Result<()> {
+    let (keys, mut file) = (load_keys(key_path)?, CredentialFile::load(path)?);
+    let issue_again = |secret: &Secret| match &file.credential {
+        CredentialKind::Endpoint(old) => {
+            CredentialKind::Endpoint(issue_credential(secret, old.claims.clone()))
+        }
+        CredentialKind::Group(old) => {
+            CredentialKind::Group(issue_group_credential(secret, old.claims.clone()))
+        }
+    };
+    if !(keys.iter_secrets()).any(|secret| issue_again(secret) == file.credential) {
+        bail!(
+            "{} is edited, or from no secret of {}; use `pumice credential issue`",
+            path.display(),
+            key_path.display()
+        );
+    }
+    file.credential = issue_again(&keys.cluster_secret);
+    file.save(path, ExistingFile::Replace)?;
+    Ok(writeln!(std::io::stdout(), "Renewed {}.", path.display())?)
+}
+
+fn exit_with_usage_error<T>(message: String) -> T {
+    clap::Error::raw(ErrorKind::ValueValidation, message + "\n").exit()
+}
+
+fn issue_file(mut arguments: IssueArguments) -> anyhow::Result<()> {
     arguments.services.sort();
     arguments.services.dedup();
-    let claims = build_claims(&arguments).unwrap_or_else(|message| {
-        clap::Error::raw(ErrorKind::ValueValidation, message + "\n").exit()
-    });
-    let keys = load_keys(&arguments.keys)?;
+    let claims = build_claims(&arguments).unwrap_or_else(exit_with_usage_error);
+    let secret = load_keys(&arguments.keys)?.cluster_secret;
+    let (description, credential) = match arguments.hosts {
+        Some(Prefix(hosts)) => {
+            let group = GroupClaims {
+                base: claims,
+                network: hosts.network(),
+                prefix_length: hosts.prefix_len(),
+            };
+            let description = describe_group(&group).unwrap_or_else(exit_with_usage_error);
+            (
+                description,
+                CredentialKind::Group(issue_group_credential(&secret, group)),
+            )
+        }
+        None => (
+            format!("endpoint {}", arguments.id),
+            CredentialKind::Endpoint(issue_credential(&secret, claims)),
+        ),
+    };
     let file = CredentialFile {
-        credential: issue_credential(&keys.cluster_secret, claims),
+        credential,
         service_names: arguments.services,
     };
     let existing_file = if arguments.force {
@@ -65,12 +144,33 @@ pub fn run(Command::Issue(mut arguments): Command) -> anyhow::Result<ExitCode> {
         ExistingFile::Refuse
     };
     file.save(&arguments.output, existing_file)?;
-    let (path, id) = (arguments.output.display(), arguments.id);
-    writeln!(
+    let path = arguments.output.display();
+    Ok(writeln!(
         std::io::stdout(),
-        "Wrote {path} (secret) for endpoint {id}."
-    )?;
-    Ok(ExitCode::SUCCESS)
+        "Wrote {path} (secret) for {description}."
+    )?)
+}
+
+/// Names the ranges that `group` reserves, unless they do not fit.
+fn describe_group(group: &GroupClaims) -> Result<String, String> {
+    let host_count = (group.get_host_count()).ok_or(format!(
+        "--hosts: expected at most 2^{MAX_GROUP_HOST_BITS} addresses"
+    ))?;
+    let (first, last) = (group
+        .get_claims_at(0)
+        .zip(group.get_claims_at(host_count - 1)))
+    .ok_or(format!(
+        "--id and --address: expected room for {host_count} hosts after each"
+    ))?;
+    let ranges = (first.iter_addresses().zip(last.iter_addresses()))
+        .map(|(first, last)| format!("{first} to {last}"));
+    Ok(format!(
+        "group {}, which reserves the identifiers {} to {} and the inner addresses {}",
+        group.base.endpoint_id,
+        first.endpoint_id,
+        last.endpoint_id,
+        Vec::from_iter(ranges).join(" and ")
+    ))
 }
 
 fn build_claims(arguments: &IssueArguments) -> Result<Claims, String> {

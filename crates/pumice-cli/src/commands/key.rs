@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use pumice_config::{ConfigDuration, ConfigError, ExistingFile};
-use pumice_gateway::{ClusterKeyReports, ClusterKeys, EndpointCoverage, RotationBlocker};
+use pumice_gateway::{
+    ClusterKeyReports, ClusterKeys, EndpointCoverage, RotationBlocker, StandbySecret,
+};
 use pumice_node::config::NodeConfig;
-use pumice_node::keys::{add_sealing_key, load_keys, save_keys};
+use pumice_node::keys::{add_sealing_key, generate_secret, load_keys, save_keys};
 use pumice_wire::{KeyFingerprint, KeyId};
 
 use super::admin_arguments::AdminArguments;
@@ -27,8 +29,7 @@ Example:
   pumice key retire --config gateway.toml && pumice reload --config gateway.toml")]
 pub enum Command {
     /// Phase 1: add a key that opens backups but seals none
-    #[command(after_help = "Example:\n  pumice key add --config gateway.toml")]
-    Add(FileArguments),
+    Add(AddArguments),
     /// Phase 2: seal with the newest key, if every gateway has it
     #[command(
         after_help = "Example:\n  pumice key activate --config gateway.toml --gateway-count 3"
@@ -51,6 +52,19 @@ pub struct FileArguments {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  pumice key add --config gateway.toml
+  pumice key add --config gateway.toml --cluster-secret")]
+pub struct AddArguments {
+    /// Rotate the cluster secret too. Every credential must then be renewed before `retire`
+    #[arg(long)]
+    cluster_secret: bool,
+    #[command(flatten)]
+    file: FileArguments,
+}
+
+#[derive(clap::Args)]
 pub struct CheckArguments {
     /// Refuse unless this many gateways answer, which detects one that is down or cut off
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
@@ -65,7 +79,8 @@ pub struct CheckArguments {
 #[derive(clap::Args)]
 #[command(after_help = "\
 A gateway does not know an endpoint that has been silent since before it started. So either one
-gateway must have run for --max-silence, or you state --endpoint-count.
+gateway must have run for --max-silence, or you state --endpoint-count. A silent endpoint is taken
+to be dead after --max-silence, or when exactly --endpoint-count others are in lease.
 
 Example:
   pumice key retire --config gateway.toml --gateway-count 3 --endpoint-count 40")]
@@ -95,19 +110,36 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 /// Adding is idempotent, so a repeated command does not leave a key that only some gateways have.
-fn add_key(arguments: &FileArguments) -> anyhow::Result<String> {
-    let (path, mut keys) = arguments.load_keys()?;
-    let (newest_id, name) = (get_newest_key(&keys).key_id, path.display());
-    if newest_id > keys.sealing_key_id {
+fn add_key(arguments: &AddArguments) -> anyhow::Result<String> {
+    let (path, old_keys) = arguments.file.load_keys()?;
+    let (mut keys, name) = (old_keys.clone(), path.display());
+    let mut key_id = get_newest_key(&keys).key_id;
+    if key_id == keys.sealing_key_id {
+        key_id = add_sealing_key(&mut keys).map_err(|cause| ConfigError::for_file(&path, cause))?;
+        keys.dead_endpoint_silence = None;
+    }
+    match keys.standby_secret {
+        Some(StandbySecret::Previous(_)) if arguments.cluster_secret => {
+            bail!("{name} still has the previous cluster secret; run `pumice key retire` first")
+        }
+        None if arguments.cluster_secret => {
+            keys.standby_secret = Some(StandbySecret::Next(generate_secret()));
+        }
+        _ => {}
+    }
+    if keys == old_keys {
         return Ok(format!(
-            "{name} already has the inactive key {newest_id}. {DISTRIBUTE_HINT}"
+            "{name} already has the inactive key {key_id}. {DISTRIBUTE_HINT}"
         ));
     }
-    let old_keys = keys.clone();
-    let key_id = add_sealing_key(&mut keys).map_err(|cause| ConfigError::for_file(&path, cause))?;
     replace_keys(&path, &old_keys, &keys)?;
+    let secret = if arguments.cluster_secret {
+        " and the next cluster secret"
+    } else {
+        ""
+    };
     Ok(format!(
-        "Added key {key_id} to {name}. {DISTRIBUTE_HINT} Then run `pumice key activate`."
+        "Added key {key_id}{secret} to {name}. {DISTRIBUTE_HINT} Then run `pumice key activate`."
     ))
 }
 
@@ -120,16 +152,26 @@ fn activate_key(arguments: &CheckArguments) -> anyhow::Result<String> {
             "The newest key, {key_id}, already seals in {name}."
         ));
     }
-    arguments
-        .wait_until_safe(|cluster| cluster.find_activation_blockers(key, arguments.gateway_count))
-        .with_context(|| format!("cannot activate key {key_id}"))?;
-    let keys = ClusterKeys {
+    let mut keys = ClusterKeys {
         sealing_key_id: key_id,
         ..old_keys.clone()
     };
+    let mut next_step = "run";
+    if let Some(StandbySecret::Next(next)) = &old_keys.standby_secret {
+        let previous = std::mem::replace(&mut keys.cluster_secret, next.clone());
+        keys.standby_secret = Some(StandbySecret::Previous(previous));
+        next_step = "renew every credential with `pumice credential renew`, and run";
+    }
+    arguments
+        .wait_until_safe(|cluster| {
+            let mut blockers = cluster.find_activation_blockers(key, arguments.gateway_count);
+            blockers.extend(cluster.find_secret_blockers(&keys.cluster_secret));
+            blockers
+        })
+        .with_context(|| format!("cannot activate key {key_id}"))?;
     replace_keys(&path, &old_keys, &keys)?;
     Ok(format!(
-        "Key {key_id} seals in {name}. {DISTRIBUTE_HINT} Then run `pumice key retire`."
+        "Key {key_id} seals in {name}. {DISTRIBUTE_HINT} Then {next_step} `pumice key retire`."
     ))
 }
 
@@ -150,15 +192,19 @@ fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
         None => EndpointCoverage::MaxSilence(arguments.max_silence.0),
     };
     if !arguments.force {
-        check
+        let cluster = check
             .wait_until_safe(|cluster| {
                 cluster.find_retirement_blockers(sealing_key, check.gateway_count, coverage)
             })
             .with_context(|| format!("cannot retire key {retired_ids}"))?;
+        keys.dead_endpoint_silence = cluster.find_dead_endpoint_silence();
     }
+    let previous =
+        (keys.standby_secret).take_if(|secret| matches!(secret, StandbySecret::Previous(_)));
     replace_keys(&path, &old_keys, &keys)?;
+    let secret = previous.map_or("", |_| " and the previous cluster secret");
     Ok(format!(
-        "Removed key {retired_ids} from {name}. {DISTRIBUTE_HINT}"
+        "Removed key {retired_ids}{secret} from {name}. {DISTRIBUTE_HINT}"
     ))
 }
 
@@ -194,12 +240,13 @@ impl CheckArguments {
     fn wait_until_safe(
         &self,
         find_blockers: impl Fn(&ClusterKeyReports) -> Vec<RotationBlocker>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<ClusterKeyReports> {
         let (client, start_time) = (self.file.admin.create_client()?, Instant::now());
         loop {
-            let blockers = find_blockers(&client.fetch_json("/keys")?);
+            let cluster = client.fetch_json("/keys")?;
+            let blockers = find_blockers(&cluster);
             if blockers.is_empty() {
-                return Ok(());
+                return Ok(cluster);
             }
             let needs_operator = matches!(blockers[..], [RotationBlocker::ColdGateways { .. }]);
             if needs_operator || start_time.elapsed() >= self.wait.0 {
@@ -217,12 +264,13 @@ fn get_remedy(blocker: &RotationBlocker) -> &'static str {
     use RotationBlocker::*;
     match blocker {
         SilentGateway(_) | MissingGateways { .. } => "Check `pumice status`.",
-        MissingKey(..) | DifferentKey(..) | OtherSealingKey(..) => {
+        MissingKey(..) | DifferentKey(..) | OtherSealingKey(..) | MissingSecret(_) => {
             "Copy the key file there and reload."
         }
+        OldCredentials(_) => "Run `pumice credential renew`, and copy each file to its endpoint.",
         Unsettled | OldBackups(_) => "Wait longer, with --wait.",
         UnreportedEndpoints { .. } | MissingEndpoints { .. } => {
-            "Bring each silent endpoint back, restart it, or revoke its credential."
+            "Bring each silent endpoint back or, if it is dead, pass the number that run as --endpoint-count."
         }
         ColdGateways { .. } => "If those are all that run, pass their number as --endpoint-count.",
     }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use pumice_config::CredentialFile;
+use pumice_config::{CredentialFile, CredentialKind};
 use pumice_gateway::issue_credential;
 use pumice_node::keys::load_keys;
 
@@ -76,13 +76,13 @@ fn issued_credential_has_the_keys_that_a_gateway_derives() {
 
     let file = CredentialFile::load(&path.join("a.toml")).unwrap();
     let (claims, keys) = (
-        file.credential.claims.clone(),
+        file.credential.get_claims().clone(),
         load_keys(&path.join("keys.toml")).unwrap(),
     );
     assert_eq!(file.service_names, ["web"]);
     assert_eq!(claims.ipv6, "fd00::7".parse().ok());
     assert_eq!(
         file.credential,
-        issue_credential(&keys.cluster_secret, claims)
+        CredentialKind::Endpoint(issue_credential(&keys.cluster_secret, claims))
     );
 }

@@ -360,7 +360,31 @@ fn postgresql_guide_runs_as_written() {
     } else if find_postgresql_directory().is_none() {
         return skip_test("the PostgreSQL server is not installed");
     }
-    let guide_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/postgresql.md");
+    let output = run_guide("postgresql.md");
+    assert_eq!(
+        output.matches("number of failed transactions: 0 ").count(),
+        2
+    );
+    assert!(output.contains("restored_flows="), "{output}");
+}
+
+#[test]
+fn cloud_guide_runs_as_written() {
+    if check_requirements(&["curl", "python3", "unshare"]) {
+        let output = run_guide("clouds.md");
+        assert_eq!(
+            output.matches("hello from the group").count(),
+            2,
+            "{output}"
+        );
+    }
+}
+
+/// Runs the shell blocks of a page under `docs/` in new namespaces, and returns their output.
+fn run_guide(name: &str) -> String {
+    let guide_path = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../docs")
+        .join(name);
     let guide = fs::read_to_string(guide_path).unwrap();
     let blocks = guide
         .split("```sh\n")
@@ -384,10 +408,6 @@ fn postgresql_guide_runs_as_written() {
     command
         .arg(Path::new(PROGRAM).parent().unwrap())
         .env_remove("PUMICE_LOG");
-    let output = Process::spawn(&mut command).wait_for_success();
-    assert_eq!(
-        output.matches("number of failed transactions: 0 ").count(),
-        2
-    );
-    assert!(output.contains("restored_flows="), "{output}");
+    let directory = tempfile::tempdir().unwrap();
+    Process::spawn(command.current_dir(&directory)).wait_for_success()
 }

@@ -13,8 +13,10 @@ use pumice_wire::{
 
 use super::Controller;
 use super::acks::Receiver;
+use super::registry::Entry;
+use crate::DropReason;
 use crate::directory::create_signer;
-use crate::{DropReason, issue_credential};
+use crate::keys::derive_credential;
 
 /// The pages that answer one request: about 300 endpoints, which also paces the challenges.
 const PAGES_PER_REQUEST: usize = 8;
@@ -211,13 +213,21 @@ impl Controller {
         endpoint_id: EndpointId,
     ) -> Option<DirectoryEntry> {
         let directory = &self.registry.directory;
+        let leased =
+            (self.registry.entries.get(&endpoint_id)).filter(|entry| entry.endpoint.is_leased(now));
         let entry = DirectoryEntry {
             endpoint_id,
-            hint: (directory.get_leased(now, endpoint_id)).map(|endpoint| EndpointHint {
-                claims: endpoint.credential.claims.clone(),
-                incarnation: endpoint.get_incarnation(),
-                address: endpoint.address,
-            }),
+            hint: leased.map(
+                |Entry {
+                     endpoint, report, ..
+                 }| EndpointHint {
+                    claims: endpoint.credential.claims.clone(),
+                    group_id: endpoint.credential.group_id,
+                    secret_fingerprint: report.secret_fingerprint,
+                    incarnation: endpoint.get_incarnation(),
+                    address: endpoint.address,
+                },
+            ),
             former_incarnations: (directory
                 .get_former_incarnations(endpoint_id)
                 .iter()
@@ -289,7 +299,10 @@ impl Controller {
         {
             return;
         }
-        let credential = issue_credential(&self.policy.settings.keys.cluster_secret, hint.claims);
+        let Some(secret) = self.policy.find_secret(hint.secret_fingerprint) else {
+            return;
+        };
+        let credential = derive_credential(secret, hint.claims, hint.group_id, hint.address.ip());
         let receiver = Receiver {
             address: hint.address,
             signer: create_signer(&credential, hint.incarnation),

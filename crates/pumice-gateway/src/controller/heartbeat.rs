@@ -14,7 +14,8 @@ use super::registry::Report;
 use super::succession::Contender;
 use super::{Controller, DirectoryEvent, DirectoryEventKind, LEASE_PERIOD_COUNT};
 use crate::directory::{Endpoint, create_signer};
-use crate::{DropReason, Event, issue_credential};
+use crate::keys::derive_credential;
+use crate::{DropReason, Event};
 
 /// An incarnation in lease moves to a new address after this many challenges to the old one have
 /// had no answer. An answer shows that a clone sends from the new one.
@@ -58,18 +59,12 @@ impl Controller {
     ) -> Result<(), DropReason> {
         let heartbeat = Heartbeat::read(&mut body)?;
         let endpoint_id = heartbeat.claims.endpoint_id;
-        let entry = self.registry.entries.get(&endpoint_id);
-        let credential = match entry.map(|entry| &entry.endpoint.credential) {
-            Some(credential) if credential.claims == heartbeat.claims => credential.clone(),
-            _ => issue_credential(
-                &self.policy.settings.keys.cluster_secret,
-                heartbeat.claims.clone(),
-            ),
-        };
         let trailer = (datagram.trailer)
             .filter(|trailer| trailer.endpoint_id == endpoint_id && endpoint_id.is_inside())
-            .filter(|_| credential.endpoint_key.verify(datagram))
             .ok_or(DropReason::Unauthenticated)?;
+        let (credential, secret_fingerprint) = (self
+            .authenticate_heartbeat(&heartbeat, address, datagram))
+        .ok_or(DropReason::Unauthenticated)?;
         // The heartbeat was sent between the nonce's issue and now, and its uptime is rounded down.
         let issued_at = Instant::from_micros(heartbeat.nonce.issued_micros);
         let uptime_micros = i128::from(heartbeat.uptime_millis) * 1000;
@@ -91,6 +86,7 @@ impl Controller {
                 start_bounds: get_start(issued_at) - 1000..=get_start(now),
                 uptime_millis: heartbeat.uptime_millis,
                 period: self.heartbeat_period,
+                secret_fingerprint,
                 precedence,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
@@ -105,6 +101,33 @@ impl Controller {
             self.send_ack(now, &claimant.get_receiver(), verdict, Some(&heartbeat));
         }
         Ok(())
+    }
+
+    /// The credential that has signed `datagram`, and the fingerprint of the secret that issued it.
+    fn authenticate_heartbeat(
+        &self,
+        heartbeat: &Heartbeat,
+        source: SocketAddr,
+        datagram: &Datagram<'_>,
+    ) -> Option<(Credential, u64)> {
+        let (claims, group_id) = (&heartbeat.claims, heartbeat.group_id);
+        let entry = self
+            .registry
+            .entries
+            .get(&claims.endpoint_id)
+            .filter(|entry| {
+                let (known, known_ip) = (&entry.endpoint.credential, entry.endpoint.address.ip());
+                (&known.claims, known.group_id, known_ip) == (claims, group_id, source.ip())
+            });
+        self.policy.secrets.iter().find_map(|accepted| {
+            let credential = match entry {
+                Some(entry) if entry.report.secret_fingerprint == accepted.fingerprint => {
+                    entry.endpoint.credential.clone()
+                }
+                _ => derive_credential(&accepted.secret, claims.clone(), group_id, source.ip()),
+            };
+            (credential.endpoint_key.verify(datagram)).then_some((credential, accepted.fingerprint))
+        })
     }
 
     fn report_claimant(&mut self, kind: DirectoryEventKind, claimant: &Claimant<'_>) {
@@ -123,7 +146,7 @@ impl Controller {
         claimant: &Claimant<'_>,
     ) -> Result<Option<Verdict>, DropReason> {
         let (heartbeat, endpoint_id) = (claimant.heartbeat, claimant.heartbeat.claims.endpoint_id);
-        if self.policy.is_revoked(endpoint_id) {
+        if self.policy.is_credential_revoked(claimant.credential) {
             self.report_claimant(DirectoryEventKind::Revoked, claimant);
             return Ok(Some(Verdict::Revoked));
         }

@@ -12,7 +12,7 @@ use super::key_conflict::{KeyConflict, KeySet, Votes};
 use super::peers::MAX_REPORT_COUNT;
 use crate::keys::summarize_keys;
 use crate::snapshot::KeyAgreement;
-use crate::{ClusterKeyReports, ClusterKeys, DropReason};
+use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret};
 
 struct ReceivedReport {
     report: KeyReport,
@@ -104,6 +104,41 @@ impl Controller {
         self.key_reports.conflict
     }
 
+    /// Checks that `new_keys` keeps each key and secret that flows need. A stale or hand-edited file
+    /// does not. Whatever replaces a wrong file passes.
+    pub fn check_keys_in_use(&self, now: Instant, new_keys: &ClusterKeys) -> Result<(), KeyInUse> {
+        let old_keys = &self.policy.settings.keys;
+        if self.has_wrong_key_file() || new_keys.hash_secret != old_keys.hash_secret {
+            return Ok(());
+        }
+        let live_entries = self.registry.entries.values().filter(|entry| {
+            let max_silence = new_keys.dead_endpoint_silence.unwrap_or(Duration::MAX);
+            !entry.endpoint.is_departed && entry.get_silence(now) < max_silence
+        });
+        for (&key_id, key) in &old_keys.sealing_keys {
+            let backup_count = (live_entries
+                .clone()
+                .flat_map(|entry| &entry.report.key_usages))
+            .filter(|usage| usage.key_id == key_id)
+            .map(|usage| u64::from(usage.backup_count))
+            .sum();
+            match backup_count {
+                _ if new_keys.sealing_keys.get(&key_id) == Some(key) => {}
+                1.. => return Err(KeyInUse::Backups(key_id, backup_count)),
+                0 if key_id == old_keys.sealing_key_id => return Err(KeyInUse::Sealing(key_id)),
+                0 => {}
+            }
+        }
+        let dropped_secrets =
+            (old_keys.iter_secrets()).filter(|&old| new_keys.iter_secrets().all(|new| new != old));
+        let fingerprints = Vec::from_iter(dropped_secrets.map(Secret::get_fingerprint));
+        (live_entries.clone())
+            .find(|entry| fingerprints.contains(&entry.report.secret_fingerprint))
+            .map_or(Ok(()), |entry| {
+                Err(KeyInUse::Credential(entry.endpoint.get_id()))
+            })
+    }
+
     fn are_keys_confirmed(&self) -> bool {
         self.key_reports.conflict.is_none() && !self.catch_up.is_waiting()
     }
@@ -117,28 +152,46 @@ impl Controller {
             uptime_millis: (now - self.key_reports.start_time).as_millis() as u64,
             sealing_key_id: keys.sealing_key_id,
             keys: (keys.iter_fingerprints().rev().take(MAX_REPORTED_KEYS)).collect(),
+            secrets: (self.policy.secrets.iter().map(|secret| secret.fingerprint)).collect(),
             is_confirmed: self.are_keys_confirmed(),
             is_settled: settled_at <= now,
-            old_backup_count: (self.get_key_usage().range(..keys.sealing_key_id))
-                .map(|(_, backup_count)| backup_count)
-                .sum(),
+            old_backup_count: 0,
             reported_count: 0,
             unreported_count: 0,
             unreported_ids: Default::default(),
+            old_credential_ids: Default::default(),
+            leased_count: 0,
+            min_silence_millis: 0,
         };
+        let mut silences = Vec::new();
         for (&endpoint_id, entry) in &self.registry.entries {
             if entry.endpoint.is_departed {
                 continue;
             }
+            let old_backup_count: u64 = (entry.report.key_usages.iter())
+                .filter(|usage| usage.key_id < keys.sealing_key_id)
+                .map(|usage| u64::from(usage.backup_count))
+                .sum();
             // The heartbeat was sent after its nonce was issued, however long it was delayed.
-            if settled_at <= entry.report.proven_at {
-                report.reported_count += 1;
-            } else {
-                report.unreported_count += 1;
-                // The identifiers beyond the limit are only counted.
-                let _ = report.unreported_ids.try_push(endpoint_id);
+            let has_reported = settled_at <= entry.report.proven_at;
+            let has_old_credential = entry.report.secret_fingerprint != report.secrets[0];
+            report.old_backup_count += old_backup_count;
+            report.leased_count += u32::from(entry.endpoint.is_leased(now));
+            report.reported_count += u32::from(has_reported);
+            report.unreported_count += u32::from(!has_reported);
+            for (is_listed, ids) in [
+                (!has_reported, &mut report.unreported_ids),
+                (has_old_credential, &mut report.old_credential_ids),
+            ] {
+                if is_listed && !ids.is_full() {
+                    ids.push(endpoint_id);
+                }
+            }
+            if !has_reported || has_old_credential || old_backup_count > 0 {
+                silences.push(entry.get_silence(now).as_millis() as u64);
             }
         }
+        report.min_silence_millis = silences.into_iter().min().unwrap_or(0);
         report
     }
 

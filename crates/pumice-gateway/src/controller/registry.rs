@@ -16,6 +16,7 @@ use super::succession::Contender;
 use super::{DirectoryEventKind, EndpointState, EndpointStatus};
 use crate::Settings;
 use crate::directory::{Directory, Endpoint};
+use crate::policy::Policy;
 use crate::snapshot::BalancerKey;
 
 /// A full directory frees this fraction of its entries at once, so that the scan is amortized.
@@ -31,6 +32,8 @@ pub(super) struct Report {
     pub uptime_millis: u64,
     /// The period that the endpoint was last told.
     pub period: Duration,
+    /// Of the cluster secret that issued the credential.
+    pub secret_fingerprint: u64,
     pub precedence: Precedence,
     pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
@@ -91,6 +94,11 @@ impl Entry {
             offers: self.offers.clone(),
             key_usages: self.report.key_usages.clone(),
         }
+    }
+
+    /// For how long the endpoint has been out of lease.
+    pub fn get_silence(&self, now: Instant) -> Duration {
+        now - self.endpoint.lease_end.load().max(self.report.proven_at)
     }
 
     pub fn get_contender(&self, now: Instant) -> Contender {
@@ -172,7 +180,25 @@ impl Registry {
         self.changed_ids.push(endpoint_id);
     }
 
-    pub fn remove(&mut self, endpoint_id: EndpointId) {
+    /// Stops serving the credentials that `policy` has revoked, or whose secret it lacks.
+    pub fn remove_invalid_credentials(&mut self, policy: &Policy) {
+        for endpoint_id in Vec::from_iter(self.entries.keys().copied()) {
+            let entry = &self.entries[&endpoint_id];
+            if policy.is_revoked(endpoint_id) {
+                self.remove(endpoint_id);
+            } else if policy.is_credential_revoked(&entry.endpoint.credential) {
+                // Only the entry shows that the identifier is of the group, so it stays as evidence.
+                self.mark_departed(endpoint_id);
+            } else if policy
+                .find_secret(entry.report.secret_fingerprint)
+                .is_none()
+            {
+                self.end_lease(endpoint_id);
+            }
+        }
+    }
+
+    fn remove(&mut self, endpoint_id: EndpointId) {
         self.set_offers(endpoint_id, &[]);
         if let Some(entry) = self.entries.remove(&endpoint_id) {
             self.release_inner_addresses(&entry.endpoint.credential.claims);
@@ -215,7 +241,9 @@ impl Registry {
 
     /// Ends the lease of `endpoint_id` early.
     pub fn end_lease(&mut self, endpoint_id: EndpointId) {
-        if let Some(entry) = self.entries.get(&endpoint_id) {
+        if let Some(entry) = self.entries.get(&endpoint_id)
+            && entry.endpoint.is_leased(Instant::ZERO)
+        {
             self.insert(entry.copy_endpoint(), entry.report.clone());
         }
     }

@@ -75,7 +75,7 @@ impl<'a> Turn<'a> {
             return Sender::Anonymous;
         };
         let snapshot = self.snapshot;
-        if !trailer.endpoint_id.is_inside() && snapshot.policy.peer_signer.key.verify(datagram) {
+        if snapshot.policy.is_from_peer(datagram) {
             return Sender::Gateway;
         }
         (snapshot.directory.get(trailer.endpoint_id))
@@ -92,7 +92,10 @@ impl<'a> Turn<'a> {
     fn handle_frame(&mut self, input: &mut Input<'a>, frame: Frame<'_>) -> Result<(), DropReason> {
         if matches!(
             frame,
-            Frame::Probe { .. } | Frame::NatKeepalive { .. } | Frame::ListRequest { .. }
+            Frame::Probe { .. }
+                | Frame::Enroll { .. }
+                | Frame::NatKeepalive { .. }
+                | Frame::ListRequest { .. }
         ) {
             input.reply_budget += (FRAME_HEADER_LENGTH + frame.get_body_length()) as isize;
         }
@@ -149,6 +152,7 @@ impl<'a> Turn<'a> {
                 backup,
             } => self.handle_address_proof(input, (claim, tag), address, backup),
             Frame::NatKeepalive { token, .. } => self.handle_nat_keepalive(input, token),
+            Frame::Enroll { token, claims, .. } => self.handle_enroll(input, token, claims),
             Frame::Probe { token, .. } => self.handle_probe(input, token),
             Frame::ListRequest { token, offset, .. } => {
                 self.handle_list_request(input, token, offset)

@@ -79,7 +79,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Sends `frame` if the replies to this datagram stay no longer than its requests.
-    fn send_bounded_reply(
+    pub(super) fn send_bounded_reply(
         &mut self,
         input: &mut Input<'_>,
         frame: &Frame<'_>,

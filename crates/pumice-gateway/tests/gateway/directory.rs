@@ -227,3 +227,65 @@ fn period_grows_with_the_endpoint_count() {
         1000
     );
 }
+
+#[test]
+fn unhealthy_backend_gets_flows_only_while_its_service_has_no_healthy_one() {
+    let (mut gateway, mut first) = Gateway::with_backend(|_| {});
+    let (mut second, device) = (Peer::create_inside(2), Peer::create_device());
+    second.is_healthy = false;
+    gateway.register(&mut second);
+    let count_offers = |gateway: &mut Gateway| {
+        gateway.advance(MILLISECOND);
+        let outputs = (1..=100).map(|port| gateway.send_open(&device, port, SERVICE));
+        outputs
+            .filter(|output| !output.get_frames(&second).is_empty())
+            .count()
+    };
+    assert_eq!(count_offers(&mut gateway), 0);
+    first.is_healthy = false;
+    gateway.register(&mut first);
+    assert!((30..70).contains(&count_offers(&mut gateway)));
+    gateway.replace_settings(|settings| {
+        settings
+            .balancing
+            .entry(SERVICE_ID)
+            .or_default()
+            .fails_closed = true;
+    });
+    assert_eq!(count_offers(&mut gateway), 0);
+}
+
+#[test]
+fn datagram_at_the_wrong_socket_of_the_data_address_is_passed_on() {
+    let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
+    let (device, own_address) = (Peer::create_device(), Peer::create_outside(10));
+    backend.flags = DatagramFlags::PRIORITY;
+    let heartbeat = backend.encode_heartbeat(gateway.now);
+    let (destination, relay) = gateway.send_datagram(&backend, &heartbeat).0.remove(0);
+    assert_eq!(destination, gateway.controller.get_info().control_address);
+    let acks = gateway
+        .send_control(own_address.address, &relay)
+        .get_acks(&backend);
+    assert_eq!(acks[0].verdict, Verdict::Accepted);
+
+    let flow = gateway.open_flow(&device, 1, SERVICE, &backend);
+    let [sent, expected] = flow
+        .response
+        .each_ref()
+        .map(|packet| Frame::Packet { packet });
+    (gateway.controller).handle_data_datagram(
+        gateway.now,
+        backend.address,
+        &backend.encode(&[sent]),
+    );
+    let (destination, relay) = Output::take(gateway.controller.flush(gateway.now))
+        .0
+        .remove(0);
+    assert_eq!(destination, own_address.address);
+    assert_eq!(
+        gateway
+            .send_datagram(&own_address, &relay)
+            .get_only_frame(&device),
+        expected
+    );
+}

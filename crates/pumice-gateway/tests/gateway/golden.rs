@@ -80,8 +80,14 @@ fn every_frame_type_has_its_bytes() {
         kind: FlowHashKind::Source,
         max_draw: compute_draw(1, EndpointId(7)),
     };
-    let [heartbeat, ack, gateways, hints, key_report] = &[
+    let [group, heartbeat, ack, gateways, hints, key_report] = &[
+        encode_body(GroupClaims {
+            base: claims.clone(),
+            network: address.ip(),
+            prefix_length: 31,
+        }),
         encode_body(Heartbeat {
+            group_id: Some(EndpointId(6)),
             thresholds: [threshold].into_iter().collect(),
             claims: claims.clone(),
             counter: 1,
@@ -129,6 +135,8 @@ fn every_frame_type_has_its_bytes() {
         encode_body(DirectoryEntry {
             endpoint_id,
             hint: Some(EndpointHint {
+                group_id: None,
+                secret_fingerprint: 9,
                 claims,
                 incarnation: Incarnation(8),
                 address,
@@ -140,12 +148,16 @@ fn every_frame_type_has_its_bytes() {
             uptime_millis: 1,
             sealing_key_id: KeyId(2),
             keys: [key].into_iter().collect(),
+            secrets: [10, 11].into(),
             is_confirmed: true,
             is_settled: true,
             old_backup_count: 5,
             reported_count: 6,
             unreported_count: 1,
             unreported_ids: [endpoint_id].into_iter().collect(),
+            old_credential_ids: [endpoint_id].into_iter().collect(),
+            leased_count: 7,
+            min_silence_millis: 8,
         }),
     ];
     let address_counter = AddressCounter(3);
@@ -196,6 +208,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::NatKeepalive { token: 5, address_hash: hash_underlay_address(address) },
         Frame::SecretCheck { token },
         Frame::SecretMismatch { token, has_endpoints: true },
+        Frame::Enroll { token, padding, claims: group },
+        Frame::Enrolled { token, answers: b"sealed" },
         Frame::Plain { token: link_token, packet },
         Frame::PlainSyn { offer: PlainOffer { attempt: 1, port: 8080, threshold }, packet },
         Frame::PlainReject { reason: RejectReason::NotListening, attempt: 1, packet },

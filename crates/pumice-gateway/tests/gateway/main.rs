@@ -4,6 +4,7 @@ mod balancing;
 mod directory;
 mod fixture;
 mod golden;
+mod groups;
 mod handshake;
 mod hostile_input;
 mod limits;

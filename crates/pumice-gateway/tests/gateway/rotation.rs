@@ -1,6 +1,9 @@
 //! The evidence that a rotation needs, on the virtual clock.
 
-use pumice_gateway::{EndpointCoverage, RotationBlocker, Secret};
+use pumice_gateway::{
+    DropReason, EndpointCoverage, RotationBlocker, Secret, Settings, StandbySecret,
+    issue_credential,
+};
 use pumice_wire::*;
 
 use crate::fixture::*;
@@ -88,4 +91,76 @@ fn every_gateway_must_have_the_reports_of_the_stated_endpoints() {
         let (key, coverage) = (get_newest_key(&gateway), EndpointCoverage::Count(1));
         assert_eq!(cluster.find_retirement_blockers(key, 1, coverage), expected);
     }
+}
+
+#[test]
+fn crashed_backend_blocks_only_until_it_is_shown_to_be_dead() {
+    let (mut gateway, _) = Gateway::with_backend(|_| {});
+    activate_key(&mut gateway, 2);
+    gateway.advance(SECOND * 60);
+    let (reports, key) = (
+        gateway.controller.get_key_reports(gateway.now),
+        get_newest_key(&gateway),
+    );
+    for (coverage, is_safe) in [
+        (EndpointCoverage::MaxSilence(SECOND * 59), false),
+        (EndpointCoverage::MaxSilence(SECOND * 56), true),
+        (EndpointCoverage::Count(1), false),
+        (EndpointCoverage::Count(0), true),
+    ] {
+        let blockers = reports.find_retirement_blockers(key, 1, coverage);
+        assert_eq!(blockers.is_empty(), is_safe, "{coverage:?}: {blockers:?}");
+    }
+    let mut keys = gateway.controller.get_settings().keys.clone();
+    keys.sealing_keys.remove(&KeyId(1));
+    assert!(
+        gateway
+            .controller
+            .check_keys_in_use(gateway.now, &keys)
+            .is_err()
+    );
+    keys.dead_endpoint_silence = reports.find_dead_endpoint_silence();
+    assert_eq!(
+        gateway.controller.check_keys_in_use(gateway.now, &keys),
+        Ok(())
+    );
+}
+
+#[test]
+fn previous_secret_counts_until_it_retires_and_blocks_that_while_in_use() {
+    let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
+    let mut stale_peer = Gateway::new(20, |_| {});
+    stale_peer.controller.send_gossip(get_underlay(11), b"ping");
+    let (_, gossip) = Output::take(stale_peer.controller.flush(gateway.now))
+        .0
+        .remove(0);
+    gateway.replace_settings(|Settings { keys, .. }| {
+        let previous = std::mem::replace(&mut keys.cluster_secret, Secret([5; 32]));
+        keys.standby_secret = Some(StandbySecret::Previous(previous));
+    });
+    gateway.advance(SECOND * 4);
+    assert_eq!(gateway.register(&mut backend), Verdict::Accepted);
+    gateway.send_control(get_underlay(21), &gossip);
+    assert!(gateway.controller.poll_gossip().is_some());
+    assert_eq!(
+        find_blockers(&gateway),
+        [RotationBlocker::OldCredentials([backend.get_id()].into())]
+    );
+
+    let (mut renewed, claims) = (backend.clone(), backend.credential.clone().unwrap().claims);
+    renewed.credential = Some(issue_credential(&Secret([5; 32]), claims));
+    assert_eq!(gateway.register(&mut renewed), Verdict::Accepted);
+    assert_eq!(find_blockers(&gateway), []);
+
+    gateway.register(&mut backend);
+    gateway.replace_settings(|settings| settings.keys.standby_secret = None);
+    gateway.send_control(backend.address, &backend.encode_heartbeat(gateway.now));
+    gateway.send_control(get_underlay(21), &gossip);
+    assert_eq!(
+        (
+            gateway.lookup(&backend),
+            gateway.get_drop(DropReason::Unauthenticated)
+        ),
+        (None, 2)
+    );
 }

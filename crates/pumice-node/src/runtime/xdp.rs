@@ -74,7 +74,7 @@ impl XdpPath {
             // The flow log records each FIN, with its sender.
             reports_fins: config.flow_log.is_none(),
             has_rings: config.xdp.raw_receive,
-            session_check_key: (controller.get_settings().keys.cluster_secret)
+            session_check_key: (controller.get_settings().keys.hash_secret)
                 .derive_session_check_key(),
             path_mtu: config.path_mtu,
             ipv4_flow_capacity: match data_address {

@@ -1,6 +1,7 @@
 //! Changes to a running cluster, each under load and with a gateway killed half-way.
 
 mod balancing;
+mod fleet;
 mod load;
 mod reload;
 mod rotation;
@@ -99,6 +100,19 @@ impl Site {
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{text}");
         text
+    }
+
+    /// A file in the cluster's directory.
+    fn get_path(&self, name: &str) -> std::path::PathBuf {
+        self.fixture.cluster.get_config_path(0).with_file_name(name)
+    }
+
+    /// Runs `pumice credential ARGUMENTS` in the cluster's directory.
+    #[track_caller]
+    fn run_credential_command(&self, arguments: &str) {
+        let mut command = Command::new(PROGRAM);
+        command.arg("credential").args(arguments.split(' '));
+        pumice_testbed::Process::spawn(command.current_dir(self.get_path(""))).wait_for_success();
     }
 
     fn reload_gateways(&self) {

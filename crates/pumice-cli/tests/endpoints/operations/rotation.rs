@@ -11,11 +11,12 @@ use pumice_testbed::{TIMEOUT, wait_until};
 use pumice_wire::{GatewayState, KeyId};
 use tokio::net::TcpListener;
 
-use super::load::echo_bytes;
+use super::fleet::{create_host_config, issue_group};
+use super::load::{echo_bytes, serve_flows};
 use super::{Site, start_site};
 
 fn get_key_path(site: &Site) -> PathBuf {
-    (site.fixture.cluster.get_config_path(0)).with_file_name("keys.toml")
+    site.get_path("keys.toml")
 }
 
 fn read_keys(site: &Site) -> ClusterKeys {
@@ -152,4 +153,41 @@ fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
     fs::copy(get_key_path(&site), &stale_path).unwrap();
     site.run_command(2, "reload", 0);
     process.wait_for_output("gateway state state=Ready");
+}
+
+#[test]
+fn cluster_secret_rotates_under_load_and_a_crashed_backend_does_not_block_it() {
+    let mut site = start_site(1, |_| {});
+    let host_config = create_host_config(&site, &issue_group(&site), 5);
+    let host = site.run(pumice::Endpoint::start(host_config)).unwrap();
+    (site.runtime).spawn(serve_flows(host.listen_service("web", 1).unwrap(), 2));
+    let crashed = (site.fixture).spawn_serve("127.0.0.1:1".parse().unwrap(), "--weight 0");
+    let load = site.start_load();
+    drop(crashed);
+    let old_keys = read_keys(&site);
+    site.run_command(0, "key add", 0);
+    site.reload_gateways();
+    site.run_command(0, "key add --cluster-secret", 0);
+    wait_for_refusal(&site, "activate", &["does not have the new cluster secret"]);
+    site.reload_gateways();
+    site.run_command(0, "key activate --wait 80s", 0);
+    site.run_command(0, "reload", 0);
+    site.replace_last_gateway();
+    site.reload_gateways();
+
+    let retire = "retire --endpoint-count 2";
+    wait_for_refusal(
+        &site,
+        retire,
+        &["previous cluster secret, such as 1, 2, 100006"],
+    );
+    site.run_credential_command("renew backend-1.credential group.toml");
+    site.run_command(0, &format!("key {retire} --wait 80s"), 0);
+    site.reload_gateways();
+    assert!(
+        read_keys(&site)
+            .iter_secrets()
+            .all(|secret| *secret != old_keys.cluster_secret)
+    );
+    site.finish_load(load);
 }

@@ -165,3 +165,36 @@ fn gateway_of_another_cluster_is_unready_until_it_has_the_key_file() {
     cluster.kill(peer);
     exchange_all(&mut cluster, &[flow]);
 }
+
+#[test]
+fn device_leaves_its_cluster_for_its_seeds_new_one_only_after_its_own_has_gone() {
+    let mut cluster = TestCluster::new();
+    let [gateway, seed] = cluster.add_gateways();
+    cluster.agent_config.seeds = vec![cluster.get_address(seed)];
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.settings.keys = ClusterKeys::from_seed([9; 32]);
+    let (seed, [other]) = (cluster.restart_gateway(seed), cluster.add_gateways());
+    let members = [seed, other].map(|id| cluster.get_gateway(id).unwrap().controller.get_info());
+    for (id, peers) in [(gateway, &[][..]), (seed, &members), (other, &members)] {
+        cluster.update_gateway(id, |gateway, now| {
+            gateway.controller.set_peers(now, peers.to_vec())
+        });
+    }
+    let new_backend = cluster.add_backend(1);
+    for _ in 0..5 {
+        cluster.run_for(200 * SECOND);
+        assert!(exchange_all(&mut cluster, &[flow]) < 2 * SECOND);
+    }
+
+    cluster.close(flow);
+    cluster.kill(gateway);
+    cluster.run_for(5 * EVERY_TIMEOUT);
+    cluster.kill(seed);
+    assert_eq!(
+        cluster
+            .connect(flow.opener.process, SERVICE)
+            .acceptor
+            .process,
+        new_backend
+    );
+}

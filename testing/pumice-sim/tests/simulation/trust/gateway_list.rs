@@ -39,6 +39,11 @@ fn wait_for_token(cluster: &mut TestCluster, device: ProcessId, is_list: bool) -
     find_token(cluster).unwrap()
 }
 
+/// A list version with the identifier of the real cluster, which anyone can learn.
+fn forge_version(cluster: &TestCluster, hash: u64) -> u64 {
+    u64::from(cluster.settings.keys.get_cluster_id()) << 32 | hash & u64::from(u32::MAX)
+}
+
 /// Injects a list that names only [`STRANGER`].
 fn inject_list(
     cluster: &mut TestCluster,
@@ -54,7 +59,7 @@ fn inject_list(
     });
     let frame = Frame::List {
         token,
-        list_version,
+        list_version: forge_version(cluster, list_version),
         total_count: 1,
         offset: 0,
         entries,
@@ -77,7 +82,7 @@ fn run_with_stranger(cluster: &mut TestCluster, seconds: u64) {
     for step in 0..seconds * 200 {
         cluster.run_for(SECOND / 200);
         for (_, request) in std::mem::take(&mut cluster.network.sent) {
-            let (device, list_version) = (request.source, step);
+            let (device, list_version) = (request.source, forge_version(cluster, step));
             for frame in request
                 .iter_frames()
                 .filter(|_| request.destination == STRANGER)

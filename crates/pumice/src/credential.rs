@@ -1,0 +1,219 @@
+//! Obtains an inside endpoint's credential from its file, and follows a replacement of that file.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use pumice_config::{CredentialFile, CredentialKind};
+use pumice_wire::codec::encode;
+use pumice_wire::{
+    Credential, DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, Frame, GroupCredential,
+    Heartbeat, Incarnation, MAX_HEARTBEAT_ACK_LENGTH, Outbox, Route, Signer,
+};
+use rand::seq::SliceRandom;
+
+use crate::{EndpointConfig, StartError};
+
+/// How long a host asks gateways for its credential. A service manager then restarts it.
+pub const CREDENTIAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The wait for one gateway's answer. It doubles after each round over the gateways.
+const INITIAL_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const FILE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+impl EndpointConfig {
+    /// Reads [`Self::credential`]. With a group credential it blocks until a gateway has given this
+    /// host its own, for about `timeout` at most.
+    pub fn load_credential(&self, timeout: Duration) -> Result<Option<Credential>, StartError> {
+        let load_file = |path: &Path| match CredentialFile::load(path)?.credential {
+            CredentialKind::Endpoint(credential) => Ok(credential),
+            CredentialKind::Group(group) => self.enroll_host(&group, timeout),
+        };
+        self.credential.as_deref().map(load_file).transpose()
+    }
+
+    fn enroll_host(
+        &self,
+        group: &GroupCredential,
+        timeout: Duration,
+    ) -> Result<Credential, StartError> {
+        let (token, claims) = (rand::random(), encode(&group.claims));
+        let request = encode_request(&GroupCredential::create_request(token, &claims), None);
+        let result = self.query_gateways(&request, timeout, |datagram| {
+            datagram.iter_frames().find_map(|frame| match frame {
+                Ok(Frame::Enrolled { answers, .. }) => group.open_enrollment(token, answers),
+                _ => None,
+            })
+        });
+        result?.map_err(StartError::Enrollment)
+    }
+
+    /// Sends a heartbeat without a nonce, which changes nothing but is answered if its key is valid.
+    fn verify_credential(&self, credential: &Credential) -> Result<(), StartError> {
+        let signer = Signer {
+            endpoint_id: credential.claims.endpoint_id,
+            incarnation: Incarnation(rand::random()),
+            key: credential.endpoint_key,
+        };
+        let mut body = encode(&Heartbeat::new(credential.claims.clone(), 0, 1));
+        body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
+        let request = encode_request(&Frame::Heartbeat { body: &body }, Some(&signer));
+        self.query_gateways(&request, CREDENTIAL_TIMEOUT, |datagram| {
+            credential.gateway_key.verify(datagram).then_some(())
+        })
+    }
+
+    /// Sends `request` to one configured gateway after another, until `parse_answer` takes an answer.
+    fn query_gateways<T>(
+        &self,
+        request: &[u8],
+        total_timeout: Duration,
+        parse_answer: impl Fn(&Datagram<'_>) -> Option<T>,
+    ) -> Result<T, StartError> {
+        let (deadline, mut timeout) = (Instant::now() + total_timeout, INITIAL_ANSWER_TIMEOUT);
+        while Instant::now() < deadline {
+            let names = self.gateways.iter().map(ToString::to_string);
+            let mut gateways =
+                Vec::from_iter(names.flat_map(|name| name.to_socket_addrs()).flatten());
+            gateways.shuffle(&mut rand::rng());
+            let answer = (gateways.into_iter())
+                .take_while(|_| Instant::now() < deadline)
+                .flat_map(|gateway| self.exchange_datagram(gateway, request, timeout))
+                .find_map(|bytes| parse_answer(&Datagram::parse(&bytes).ok()?));
+            if let Some(answer) = answer {
+                return Ok(answer);
+            }
+            std::thread::sleep(timeout);
+            timeout = (timeout * 2).min(MAX_ANSWER_TIMEOUT);
+        }
+        Err(StartError::CredentialNotAccepted(total_timeout))
+    }
+
+    fn exchange_datagram(
+        &self,
+        gateway: SocketAddr,
+        request: &[u8],
+        timeout: Duration,
+    ) -> io::Result<Vec<u8>> {
+        let bound_ip = (self.bind.map(|address| address.ip())).filter(|ip| !ip.is_unspecified());
+        let source_ip = bound_ip.unwrap_or(match gateway {
+            SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+        let socket = UdpSocket::bind((source_ip, 0))?;
+        socket.connect(gateway)?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.send(request)?;
+        let mut answer = vec![0; DEFAULT_PATH_MTU.into()];
+        let length = socket.recv(&mut answer)?;
+        answer.truncate(length);
+        Ok(answer)
+    }
+}
+
+fn encode_request(frame: &Frame<'_>, signer: Option<&Signer>) -> Vec<u8> {
+    let route = Route {
+        address: (Ipv4Addr::UNSPECIFIED, 0).into(),
+        header: DatagramHeader {
+            flags: DatagramFlags::PRIORITY,
+            ..DatagramHeader::default()
+        },
+        is_bundled: false,
+        signer,
+    };
+    let mut outbox = Outbox::new(DEFAULT_PATH_MTU.into());
+    outbox.push_frame(&route, frame);
+    outbox
+        .finish()
+        .flat_map(|datagram| datagram.bytes)
+        .copied()
+        .collect()
+}
+
+/// Notices that an endpoint's credential file has new keys, as in a rotation of the cluster secret.
+pub struct CredentialWatcher {
+    config: EndpointConfig,
+    credential: Option<Credential>,
+    /// The contents of the file that were handled last.
+    known_file: Option<CredentialKind>,
+}
+
+impl CredentialWatcher {
+    /// Loads the credential of `config`, if it has one.
+    pub(crate) async fn start(config: &EndpointConfig) -> Result<Self, StartError> {
+        let known_file = read_file(config);
+        let load = |config: &EndpointConfig| config.load_credential(CREDENTIAL_TIMEOUT);
+        let credential = match known_file {
+            Some(CredentialKind::Group(_)) => call_blocking(config, load).await,
+            _ => load(config),
+        };
+        Ok(Self {
+            config: config.clone(),
+            credential: credential?,
+            known_file,
+        })
+    }
+
+    pub(crate) fn get_credential(&self) -> Option<Credential> {
+        self.credential.clone()
+    }
+
+    /// Waits until the file has new keys for the same claims, and a gateway has accepted them.
+    /// So a wrong file never costs a running endpoint its flows.
+    pub async fn wait_for_change(&mut self) -> Credential {
+        let Some(claims) = self.credential.as_ref().map(|own| own.claims.clone()) else {
+            return std::future::pending().await;
+        };
+        loop {
+            tokio::time::sleep(FILE_POLL_INTERVAL).await;
+            let Some(file) =
+                read_file(&self.config).filter(|new| Some(new) != self.known_file.as_ref())
+            else {
+                continue;
+            };
+            let new_file = file.clone();
+            let result = call_blocking(&self.config, move |config| match new_file {
+                CredentialKind::Endpoint(own) => config.verify_credential(&own).map(|()| own),
+                CredentialKind::Group(group) => config.enroll_host(&group, CREDENTIAL_TIMEOUT),
+            });
+            match result.await {
+                Ok(credential) if credential.claims == claims => {
+                    tracing::info!("the credential file has new keys, which are now in use");
+                    self.known_file = Some(file);
+                    return credential;
+                }
+                Ok(_) => {
+                    tracing::warn!(
+                        "the credential file has other claims, which apply only after a restart"
+                    );
+                    self.known_file = Some(file);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "the changed credential file is not in use yet")
+                }
+            }
+        }
+    }
+}
+
+fn read_file(config: &EndpointConfig) -> Option<CredentialKind> {
+    Some(
+        CredentialFile::load(config.credential.as_ref()?)
+            .ok()?
+            .credential,
+    )
+}
+
+async fn call_blocking<T: Send + 'static>(
+    config: &EndpointConfig,
+    function: impl FnOnce(&EndpointConfig) -> T + Send + 'static,
+) -> T {
+    let config = config.clone();
+    match tokio::task::spawn_blocking(move || function(&config)).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

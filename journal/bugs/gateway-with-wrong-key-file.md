@@ -1,0 +1,28 @@
+# A gateway with the wrong key file
+
+**Found by** starting gateways from old and wrong disks, on real processes.
+
+| the gateway returns with | what happened | root cause |
+|---|---|---|
+| another key under the current id, from an abandoned `key add` | It was ready, and reset up to half of the flows that reached it. | A seal that fails was taken as evidence about the backup. Its peers' fingerprints arrived, and only `pumice key` read them. |
+| a retired key | It was unready, but sealed whatever reached it, and became ready 3 s after its peer went down. Those flows were reset later. | Readiness was only a steering hint, and the verdict expired with the peer's report. |
+| the keys of a fresh `pumice init` | It was ready as a cluster of one, and a client seeded with it gave up three working gateways. | Peers drop what they cannot authenticate, so another cluster looked like no cluster. A list did not say whose it was. |
+
+**Fix.** A gateway compares its keys with witnesses, and on a conflict seals nothing and takes no failed seal as evidence. The hard part is who the witnesses are.
+
+| witnesses | verdict |
+|---|---|
+| Any peer that differs | One wrong file stops the whole cluster. |
+| Most peers, as before | With two gateways both stop. Two gateways restored from one image outvote a healthy one. |
+| **Most of the peers that have finished starting without a conflict** | Chosen. A newcomer cannot outvote anyone. When a partition between two ready sides heals, the larger side wins, and then the one with the oldest gateway. |
+| **Without such a peer, most endpoints in lease** | Chosen too. Each inside endpoint remembers 12 bytes of the last ready gateway's keys. Every flow has an inside end, so no flow opens before a witness has spoken, even if every peer is down. Only remembering a past verdict would not cover that. |
+
+The price: after a deliberate return of *all* gateways to an older key file, the inside endpoints must restart.
+
+A gateway also asks each configured peer that is not a member whether its tag verifies. Counting unauthenticated gossip instead would need no new frame, but anyone can spoof that, and peers
+that have never known the address send none. An endpoint in lease overrules a rejection, or a rebuilt gateway that came up first would keep the real one out.
+
+**What the tests then found.** A wrong gateway behind routers relayed the SYN and dropped the SYN-ACK, which routers also sent to it; it now relays that too. And a gateway that had dropped
+a key too early reset flows that a peer could open, so a key id that any peer still has is no longer *retired*.
+
+Tests: the module `failure_cases::wrong_keys`, and `gateway_with_another_cluster_secret_is_not_a_member` on real processes.
