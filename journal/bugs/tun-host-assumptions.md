@@ -13,6 +13,7 @@ Each fault appeared with default settings on an ordinary host. The tests ran in 
 | `connect` hung while the state file's disk was full. | The acceptor sent a reset for a session that the opener did not know yet. | It rejects the SYN. |
 | `agent cleanup` left sockets open at both ends. | It only deleted the device. | It continues the saved incarnation, resets each flow and says goodbye. |
 | Old data was accepted after 4 GiB, and `tcp_tw_reuse` failed. | Timestamps were stripped. | They pass through, and resends carry the kernel's last ones. |
+| An idle flow timed out at its first keepalive after a restart. | The probe had arbitrary sequence numbers, and the peer's firewall dropped it as invalid. | A restart derives them from the sockets' byte counts. A socket behind the host's NAT is not found, so its flow still has this fault if the peer has such a firewall. |
 | A reset with any sequence number ended a flow. | The session id was its only check, and a plain TCP peer has none. | An inexact reset draws a challenge (RFC 5961). |
 
 ## Rejected

@@ -91,7 +91,20 @@ impl SequenceTracker {
         self.flags |= Flags::RESTORED | Flags::SEQUENCES_PROVISIONAL | Flags::SEQUENCES_UNKNOWN;
     }
 
-    /// A restored peer's keepalive has arbitrary numbers, so only the local TCP's are kept.
+    /// Sets the numbers that a restored flow's probes use until the local TCP sends a segment.
+    pub fn set_provisional_sequences(
+        &mut self,
+        send_unacknowledged: SequenceNumber,
+        receive_next: SequenceNumber,
+    ) {
+        if self.flags.contains(Flags::SEQUENCES_UNKNOWN) {
+            self.flags.remove(Flags::SEQUENCES_UNKNOWN);
+            self.set_initial_sequence(send_unacknowledged);
+            self.last_acknowledgment = receive_next;
+        }
+    }
+
+    /// A restored peer's keepalive can have arbitrary numbers, so only the local TCP's are kept.
     #[cold]
     fn learn_sequences(&mut self, received: &SegmentHeader) {
         if self.flags.contains(Flags::SEQUENCES_UNKNOWN) {

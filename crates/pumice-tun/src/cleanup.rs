@@ -77,7 +77,7 @@ fn reset_connections(
             bridge.restore_flows(now)?;
         }
         let mut diagnostics = SocketDiagnostics::open(device.get_index())?;
-        bridge.reset_orphaned_sockets(now, &mut diagnostics)?;
+        bridge.reconcile_sockets(now, &mut diagnostics)?;
         let bind = |address| UdpSocket::bind(address, SocketOptions::default());
         let socket = match saved.map(|saved| bind(saved.underlay_address)) {
             Some(Ok(socket)) => socket,

@@ -185,6 +185,21 @@ impl Handshake {
         }
     }
 
+    /// `SND.UNA` and `RCV.NXT` of a socket with these [`byte_counts`](pumice_io::tun::SocketInfo::byte_counts).
+    pub fn get_sequences(
+        &self,
+        (acknowledged, received): (u64, u64),
+    ) -> (SequenceNumber, SequenceNumber) {
+        let (send_start, receive_start) = match self.is_opener {
+            true => (SequenceNumber(self.syn.sequence), self.syn_ack.get_end()),
+            false => (self.syn_ack.get_end(), self.syn.get_end()),
+        };
+        (
+            send_start + acknowledged as u32,
+            receive_start + received as u32,
+        )
+    }
+
     /// The MSS that the peer has announced, or the default of RFC 9293.
     pub fn get_peer_segment_size(&self) -> u16 {
         let fields = if self.is_opener {

@@ -208,7 +208,7 @@ pub(super) fn open_device(
     bridge.host_addresses = repair.host_addresses;
     let diagnostics = SocketDiagnostics::open(repair.device_index).and_then(|mut diagnostics| {
         bridge
-            .reset_orphaned_sockets(now, &mut diagnostics)
+            .reconcile_sockets(now, &mut diagnostics)
             .map(|()| diagnostics)
     });
     Ok((

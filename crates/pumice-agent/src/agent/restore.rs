@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    Backup, EndpointId, Incarnation, Instant, Nonce, SegmentHeader, SessionId, Tuple,
+    Backup, EndpointId, Incarnation, Instant, Nonce, SegmentHeader, SequenceNumber, SessionId,
+    Tuple,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -89,6 +90,21 @@ impl Agent {
     /// The secret with which the device of a flow proves a new address.
     pub fn get_migration_key(&self, id: FlowId) -> Option<Nonce> {
         self.flows.get_by_id(id)?.return_path.get_nonce()
+    }
+
+    /// Gives a restored flow its socket's sequence numbers. Without them its keepalives have
+    /// arbitrary ones, which a stateful firewall drops.
+    pub fn restore_sequences(
+        &mut self,
+        id: FlowId,
+        send_unacknowledged: SequenceNumber,
+        receive_next: SequenceNumber,
+    ) {
+        if self.flows.get_by_id(id).is_some() {
+            self.flows[id.index]
+                .sequences
+                .set_provisional_sequences(send_unacknowledged, receive_next);
+        }
     }
 
     /// Adds a flow of an earlier process, unless its tuple or session id is taken.

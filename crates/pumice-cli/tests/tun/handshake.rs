@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -162,22 +163,29 @@ fn overflow_accept_queue((key, value): (&str, &str), action: impl FnOnce(&Networ
 
 #[test]
 fn listener_that_defers_accept_gets_the_first_request() {
-    let Some(network) = Network::start(&["python3"]) else {
+    let Some(network) = Network::start(&[]) else {
         return;
     };
     let _agents = network.start_agents();
-    let script = "import socket
-listener = socket.create_server(('', 8000))
-listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
-print('listening', flush=True)
-print(listener.accept()[0].recv(7).decode())";
-    let mut server = network
-        .backend
-        .spawn(std::process::Command::new("python3").args(["-c", script]));
-    server.wait_for_output("listening");
-    let mut client = network.connect(SERVICE_IPV4).unwrap();
+    let listener = network.listen();
+    let timeout_seconds: libc::c_int = 600;
+    #[allow(unsafe_code, reason = "no library wraps this option")]
+    // SAFETY: the kernel reads the four bytes of `timeout_seconds`.
+    let result = unsafe {
+        let value = (&raw const timeout_seconds).cast();
+        libc::setsockopt(
+            listener.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            value,
+            4,
+        )
+    };
+    assert_eq!(result, 0);
+    let (mut client, mut received) = (network.connect(SERVICE_IPV4).unwrap(), [0; 7]);
     client.write_all(b"request").unwrap();
-    server.wait_for_output("request");
+    accept_stream(&listener).read_exact(&mut received).unwrap();
+    assert_eq!(&received, b"request");
 }
 
 #[test]

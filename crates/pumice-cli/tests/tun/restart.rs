@@ -140,9 +140,25 @@ fn state_file_of_another_namespace_starts_a_new_incarnation() {
 
 #[test]
 fn keepalives_of_restored_flows_are_answered() {
-    let Some(network) = Network::start(&[]) else {
+    if let Some(network) = Network::start(&[]) {
+        keep_restored_flows_idle(&network);
+    }
+}
+
+#[test]
+fn keepalives_of_restored_flows_pass_stateful_firewalls() {
+    let Some(network) = Network::start(&["nft"]) else {
         return;
     };
+    for host in [&network.client, &network.backend] {
+        host.run("nft add table inet filter");
+        host.run("nft add chain inet filter input { type filter hook input priority 0 ; }");
+        host.run("nft add rule inet filter input ct state invalid drop");
+    }
+    keep_restored_flows_idle(&network);
+}
+
+fn keep_restored_flows_idle(network: &Network) {
     let config = std::fs::File::options()
         .append(true)
         .open(network.get_path("endpoint.toml"));
@@ -160,7 +176,7 @@ fn keepalives_of_restored_flows_are_answered() {
     .unwrap();
     agents[0].restart(&network.client);
     agents[1].restart(&network.backend);
-    // Neither agent knows a sequence number, and an unanswered keepalive would end its flow.
+    // Neither agent has seen a segment, and an unanswered keepalive would end its flow.
     std::thread::sleep(std::time::Duration::from_secs(7));
     pairs
         .iter()

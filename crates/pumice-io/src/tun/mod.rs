@@ -12,4 +12,4 @@ pub use device::{
     Device, DeviceSettings, HostAddress, RoutingMonitor, get_namespace_cookie, list_host_addresses,
 };
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
-pub use socket_diagnostics::{SocketDiagnostics, SocketState};
+pub use socket_diagnostics::{SocketDiagnostics, SocketInfo, SocketState};

@@ -7,7 +7,9 @@ use netlink_packet_sock_diag::SockDiagMessage;
 use netlink_packet_sock_diag::constants::{
     AF_INET, AF_INET6, IPPROTO_TCP, TCP_LISTEN, TCP_TIME_WAIT,
 };
-use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
+use netlink_packet_sock_diag::inet::{
+    ExtensionFlags, InetRequest, InetResponse, SocketId, StateFlags, nlas::Nla,
+};
 use pumice_wire::{InnerAddress, Tuple};
 
 use super::conntrack::ConnectionTracker;
@@ -15,6 +17,8 @@ use super::netlink::Netlink;
 
 /// `INET_DIAG_NOCOOKIE`: a lookup by tuple alone.
 const NO_COOKIE: [u8; 8] = [u8::MAX; 8];
+/// The offsets of `tcpi_bytes_acked` and `tcpi_bytes_received` in `struct tcp_info`.
+const BYTE_COUNT_OFFSETS: [usize; 2] = [120, 128];
 /// Each answer takes about 1 KiB of a receive buffer whose default size is 208 KiB.
 const BATCH_LENGTH: usize = 64;
 
@@ -27,6 +31,16 @@ pub enum SocketState {
     TimeWait,
     /// A socket in any other state.
     Open,
+}
+
+/// One socket of [`SocketDiagnostics::list_sockets`].
+#[derive(Clone, Copy, Debug)]
+pub struct SocketInfo {
+    /// From the local end to the remote one.
+    pub tuple: Tuple,
+    /// The sequence numbers that the peer has acknowledged, of which only an opener counts its SYN,
+    /// and those received after the peer's SYN. A socket in TIME_WAIT or SYN-RECEIVED has none.
+    pub byte_counts: Option<(u64, u64)>,
 }
 
 /// Queries the TCP sockets of one network namespace. A tuple's source is its local end.
@@ -60,7 +74,7 @@ impl SocketDiagnostics {
                     interface_id: self.device_index,
                     cookie: NO_COOKIE,
                 };
-                build_request(StateFlags::all(), id)
+                build_request(StateFlags::all(), ExtensionFlags::empty(), id)
             });
             self.netlink.send_requests(requests, 0, |reply| {
                 results.push(match reply {
@@ -83,29 +97,33 @@ impl SocketDiagnostics {
         self.tracker.find_translated(tuple)
     }
 
-    /// The tuples of all sockets that have received a segment. It fails on a kernel without TCP
+    /// All sockets that have received a segment. It fails on a kernel without TCP
     /// diagnostics, where [`find_sockets`](Self::find_sockets) would find none.
-    pub fn list_sockets(&mut self) -> io::Result<Vec<Tuple>> {
-        let mut tuples = Vec::new();
+    pub fn list_sockets(&mut self) -> io::Result<Vec<SocketInfo>> {
+        let mut sockets = Vec::new();
         for id in [SocketId::new_v4(), SocketId::new_v6()] {
             let states = StateFlags::all() - StateFlags::LISTEN - StateFlags::SYN_SENT;
             self.netlink.send_requests(
-                [build_request(states, id)],
+                [build_request(states, ExtensionFlags::INFO, id)],
                 NLM_F_DUMP,
                 |reply| match reply {
                     Ok(SockDiagMessage::InetResponse(socket)) => {
-                        tuples.push(Ok(convert_id(&socket.header.socket_id)))
+                        sockets.push(Ok(convert_response(&socket)))
                     }
                     Ok(_) => {}
-                    Err(error) => tuples.push(Err(error)),
+                    Err(error) => sockets.push(Err(error)),
                 },
             )?;
         }
-        tuples.into_iter().collect()
+        sockets.into_iter().collect()
     }
 }
 
-fn build_request(states: StateFlags, socket_id: SocketId) -> SockDiagMessage {
+fn build_request(
+    states: StateFlags,
+    extensions: ExtensionFlags,
+    socket_id: SocketId,
+) -> SockDiagMessage {
     SockDiagMessage::InetRequest(InetRequest {
         family: if socket_id.source_address.is_ipv4() {
             AF_INET
@@ -113,23 +131,34 @@ fn build_request(states: StateFlags, socket_id: SocketId) -> SockDiagMessage {
             AF_INET6
         },
         protocol: IPPROTO_TCP,
-        extensions: ExtensionFlags::empty(),
+        extensions,
         states,
         socket_id,
     })
 }
 
 /// IPv4-mapped addresses become IPv4.
-fn convert_id(id: &SocketId) -> Tuple {
-    Tuple {
-        source: InnerAddress {
-            ip: id.source_address.to_canonical(),
-            port: id.source_port,
+fn convert_response(socket: &InetResponse) -> SocketInfo {
+    let id = &socket.header.socket_id;
+    SocketInfo {
+        tuple: Tuple {
+            source: InnerAddress {
+                ip: id.source_address.to_canonical(),
+                port: id.source_port,
+            },
+            destination: InnerAddress {
+                ip: id.destination_address.to_canonical(),
+                port: id.destination_port,
+            },
         },
-        destination: InnerAddress {
-            ip: id.destination_address.to_canonical(),
-            port: id.destination_port,
-        },
+        byte_counts: socket.nlas.iter().find_map(|attribute| {
+            let Nla::TcpInfo(bytes) = attribute else {
+                return None;
+            };
+            let [acknowledged, received] = BYTE_COUNT_OFFSETS
+                .map(|offset| Some(u64::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?)));
+            acknowledged.zip(received)
+        }),
     }
 }
 

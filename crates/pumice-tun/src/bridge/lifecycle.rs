@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use pumice_agent::{Ending, FlowError, FlowId, NoticeKind, SavedFlow, SavedPhase};
-use pumice_io::tun::{SocketDiagnostics, SocketState};
+use pumice_io::tun::{SocketDiagnostics, SocketInfo, SocketState};
 use pumice_wire::{Instant, Tuple};
 
 use super::Bridge;
@@ -72,20 +72,28 @@ impl Bridge {
         Ok(())
     }
 
-    /// Resets each of the kernel's sockets on an inner address that has no flow, and holds its
-    /// tuple until it is gone. A connection within the host does not use the device.
-    pub fn reset_orphaned_sockets(
+    /// Takes the restored flows' sequence numbers from their sockets. Resets each socket on an inner
+    /// address that has no flow, unless its connection stays within the host.
+    pub fn reconcile_sockets(
         &mut self,
         now: Instant,
         diagnostics: &mut SocketDiagnostics,
     ) -> io::Result<()> {
-        let tuples = diagnostics.list_sockets()?;
-        let all_tuples: HashSet<Tuple> = tuples.iter().copied().collect();
-        for tuple in tuples {
-            if self.inner_addresses.contains(&tuple.source.ip)
+        let sockets = diagnostics.list_sockets()?;
+        let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
+        for SocketInfo { tuple, byte_counts } in sockets {
+            if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
+                if let Some((connection, byte_counts)) =
+                    self.connections.get_mut(id).zip(byte_counts)
+                {
+                    let (send_unacknowledged, receive_next) =
+                        connection.handshake.get_sequences(byte_counts);
+                    self.agent
+                        .restore_sequences(id, send_unacknowledged, receive_next);
+                }
+            } else if self.inner_addresses.contains(&tuple.source.ip)
                 && !self.inner_addresses.contains(&tuple.destination.ip)
                 && !all_tuples.contains(&tuple.reverse())
-                && self.agent.find_flow_by_tuple(&tuple).is_none()
                 // The table has the tuple of a translated socket in its outbound direction.
                 && diagnostics.find_translated_connection(&tuple.reverse()) == SocketState::Absent
                 && let Ok(id) = self.agent.open_flow(now, tuple, 0)
