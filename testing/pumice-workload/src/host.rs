@@ -1,5 +1,7 @@
 //! Everything behind one UDP socket.
 
+mod catch_up;
+
 use std::time::Duration;
 
 use pumice_agent::{Stack, Trace};
@@ -7,6 +9,7 @@ use pumice_check::{IdentityRecord, Micros, NEVER, Outcome, Record, Role, Unknown
 use pumice_wire::{Credential, Datagram, EndpointId, Frame, Instant, SessionId, Transmit};
 use serde::{Deserialize, Serialize};
 
+use self::catch_up::CatchUp;
 use crate::network::{iter_frames, iter_sessions};
 use crate::{
     Application, HostId, IncomingDatagram, Link, OutgoingDatagram, Plan, Progress, StrayDetector,
@@ -79,6 +82,8 @@ pub struct Host<'a> {
     /// The session and the device of each datagram since the last flush. The answer about a session
     /// that no flow has carries no trace, and must leave from the address that was asked.
     addressed_devices: Vec<(SessionId, u32)>,
+    /// Present if each flow is a device of its own.
+    catch_up: Option<CatchUp>,
     traffic: Traffic,
     /// The identifier in the last signed datagram that the stack sent.
     signer_id: EndpointId,
@@ -122,6 +127,7 @@ impl<'a> Host<'a> {
             unreported_event: life.and_then(|life| life.start_event),
             traces: Vec::new(),
             addressed_devices: Vec::new(),
+            catch_up: plan.is_emulating_devices(id).then(CatchUp::default),
             traffic: Traffic::default(),
             signer_id: EndpointId::OUTSIDE,
         }
@@ -192,6 +198,14 @@ impl<'a> Host<'a> {
                 );
             }
         });
+        if let Some(catch_up) = &mut self.catch_up {
+            let deadlines = [stack.get_deadline(), self.link.get_deadline()];
+            let deadline = deadlines.into_iter().flatten().fold(now, Instant::min);
+            let link_delay = Duration::from_micros(self.link.get_delay());
+            if catch_up.update(now, deadline, link_delay, self.link.has_due_input(now)) {
+                return;
+            }
+        }
         // A late host reads its input first, since that may cancel a timer.
         let is_overdue = |deadline| now - deadline > MAX_TIMER_DEFERRAL;
         if !self.link.has_due_input(now) || stack.get_deadline().is_some_and(is_overdue) {
