@@ -57,6 +57,8 @@ pub struct Fixture {
     pub sockets: [UdpSocket; 2],
     pub gateway_namespace: Namespace,
     pub endpoint_namespace: Namespace,
+    /// The header of the device's datagrams.
+    pub device_header: DatagramHeader,
     _directory: TempDir,
 }
 
@@ -119,6 +121,7 @@ impl Fixture {
             sockets,
             gateway_namespace: gateway,
             endpoint_namespace: endpoints,
+            device_header: create_device_header(LANE),
             _directory: directory,
         };
         fixture.renew_lease(0);
@@ -144,7 +147,7 @@ impl Fixture {
         self.send(
             End::Device,
             0,
-            &encode_open(create_device_header(LANE), opener_tuple, 1),
+            &encode_open(self.device_header, opener_tuple, 1),
         );
         self.receive(End::Backend, |header, frame| {
             let Frame::Syn { packet, backup, .. } = frame else {
@@ -202,7 +205,7 @@ impl Fixture {
     /// A datagram of one packet of the flow.
     pub fn encode(&self, sender: End, flags: TcpFlags, payload: &[u8]) -> Vec<u8> {
         let (header, endpoint_id) = match sender {
-            End::Device => (create_device_header(LANE), self.backend.signer.endpoint_id),
+            End::Device => (self.device_header, self.backend.signer.endpoint_id),
             End::Backend => (create_inside_header(LANE), EndpointId::OUTSIDE),
         };
         let option = SessionOption {
@@ -245,9 +248,14 @@ impl Fixture {
                 .gateways()
                 .iter()
                 .map(|gateway| &gateway.config);
-            assert!(
-                configs.any(|config| config.listen == source || config.get_control_address() == source)
-            );
+            assert!(configs.any(|config| {
+                [
+                    Some(config.listen),
+                    config.anycast,
+                    Some(config.get_control_address()),
+                ]
+                .contains(&Some(source))
+            }));
             let datagram = Datagram::parse(&buffer[..length]).unwrap();
             let mut frames = datagram.iter_frames();
             if let Some(result) = frames.find_map(|frame| select(datagram.header, &frame.unwrap()))

@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 
 use pumice_testbed::wait_until;
-use pumice_wire::{DatagramHeader, Packet, TcpFlags};
+use pumice_wire::{DatagramFlags, DatagramHeader, Packet, TcpFlags};
 
 use crate::fixture::{End, Fixture, Options, select_packet};
 
@@ -196,4 +196,38 @@ fn route_through_another_interface_goes_to_the_workers() {
     });
     gateway.run("ip route replace 10.1.3.0/24 nexthop via 10.1.2.2 nexthop via 10.1.1.2");
     fixture.wait_for_offload();
+}
+
+#[test]
+fn device_that_opened_through_the_anycast_address_is_answered_from_it() {
+    for (is_underlay_ipv6, anycast) in [(false, "10.1.2.1:7000"), (true, "[fd01:2::1]:7000")] {
+        let (options, anycast) = (
+            Options {
+                is_underlay_ipv6,
+                ..Options::default()
+            },
+            anycast.parse().unwrap(),
+        );
+        let Some(mut fixture) = Fixture::start(options, |config| config.anycast = Some(anycast))
+        else {
+            return;
+        };
+        fixture.device_header.flags |= DatagramFlags::ANYCAST;
+        fixture.flow = fixture.open_flow(6000);
+        fixture.wait_for_offload();
+        let receive_datagram = || {
+            let mut buffer = [0; 2048];
+            let (length, source) = fixture.sockets[End::Device as usize]
+                .recv_from(&mut buffer)
+                .unwrap();
+            (source, buffer[..length].to_vec())
+        };
+        let old_count = fixture.get_metric("xdp.forwarded");
+        let datagram = fixture.encode(End::Backend, TcpFlags::ACK, b"data");
+        fixture.send_to_worker(End::Backend, 0, &datagram);
+        let (_, expected) = receive_datagram();
+        fixture.send(End::Backend, 0, &datagram);
+        assert_eq!(receive_datagram(), (anycast, expected));
+        assert_eq!(fixture.get_metric("xdp.forwarded"), old_count + 1);
+    }
 }

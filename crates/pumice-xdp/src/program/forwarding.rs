@@ -7,7 +7,7 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     AddressCounter, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, PACKET_FRAME_TYPE, Packet,
-    SessionOption, TcpFlags, get_base_header_length, translate_packet,
+    SessionFlags, SessionOption, TcpFlags, get_base_header_length, translate_packet,
 };
 
 use super::maps::{self, FlowTable, get_parameters};
@@ -91,7 +91,11 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
     let next_hop = maps::find_next_hop(&destination.ip)
         .filter(|hop| u32::from(underlay.get_ip_length()) <= hop.mtu.min(get_parameters().path_mtu))
         .ok_or(Outcome::NoNextHop)?;
-    let new_header = maps::get_datagram_header(lane).ok_or(Outcome::NoLease)?;
+    let mut new_header = maps::get_datagram_header(lane).ok_or(Outcome::NoLease)?;
+    let is_anycast = sender_index == 1
+        && flow.header.is_outside(0)
+        && flow.header.flags.contains(SessionFlags::ANYCAST);
+    new_header.flags.set(DatagramFlags::ANYCAST, is_anycast);
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
     let (header, frame) = (datagram.split_first_chunk_mut()).ok_or(Outcome::NotOnePacket)?;
     // The worker must learn of the end of a flow, to shorten its timeout.
@@ -108,7 +112,11 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
         .reverse();
     translate_packet(&mut frame[FRAME_HEADER_LENGTH..], &tuple, option);
     let payload_sum = underlay::sum_datagram(datagram, is_inner_ipv4);
-    dispatch.action = underlay.send_frame(next_hop, &destination, payload_sum);
+    let source = UnderlayAddress {
+        ip: get_parameters().ips[usize::from(is_anycast)],
+        port: get_parameters().ports[usize::from(is_anycast)],
+    };
+    dispatch.action = underlay.send_frame_between(next_hop, [&source, &destination], payload_sum);
     let now_millis = (now_nanos / 1_000_000) as u32;
     if now_millis.wrapping_sub(slot.get_last_use()).cast_signed() >= USE_INTERVAL_MILLIS {
         slot.record_use(now_millis);

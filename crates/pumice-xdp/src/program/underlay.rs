@@ -177,7 +177,18 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         destination: &UnderlayAddress,
         payload_sum: u64,
     ) -> u32 {
-        self.write_headers(hop, [&get_data_address(), destination], payload_sum);
+        self.send_frame_between(hop, [&get_data_address(), destination], payload_sum)
+    }
+
+    /// Like [`Self::send_frame`], from the first of `addresses`.
+    #[inline(always)]
+    pub fn send_frame_between(
+        &mut self,
+        hop: &NextHop,
+        addresses: [&UnderlayAddress; 2],
+        payload_sum: u64,
+    ) -> u32 {
+        self.write_headers(hop, addresses, payload_sum);
         if hop.interface_index as usize == self.context.ingress_ifindex() {
             return xdp_action::XDP_TX;
         }
