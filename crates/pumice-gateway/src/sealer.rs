@@ -45,7 +45,7 @@ impl From<SealError> for OpenError {
 }
 
 impl Secret {
-    /// The key of [`SessionId::attach_check`], if this is the cluster secret.
+    /// The key of [`SessionId::attach_check`], if this is the hash secret.
     pub fn derive_session_check_key(&self) -> MacKey {
         MacKey(self.derive_key("pumice v1 session check"))
     }

@@ -157,7 +157,8 @@ fn packet_from_another_address_or_port_is_not_forwarded() {
         }
     }
     wait_until("a worker drops all four", || {
-        fixture.get_metric("drop.record_mismatch") == 4
+        ["drop.record_mismatch", "drop.unproven_address"].map(|name| fixture.get_metric(name))
+            == [2, 2]
     });
     assert_eq!(fixture.get_metric("event.packet_forwarded"), old_count);
 }
