@@ -1,2 +1,2 @@
-# A candidate without a lease does not prevent an RST.
-s/Some\(silent\) =>.*?\Klookup\.is_vetoed \|=/_ =/s;
+# A backend without a lease does not prevent an RST.
+s/index\.silent_services\.extend\(member\.services\);//;

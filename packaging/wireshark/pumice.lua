@@ -142,6 +142,7 @@ local read_gateway = define_group("gateway", {
 local read_claims = define_group("claims", {
     read_endpoint_id, define_list(read_ipv4), define_list(read_ipv6), define_list(read_service_id),
 })
+local read_quota = define_list(define_group("quota", { define_hex("source_key", 8), define_integer("max_count", 4) }))
 local read_link_token = define_group("link token", { read_endpoint_id, define_hex("link_secret", 8) })
 local read_lookup_id = define_hex("lookup_id", 8)
 local read_tcp_sequence = define_integer("tcp_sequence", 4)
@@ -222,11 +223,11 @@ local frames = {
         define_list(define_group("origin", {
             define_address("client"), define_address("service"), define_address("underlay"),
         })),
-        read_backup, read_packet,
+        read_quota, read_backup, read_packet,
     } },
     [4] = { "Accept", { read_nonce, read_backup, read_packet } },
     [5] = { "Reject", {
-        define_enum("reject_reason", { "conflict", "not listening", "overloaded", "cookie required" }),
+        define_enum("reject_reason", { "conflict", "not listening", "overloaded", "cookie required", "quota reached" }),
         read_attempt, read_is_validated, define_integer("free_port", 2), read_backup, read_packet,
     } },
     [6] = { "Refuse", { read_nonce, define_enum("refuse_reason", {
@@ -234,6 +235,7 @@ local frames = {
         "own service",
         "access denied",
         "egress conflict",
+        "limit reached",
     }) } },
     [7] = { "Cookie", { read_nonce, read_cookie } },
     [8] = { "Query", { read_session_id } },
@@ -310,7 +312,7 @@ local frames = {
     [38] = { "Enroll", { read_token, read_padding, read_claims, read_ip, define_integer("prefix_length", 1) } },
     [39] = { "Enrolled", { read_token, define_rest("sealed_enrollments", "bytes") } },
 [45] = { "Plain", { read_link_token, read_packet } },
-    [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_packet } },
+    [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_quota, read_packet } },
     [47] = { "PlainReject", { define_integer("plain_reject_reason", 1), read_attempt, read_packet } },
     [48] = { "PlainQuery", {
         read_lookup_id, define_address("peer"), define_address("destination"), read_tcp_sequence,
@@ -323,7 +325,7 @@ local frames = {
     } },
     [52] = { "PlainGrant", { read_nonce, read_ip, read_port, read_port } },
     [53] = { "Census", {
-        define_address("data address"), define_hex("digest", 8), define_integer("warm_up_millis", 4),
+        define_hex("process_id", 8), define_hex("digest", 8), define_integer("warm_up_millis", 4),
     } },
     [54] = { "EgressRule", { read_ip, define_integer("public_prefix_length", 1), define_hex("rule_fingerprint", 8) } },
 }

@@ -41,6 +41,7 @@ use crate::listeners::Listeners;
 use crate::migration::RecentProofs;
 use crate::plain::PlainTable;
 use crate::registration::Registration;
+use crate::source_quotas::SourceQuotas;
 use crate::timer_queue::TimerQueue;
 use crate::tombstones::Tombstones;
 use crate::{
@@ -124,6 +125,7 @@ pub struct Agent {
 
     pub(crate) flows: FlowTable,
     plain: PlainTable,
+    quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
     recent_proofs: RecentProofs,
@@ -219,6 +221,7 @@ impl Agent {
                     .or(config.is_plain_peer.then(Default::default)),
                 plain_key,
             ),
+            quotas: SourceQuotas::default(),
             listeners: Listeners::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
@@ -421,6 +424,10 @@ impl Agent {
             // An emulated device is a process that leaves when its connection ends.
             _ if flow.host_index != LOCAL_HOST => host.refresh_timer = RefreshTimer::STOPPED,
             _ => {}
+        }
+        match phase {
+            Phase::Established => self.quotas.validate_flow(index),
+            _ => _ = self.quotas.remove_flow(index),
         }
         self.flows.set_phase(index, phase);
     }

@@ -20,6 +20,7 @@ mod nat_keepalive;
 mod plain;
 mod registration;
 mod sequence_tracker;
+mod source_quotas;
 mod stack;
 mod status;
 mod timer_queue;

@@ -69,6 +69,7 @@ impl Link {
     pub fn new(config: &crate::AgentConfig, signer: Option<Signer>) -> Self {
         let mut flags = DatagramFlags::empty();
         flags.set(DatagramFlags::PRIORITY, signer.is_some());
+        flags.set(DatagramFlags::UNBUNDLED, config.is_plain_peer);
         Self {
             outbox: Outbox::new(pumice_wire::get_datagram_limit(config.path_mtu)),
             signer,

@@ -285,6 +285,7 @@ impl Controller {
             }
             self.check_leases(now);
             self.update_plain_snapshot(now);
+            self.publish_connection_counts(now);
             self.check_keys(now);
             let interval = self.next_lease_check_at - now;
             let period_fraction = interval.div_duration_f64(self.heartbeat_period);

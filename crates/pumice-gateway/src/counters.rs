@@ -218,7 +218,7 @@ impl From<ParseError> for DropReason {
 /// Indexed by [`ResetCause`].
 pub(crate) const RESET_LABELS: [&str; 4] = ["denied", "closed", "peer_departed", "backup_lost"];
 /// Indexed by [`RefuseReason`].
-pub(crate) const REFUSAL_LABELS: [&str; 10] = [
+pub(crate) const REFUSAL_LABELS: [&str; 11] = [
     "missing_option",
     "no_route",
     "no_backend",
@@ -229,6 +229,7 @@ pub(crate) const REFUSAL_LABELS: [&str; 10] = [
     "own_service",
     "access_denied",
     "egress_conflict",
+    "limit_reached",
 ];
 const DROP_OFFSET: usize = Event::ALL.len();
 const RESET_OFFSET: usize = DROP_OFFSET + DropReason::ALL.len();

@@ -13,6 +13,7 @@ mod directory;
 mod flow_events;
 mod gateway_list;
 mod keys;
+mod limits;
 mod offload;
 mod plain;
 mod policy;
@@ -38,6 +39,7 @@ pub use controller::{
 pub use counters::{Counters, DropReason, Event};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{ClusterKeys, Secret, StandbySecret, issue_credential, issue_group_credential};
+pub use limits::Limits;
 pub use offload::{FinSource, Lease};
 pub use plain::{EgressError, EgressRule, HolderCache, HolderSlots, PortBlock};
 pub use pool_use::OfferCounts;

@@ -9,7 +9,7 @@ mod holder_index;
 mod lookups;
 
 pub(crate) use census::{Census, CensusMember};
-pub(crate) use egress::{EgressConflicts, validate_egress_rules};
+pub(crate) use egress::{EgressConflicts, is_routable, validate_egress_rules};
 pub use egress::{EgressError, EgressRule, PortBlock};
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex};

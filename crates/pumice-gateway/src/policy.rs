@@ -8,6 +8,7 @@ use pumice_wire::{
 };
 
 use crate::keys::KeyedHasher;
+use crate::limits::Limiter;
 use crate::prefix_map::PrefixMap;
 use crate::sealer::Sealer;
 use crate::{Access, EgressRule, Secret, Service, Settings, SettingsError};
@@ -33,22 +34,23 @@ pub(crate) struct Policy {
 /// A [`Service`] with its source prefixes indexed.
 pub(crate) struct ServicePolicy {
     pub service_id: ServiceId,
+    pub limiter: Limiter,
     access: Access,
     allowed_sources: Option<PrefixMap<()>>,
 }
 
 impl ServicePolicy {
-    fn new(service: &Service) -> Self {
+    fn new(service: &Service, hasher: KeyedHasher) -> Self {
         Self {
             service_id: service.service_id,
+            limiter: Limiter::new(service.limits, hasher, hasher.hash(&service.address)),
             access: service.access,
             allowed_sources: (service.allowed_sources.as_ref())
                 .map(|prefixes| prefixes.iter().map(|&prefix| (prefix, ())).collect()),
         }
     }
 
-    /// Whether an opener may connect. `source_ip` must be an address that it cannot choose freely:
-    /// the inner address of its credential, or else the one to which the SYN-ACK is sent.
+    /// Whether an opener may connect. `source_ip` is that of a [`Client`](crate::limits::Client).
     pub fn allows_opener(&self, is_inside: bool, source_ip: IpAddr) -> bool {
         (is_inside || self.access == Access::Public)
             && (self.allowed_sources.as_ref())
@@ -89,7 +91,12 @@ impl Policy {
             },
             secrets,
             services: services
-                .map(|service| (service.address, ServicePolicy::new(service)))
+                .map(|service| {
+                    (
+                        service.address,
+                        ServicePolicy::new(service, secret.derive_hasher("pumice v2 source")),
+                    )
+                })
                 .collect(),
             routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
             egress_rules: (settings.egress_rules.iter())

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, KeyId, ServiceId};
 
 use crate::plain::validate_egress_rules;
-use crate::{ClusterKeys, EgressError, EgressRule};
+use crate::{ClusterKeys, EgressError, EgressRule, Limits};
 
 /// The values that all gateways of a cluster share. They apply to new flows only, except for
 /// `keys` and `revoked_endpoints`: an established flow needs nothing but its record. One with a plain
@@ -72,6 +72,8 @@ pub struct Service {
     pub access: Access,
     /// If present, an opener's address must be in one of these prefixes.
     pub allowed_sources: Option<Vec<IpNet>>,
+    /// The limits on connections.
+    pub limits: Limits,
 }
 
 /// The kinds of opener that may connect to a service address.
@@ -94,6 +96,7 @@ impl Service {
             address,
             access: Access::Public,
             allowed_sources: None,
+            limits: Limits::default(),
         }
     }
 }
@@ -152,6 +155,15 @@ impl Settings {
     /// How `service_id` picks its backends.
     pub fn get_balancing(&self, service_id: ServiceId) -> Balancing {
         self.balancing.get(&service_id).copied().unwrap_or_default()
+    }
+
+    /// The addresses that plain peers send to. Some may repeat.
+    pub fn iter_plain_prefixes(&self) -> impl Iterator<Item = IpNet> + Clone {
+        let services = self
+            .services
+            .iter()
+            .map(|service| service.address.ip.into());
+        services.chain(self.egress_rules.iter().map(|rule| rule.public))
     }
 
     /// Checks that the egress rules give no port of `old_rules` to another host.

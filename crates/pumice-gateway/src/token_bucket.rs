@@ -1,5 +1,6 @@
 //! A rate limit with a burst allowance.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_wire::Instant;
@@ -8,21 +9,23 @@ use pumice_wire::Instant;
 const BURST_NANOS: u64 = Duration::from_secs(1).as_nanos() as u64;
 
 /// A token bucket, stored as the time at which it is full again (the generic cell rate algorithm).
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct TokenBucket {
-    full_at_nanos: u64,
+    full_at_nanos: AtomicU64,
 }
 
 impl TokenBucket {
     /// Takes one token if there is one. `rate_per_second` is above 0.
-    pub fn try_acquire(&mut self, now: Instant, rate_per_second: u32) -> bool {
+    pub fn try_acquire(&self, now: Instant, rate_per_second: u32) -> bool {
         let now_nanos = now.as_micros().saturating_mul(1000);
-        let deficit_nanos =
-            self.full_at_nanos.saturating_sub(now_nanos) + BURST_NANOS / u64::from(rate_per_second);
-        if deficit_nanos <= BURST_NANOS {
-            self.full_at_nanos = now_nanos.saturating_add(deficit_nanos);
-        }
-        deficit_nanos <= BURST_NANOS
+        let take_token = |full_at_nanos: u64| {
+            let deficit_nanos =
+                full_at_nanos.saturating_sub(now_nanos) + BURST_NANOS / u64::from(rate_per_second);
+            (deficit_nanos <= BURST_NANOS).then(|| now_nanos.saturating_add(deficit_nanos))
+        };
+        self.full_at_nanos
+            .fetch_update(Relaxed, Relaxed, take_token)
+            .is_ok()
     }
 }
 
@@ -32,14 +35,11 @@ mod tests {
 
     #[test]
     fn burst_is_one_second_of_the_rate_however_long_the_bucket_was_idle() {
-        let mut bucket = TokenBucket::default();
-        let mut count_tokens = |millis: u64| {
+        let bucket = TokenBucket::default();
+        let count_tokens = |millis: u64| {
             let now = Instant::from_micros(millis * 1000);
             (0..1000).filter(|_| bucket.try_acquire(now, 100)).count()
         };
-        assert_eq!(
-            [0, 0, 250, 60_000].map(&mut count_tokens),
-            [100, 0, 25, 100]
-        );
+        assert_eq!([0, 0, 250, 60_000].map(count_tokens), [100, 0, 25, 100]);
     }
 }

@@ -8,6 +8,7 @@ mod flow_table;
 mod map_commands;
 mod mapped_array;
 mod next_hops;
+mod plain_tables;
 mod raw_sender;
 mod receive_ring;
 mod routing_table;
@@ -35,6 +36,7 @@ pub use self::fin_reports::FinReports;
 pub use self::flow_table::{FlowTable, FlowTableRoot};
 use self::mapped_array::MappedArray;
 pub use self::next_hops::{NextHopReader, NextHopTable, NextHops};
+pub use self::plain_tables::{HolderTable, PlainPrefixTable};
 pub use self::raw_sender::RawSender;
 pub use self::receive_ring::ReceiveRing;
 pub use self::sealing_keys::SealingKeyTable;
@@ -71,6 +73,10 @@ pub struct XdpOptions<'a> {
     pub wide_flow_capacity: u32,
     /// The capacity of [`XdpMaps::endpoints`].
     pub endpoint_capacity: u32,
+    /// The entries of the table of plain flows' holders, or 0 for no plain peers.
+    pub holder_capacity: u32,
+    /// The secret seed of that table.
+    pub holder_seed: u64,
 }
 
 /// The attached program. The kernel detaches it when this is dropped or the process dies.
@@ -100,6 +106,10 @@ pub struct XdpMaps {
     pub recoveries: RecoveryTables,
     /// The copy of the kernel's routes and neighbours.
     pub next_hops: NextHopTable,
+    /// The holders of plain flows.
+    pub holders: HolderTable,
+    /// The addresses that plain peers send to.
+    pub plain_prefixes: PlainPrefixTable,
 }
 
 /// The [`RecoveryTable`] of each worker.
@@ -131,7 +141,11 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         FlowTableLayout::new::<Ipv4FlowEntry>(options.ipv4_flow_capacity, worker_count);
     let wide_layout =
         FlowTableLayout::new::<WideFlowEntry>(options.wide_flow_capacity, worker_count);
+    let bucket_length = pumice_wire::HolderEntry::BUCKET_LENGTH as u32;
+    let holder_bucket_count = options.holder_capacity.div_ceil(bucket_length);
     let parameters = Plain(Parameters {
+        holder_seed: options.holder_seed.to_ne_bytes(),
+        holder_bucket_count,
         ips: addresses.map(|address| PackedIp::pack(address.ip())),
         ports: addresses.map(|address| address.port()),
         path_mtu: options.path_mtu.into(),
@@ -164,6 +178,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         .map_max_entries("RINGS", worker_count * RingClass::ALL.len() as u32)
         .map_max_entries("FIN_REPORTS", report_slot_count)
         .map_max_entries("NEXT_HOPS", next_hops::MAX_PREFIX_COUNT as u32)
+        .map_max_entries("HOLDERS", holder_bucket_count.max(1))
         .load(OBJECT)
         .map_err(io::Error::other)?;
     let links = attach_to_interfaces(&mut object, options)?;
@@ -192,6 +207,14 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
             worker_count,
         )?),
         fin_reports: FinReports(report_slots),
+        holders: HolderTable(MappedArray::from_map(
+            &take_map("HOLDERS"),
+            holder_bucket_count.max(1) * bucket_length,
+        )?),
+        plain_prefixes: PlainPrefixTable {
+            map: convert_map(take_map("PLAIN_PREFIXES"))?,
+            prefixes: Vec::new(),
+        },
         rings: match options.has_rings {
             true => ReceiveRing::create_all(&take_map("RINGS"), options.worker_count, is_ipv4)?,
             false => Vec::new(),

@@ -35,6 +35,8 @@ wire_enum! {
         Overloaded = 2,
         /// The acceptor holds too many handshakes from unvalidated addresses.
         CookieRequired = 3,
+        /// The opener's source has its [`SourceQuota`] of connections.
+        QuotaReached = 4,
     }
 }
 
@@ -63,6 +65,8 @@ wire_enum! {
         AccessDenied = 8,
         #[error("the gateways' egress rules for the opener's public address conflict")]
         EgressConflict = 9,
+        #[error("the service or the opener has reached one of the service's `limits`")]
+        LimitReached = 10,
     }
 }
 
@@ -104,6 +108,29 @@ wire_struct! {
         pub service: InnerAddress,
         /// The opener's underlay address, which the handshake proves.
         pub underlay: SocketAddr,
+    }
+}
+
+wire_struct! {
+    /// The most connections that a backend takes from one source.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct SourceQuota {
+        /// A keyed hash of the source and the service address.
+        pub source_key: u64,
+        /// The limit.
+        pub max_count: u32,
+    }
+}
+
+impl SourceQuota {
+    /// The source of an outside client at `ip`. An IPv6 host can use any address of its /64.
+    pub fn truncate_source(ip: core::net::IpAddr) -> core::net::IpAddr {
+        match ip {
+            core::net::IpAddr::V6(ip) => {
+                core::net::Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into()
+            }
+            ip => ip,
+        }
     }
 }
 
@@ -177,6 +204,7 @@ frames! {
         port_range: (u16, u16),
         /// Absent toward an outside acceptor.
         origin: Option<Origin>,
+        quota: Option<SourceQuota>,
         backup: Backup<'a>,
         packet: &'a [u8],
     }
@@ -312,7 +340,7 @@ frames! {
     /// Gateway to inside opener: the server is plain, so connect from one of these ports.
     PlainGrant = 52 { nonce: Nonce, public_ip: core::net::IpAddr, port_range: (u16, u16) }
     /// Between control addresses: a hash of the sender's endpoints, and when it will trust that list.
-    Census = 53 { data_address: SocketAddr, digest: u64, warm_up_millis: u32 }
+    Census = 53 { process_id: u64, digest: u64, warm_up_millis: u32 }
     /// Between control addresses: the public prefix and a hash of one of the sender's egress rules.
     EgressRule = 54 { public_ip: core::net::IpAddr, prefix_length: u8, fingerprint: u64 }
 }

@@ -56,6 +56,8 @@ wire_struct! {
         pub port: u16,
         /// The least threshold under which gateways will find the flow at this backend.
         pub threshold: Threshold,
+        /// The limit on the client's connections.
+        pub quota: Option<crate::SourceQuota>,
     }
 }
 

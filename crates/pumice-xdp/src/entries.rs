@@ -76,20 +76,25 @@ pub struct EndpointKeys {
     pub endpoint_key: MacKey,
     /// Signs datagrams to it.
     pub gateway_key: MacKey,
+    /// The secret of its [`LinkToken`](pumice_wire::LinkToken).
+    pub link_secret: u64,
 }
 
 impl EndpointKeys {
     /// The keys of `credential`.
-    pub fn new(credential: &Credential) -> Self {
+    pub fn new(credential: &Credential, incarnation: pumice_wire::Incarnation) -> Self {
         Self {
+            link_secret: credential.compute_link_token(incarnation).secret,
             endpoint_key: credential.endpoint_key,
             gateway_key: credential.gateway_key,
         }
     }
 
     /// The value as it is in memory.
-    pub fn to_words(&self) -> [u64; 4] {
-        zerocopy::transmute!([self.endpoint_key.0, self.gateway_key.0])
+    pub fn to_words(&self) -> [u64; 5] {
+        let [a, b, c, d]: [u64; 4] =
+            zerocopy::transmute!([self.endpoint_key.0, self.gateway_key.0]);
+        [a, b, c, d, self.link_secret]
     }
 }
 
@@ -115,6 +120,10 @@ pub struct NextHop {
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]
 pub struct Parameters {
+    /// The seed of the table of plain flows' holders.
+    pub holder_seed: [u8; 8],
+    /// Its buckets, or 0 if the gateway has no plain peers.
+    pub holder_bucket_count: u32,
     /// The data address and the anycast address, or the data address twice.
     pub ips: [PackedIp<IPV6_WORD_COUNT>; 2],
     /// Their ports.
@@ -180,4 +189,31 @@ impl Outcome {
         (Self::NoLease, "passed_no_lease"),
         (Self::NoNextHop, "passed_no_next_hop"),
     ];
+}
+
+/// An address of either IP version, as the key of a longest-prefix match.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct PrefixKey {
+    /// 1 or 0.
+    pub is_ipv4: u32,
+    /// The address.
+    pub ip: PackedIp<IPV6_WORD_COUNT>,
+}
+
+impl PrefixKey {
+    /// The bits that precede the address.
+    pub const VERSION_BIT_COUNT: u32 = u32::BITS;
+    /// The bits of a whole key.
+    pub const BIT_COUNT: u32 = 8 * size_of::<Self>() as u32;
+}
+
+impl From<core::net::IpAddr> for PrefixKey {
+    #[inline(always)]
+    fn from(ip: core::net::IpAddr) -> Self {
+        Self {
+            is_ipv4: ip.is_ipv4().into(),
+            ip: PackedIp::pack(ip),
+        }
+    }
 }

@@ -6,7 +6,8 @@ use pumice_wire::codec::Field;
 use crate::{IPV6_WORD_COUNT, NextHop, PackedIp};
 
 pub(crate) const PROTOCOL_UDP: u8 = 17;
-pub(crate) const ETHERNET_HEADER_LENGTH: usize = 14;
+/// Without a VLAN tag.
+pub const ETHERNET_HEADER_LENGTH: usize = 14;
 pub(crate) const DONT_FRAGMENT: u16 = 0x4000;
 const UDP_HEADER_LENGTH: usize = 8;
 const HOP_LIMIT: u8 = 64;
@@ -76,10 +77,7 @@ impl<const IS_IPV4: bool> Headers<IS_IPV4> {
     ) {
         let udp_length = payload_length + UDP_HEADER_LENGTH as u16;
         let output = &mut &mut *headers;
-        for word in hop.mac_addresses {
-            word.to_ne_bytes().write(output);
-        }
-        Self::ETHER_TYPE.write(output);
+        write_ethernet_header(output, hop, IS_IPV4);
         if IS_IPV4 {
             let ip_length = payload_length + Self::IP_OVERHEAD as u16;
             (([0x45, 0], ip_length), (0u16, DONT_FRAGMENT)).write(output);
@@ -109,4 +107,13 @@ impl<const IS_IPV4: bool> Headers<IS_IPV4> {
         };
         (checksum.to_ne_bytes()).write(&mut &mut headers[Self::UDP_OFFSET + 6..]);
     }
+}
+
+/// Writes the header of a frame for `hop` that carries an IPv4 or IPv6 packet.
+#[inline(always)]
+pub fn write_ethernet_header(output: &mut &mut [u8], hop: &NextHop, is_ipv4: bool) {
+    for word in hop.mac_addresses {
+        word.to_ne_bytes().write(output);
+    }
+    [Headers::<false>::ETHER_TYPE, Headers::<true>::ETHER_TYPE][usize::from(is_ipv4)].write(output);
 }

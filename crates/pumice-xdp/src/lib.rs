@@ -18,14 +18,14 @@ mod slot;
 
 pub use entries::{
     ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT, IPV4_WORD_COUNT,
-    IPV6_WORD_COUNT, NextHop, Outcome, PackedIp, Parameters, SEALING_KEY_COUNT,
+    IPV6_WORD_COUNT, NextHop, Outcome, PackedIp, Parameters, PrefixKey, SEALING_KEY_COUNT,
 };
 pub use flows::{
     CHUNK_BYTES, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout, FlowValue,
     Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR,
     WideFlowEntry,
 };
-pub use headers::{Headers, UnderlayAddress};
+pub use headers::{ETHERNET_HEADER_LENGTH, Headers, UnderlayAddress, write_ethernet_header};
 pub use recovery::{
     ParkedDatagram, Phase, RECOVERY_SLOT_COUNT, RecoverySlot, RecoveryTable, SlotLock,
 };

@@ -6,6 +6,7 @@ pub(crate) mod atomic;
 mod backups;
 mod forwarding;
 mod maps;
+mod plain;
 mod queries;
 mod record;
 mod rings;
@@ -54,7 +55,7 @@ pub fn pumice_ipv6(context: XdpContext) -> u32 {
 #[inline(always)]
 fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     if Underlay::<IS_IPV4>::parse(context).is_none() {
-        return xdp_action::XDP_PASS;
+        return plain::handle_peer_frame::<IS_IPV4>(context);
     }
     let dispatch = &mut Dispatch {
         // SAFETY: the helper has no precondition.
@@ -68,6 +69,9 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     let mut outcome = forwarding::forward_frame::<IS_IPV4>(context, dispatch);
     if dispatch.is_recoverable && queries::query_holder::<IS_IPV4>(context, dispatch).is_some() {
         outcome = Outcome::Queried;
+    }
+    if outcome == Outcome::NotOnePacket && get_parameters().holder_bucket_count != 0 {
+        outcome = plain::decapsulate_packet::<IS_IPV4>(context, &mut dispatch.action);
     }
     if outcome == Outcome::NotOnePacket
         && backups::handle_backup::<IS_IPV4>(context, dispatch).is_some()

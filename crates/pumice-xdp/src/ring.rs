@@ -43,7 +43,7 @@ impl RingClass {
 pub struct RingHeader {
     /// The words of the underlay source's [`PackedIp`].
     pub ip: [u32; IPV6_WORD_COUNT],
-    /// Its port.
+    /// Its port, or 0 if the record holds a plain peer's IP packet.
     pub port: u32,
 }
 

@@ -4,6 +4,7 @@
 
 mod cluster;
 mod files;
+mod plain;
 mod state_file;
 mod tampering;
 mod tcp;
@@ -42,6 +43,7 @@ targets! {
     "record": cluster::run_with_edited_records, create_random_corpus;
     "gateway": cluster::run_against_gateways, create_random_corpus;
     "agent": cluster::run_against_endpoints, create_random_corpus;
+    "plain": plain::run_as_plain_client, create_random_corpus;
     "outsider": cluster::run_as_outsider, create_random_corpus;
 }
 

@@ -51,5 +51,6 @@ seeded_tests! {
     edited_records_never_panic_a_gateway: "record", 200;
     authenticated_frames_never_panic_a_gateway: "gateway", 200;
     authenticated_frames_never_panic_an_endpoint: "agent", 200;
+    plain_client_never_harms_the_flows_of_others: "plain", 300;
     device_never_harms_the_flows_of_others: "outsider", 200;
 }

@@ -101,7 +101,8 @@ impl<'a> Host<'a> {
         now: Instant,
     ) -> Self {
         let start = plan.find_life(id.endpoint).map_or(0, |life| life.start);
-        let config = plan.get_agent_config(credential, start);
+        let mut config = plan.get_agent_config(credential, start);
+        config.is_plain_peer = plan.get_link(id).is_plain;
         let tcp_config = pumice_tcp::Config::default();
         let stack = Stack::new(config, tcp_config, random_seed, wall_clock_millis, now);
         Self::with_stack((plan, tally), id, stack, now)

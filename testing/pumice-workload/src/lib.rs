@@ -18,8 +18,8 @@ mod timeline;
 pub use application::{Application, BURST_LEAD_TIME, Progress};
 pub use host::{Host, Notice, Traffic};
 pub use network::{
-    Departure, IncomingDatagram, Link, OutgoingDatagram, Routes, StrayDetector, iter_frames,
-    iter_sessions, unwrap_plain_packets, wrap_plain_packet,
+    Departure, IncomingDatagram, Link, OutgoingDatagram, Routes, StrayDetector,
+    is_plain_peer_datagram, iter_frames, iter_sessions, unwrap_plain_packets, wrap_plain_packet,
 };
 pub use plan::{GatewayAddresses, HostId, Plan, PlanOptions, SocketId};
 pub use tally::{MemoryTally, Tally, TallyPosition};

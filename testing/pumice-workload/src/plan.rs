@@ -10,6 +10,8 @@
 //!
 //! With `ipv6`, each inner address is that IPv4 address in the last 32 bits of `fd00:1::/96`.
 
+mod plain;
+
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -225,7 +227,9 @@ impl Plan {
 
     /// Whether each flow of `host` comes from a device of its own.
     pub fn is_emulating_devices(&self, host: HostId) -> bool {
-        host.endpoint.target.role == Role::Device && !self.get_link(host).shared_hosts
+        host.endpoint.target.role == Role::Device
+            && !self.get_link(host).shared_hosts
+            && !self.get_link(host).is_plain
     }
 
     /// Returns the product's defaults with the scenario's overrides, for a host started at `time`.
@@ -258,7 +262,9 @@ impl Plan {
     /// Yields the route table: each server socket with its inner address. A server that moves
     /// takes a new inner address too, so the table never changes.
     pub fn iter_server_routes(&self) -> impl Iterator<Item = (IpAddr, SocketId)> + '_ {
-        (self.server_addresses.iter()).map(|(&socket, &address)| (address, socket))
+        (self.server_addresses.iter())
+            .filter(|&(&socket, _)| !self.is_plain_socket(socket))
+            .map(|(&socket, &address)| (address, socket))
     }
 
     /// Returns when the sweep exchange of the long flow `flow` is due.
@@ -328,7 +334,11 @@ impl Plan {
                 let number = self.class_offsets[flow.class()] + flow.index();
                 let offset = (number % (1 << DEVICE_ADDRESS_BITS)) as u32;
                 let port = 1024 + (number >> DEVICE_ADDRESS_BITS) % 64_000;
-                (add_offset(DEVICE_PREFIX, offset), port as u16)
+                let profile = self.class_profiles[flow.class()];
+                match self.device_links[profile as usize].is_plain {
+                    true => self.get_plain_source(opener.target.index, profile, number),
+                    false => (add_offset(DEVICE_PREFIX, offset), port as u16),
+                }
             }
         };
         SocketAddr::new(self.convert_address(address), port).into()

@@ -59,6 +59,7 @@ impl Agent {
             is_validated,
             port_range,
             ref origin,
+            quota,
             backup,
             packet,
         } = frame
@@ -95,7 +96,11 @@ impl Agent {
         }
 
         let tuple = segment.packet.tuple.reverse();
-        if let Some(reason) = self.check_admission(&segment, is_validated) {
+        if let Some(reason) = self
+            .quotas
+            .check_quota(arrival.now, quota, is_validated)
+            .or_else(|| self.check_admission(&segment, is_validated))
+        {
             let mut free_port = None;
             if reason == RejectReason::Conflict {
                 self.counters.conflict_count += 1;
@@ -138,6 +143,8 @@ impl Agent {
         self.key_usages
             .store(&mut flow.backup, backup, Some(key_id));
         let index = self.insert_flow(arrival.now, flow).index;
+        self.quotas
+            .add_flow(arrival.now, index, quota, is_validated);
         // Anyone can send a SYN to an outside acceptor, so its origin would prove nothing.
         let origin = origin.as_ref().filter(|_| self.endpoint_id.is_inside());
         self.deliver_segment(arrival, index, &segment, Some(origin), deliver);

@@ -77,7 +77,16 @@ impl Agent {
             );
             return Ok(());
         }
-        if let Some(reason) = self.check_listener(local_address) {
+        let quota_reason = self.quotas.check_quota(
+            arrival.now,
+            self.plain.localize_quota(offer, &outer_tuple),
+            false,
+        );
+        let needs_cookie = quota_reason == Some(RejectReason::CookieRequired);
+        if let Some(reason) = quota_reason
+            .filter(|_| !needs_cookie)
+            .or_else(|| self.check_listener(local_address))
+        {
             let rejection = Frame::PlainReject {
                 reason,
                 attempt: offer.attempt,
@@ -90,7 +99,7 @@ impl Agent {
         if self.plain.thresholds.reserve(arrival.now, offer.threshold) {
             self.announce_offers(arrival.now);
         }
-        if self.plain.handshake_count >= self.config.max_unvalidated_count {
+        if needs_cookie || self.plain.handshake_count >= self.config.max_unvalidated_count {
             let limit = self.get_segment_limit(&outer_tuple);
             let syn_ack = self.plain.cookies.issue_cookie(
                 arrival.now,
@@ -186,6 +195,12 @@ impl Agent {
         flow.flow_key = self.rng.random();
         flow.sequences.set_last_acknowledgment(syn.header.sequence);
         let id = self.insert_flow(arrival.now, flow);
+        self.quotas.add_flow(
+            arrival.now,
+            id.index,
+            self.plain.localize_quota(offer, &outer_tuple),
+            cookie_syn_ack.is_some(),
+        );
         let mut plain = PlainFlow::new(PlainRecord {
             outer_tuple,
             threshold: Some(offer.threshold),
@@ -268,6 +283,22 @@ impl Agent {
         };
         if self.flows.len() >= self.config.max_flow_count {
             return Err(DropReason::Unexpected);
+        }
+        if self
+            .quotas
+            .check_quota(
+                arrival.now,
+                self.plain.localize_quota(offer, &outer_tuple),
+                true,
+            )
+            .is_some()
+        {
+            let reset = segment
+                .header
+                .build_reset_reply()
+                .ok_or(DropReason::Unexpected)?;
+            self.push_plain_reply(arrival.sender, outer_tuple, &reset);
+            return Ok(());
         }
         syn.timestamps = segment
             .header

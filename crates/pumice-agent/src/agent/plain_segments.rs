@@ -73,7 +73,8 @@ impl Agent {
             _ if flow.is_aborted() => segment.header.build_reset_reply(),
             _ if flags.contains(TcpFlags::SYN) => plain.build_challenge_ack(),
             Match::Distant if is_reset && plain.handshake.is_none() => plain.build_challenge_ack(),
-            Match::Distant => None,
+            // The gateway's entry may be that of an earlier connection.
+            Match::Distant => return self.handle_unclaimed_segment(arrival, segment, deliver),
             relation => {
                 if flow
                     .sequences

@@ -6,8 +6,7 @@
 
 use pumice_wire::{SegmentHeader, SegmentSummary, SequenceNumber, TcpFlags};
 
-/// An acknowledgment this far behind is still delivered, since paths reorder. One segment in 65,536
-/// of another connection passes too, and then meets TCP's own checks.
+/// An acknowledgment this far behind is still delivered, since paths reorder.
 const MAX_REORDERING: u32 = 1 << 16;
 /// The bytes in flight in one direction that are allowed for. Linux's default limit is 6 MiB.
 const MAX_FLIGHT: u32 = 1 << 25;
@@ -28,6 +27,8 @@ pub(crate) enum Match {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ClaimWindow {
     send_unacknowledged: SequenceNumber,
+    /// The bytes before `send_unacknowledged` that were really sent, up to [`MAX_FLIGHT`].
+    history_length: u32,
     pub send_next: SequenceNumber,
     pub last_acknowledgment: SequenceNumber,
     /// The end of the highest segment received, which may not be acknowledged yet.
@@ -54,8 +55,17 @@ impl ClaimWindow {
             Some(_) if !self.is_known => Match::Current,
             None if !self.is_known => Match::Distant,
             Some(number) if is_within(number, oldest, newest) => Match::Current,
-            Some(number) if is_within(number, oldest - MAX_REORDERING, oldest) => Match::Reordered,
-            Some(number) if is_within(number, oldest - MAX_FLIGHT, oldest) => Match::Distant,
+            Some(number) if is_within(number, oldest - self.history_length, oldest) => {
+                match oldest - SequenceNumber(number) <= MAX_REORDERING
+                    && is_within(
+                        segment.sequence,
+                        expected - MAX_FLIGHT,
+                        expected + MAX_FLIGHT,
+                    ) {
+                    true => Match::Reordered,
+                    false => Match::Distant,
+                }
+            }
             None if is_within(segment.sequence, expected, self.receive_next) => Match::Current,
             None if is_within(segment.sequence, expected - 1, expected + MAX_FLIGHT) => {
                 Match::Distant
@@ -90,6 +100,11 @@ impl ClaimWindow {
     #[inline]
     pub fn handle_received(&mut self, header: &SegmentHeader, payload_length: usize) {
         if !header.acknowledgment.is_after(self.send_next) {
+            let acknowledged_count = header.acknowledgment - self.send_unacknowledged;
+            self.history_length = self
+                .history_length
+                .saturating_add(acknowledged_count)
+                .min(MAX_FLIGHT);
             self.send_unacknowledged = header.acknowledgment;
         }
         let end = header.get_end_sequence(payload_length);

@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 
 use hashbrown::HashTable;
 use pumice_wire::{
-    InnerAddress, Instant, LinkToken, MacKey, SessionId, Tuple, hash_tuple, mix_bits,
+    InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota, Tuple,
+    hash_tuple, mix_bits,
 };
 
 use super::thresholds::Thresholds;
@@ -111,6 +112,19 @@ impl PlainTable {
         SessionId(mix_bits(
             hash_tuple(self.hash_seed, outer_tuple) ^ u64::from(acknowledgment),
         ))
+    }
+
+    /// The quota of `offer`, under a key that this host can compute again for a cookie's ACK.
+    pub fn localize_quota(&self, offer: PlainOffer, outer_tuple: &Tuple) -> Option<SourceQuota> {
+        let (quota, mut tuple) = (offer.quota?, *outer_tuple);
+        tuple.destination = InnerAddress {
+            ip: SourceQuota::truncate_source(tuple.destination.ip),
+            port: 0,
+        };
+        Some(SourceQuota {
+            source_key: hash_tuple(self.hash_seed, &tuple),
+            ..quota
+        })
     }
 
     /// `tuple` with the next free source port of `ports`. Each destination cycles through the ports,

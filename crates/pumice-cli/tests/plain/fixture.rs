@@ -19,6 +19,8 @@ pub const SERVICES: [&str; 2] = ["192.0.2.1:80", "[2001:db8:2::1]:80"];
 pub const PEER_IPS: [&str; 2] = ["10.9.1.2", "fd09:1::2"];
 /// Where every server listens.
 pub const SERVER_PORT: u16 = 8000;
+/// A build with the feature runs every test on the XDP path.
+pub const HAS_XDP: bool = cfg!(feature = "xdp");
 const GATEWAY_COUNT: usize = 3;
 const FIRST_GATEWAY_SUBNET: usize = 10;
 const FIRST_HOST_SUBNET: usize = 20;
@@ -88,6 +90,13 @@ impl Site {
             (0..GATEWAY_COUNT).map(|index| add_host(&router, FIRST_GATEWAY_SUBNET + index)),
         );
         gateway_hosts.iter().for_each(Namespace::enable_forwarding);
+        for subnet in (FIRST_GATEWAY_SUBNET..)
+            .take(GATEWAY_COUNT)
+            .filter(|_| HAS_XDP)
+        {
+            // Unlike a card, a veth would pass on the peer's checksums unfinished.
+            router.run(&format!("ethtool --offload link{subnet} gro on tx off"));
+        }
         let mut site = Self {
             gateways: BTreeMap::new(),
             peer: add_host(&router, 1),
@@ -125,8 +134,9 @@ impl Site {
     pub fn start_gateway(&mut self, index: usize) {
         let peers =
             Vec::from_iter((0..GATEWAY_COUNT).map(|peer| format!("{}:7401", get_gateway_ip(peer))));
+        let interfaces = Vec::from_iter(HAS_XDP.then_some("eth0"));
         let config = format!(
-            "listen = '{}:7400'\npeers = {peers:?}\nworkers = 2\ncache.capacity = 100000\nadmin = 'unix:{index}.sock'{SHARED_CONFIG}{}",
+            "listen = '{}:7400'\npeers = {peers:?}\nxdp.interfaces = {interfaces:?}\nworkers = 2\ncache.capacity = 100000\nadmin = 'unix:{index}.sock'{SHARED_CONFIG}{}",
             get_gateway_ip(index),
             self.extra_config
         );

@@ -65,6 +65,13 @@ fn flows_survive_scaling_and_the_death_of_every_gateway() {
     assert_echoes(&connections);
     assert!(site.sum_counter("event.session_recovered") >= connections.len() as u64);
 
+    if HAS_XDP {
+        let ipv4_connections = Vec::from_iter((0..20).map(|_| site.connect(SERVICES[0])));
+        let old_count = site.sum_counter("xdp.forwarded");
+        assert_echoes(&ipv4_connections);
+        // Each echo is five segments in each direction.
+        assert!(site.sum_counter("xdp.forwarded") >= old_count + 200);
+    }
     site.gateways.clear();
     site.start_gateway(1);
     assert_echoes(&connections);

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -30,14 +31,18 @@ fn start_interactive(site: &Site, command_line: &str) -> (Process, fs::File) {
 }
 
 /// Checks that each line comes back from the server, with new gateways before the later ones.
-fn assert_session_survives(site: &mut Site, command_line: &str) {
+fn assert_session_survives(
+    site: &mut Site,
+    command_line: &str,
+    format_request: fn(&str) -> String,
+) {
     let (mut client, mut input) = start_interactive(site, command_line);
     for number in 0..3 {
         if number > 0 {
             site.replace_gateways();
         }
-        let line = format!("line {number} {}\n", "x".repeat(3000));
-        input.write_all(line.as_bytes()).unwrap();
+        let line = format!("line {number} {}", "x".repeat(3000));
+        writeln!(input, "{}", format_request(&line)).unwrap();
         client.wait_for_output(&line);
     }
     drop(input);
@@ -81,7 +86,39 @@ fn ssh_session_survives() {
     assert_session_survives(
         &mut site,
         "ssh -T -F none -i key -p 80 -o StrictHostKeyChecking=no -o UserKnownHostsFile=hosts 192.0.2.1",
+        str::to_owned,
     );
+}
+
+#[test]
+fn psql_session_survives() {
+    let Some(mut site) = Site::start(&["psql", "pg_ctlcluster"]) else {
+        return;
+    };
+    let (backend, data) = (
+        site.add_backend(1, HostKind::Tun),
+        tempfile::tempdir().unwrap(),
+    );
+    std::os::unix::fs::chown(&data, Some(65_534), None).unwrap();
+    let script = format!(
+        "PATH=$(ls -d /usr/lib/postgresql/*/bin | tail -n 1):$PATH; initdb -U postgres --no-sync --locale C . \
+         && echo host all all {}/32 trust > pg_hba.conf && exec postgres -D . -h '*' -p {SERVER_PORT} -k ''",
+        PEER_IPS[0]
+    );
+    let mut server = backend.namespace.spawn(
+        Command::new("sh")
+            .args(["-c", &script])
+            .current_dir(&data)
+            .uid(65_534),
+    );
+    server.wait_for_output("ready to accept connections");
+    assert_session_survives(
+        &mut site,
+        "psql -XAt postgresql://postgres@192.0.2.1:80",
+        |text| format!("select '{text}';"),
+    );
+    server.send_signal(pumice_io::Signal::INT);
+    server.wait_for_success();
 }
 
 #[test]
@@ -115,7 +152,7 @@ fn lwip_connection_survives() {
     first_boot.wait_for_output("1 127.0.0.1");
     first_boot.kill();
     fs::remove_file(site.get_path("input")).unwrap();
-    assert_session_survives(&mut site, "./lwip_client");
+    assert_session_survives(&mut site, "./lwip_client", str::to_owned);
 }
 
 #[test]

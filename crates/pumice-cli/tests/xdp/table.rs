@@ -105,6 +105,8 @@ fn removed_entry_is_in_no_slot() {
         return;
     }
     let (_program, mut maps) = attach_program(&XdpOptions {
+        holder_capacity: 0,
+        holder_seed: 0,
         interfaces: &[],
         is_generic: true,
         data_address: "10.1.1.1:7400".parse().unwrap(),

@@ -35,7 +35,7 @@ impl Controller {
             return;
         };
         let mut frames = vec![Frame::Census {
-            data_address: self.config.data_address,
+            process_id: self.seed_hasher.hash(&self.config.data_address),
             digest: census.compute_digest(now, iter_members(&self.registry)),
             warm_up_millis: census
                 .get_warm_up_time(now)
@@ -66,7 +66,7 @@ impl Controller {
         match (frame, &mut self.census) {
             (
                 &Frame::Census {
-                    data_address,
+                    process_id,
                     digest,
                     warm_up_millis,
                 },
@@ -74,7 +74,7 @@ impl Controller {
             ) => {
                 let is_equal = digest == census.compute_digest(now, iter_members(&self.registry));
                 let warm_up_time = is_equal.then(|| Duration::from_millis(warm_up_millis.into()));
-                census.handle_report(now, period, data_address, warm_up_time);
+                census.handle_report(now, period, process_id, warm_up_time);
             }
             (
                 &Frame::EgressRule {
@@ -105,6 +105,7 @@ fn iter_members(registry: &Registry) -> impl Iterator<Item = CensusMember<'_>> {
     entries.map(|entry| CensusMember {
         endpoint_id: entry.endpoint.get_id(),
         incarnation: entry.endpoint.get_incarnation(),
+        services: &entry.endpoint.credential.claims.services,
         lease_end: entry.endpoint.lease_end.load(),
         reported_at: entry.report.proven_at,
         thresholds: &entry.report.thresholds,

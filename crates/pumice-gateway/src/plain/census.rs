@@ -4,16 +4,12 @@
 //! that has just started must first listen for `holder_timeout`, or agree with a peer that has.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, Incarnation, Instant, Threshold, mix_bits};
+use pumice_wire::{EndpointId, Incarnation, Instant, ServiceId, Threshold, mix_bits};
 
 use super::HolderIndex;
 
-/// A silent endpoint may have accepted flows after its last report, so its thresholds are
-/// multiplied by this. It would have had to win a flow with four times its highest draw so far.
-const SILENT_THRESHOLD_FACTOR: u32 = 4;
 /// A peer, or this gateway's own timer, that is absent for this many periods is out of contact.
 const CONTACT_PERIOD_COUNT: u32 = 3;
 
@@ -21,6 +17,7 @@ const CONTACT_PERIOD_COUNT: u32 = 3;
 pub(crate) struct CensusMember<'a> {
     pub endpoint_id: EndpointId,
     pub incarnation: Incarnation,
+    pub services: &'a [ServiceId],
     pub lease_end: Instant,
     /// `thresholds` were computed after this time.
     pub reported_at: Instant,
@@ -40,7 +37,8 @@ pub(crate) struct Census {
     holder_timeout: Duration,
     warm_at: Instant,
     updated_at: Instant,
-    peers: BTreeMap<SocketAddr, PeerAgreement>,
+    /// By a random identifier of each process, so that a restart does not end a disagreement.
+    peers: BTreeMap<u64, PeerAgreement>,
 }
 
 impl Census {
@@ -81,10 +79,10 @@ impl Census {
         &mut self,
         now: Instant,
         period: Duration,
-        peer: SocketAddr,
+        process_id: u64,
         warm_up_time: Option<Duration>,
     ) {
-        let agreement = self.peers.entry(peer).or_default();
+        let agreement = self.peers.entry(process_id).or_default();
         agreement.heard_at = now;
         agreement.is_agreeing = warm_up_time.is_some();
         if let Some(warm_up_time) = warm_up_time {
@@ -121,26 +119,13 @@ impl Census {
             .map(|peer| peer.agreed_at)
             .fold(now, Instant::min);
         for member in members.filter(|member| self.is_possible_holder(now, member)) {
-            let is_leased = now < member.lease_end;
-            if is_leased {
+            if now < member.lease_end {
                 index.complete_at = index.complete_at.min(member.reported_at);
             } else {
-                index.lapsed_at = index.lapsed_at.max(member.lease_end);
+                index.silent_services.extend(member.services);
             }
-            let factor = if is_leased {
-                1
-            } else {
-                SILENT_THRESHOLD_FACTOR
-            };
             for &threshold in member.thresholds {
-                let max_draw = threshold.max_draw.saturating_mul(factor);
-                index.insert(
-                    member.endpoint_id,
-                    Threshold {
-                        max_draw,
-                        ..threshold
-                    },
-                );
+                index.insert(member.endpoint_id, threshold);
             }
         }
         index

@@ -84,16 +84,7 @@ impl EgressRule {
 
     /// Whether the rule carries flows to `destination`.
     pub fn allows_destination(&self, destination: IpAddr) -> bool {
-        // Link-local addresses would reach the gateway's own link, and its cloud metadata service.
-        let is_link_local = match destination {
-            IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
-            IpAddr::V6(ip) => ip.is_unicast_link_local(),
-        };
-        let is_routable = !(is_link_local
-            || destination.is_loopback()
-            || destination.is_multicast()
-            || destination.is_unspecified());
-        is_routable
+        is_routable(destination)
             && (self.destinations.as_ref())
                 .is_none_or(|prefixes| prefixes.iter().any(|prefix| prefix.contains(&destination)))
     }
@@ -177,6 +168,16 @@ impl EgressConflicts {
             .get(&rule.public)
             .is_some_and(|&expires_at| now < expires_at)
     }
+}
+
+/// Whether `ip` can be a remote peer's. A link-local address would reach the gateway's own link.
+pub(crate) fn is_routable(ip: IpAddr) -> bool {
+    let is_link_local = match ip {
+        IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
+        IpAddr::V6(ip) => ip.is_unicast_link_local(),
+    };
+    !(is_link_local || ip.is_loopback() || ip.is_multicast() || ip.is_unspecified())
+        && ip == ip.to_canonical()
 }
 
 fn has_overlap(left: IpNet, right: IpNet) -> bool {

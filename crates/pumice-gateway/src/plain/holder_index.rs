@@ -4,7 +4,7 @@
 //! exceeds. So the holder is among the backends whose draw is within their threshold, however
 //! weights and membership have changed since the flow opened.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use pumice_wire::{EndpointId, FlowHashKind, Instant, ServiceId, Threshold, compute_draw};
 
 /// The hashes of one flow, indexed by [`FlowHashKind`].
@@ -24,9 +24,9 @@ pub(crate) struct HolderIndex {
     /// The index covers every flow that existed at this time at an endpoint that some gateway in
     /// contact has heard.
     pub complete_at: Instant,
-    /// When a lease last ended. Peers that agreed before then may still hear that endpoint, and its
-    /// thresholds here may be old.
-    pub lapsed_at: Instant,
+    /// The services of the endpoints without a lease. Such an endpoint may have accepted any flow
+    /// since its last report.
+    pub silent_services: HashSet<ServiceId>,
     /// Whether gateways in contact have listened for `holder_timeout`, so that an endpoint that none
     /// has heard counts as gone.
     pub is_warm: bool,

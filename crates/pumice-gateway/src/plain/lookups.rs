@@ -65,8 +65,8 @@ pub(crate) struct Lookup {
     pub arrived_at: Instant,
     /// The endpoint that this gateway took for the holder.
     pub former_holder_id: Option<EndpointId>,
-    /// Whether that endpoint had shown that it held the flow.
-    pub is_holder_confirmed: bool,
+    /// Whether that endpoint had shown that it held the flow, and has restarted or left.
+    pub has_holder_ended: bool,
     /// The candidate that was asked before the others were listed.
     first_id: Option<EndpointId>,
     /// The candidates whose answers are outstanding.
@@ -92,7 +92,7 @@ impl Lookup {
             input,
             arrived_at: now,
             former_holder_id,
-            is_holder_confirmed: false,
+            has_holder_ended: false,
             first_id: None,
             pending_ids: Vec::new(),
             remaining_ids: None,

@@ -84,6 +84,7 @@ impl<'a> Turn<'a> {
                     self.send_cookie(&opener_route, nonce);
                     return Ok(());
                 }
+                self.check_limits(packet.tuple, opener)?;
                 let public_address = self.pick_public_address(packet.tuple, nonce)?;
                 let session = Session {
                     session_id: SessionId::default(),

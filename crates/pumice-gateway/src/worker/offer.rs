@@ -45,6 +45,7 @@ impl Turn<'_> {
             attempt: offer.attempt,
             is_validated: offer.is_validated,
             port_range: policy.settings.public_ports.clone().into_inner(),
+            quota: self.find_quota(session.opener_tuple, session.opener),
             origin: route.signer.map(|_| Origin {
                 client: session.opener_tuple.source,
                 service: session.opener_tuple.destination,

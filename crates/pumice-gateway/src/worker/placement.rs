@@ -2,11 +2,14 @@
 
 use std::net::IpAddr;
 
-use pumice_wire::{EndpointId, GatewayState, InnerAddress, Nonce, RefuseReason, Tuple};
+use pumice_wire::{
+    EndpointId, GatewayState, InnerAddress, Nonce, RefuseReason, SourceQuota, Tuple,
+};
 
 use super::Turn;
 use crate::balancer::Backend;
 use crate::directory::Endpoint;
+use crate::limits::Client;
 use crate::snapshot::BalancerKey;
 use crate::{Algorithm, Locator};
 
@@ -51,11 +54,8 @@ impl<'a> Turn<'a> {
         let is_ipv4 = destination.ip.is_ipv4();
         // One endpoint cannot hold both ends of a session, which have the same session id.
         let opener_id = opener.get_endpoint_id();
-        let source_ip = match opener {
-            Locator::Outside(underlay) => underlay.ip(),
-            Locator::Inside { .. } => opener_tuple.source.ip,
-        };
-        if !service.allows_opener(opener_id.is_inside(), source_ip) {
+        let client = Client::new(opener, opener_tuple.source.ip);
+        if !service.allows_opener(client.is_inside, client.ip) {
             return Err(Failure::Refused(RefuseReason::AccessDenied));
         }
         let key = BalancerKey {
@@ -130,6 +130,27 @@ impl<'a> Turn<'a> {
         Ok(second
             .filter(|second| !is_saturated(second))
             .unwrap_or(first))
+    }
+
+    /// Counts a new SYN against the limits of its service, if it has one.
+    pub(super) fn check_limits(&self, tuple: Tuple, opener: Locator) -> Result<(), Failure> {
+        match self.snapshot.policy.find_service(tuple.destination) {
+            Some(service)
+                if !service
+                    .limiter
+                    .try_admit(self.now, Client::new(opener, tuple.source.ip)) =>
+            {
+                Err(Failure::Refused(RefuseReason::LimitReached))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn find_quota(&self, tuple: Tuple, opener: Locator) -> Option<SourceQuota> {
+        let service = self.snapshot.policy.find_service(tuple.destination)?;
+        service
+            .limiter
+            .find_quota(Client::new(opener, tuple.source.ip))
     }
 
     /// The number of backends that take flows for the service at `address`.

@@ -41,7 +41,7 @@ impl Worker {
         }
     }
 
-    /// Passes this turn's IP packets for plain peers to `send`. Call it after [`Self::flush`].
+    /// Passes this turn's IP packets for plain peers to `send`.
     pub fn drain_plain_packets(&mut self, mut send: impl FnMut(&[u8])) {
         let PlainState {
             output_bytes,

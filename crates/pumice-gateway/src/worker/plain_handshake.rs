@@ -10,9 +10,9 @@ use super::input::{Input, Sender};
 use super::placement::Failure;
 use crate::balancer::Backend;
 use crate::directory::Endpoint;
-use crate::plain::FlowHashes;
+use crate::plain::{FlowHashes, is_routable};
 use crate::snapshot::BalancerKey;
-use crate::{Algorithm, DropReason, Event, PortBlock};
+use crate::{Algorithm, DropReason, Event, Locator, PortBlock};
 
 /// The backend that has rejected a SYN, with the fields of its `PlainReject`.
 type Rejection = (EndpointId, RejectReason, u8);
@@ -56,6 +56,9 @@ impl<'a> Turn<'a> {
             .policy
             .find_service(tuple.destination)
             .ok_or(DropReason::UnknownDestination)?;
+        if !is_routable(tuple.source.ip) {
+            return Err(DropReason::ForbiddenSource);
+        }
         let result = match service.allows_opener(false, tuple.source.ip) {
             true => self.admit_plain_syn(&tuple, rejection),
             false => Err(Failure::Refused(RefuseReason::AccessDenied)),
@@ -74,14 +77,13 @@ impl<'a> Turn<'a> {
             }
             Err(_) => return Err(DropReason::ReceiverUnreachable),
         };
-        // Anyone can forge a SYN, so it does not displace the entry of a live flow.
+        // Anyone can forge a SYN, so it does not displace an entry, but only makes it unconfirmed.
         let holders = &mut self.state.plain.holders;
-        if holders
+        let holder_id = (holders
             .find_entry(&tuple)
-            .is_none_or(|entry| Some(entry.get_holder_id()) == rejection.map(|(id, ..)| id))
-        {
-            holders.insert(&tuple, backend.get_id(), false);
-        }
+            .map(|entry| entry.get_holder_id()))
+        .filter(|&id| Some(id) != rejection.map(|(id, ..)| id));
+        holders.insert(&tuple, holder_id.unwrap_or(backend.get_id()), false);
         header.flags = TcpFlags::SYN;
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
         self.send_frame(
@@ -102,6 +104,7 @@ impl<'a> Turn<'a> {
             if self.state.plain.lookups.is_half_full() {
                 return Err(Failure::Refused(RefuseReason::Overloaded));
             }
+            self.check_limits(*tuple, Locator::Outside(tuple.source.into()))?;
             let is_directory_complete = self.snapshot.state == GatewayState::Ready
                 && self.now >= self.snapshot.first_lease_end;
             return self.place_plain_flow(tuple, None).ok_or(
@@ -162,6 +165,7 @@ impl<'a> Turn<'a> {
             backend,
             PlainOffer {
                 attempt: 0,
+                quota: self.find_quota(*tuple, Locator::Outside(tuple.source.into())),
                 port,
                 threshold,
             },

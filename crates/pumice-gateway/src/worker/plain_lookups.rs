@@ -20,9 +20,14 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         self.count_event(Event::CacheMiss);
         let mut lookup = Lookup::new(self.now, segment, input, holder_id);
-        lookup.is_holder_confirmed = holder_id.is_some_and(|id| {
+        lookup.has_holder_ended = holder_id.is_some_and(|id| {
             let entry = self.state.plain.holders.find_entry(&segment.tuple);
             entry.is_some_and(|entry| entry.is_confirmed() && entry.get_holder_id() == id)
+                && !self
+                    .snapshot
+                    .directory
+                    .get_former_incarnations(id)
+                    .is_empty()
         });
         let id = self
             .state
@@ -214,30 +219,31 @@ impl<'a> Turn<'a> {
         ids
     }
 
-    /// Before the cluster is warm, an unheard endpoint may hold any flow. That is ruled out only for
-    /// a tuple whose holder this gateway knew, and that holder is always among the candidates.
+    /// An endpoint that is silent, or that a cold gateway has not heard, may hold any flow. That is
+    /// ruled out only if this gateway has carried the flow for a holder that has since ended.
     fn assess_evidence(&mut self, id: u64) -> Evidence {
-        let (snapshot, now) = (self.snapshot, self.now);
-        let index = &snapshot.plain.holders;
-        let has_conflict = |tuple: Tuple| {
-            (snapshot.policy.find_egress_rule(tuple.destination.ip))
-                .is_some_and(|rule| snapshot.plain.conflicts.contains(now, rule))
+        let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
+        let Some(lookup) = self
+            .state
+            .plain
+            .lookups
+            .get_mut(id)
+            .filter(|lookup| lookup.can_draw_reset())
+        else {
+            return Evidence::Unavailable;
         };
-        match self.state.plain.lookups.get_mut(id) {
-            Some(lookup)
-                if lookup.can_draw_reset()
-                    && lookup.arrived_at >= index.lapsed_at
-                    && !has_conflict(lookup.segment.tuple)
-                    && snapshot.state != GatewayState::Starting
-                    && (index.is_warm || lookup.is_holder_confirmed) =>
-            {
-                if lookup.arrived_at <= index.complete_at {
-                    Evidence::Complete
-                } else {
-                    Evidence::Pending
-                }
-            }
-            _ => Evidence::Unavailable,
+        let destination = lookup.segment.tuple.destination;
+        let has_conflict = (snapshot.policy.find_egress_rule(destination.ip))
+            .is_some_and(|rule| snapshot.plain.conflicts.contains(self.now, rule));
+        let has_silent_backend = (snapshot.policy.find_service(destination))
+            .is_some_and(|service| index.silent_services.contains(&service.service_id));
+        let knows_all_holders = index.is_warm && !has_silent_backend || lookup.has_holder_ended;
+        if has_conflict || snapshot.state == GatewayState::Starting || !knows_all_holders {
+            Evidence::Unavailable
+        } else if lookup.arrived_at <= index.complete_at {
+            Evidence::Complete
+        } else {
+            Evidence::Pending
         }
     }
 }

@@ -34,6 +34,7 @@ impl From<RejectReason> for Failure {
     fn from(reason: RejectReason) -> Self {
         Self::Refused(match reason {
             RejectReason::NotListening => RefuseReason::NotListening,
+            RejectReason::QuotaReached => RefuseReason::LimitReached,
             _ => RefuseReason::Overloaded,
         })
     }
@@ -136,7 +137,7 @@ impl<'a> Turn<'a> {
         attempt: u8,
         service: InnerAddress,
     ) -> bool {
-        usize::from(attempt) < MIN_BACKEND_RETRIES
+        reason != RejectReason::QuotaReached && usize::from(attempt) < MIN_BACKEND_RETRIES
             || reason == RejectReason::NotListening
                 && attempt < u8::MAX
                 && usize::from(attempt) < self.count_backends(service) + MIN_BACKEND_RETRIES

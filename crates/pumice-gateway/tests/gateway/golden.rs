@@ -176,7 +176,7 @@ fn every_frame_type_has_its_bytes() {
     let frames = [
         Frame::Packet { packet },
         Frame::Open { retransmission_count: 2, cookie: token, padding, packet },
-        Frame::Syn { attempt: 3, is_validated: true, port_range: (1024, 65535), origin, backup, packet },
+        Frame::Syn { quota: Some(SourceQuota { source_key: 5, max_count: 100 }), attempt: 3, is_validated: true, port_range: (1024, 65535), origin, backup, packet },
         Frame::Accept { nonce, backup, packet },
         Frame::Reject { reason: RejectReason::Overloaded, attempt: 3, is_validated: true, free_port: 2000, backup, packet },
         Frame::Refuse { nonce, reason: RefuseReason::OwnService },
@@ -211,14 +211,14 @@ fn every_frame_type_has_its_bytes() {
         Frame::Enroll { token, padding, claims: group },
         Frame::Enrolled { token, answers: b"sealed" },
         Frame::Plain { token: link_token, packet },
-        Frame::PlainSyn { offer: PlainOffer { attempt: 1, port: 8080, threshold }, packet },
+        Frame::PlainSyn { offer: PlainOffer { attempt: 1, port: 8080, threshold, quota: None }, packet },
         Frame::PlainReject { reason: RejectReason::NotListening, attempt: 1, packet },
         Frame::PlainQuery { lookup_id: token, segment: SegmentSummary { tuple, sequence: 1, acknowledgment: Some(2) } },
         Frame::PlainAnswer { lookup_id: token, claim: Claim::Uncertain },
         Frame::PlainReturn { token: link_token, packet },
         Frame::PlainError { error: IcmpError { tuple, sequence: 1, mtu: Some(1400) } },
         Frame::PlainGrant { nonce, public_ip: tuple.source.ip, port_range: (1024, 2047) },
-        Frame::Census { data_address: get_underlay(1), digest: token, warm_up_millis: 120_000 },
+        Frame::Census { process_id: 9, digest: token, warm_up_millis: 120_000 },
         Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
     ];
     let mut text = String::new();

@@ -11,3 +11,4 @@ mod limits;
 mod outcomes;
 mod peers;
 mod rotation;
+mod service_limits;

@@ -17,7 +17,7 @@ use super::mapped_array::MappedArray;
 pub struct EndpointTable {
     slots: MappedArray<Slot<EndpointEntry>>,
     /// The words of the [`EndpointKeys`] of each slot.
-    keys: MappedArray<[AtomicU64; 4]>,
+    keys: MappedArray<[AtomicU64; 5]>,
     hints: MappedArray<AtomicU32>,
     entry_count: usize,
 }
@@ -26,7 +26,7 @@ impl EndpointTable {
     /// `slots` has the capacity and [`PROBE_COUNT`] more.
     pub(super) fn new(
         slots: MappedArray<Slot<EndpointEntry>>,
-        keys: MappedArray<[AtomicU64; 4]>,
+        keys: MappedArray<[AtomicU64; 5]>,
         hints: MappedArray<AtomicU32>,
     ) -> Self {
         Self {
@@ -110,6 +110,7 @@ mod tests {
             MappedArray::create_anonymous(ENDPOINT_HINT_COUNT),
         );
         let keys = EndpointKeys {
+            link_secret: 0,
             endpoint_key: MacKey([0; 16]),
             gateway_key: MacKey([0; 16]),
         };

@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use pumice_wire::Instant;
 use pumice_wire::checksum::sum_bytes;
-use pumice_xdp::{Headers, UnderlayAddress};
+use pumice_wire::{Instant, Packet};
+use pumice_xdp::{
+    ETHERNET_HEADER_LENGTH, Headers, NextHop, UnderlayAddress, write_ethernet_header,
+};
 
 use super::XdpOptions;
 use super::next_hops::{NextHopReader, NextHops};
@@ -94,6 +96,53 @@ impl RawSender {
         }
     }
 
+    /// Queues a plain peer's IP packet until the next [`Self::send`], and returns
+    /// whether it could.
+    pub fn push_plain_packet(&mut self, packet: &[u8], report: &mut SendReport) -> bool {
+        let Ok(destination) = Packet::parse(packet).map(|packet| packet.tuple.destination.ip)
+        else {
+            return false;
+        };
+        let hop = self
+            .next_hops
+            .load()
+            .find(SocketAddr::new(destination, self.source.port()));
+        let is_usable = |hop: &NextHop| {
+            destination.is_ipv4() == self.source.is_ipv4() && packet.len() <= hop.mtu as usize
+        };
+        hop.filter(is_usable).is_some_and(|hop| {
+            self.push_frame(
+                &hop,
+                ETHERNET_HEADER_LENGTH + packet.len(),
+                report,
+                |mut frame| {
+                    write_ethernet_header(&mut frame, &hop, destination.is_ipv4());
+                    frame.copy_from_slice(packet);
+                },
+            )
+        })
+    }
+
+    #[inline]
+    fn push_frame(
+        &self,
+        hop: &NextHop,
+        length: usize,
+        report: &mut SendReport,
+        write_frame: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        let queue = self
+            .queues
+            .iter()
+            .find(|(index, _)| *index == hop.interface_index);
+        queue.is_some_and(|(_, queue)| {
+            queue
+                .lock()
+                .unwrap()
+                .push_frame(length, report, write_frame)
+        })
+    }
+
     /// Returns whether a ring has taken `transmit`.
     #[inline]
     fn push_datagram<const IS_IPV4: bool>(
@@ -113,15 +162,9 @@ impl RawSender {
             return false;
         };
 
-        let Some((_, queue)) = self
-            .queues
-            .iter()
-            .find(|(index, _)| *index == hop.interface_index)
-        else {
-            return false;
-        };
         let addresses = [self.source, destination].map(UnderlayAddress::from);
-        queue.lock().unwrap().push_frame(
+        self.push_frame(
+            &hop,
             Headers::<IS_IPV4>::LENGTH + payload.len(),
             report,
             |frame| {

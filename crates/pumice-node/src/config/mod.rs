@@ -18,7 +18,7 @@ use pumice_config::{
     ConfigDuration, ConfigError, ConfigSize, PortRange, deserialize_option_ignoring_case,
     load_toml, resolve_path,
 };
-use pumice_gateway::{Access, Algorithm};
+use pumice_gateway::{Access, Algorithm, Limits};
 use serde::{Deserialize, Serialize};
 
 pub use addresses::{AdminAddress, Prefix};
@@ -163,6 +163,9 @@ pub struct ServiceConfig {
     /// If present, only these may connect: outside clients by the address that their packets come
     /// from, and inside endpoints by their inner address.
     pub allowed_sources: Option<Vec<Prefix>>,
+    /// Limits on the connections to `address`.
+    #[serde(default)]
+    pub limits: Limits,
     /// How backends are picked. It applies to every entry with this name.
     #[serde(default, deserialize_with = "deserialize_option_ignoring_case")]
     pub algorithm: Option<Algorithm>,
@@ -181,6 +184,7 @@ impl ServiceConfig {
             address,
             access: Some(Access::Public),
             allowed_sources: None,
+            limits: Limits::default(),
             algorithm: None,
             slow_start: None,
             fail_open: None,

@@ -18,6 +18,7 @@ impl NodeConfig {
         let services = self.services.iter().map(|service| Service {
             service_id: ServiceId::from_name(&service.name),
             address: service.address.into(),
+            limits: service.limits,
             access: service.access.unwrap_or_default(),
             allowed_sources: (service.allowed_sources.as_ref())
                 .map(|prefixes| prefixes.iter().map(|prefix| prefix.0).collect()),

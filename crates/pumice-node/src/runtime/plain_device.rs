@@ -116,12 +116,18 @@ impl PlainQueue {
             let Some(length) = self.queue.read_bytes(&mut self.buffer)? else {
                 return Ok(false);
             };
-            let now = self.read_clock();
-            if now >= self.discard_until {
+            if let Some(now) = self.check_clock() {
                 worker.handle_plain_packet(now, &self.buffer[..length]);
             }
         }
         Ok(true)
+    }
+
+    /// Handles a packet that the XDP program has passed on.
+    pub fn handle_packet(&mut self, worker: &mut Worker, packet: &[u8]) {
+        if let Some(now) = self.check_clock() {
+            worker.handle_plain_packet(now, packet);
+        }
     }
 
     /// Passes the packets of this turn to `send`. `has_input` says whether the turn has left anything unread.
@@ -133,23 +139,23 @@ impl PlainQueue {
     ) {
         let is_continuous = read_clock() - self.last_turn_at < MAX_PAUSE;
         worker.drain_plain_packets(|packet| {
-            if self.read_clock() >= self.discard_until {
+            if self.check_clock().is_some() {
                 send(&self.queue, packet);
             }
         });
-        self.read_clock();
+        self.check_clock();
         if is_continuous && !has_input {
             self.discard_until = Instant::ZERO;
         }
     }
 
-    /// Reads the clock, and starts to discard if the process has been paused.
-    fn read_clock(&mut self) -> Instant {
+    /// Returns the time, or `None` while packets are discarded because the process has been paused.
+    fn check_clock(&mut self) -> Option<Instant> {
         let now = read_clock();
         if now - std::mem::replace(&mut self.last_turn_at, now) >= MAX_PAUSE {
             self.discard_until = now + MAX_TURN_INTERVAL;
         }
-        now
+        (now >= self.discard_until).then_some(now)
     }
 }
 

@@ -154,12 +154,19 @@ impl SocketIo {
         }
     }
 
-    /// Sends one IP packet to a plain peer.
+    /// Sends one IP packet to a plain peer, at the latest in the next [`Self::send`].
     pub(super) fn send_plain_packet(&mut self, queue: &TunQueue, packet: &[u8]) {
-        match queue.write_packet(packet) {
-            Ok(()) => self.counters.sent_count += 1,
-            Err(_) => self.counters.send_failure_count += 1,
+        let mut report = SendReport::default();
+        if !(self.raw_sender.as_mut())
+            .is_some_and(|sender| sender.push_plain_packet(packet, &mut report))
+        {
+            match queue.write_packet(packet) {
+                Ok(()) => report.sent_count += 1,
+                Err(_) => report.dropped_count += 1,
+            }
         }
+        self.counters.sent_count += report.sent_count as u64;
+        self.counters.send_failure_count += report.dropped_count as u64;
     }
 
     /// The counters, with the kernel's drops and queues at `sockets`.

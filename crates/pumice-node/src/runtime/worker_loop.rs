@@ -152,8 +152,14 @@ impl WorkerLoop {
     /// Serves the rings and the `readable` sockets, and returns whether more may be queued.
     fn receive_input(&mut self, readable: &[bool]) -> io::Result<bool> {
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
-        let mut handle = |now, batch: &ReceiveBatch| {
-            handle_batch(&mut self.worker, &mut self.recoveries, now, batch)
+        let mut handle = |plain_queue: Option<&mut PlainQueue>, now, batch: &ReceiveBatch| {
+            handle_batch(
+                &mut self.worker,
+                &mut self.recoveries,
+                plain_queue,
+                now,
+                batch,
+            )
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
             // While established flows wait, new connections get one batch.
@@ -163,20 +169,26 @@ impl WorkerLoop {
             if let Some(rings) = &mut self.rings {
                 has_input |= self
                     .io
-                    .receive(&mut rings[class], work_budget, &mut handle)?;
+                    .receive(&mut rings[class], work_budget, |now, batch| {
+                        handle(self.plain_queue.as_mut(), now, batch)
+                    })?;
             }
             for socket in indexes.filter_map(|index| sockets[index].filter(|_| readable[index])) {
-                has_input |= self.io.receive(socket, work_budget, &mut handle)?;
+                has_input |= self
+                    .io
+                    .receive(socket, work_budget, |now, batch| handle(None, now, batch))?;
             }
         }
         Ok(has_input)
     }
 }
 
-/// Returns the number of frames that only joined a queue, or repeated one in it.
+/// Returns the number of frames that only joined a queue, or repeated one in it. `plain_queue` is
+/// given for a ring's batch, in which source port 0 marks a plain peer's packet.
 fn handle_batch(
     worker: &mut Worker,
     recoveries: &mut Option<ProgramRecoveries>,
+    mut plain_queue: Option<&mut PlainQueue>,
     now: Instant,
     batch: &ReceiveBatch,
 ) -> usize {
@@ -189,9 +201,10 @@ fn handle_batch(
     let old_count = count_deferred(worker);
     worker.prefetch_sessions(batch.iter().map(|(_, payload)| payload));
     for (source, payload) in batch.iter() {
-        match recoveries {
-            Some(recoveries) => recoveries.handle_datagram(worker, now, source, payload),
-            None => worker.handle_datagram(now, source, payload),
+        match (&mut plain_queue, &mut *recoveries) {
+            (Some(queue), _) if source.port() == 0 => queue.handle_packet(worker, payload),
+            (_, Some(recoveries)) => recoveries.handle_datagram(worker, now, source, payload),
+            (_, None) => worker.handle_datagram(now, source, payload),
         }
     }
     (count_deferred(worker) - old_count) as usize
@@ -227,6 +240,11 @@ impl EventLoop for WorkerLoop {
             self.worker.flush(now).clear();
             self.worker.drain_plain_packets(|_| {});
         }
+        if let Some(queue) = &mut self.plain_queue {
+            queue.send_packets(&mut self.worker, has_input, |queue, packet| {
+                self.io.send_plain_packet(queue, packet)
+            });
+        }
         let outbox = self.worker.flush(now);
         let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);
         self.io.send(
@@ -235,11 +253,6 @@ impl EventLoop for WorkerLoop {
             now,
             |destination| self.moderator.record_bundle(destination),
         );
-        if let Some(queue) = &mut self.plain_queue {
-            queue.send_packets(&mut self.worker, has_input, |queue, packet| {
-                self.io.send_plain_packet(queue, packet)
-            });
-        }
         let min_turn_time = self.moderator.finish_turn(now);
         let has_backlog = has_input || self.worker.get_deadline() == Some(Instant::ZERO);
         if !has_backlog && !min_turn_time.is_zero() {

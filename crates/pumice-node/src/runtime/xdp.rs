@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use pumice_gateway::{ClusterKeys, Controller, Worker};
+use pumice_gateway::{ClusterKeys, Controller, HolderCache, Worker};
 use pumice_io::xdp::{
-    EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, SealingKeyTable, XdpOptions,
-    XdpProgram, attach_program, disable_vlan_stripping,
+    EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, PlainPrefixTable, SealingKeyTable,
+    XdpOptions, XdpProgram, attach_program, disable_vlan_stripping,
 };
 pub(super) use pumice_io::xdp::{RawSender, ReceiveRing};
 use pumice_io::{Waker, read_clock, wait_readable};
@@ -40,6 +40,8 @@ pub(crate) struct XdpPath {
     program: XdpProgram,
     flow_roots: [Arc<FlowTableRoot>; 2],
     endpoints: EndpointTable,
+    /// Present if the gateway serves plain peers.
+    plain_prefixes: Option<PlainPrefixTable>,
     sealing_keys: SealingKeyTable,
     /// Those that `sealing_keys` has.
     keys: Option<ClusterKeys>,
@@ -83,6 +85,11 @@ impl XdpPath {
             },
             wide_flow_capacity: config.xdp.ipv6_capacity,
             endpoint_capacity: ENDPOINT_CAPACITY,
+            holder_capacity: config
+                .plain
+                .as_ref()
+                .map_or(0, |_| config.cache.capacity as u32),
+            holder_seed: rand::random(),
         };
         let (program, maps) = attach_program(&options).map_err(NodeError::Xdp)?;
         tracing::info!(interfaces = ?options.interfaces, "XDP program attached");
@@ -99,6 +106,7 @@ impl XdpPath {
             has_failed: false,
         };
         let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
+        let holders = HolderCache::from_slots(Arc::new(maps.holders), options.holder_seed);
         let tables = maps.ipv4_flows.into_iter().zip(maps.wide_flows);
         for ((worker, (ipv4_table, wide_table)), lane) in
             workers.iter_mut().zip(tables).zip(0..=u8::MAX)
@@ -111,6 +119,7 @@ impl XdpPath {
                 table: wide_table,
                 is_underlay_ipv4,
             });
+            worker.set_holder_cache(holders.clone());
             let reports = reports.clone();
             worker.set_fin_source(Box::new(LaneFinReports { reports, lane }));
         }
@@ -123,6 +132,7 @@ impl XdpPath {
             program,
             flow_roots: maps.flow_roots,
             endpoints: maps.endpoints,
+            plain_prefixes: config.plain.as_ref().and(Some(maps.plain_prefixes)),
             sealing_keys: maps.sealing_keys,
             keys: None,
             is_underlay_ipv4,
@@ -164,11 +174,14 @@ impl XdpPath {
                 .set_keys(newest_keys.map(|(&id, key)| (id, key.derive_sealing_key())))?;
             self.keys = Some(keys.clone());
         }
+        if let Some(table) = &mut self.plain_prefixes {
+            table.set_prefixes(controller.get_settings().iter_plain_prefixes())?;
+        }
         for (endpoint_id, lease) in controller.iter_lease_changes() {
             let lease = lease.filter(|lease| self.is_supported(lease.address));
             match lease.zip(controller.find_credential(endpoint_id)) {
                 Some((lease, credential)) => {
-                    let keys = EndpointKeys::new(credential);
+                    let keys = EndpointKeys::new(credential, lease.incarnation);
                     let entry = EndpointEntry {
                         lease_end_nanos: lease.end.as_micros().saturating_mul(1000),
                         ip: PackedIp::pack(lease.address.ip()),

@@ -42,6 +42,10 @@ impl XdpPath {
 pub(super) enum RawSender {}
 
 impl RawSender {
+    pub(super) fn push_plain_packet(&mut self, _: &[u8], _: &mut SendReport) -> bool {
+        match *self {}
+    }
+
     pub(super) fn send<'a>(
         &mut self,
         _: Instant,

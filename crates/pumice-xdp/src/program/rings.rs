@@ -6,9 +6,10 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
 use pumice_wire::{DatagramFlags, DatagramHeader, OPEN_FRAME_TYPE, is_heartbeat_datagram};
 
-use super::maps::{get_parameters, get_record_buffer};
-use super::underlay::Underlay;
+use super::maps::{RingRecord, get_parameters, get_record_buffer};
+use super::underlay::{Underlay, copy_frame_bytes};
 use super::{PACKET_OFFSET, get_worker_lane};
+use crate::headers::ETHERNET_HEADER_LENGTH;
 use crate::{Outcome, RingClass, RingHeader};
 
 /// The loader creates the rings, each with its own size.
@@ -32,14 +33,49 @@ pub(super) fn push_datagram<const IS_IPV4: bool>(context: &XdpContext) -> Option
     } else {
         RingClass::Outside
     };
-    let ring = RINGS.get(class.get_index(get_worker_lane(header.lane)))?;
-    // A reservation in a ring needs a constant length, and a copy from this buffer does not.
     let record = get_record_buffer()?;
     record.header = underlay.read_source().into();
-    let length = size_of::<RingHeader>() + underlay.copy_payload(&mut record.datagram)?;
+    if record.header.port == 0 {
+        return None;
+    }
+    let length = underlay.copy_payload(&mut record.datagram)?;
+    push_record(class, get_worker_lane(header.lane), record, length)
+}
+
+/// Passes on a plain peer's IP packet of `length` bytes. `None` if it must take the TUN device.
+#[inline(never)]
+pub(super) fn push_plain_packet(
+    context: &XdpContext,
+    class: RingClass,
+    lane: u8,
+    length: usize,
+) -> Option<Outcome> {
+    let record = get_record_buffer().filter(|_| get_parameters().has_rings != 0)?;
+    record.header.port = 0;
+    let length = copy_frame_bytes(
+        context,
+        ETHERNET_HEADER_LENGTH,
+        length,
+        &mut record.datagram,
+    )?;
+    push_record(class, lane, record, length)
+}
+
+/// A reservation in a ring needs a constant length, and a copy from `record` does not.
+#[inline(always)]
+fn push_record(
+    class: RingClass,
+    lane: u8,
+    record: &RingRecord,
+    payload_length: usize,
+) -> Option<Outcome> {
+    let length = size_of::<RingHeader>() + payload_length;
     // SAFETY: `RingRecord` has no padding, and at least `length` bytes.
     let bytes = unsafe { core::slice::from_raw_parts((&raw const *record).cast(), length) };
-    match ring.output_untyped::<[u8]>(bytes, 0) {
+    match RINGS
+        .get(class.get_index(lane))?
+        .output_untyped::<[u8]>(bytes, 0)
+    {
         Ok(()) => Some(Outcome::RawReceived),
         // The kernel's stack would spend the overloaded core on a SYN that its socket then drops.
         Err(_) => (class == RingClass::Opening).then_some(Outcome::DroppedSyn),

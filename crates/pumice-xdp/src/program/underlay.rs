@@ -89,17 +89,12 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
     /// Copies the UDP payload to the start of `buffer` and returns its length, if it fits.
     #[inline(always)]
     pub fn copy_payload<const N: usize>(&self, buffer: &mut [u8; N]) -> Option<usize> {
-        // The verifier needs both bounds on the register that is passed, so the optimizer must
-        // not derive the length from the offset that was compared.
-        let last_offset = hide_value(self.get_frame_length() - Self::PAYLOAD_OFFSET - 1);
-        if last_offset >= N {
-            return None;
-        }
-        let length = last_offset as u32 + 1;
-        let (offset, target) = (Self::PAYLOAD_OFFSET as u32, buffer.as_mut_ptr().cast());
-        // SAFETY: `buffer` has at least `length` bytes.
-        let result = unsafe { bpf_xdp_load_bytes(self.context.ctx, offset, target, length) };
-        (result == 0).then_some(length as usize)
+        copy_frame_bytes(
+            self.context,
+            Self::PAYLOAD_OFFSET,
+            self.get_frame_length() - Self::PAYLOAD_OFFSET,
+            buffer,
+        )
     }
 
     /// The whole UDP payload, if it has `min_length` bytes. The verifier refuses a program that
@@ -189,11 +184,7 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         payload_sum: u64,
     ) -> u32 {
         self.write_headers(hop, addresses, payload_sum);
-        if hop.interface_index as usize == self.context.ingress_ifindex() {
-            return xdp_action::XDP_TX;
-        }
-        // SAFETY: the helper has no precondition.
-        unsafe { bpf_redirect(hop.interface_index, 0) as u32 }
+        select_output(self.context, hop)
     }
 
     #[inline(always)]
@@ -241,6 +232,43 @@ fn get_data_address() -> UnderlayAddress {
         ip: get_parameters().ips[0],
         port: get_parameters().ports[0],
     }
+}
+
+/// The action that sends a frame to `hop`.
+#[inline(always)]
+pub(super) fn select_output(context: &XdpContext, hop: &NextHop) -> u32 {
+    if hop.interface_index as usize == context.ingress_ifindex() {
+        return xdp_action::XDP_TX;
+    }
+    // SAFETY: the helper has no precondition.
+    unsafe { bpf_redirect(hop.interface_index, 0) as u32 }
+}
+
+/// Copies `length` bytes of the frame, from `offset` on, to the start of `buffer`, if they fit.
+#[inline(always)]
+pub(super) fn copy_frame_bytes<const N: usize>(
+    context: &XdpContext,
+    offset: usize,
+    length: usize,
+    buffer: &mut [u8; N],
+) -> Option<usize> {
+    // The verifier needs both bounds on the register that is passed, so the optimizer must
+    // not derive the length from the offset that was compared.
+    let last_offset = hide_value(length.wrapping_sub(1));
+    if last_offset >= N {
+        return None;
+    }
+    let length = last_offset as u32 + 1;
+    // SAFETY: `buffer` has at least `length` bytes.
+    let result = unsafe {
+        bpf_xdp_load_bytes(
+            context.ctx,
+            offset as u32,
+            buffer.as_mut_ptr().cast(),
+            length,
+        )
+    };
+    (result == 0).then_some(length as usize)
 }
 
 /// The checksum sum of a `datagram` of one packet, from its headers alone.

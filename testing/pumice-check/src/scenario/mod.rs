@@ -57,7 +57,10 @@ impl Scenario {
 
     /// Returns the outside link of `class`: `[network.outside]` with the class's overrides.
     pub fn get_outside_link(&self, class: &FlowClass) -> Link {
-        class.network.apply_to(self.get_default_outside_link())
+        Link {
+            is_plain: class.peer == PeerKind::Plain,
+            ..class.network.apply_to(self.get_default_outside_link())
+        }
     }
 
     /// Returns `[network.outside]`, with defaults filled in.
@@ -175,6 +178,9 @@ pub struct FlowClass {
     /// Which kinds of endpoint open and accept.
     #[serde(deserialize_with = "deserialize_ignoring_case")]
     pub direction: Direction,
+    /// What the outside end runs.
+    #[serde(default, deserialize_with = "deserialize_ignoring_case")]
+    pub peer: PeerKind,
     /// Long flows, opened evenly. Excludes `rate`.
     pub count: Option<u64>,
     /// Short flows a second. Excludes `count`.
@@ -219,6 +225,7 @@ impl FlowClass {
     /// A class with every default. Set `count` or `rate` before use.
     pub fn new(name: impl Into<String>, direction: Direction) -> Self {
         Self {
+            peer: PeerKind::Agent,
             name: name.into(),
             direction,
             count: None,
@@ -253,6 +260,17 @@ pub enum Direction {
     Outbound,
     /// A client to a service.
     Internal,
+}
+
+/// What the outside end of a flow runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PeerKind {
+    /// An agent.
+    #[default]
+    Agent,
+    /// Ordinary TCP in IP.
+    Plain,
 }
 
 /// Who sends the request of an exchange.

@@ -39,6 +39,7 @@ impl Network {
             reorder: self.reorder.unwrap_or(base.reorder),
             mtu: self.mtu.unwrap_or(base.mtu),
             shared_hosts: self.shared_hosts.unwrap_or(base.shared_hosts),
+            is_plain: base.is_plain,
         }
     }
 }
@@ -60,6 +61,8 @@ pub struct Link {
     pub mtu: u16,
     /// Whether the inbound flows of one process share an agent and datagrams.
     pub shared_hosts: bool,
+    /// Whether the hosts have no agent.
+    pub is_plain: bool,
 }
 
 impl Default for Link {
@@ -72,6 +75,7 @@ impl Default for Link {
             reorder: 0.0,
             mtu: 1500,
             shared_hosts: false,
+            is_plain: false,
         }
     }
 }

@@ -186,6 +186,14 @@ fn validate_load(table: &Table, class: &FlowClass, duration: ConfigDuration) -> 
 
 fn validate_endpoints(table: &Table, class: &FlowClass, scenario: &Scenario) -> Validation {
     let cluster = &scenario.cluster;
+    let is_routed = class.direction != Direction::Internal
+        && cluster.steering != super::Steering::Endpoint
+        && !cluster.ipv6;
+    table.require(
+        class.peer == super::PeerKind::Agent || is_routed,
+        "peer",
+        "plain peers need an inbound or outbound class, ECMP steering and IPv4",
+    )?;
     let has_opener = class.direction == Direction::Inbound || cluster.clients > 0;
     table.require(
         has_opener,

@@ -2,9 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use pumice_node::config::{AdminAddress, NodeConfig, RouteConfig, ServiceConfig};
+use pumice_node::config::{
+    AdminAddress, EgressConfig, NodeConfig, PlainConfig, Prefix, RouteConfig, ServiceConfig,
+};
+use pumice_workload::Plan;
 
-use crate::trunk::list_interfaces;
+use crate::trunk::{PlainRoutes, list_interfaces};
 use crate::{HostList, Placement};
 
 /// Returns the admin socket of gateway `index`, whose configuration is in `directory`.
@@ -50,6 +53,20 @@ pub(super) fn write_gateway_config(
         Some((topology, node)) if topology.options.xdp => list_interfaces(topology, node),
         _ => machine.xdp_interfaces.clone(),
     };
+    if !PlainRoutes::new(placement).0.is_empty() {
+        anyhow::ensure!(
+            placement.find_trunk_node(config.listen).is_some(),
+            "plain peers need `--xdp`, or a host list with a trunk"
+        );
+        let [inner, public] = Plan::EGRESS_PREFIXES.map(|(ip, length)| {
+            Prefix::try_from(format!("{ip}/{length}")).map_err(anyhow::Error::msg)
+        });
+        config.egress = vec![EgressConfig::new(inner?, public?)];
+        config.plain = Some(PlainConfig {
+            holder_timeout: plan.schedule.scenario().get_user_timeout().into(),
+            ..PlainConfig::default()
+        });
+    }
     config.public.addresses = plan.iter_public_addresses().map(Into::into).collect();
     config.public.ports = cluster.public_ports.clone();
     config.cache.idle_timeout = cluster

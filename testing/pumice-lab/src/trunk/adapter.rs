@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::net::SocketAddrV4;
+use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -14,9 +14,11 @@ use etherparse::{
 };
 use pumice_check::TrunkUsage;
 use pumice_io::{FrameBuffer, FrameInjector, FrameReceiver, read_clock};
+use pumice_wire::Packet;
+use pumice_workload::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet};
 
 use super::thread::Forwarder;
-use super::{TrunkPacket, TrunkSocket};
+use super::{PlainRoutes, TrunkPacket, TrunkSocket};
 
 pub(super) const GATEWAY_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
 pub(super) const ROUTER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
@@ -31,6 +33,9 @@ const RING_TIMEOUT: Duration = Duration::from_secs(1);
 const TIME_TO_LIVE: u8 = 64;
 
 pub(super) struct Adapter {
+    pub plain_routes: PlainRoutes,
+    /// The source of the datagrams that stand for packets to plain peers.
+    pub gateway_address: SocketAddrV4,
     injector: FrameInjector,
     receiver: FrameReceiver,
     /// `statistics/rx_packets` of the gateway's interface: the frames that have left its ring.
@@ -52,6 +57,8 @@ impl Adapter {
         is_gateway_running: Arc<AtomicBool>,
     ) -> Self {
         Self {
+            plain_routes: PlainRoutes(Vec::new()),
+            gateway_address: SocketAddrV4::new(0.into(), 0),
             injector,
             receiver,
             received_counter,
@@ -61,6 +68,19 @@ impl Adapter {
             injection_limit: 0,
             frame_count: 0,
         }
+    }
+
+    /// Injects the first `length` bytes of the frame buffer, unless the frame did not fit.
+    fn inject_frame(&mut self, socket: &mut TrunkSocket, length: Option<usize>) -> io::Result<()> {
+        let Some(length) = length else {
+            return Ok(());
+        };
+        if self.injected_count >= self.injection_limit {
+            self.wait_for_room(socket)?;
+        }
+        self.injected_count += 1;
+        self.frame_count += 1;
+        self.injector.inject_frame(&self.frame, length)
     }
 
     /// Forwards the gateway's output until its receive ring has room.
@@ -92,16 +112,17 @@ impl Forwarder for Adapter {
         socket: &mut TrunkSocket,
         packet: TrunkPacket<'_>,
     ) -> io::Result<()> {
-        let is_running = self.is_gateway_running.load(Ordering::Relaxed);
-        let Some(length) = write_frame(&mut self.frame, packet).filter(|_| is_running) else {
+        if !self.is_gateway_running.load(Ordering::Relaxed) {
             return Ok(());
-        };
-        if self.injected_count >= self.injection_limit {
-            self.wait_for_room(socket)?;
         }
-        self.injected_count += 1;
-        self.frame_count += 1;
-        self.injector.inject_frame(&self.frame, length)
+        if self.plain_routes.0.is_empty() || !is_plain_peer_datagram(packet.payload) {
+            let length = write_frame(&mut self.frame, packet);
+            return self.inject_frame(socket, length);
+        }
+        unwrap_plain_packets(packet.payload).try_for_each(|packet| {
+            let length = write_parts(&mut self.frame, &[&packet]);
+            self.inject_frame(socket, length)
+        })
     }
 
     fn get_source(&self) -> Option<BorrowedFd<'_>> {
@@ -109,9 +130,20 @@ impl Forwarder for Adapter {
     }
 
     fn read_source(&mut self, socket: &mut TrunkSocket) {
+        let mut datagram = Vec::new();
         self.frame_count += self.receiver.receive_frames(|frame| {
             if let Some(packet) = parse_frame(frame) {
                 socket.push_packet(packet);
+            } else if let Some(Ok(packet)) = frame.get(Ethernet2Header::LEN..).map(Packet::parse)
+                && let IpAddr::V4(ip) = packet.tuple.destination.ip
+                && let Some(destination) = self.plain_routes.find_socket(ip)
+            {
+                wrap_plain_packet(&packet, &mut datagram);
+                socket.push_packet(TrunkPacket {
+                    source: self.gateway_address,
+                    destination,
+                    payload: &datagram,
+                });
             }
         }) as u64;
     }
@@ -128,17 +160,12 @@ impl Forwarder for Adapter {
 /// Returns the frame's length, or `None` if it exceeds the link's MTU.
 ///
 /// The datagram has no UDP checksum, since a card would verify it and the gateway's kernel would not.
-fn write_frame(mut frame: &mut [u8], packet: TrunkPacket<'_>) -> Option<usize> {
+fn write_frame(frame: &mut [u8], packet: TrunkPacket<'_>) -> Option<usize> {
     let TrunkPacket {
         source,
         destination,
         payload,
     } = packet;
-    let ethernet = Ethernet2Header {
-        source: ROUTER_MAC,
-        destination: GATEWAY_MAC,
-        ether_type: EtherType::IPV4,
-    };
     let udp =
         UdpHeader::without_ipv4_checksum(source.port(), destination.port(), payload.len()).ok()?;
     let [source_ip, destination_ip] = [source, destination].map(|address| address.ip().octets());
@@ -151,17 +178,23 @@ fn write_frame(mut frame: &mut [u8], packet: TrunkPacket<'_>) -> Option<usize> {
     )
     .ok()?;
     ip.header_checksum = ip.calc_header_checksum();
-    let parts = [
-        &ethernet.to_bytes()[..],
-        &ip.to_bytes(),
-        &udp.to_bytes(),
-        payload,
-    ];
+    write_parts(frame, &[&ip.to_bytes(), &udp.to_bytes(), payload])
+}
+
+/// Writes a frame whose IP packet is `parts`, and returns its length.
+fn write_parts(mut frame: &mut [u8], parts: &[&[u8]]) -> Option<usize> {
+    let ethernet = Ethernet2Header {
+        source: ROUTER_MAC,
+        destination: GATEWAY_MAC,
+        ether_type: EtherType::IPV4,
+    };
+    let capacity = frame.len();
+    frame.write_all(&ethernet.to_bytes()).ok()?;
     parts
         .iter()
         .try_for_each(|part| frame.write_all(part))
         .ok()?;
-    Some(parts.iter().map(|part| part.len()).sum())
+    Some(capacity - frame.len())
 }
 
 /// Returns `None` unless `frame` holds an unfragmented IPv4 UDP datagram.

@@ -20,7 +20,7 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 
 use super::adapter::{Adapter, GATEWAY_MAC, ROUTER_MAC};
 use super::topology::NODE_PREFIX_LENGTH;
-use super::{NodeAddress, Topology, TrunkSocket, TrunkThread};
+use super::{NodeAddress, PlainRoutes, Topology, TrunkSocket, TrunkThread};
 use crate::Placement;
 
 const ROUTER_IP: &str = "169.254.0.1";
@@ -56,15 +56,29 @@ impl GatewayNetwork {
         namespace.delete_name();
         let interfaces = list_interfaces(topology, node);
         let is_gateway_running = Arc::default();
+        let plain_routes = PlainRoutes::new(placement);
         let mut adapters = Vec::new();
         for (queue, interface) in interfaces.iter().enumerate() {
-            let adapter = (namespace
+            let mut adapter = (namespace
                 .call(|| create_adapter(interface, queue, &is_gateway_running)))
             .with_context(|| format!("cannot create the gateway interface {interface}"))?;
+            adapter.plain_routes = plain_routes.clone();
+            adapter.gateway_address = NodeAddress {
+                node,
+                socket_number: 0,
+            }
+            .into();
             let socket = TrunkSocket::bind_node(topology, node, queue)?;
             adapters.push(TrunkThread::start("trunk-adapter", socket, adapter)?);
         }
         namespace.call(|| add_routes(topology, node, &interfaces))?;
+        namespace.enable_forwarding();
+        let commands = plain_routes.0.iter().zip(interfaces.iter().cycle()).map(
+            |(((ip, length), _), interface)| {
+                format!("route add {ip}/{length} via {ROUTER_IP} dev {interface} onlink\n")
+            },
+        );
+        namespace.call(|| run_ip_commands(&String::from_iter(commands)))?;
         let napi_threads =
             Vec::from_iter(interfaces.iter().flat_map(|name| list_napi_threads(name)));
         if napi_threads.is_empty() {

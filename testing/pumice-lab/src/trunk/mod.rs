@@ -10,6 +10,7 @@
 mod adapter;
 mod gateway_network;
 mod packet;
+mod plain_routes;
 mod socket;
 mod thread;
 mod topology;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::gateway_network::{GatewayNetwork, list_interfaces};
 pub(crate) use self::packet::{PacketQueue, TrunkPacket};
+pub(crate) use self::plain_routes::PlainRoutes;
 pub(crate) use self::socket::{TrunkSocket, iter_packets};
 pub(crate) use self::thread::{TrunkThread, start_relay};
 pub(crate) use self::topology::{IPS_PER_NODE, NodeAddress, Topology};

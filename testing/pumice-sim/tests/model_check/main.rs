@@ -5,6 +5,7 @@
 
 mod handshake;
 mod migration;
+mod plain_resets;
 mod reset_rules;
 
 use std::fmt::Debug;

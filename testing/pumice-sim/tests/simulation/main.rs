@@ -14,6 +14,7 @@ mod overload;
 mod readiness;
 mod regressions;
 mod seeds;
+mod source_quota;
 mod steering;
 mod stream_integrity;
 mod superseded_process;

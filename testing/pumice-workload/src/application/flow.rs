@@ -84,7 +84,11 @@ impl Identity {
 impl From<FlowInfo> for Identity {
     fn from(info: FlowInfo) -> Self {
         Self {
-            session: info.session_id.map_or(0, |session_id| session_id.0),
+            session: info.session_id.map_or(0, |id| {
+                info.plain_tuple
+                    .map_or(id, crate::network::compute_plain_session_id)
+                    .0
+            }),
             peer_id: info.peer_id,
             ..Self::new(info.tuple)
         }

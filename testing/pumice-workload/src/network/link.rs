@@ -84,6 +84,8 @@ pub struct Link<'a> {
     random: SmallRng,
     /// Stands for the host's address in the routers' hash.
     host_hash: u64,
+    /// Routers hash a plain host's packets by their own ports.
+    is_plain: bool,
     /// Present if each flow is a device of its own.
     sorter: Option<OffloadSorter>,
     outbound: DelayQueue,
@@ -103,6 +105,7 @@ impl<'a> Link<'a> {
             tick: ((delay + jitter / 2) / 10).clamp(TICK_RANGE.start, TICK_RANGE.end),
             isolations: plan.timeline.get_isolations(host.endpoint.target),
             random: SmallRng::seed_from_u64(plan.hash_with_seed(("link", host))),
+            is_plain: plan.get_link(host).is_plain,
             host_hash: plan.hash_with_seed(plan.get_socket(host)),
             sorter: plan.is_emulating_devices(host).then(OffloadSorter::default),
             outbound: DelayQueue::default(),
@@ -125,7 +128,11 @@ impl<'a> Link<'a> {
         records: &mut Vec<Record>,
     ) -> Option<Departure> {
         let plan = self.plan;
-        let token = if self.sorter.is_some() { token } else { 0 };
+        let token = if self.sorter.is_some() || self.is_plain {
+            token
+        } else {
+            0
+        };
         let (gateway, destination) = if transmit.destination == plan.options.anycast {
             let gateway =
                 (plan.routes).select_gateway(self.host_hash ^ token, time + self.delay)?;

@@ -12,14 +12,22 @@ mod tests;
 use pumice_wire::{Datagram, Frame, Packet, SessionId};
 
 pub use link::{Departure, IncomingDatagram, Link, OutgoingDatagram};
-pub use plain::{unwrap_plain_packets, wrap_plain_packet};
+pub(crate) use plain::compute_plain_session_id;
+pub use plain::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet};
 pub use routes::Routes;
 pub use stray::StrayDetector;
 
 /// Yields the session of each segment, query, backup, denial or reset in `datagram`. A driver with
 /// a network of its own writes a [`DropRecord`](pumice_check::DropRecord) for each when it drops one.
 pub fn iter_sessions(datagram: &[u8]) -> impl Iterator<Item = SessionId> + '_ {
-    iter_frames(datagram).filter_map(|frame| frame.peek_session_id())
+    iter_frames(datagram).filter_map(|frame| match frame {
+        pumice_wire::Frame::Plain { packet, .. } | pumice_wire::Frame::PlainSyn { packet, .. } => {
+            Some(compute_plain_session_id(
+                pumice_wire::Packet::parse(packet).ok()?.tuple,
+            ))
+        }
+        _ => frame.peek_session_id(),
+    })
 }
 
 /// Yields the well-formed frames of `datagram`.

@@ -7,7 +7,8 @@ use std::borrow::Cow;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, FlowHashKind, Frame,
-    HEADER_LENGTH, LinkToken, Packet, PacketBuilder, PlainOffer, ServiceId, TcpFlags, Threshold,
+    HEADER_LENGTH, LinkToken, Packet, PacketBuilder, PlainOffer, ServiceId, SessionId, TcpFlags,
+    Threshold, Tuple, hash_tuple,
 };
 
 /// The packets that the peer puts on its link for `datagram`. What it returns or rejects becomes an RST.
@@ -39,6 +40,7 @@ pub fn wrap_plain_packet(packet: &Packet<'_>, datagram: &mut Vec<u8>) {
     };
     let offer = PlainOffer {
         attempt: 0,
+        quota: None,
         port: packet.tuple.destination.port,
         threshold,
     };
@@ -64,4 +66,22 @@ pub fn wrap_plain_packet(packet: &Packet<'_>, datagram: &mut Vec<u8>) {
     )
         .write(&mut output);
     frame.write_body(output);
+}
+
+/// What stands for the session id of a plain flow in the records: a hash of its tuple in either direction.
+pub fn compute_plain_session_id(tuple: Tuple) -> SessionId {
+    SessionId(hash_tuple(0, &tuple.min(tuple.reverse())))
+}
+
+/// Whether `datagram` is an emulated plain peer's.
+pub fn is_plain_peer_datagram(datagram: &[u8]) -> bool {
+    Datagram::parse(datagram).is_ok_and(|datagram| {
+        !datagram.header.flags.contains(DatagramFlags::PRIORITY)
+            && matches!(
+                datagram.iter_frames().next(),
+                Some(Ok(Frame::Plain { .. }
+                    | Frame::PlainReturn { .. }
+                    | Frame::PlainReject { .. }))
+            )
+    })
 }

@@ -85,6 +85,7 @@ fn forge_syn(
     let frame = Frame::Syn {
         attempt: 0,
         is_validated: true,
+        quota: None,
         port_range: (1024, u16::MAX),
         origin: None,
         backup: contents.write(&mut buffer),

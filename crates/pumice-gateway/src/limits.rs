@@ -1,0 +1,115 @@
+//! A service address's limits on connections and on their rate, in all and for each source.
+//!
+//! A gateway counts the SYNs that it sees. It cannot count connections, so it takes a service's
+//! total from heartbeats, and leaves the count for each source to the backend.
+
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use pumice_wire::{Instant, SourceQuota};
+
+use crate::keys::KeyedHasher;
+use crate::token_bucket::TokenBucket;
+
+/// Sources share these buckets by a keyed hash, which takes 2 MiB however many are spoofed. A flood
+/// of 100,000 SYNs a second takes 0.4 a second from each source's rate.
+const SOURCE_BUCKET_COUNT: usize = 1 << 18;
+
+/// The limits of one service address. A source is an IPv4 address or an IPv6 /64.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[cfg_attr(feature = "serde", serde(default, deny_unknown_fields))]
+pub struct Limits {
+    /// The connections of the service, over all its backends and addresses.
+    pub connections: Option<NonZeroU32>,
+    /// The connections of one source at one backend.
+    pub connections_per_source: Option<NonZeroU32>,
+    /// New connections a second, at each gateway.
+    pub rate: Option<NonZeroU32>,
+    /// New connections a second of one source, at each gateway.
+    pub rate_per_source: Option<NonZeroU32>,
+}
+
+/// The state of [`Limits`], which all workers share.
+pub(crate) struct Limiter {
+    limits: Limits,
+    hasher: KeyedHasher,
+    /// Keeps the sources of two addresses apart at a backend.
+    salt: u64,
+    bucket: TokenBucket,
+    source_buckets: Vec<TokenBucket>,
+    /// Written by the controller.
+    pub connection_count: AtomicU64,
+}
+
+impl Limiter {
+    pub fn new(limits: Limits, hasher: KeyedHasher, salt: u64) -> Self {
+        let bucket_count = limits.rate_per_source.map_or(0, |_| SOURCE_BUCKET_COUNT);
+        Self {
+            limits,
+            hasher,
+            salt,
+            bucket: TokenBucket::default(),
+            source_buckets: (0..bucket_count).map(|_| TokenBucket::default()).collect(),
+            connection_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Whether a SYN is within the limits. One that its source's rate refuses takes nothing from the others.
+    pub fn try_admit(&self, now: Instant, source: Client) -> bool {
+        let Limits {
+            connections,
+            rate,
+            rate_per_source,
+            ..
+        } = self.limits;
+        connections.is_none_or(|limit| self.connection_count.load(Relaxed) < limit.get().into())
+            && rate_per_source.is_none_or(|rate| {
+                self.source_buckets[self.hash_source(source) as usize % SOURCE_BUCKET_COUNT]
+                    .try_acquire(now, rate.get())
+            })
+            && rate.is_none_or(|rate| self.bucket.try_acquire(now, rate.get()))
+    }
+
+    /// What the backend must enforce for `source`.
+    pub fn find_quota(&self, source: Client) -> Option<SourceQuota> {
+        let max_count = self.limits.connections_per_source?.get();
+        Some(SourceQuota {
+            source_key: self.hash_source(source),
+            max_count,
+        })
+    }
+
+    fn hash_source(&self, Client { ip, is_inside }: Client) -> u64 {
+        let ip = if is_inside {
+            ip
+        } else {
+            SourceQuota::truncate_source(ip)
+        };
+        self.hasher.hash(&(self.salt, (is_inside, ip)))
+    }
+}
+
+/// An address that an opener cannot choose freely: the inner address of its credential, or else the
+/// one to which the SYN-ACK is sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Client {
+    pub ip: IpAddr,
+    pub is_inside: bool,
+}
+
+impl Client {
+    pub fn new(opener: crate::Locator, inner_ip: IpAddr) -> Self {
+        match opener {
+            crate::Locator::Outside(underlay) => Self {
+                ip: underlay.ip(),
+                is_inside: false,
+            },
+            crate::Locator::Inside { .. } => Self {
+                ip: inner_ip,
+                is_inside: true,
+            },
+        }
+    }
+}

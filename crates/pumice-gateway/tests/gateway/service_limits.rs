@@ -1,0 +1,67 @@
+//! The limits of a service address that a gateway enforces.
+
+use std::num::NonZeroU32;
+
+use pumice_gateway::Limits;
+use pumice_wire::*;
+
+use crate::fixture::*;
+
+fn count_offers(gateway: &mut Gateway, source: &str) -> usize {
+    let device = Peer {
+        address: source.parse().unwrap(),
+        ..Peer::create_device()
+    };
+    let is_offered = |&port: &u16| match gateway
+        .send_open(&device, port, SERVICE)
+        .get_frames(&device)[..]
+    {
+        [
+            Frame::Refuse {
+                reason: RefuseReason::LimitReached,
+                ..
+            },
+        ] => false,
+        [] => true,
+        ref frames => panic!("{frames:?}"),
+    };
+    (1..=20).filter(is_offered).count()
+}
+
+#[test]
+fn greedy_source_leaves_the_rest_of_the_rate_to_others() {
+    let (mut gateway, _) = Gateway::with_backend(|_| {});
+    let limits = Limits {
+        rate: NonZeroU32::new(10),
+        rate_per_source: NonZeroU32::new(4),
+        ..Limits::default()
+    };
+    gateway.replace_settings(|settings| settings.services[0].limits = limits);
+    let sources = [
+        "[fd00::1]:1",
+        "[fd00::2]:1",
+        "127.0.0.2:1",
+        "127.0.0.2:2",
+        "127.0.0.3:1",
+    ];
+    assert_eq!(
+        sources.map(|source| count_offers(&mut gateway, source)),
+        [4, 0, 4, 0, 2]
+    );
+    gateway.advance(SECOND / 2);
+    assert_eq!(count_offers(&mut gateway, sources[0]), 2);
+}
+
+#[test]
+fn service_is_full_while_its_backends_report_the_limit() {
+    let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
+    gateway.replace_settings(|settings| {
+        settings.services[0].limits.connections = NonZeroU32::new(100)
+    });
+    for (flow_count, expected_count) in [(100, 0), (99, 20)] {
+        backend.flow_count = flow_count;
+        gateway.send_heartbeat(&mut backend);
+        gateway.advance(SECOND / 2);
+        assert_eq!(count_offers(&mut gateway, "127.0.0.2:1"), expected_count);
+    }
+}

@@ -1,0 +1,242 @@
+//! When a gateway may send a plain peer an RST: one backend, the deciding gateway and one peer.
+//!
+//! Time is reduced to "before or after the segment arrived". The guards of [`Action::WarmUp`]
+//! and [`Action::KillPeer`] are the assumptions of `docs/plain-peers.md`.
+
+use stateright::{Model, Property};
+
+use crate::{assert_counterexample, assert_properties};
+
+const SAFETY: &str = "no live flow is reset";
+const OWN: usize = 0;
+const PEER: usize = 1;
+
+/// A condition of an RST.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rule {
+    ThresholdsAreNewer,
+    PeersAgree,
+    GatewayIsWarm,
+    SilentBackendVetoes,
+    DisagreementOutlivesPeer,
+}
+
+/// A gateway's entry for the backend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Lease {
+    #[default]
+    Unknown,
+    Valid,
+    Lapsed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Backend {
+    #[default]
+    NotStarted,
+    Idle,
+    HoldsFlow,
+    LostFlow,
+}
+
+/// What the deciding gateway loses at a restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Knowledge {
+    is_candidate: bool,
+    is_warm: bool,
+    is_peer_disagreeing: bool,
+    has_segment: bool,
+    has_later_heartbeat: bool,
+    has_later_agreement: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    backend: Backend,
+    leases: [Lease; 2],
+    own: Knowledge,
+    is_peer_warm: bool,
+    is_peer_dead: bool,
+    /// The backend's state when the RST was sent.
+    reset_state: Option<Backend>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    AdvanceBackend(Backend),
+    ReceiveHeartbeat(usize),
+    LapseLease(usize),
+    WarmUp(usize),
+    ReceiveCensus,
+    KillPeer,
+    RestartGateway,
+    ReceiveSegment,
+    SendReset,
+}
+
+impl Knowledge {
+    fn end_lookup(&mut self) {
+        (
+            self.has_segment,
+            self.has_later_heartbeat,
+            self.has_later_agreement,
+        ) = Default::default();
+    }
+}
+
+struct PlainResets {
+    omitted_rule: Option<Rule>,
+}
+
+impl PlainResets {
+    fn may_reset(&self, state: &State) -> bool {
+        let (own, lease) = (&state.own, state.leases[OWN]);
+        let is_claimed =
+            own.is_candidate && lease == Lease::Valid && state.backend == Backend::HoldsFlow;
+        let rules = [
+            (
+                Rule::ThresholdsAreNewer,
+                lease != Lease::Valid || own.has_later_heartbeat,
+            ),
+            (
+                Rule::PeersAgree,
+                state.is_peer_dead || own.has_later_agreement,
+            ),
+            (Rule::GatewayIsWarm, own.is_warm),
+            (Rule::SilentBackendVetoes, lease != Lease::Lapsed),
+            (
+                Rule::DisagreementOutlivesPeer,
+                !state.is_peer_dead || !own.is_peer_disagreeing,
+            ),
+        ];
+        own.has_segment
+            && !is_claimed
+            && rules
+                .iter()
+                .all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule)
+    }
+}
+
+impl Model for PlainResets {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let (backend, own, leases) = (state.backend, &state.own, state.leases);
+        let is_noticed = leases != [Lease::Unknown; 2];
+        let mut add_action =
+            |action, is_enabled: bool| actions.extend(is_enabled.then_some(action));
+        add_action(
+            Action::AdvanceBackend(Backend::Idle),
+            backend == Backend::NotStarted,
+        );
+        add_action(
+            Action::AdvanceBackend(Backend::HoldsFlow),
+            backend == Backend::Idle && leases.contains(&Lease::Valid),
+        );
+        add_action(
+            Action::AdvanceBackend(Backend::LostFlow),
+            backend == Backend::HoldsFlow,
+        );
+        for gateway in [OWN, PEER]
+            .into_iter()
+            .filter(|&gateway| gateway == OWN || !state.is_peer_dead)
+        {
+            add_action(
+                Action::ReceiveHeartbeat(gateway),
+                backend != Backend::NotStarted,
+            );
+            add_action(Action::LapseLease(gateway), leases[gateway] == Lease::Valid);
+            add_action(
+                Action::WarmUp(gateway),
+                is_noticed || backend != Backend::HoldsFlow,
+            );
+        }
+        add_action(Action::ReceiveCensus, !state.is_peer_dead);
+        add_action(
+            Action::KillPeer,
+            leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.is_warm,
+        );
+        add_action(Action::RestartGateway, true);
+        add_action(
+            Action::ReceiveSegment,
+            matches!(backend, Backend::HoldsFlow | Backend::LostFlow),
+        );
+        add_action(Action::SendReset, self.may_reset(state));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        let own = &mut state.own;
+        match action {
+            Action::AdvanceBackend(backend) => state.backend = backend,
+            Action::ReceiveHeartbeat(gateway) => {
+                state.leases[gateway] = Lease::Valid;
+                if gateway == OWN {
+                    own.is_candidate = state.backend == Backend::HoldsFlow;
+                    own.has_later_heartbeat = own.has_segment;
+                }
+            }
+            Action::LapseLease(gateway) => state.leases[gateway] = Lease::Lapsed,
+            // A cold gateway drops a segment as soon as its candidates have denied it.
+            Action::WarmUp(OWN) => {
+                own.end_lookup();
+                own.is_warm = true;
+            }
+            Action::WarmUp(_) => state.is_peer_warm = true,
+            Action::ReceiveCensus => {
+                own.is_peer_disagreeing = state.leases[OWN] != state.leases[PEER];
+                own.is_warm |= !own.is_peer_disagreeing && state.is_peer_warm;
+                own.has_later_agreement |= !own.is_peer_disagreeing && own.has_segment;
+            }
+            Action::KillPeer => (state.is_peer_dead, state.leases[PEER]) = (true, Lease::Unknown),
+            Action::RestartGateway => {
+                // The peer remembers a disagreement with the old process in the same way.
+                state.is_peer_warm &= state.leases[OWN] == state.leases[PEER];
+                (*own, state.leases[OWN]) = Default::default();
+            }
+            Action::ReceiveSegment => own.has_segment = true,
+            Action::SendReset => state.reset_state = Some(state.backend),
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFETY, |_, state: &State| {
+                state.reset_state != Some(Backend::HoldsFlow)
+            }),
+            Property::sometimes("a lost flow is reset", |_, state: &State| {
+                state.reset_state == Some(Backend::LostFlow)
+            }),
+        ]
+    }
+}
+
+#[test]
+fn no_live_plain_flow_is_reset() {
+    assert_properties(PlainResets { omitted_rule: None });
+}
+
+#[test]
+fn each_rule_for_a_plain_reset_is_needed() {
+    use Rule::*;
+    for rule in [
+        ThresholdsAreNewer,
+        PeersAgree,
+        GatewayIsWarm,
+        SilentBackendVetoes,
+        DisagreementOutlivesPeer,
+    ] {
+        assert_counterexample(
+            PlainResets {
+                omitted_rule: Some(rule),
+            },
+            SAFETY,
+        );
+    }
+}
