@@ -1,4 +1,4 @@
-//! Reads the public tuple and the backend of each flow from the namespace's own UDP traffic.
+//! Reads the public tuple and the backend of each flow from the UDP traffic that a namespace receives.
 
 use std::io::Read;
 use std::net::SocketAddrV4;
@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use socket2::{Domain, Protocol, Socket, Type};
 
-use crate::gateways::GATEWAY_NETWORK;
-use crate::record::{Recorder, Translation};
+use crate::record::Translation;
+use crate::run::Run;
 use crate::script::find_flow_index;
 
 const IP_HEADER_LENGTH: usize = 20;
@@ -19,7 +19,8 @@ const OPTION_OFFSET: usize = 40;
 const CAPTURE_LENGTH: usize = 1280;
 
 /// Records the segments that gateways send to endpoints, until `is_finished`.
-pub fn capture_segments(recorder: &Recorder, is_finished: &AtomicBool) {
+pub fn capture_segments(run: &Run, is_finished: &AtomicBool) {
+    let (recorder, gateway_octets) = (&run.recorder, run.topology.get_gateway_ip(0).octets());
     let mut socket = Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::UDP)).unwrap();
     socket
         .set_read_timeout(Some(Duration::from_millis(100)))
@@ -30,7 +31,7 @@ pub fn capture_segments(recorder: &Recorder, is_finished: &AtomicBool) {
             continue;
         };
         let [source, underlay_destination] = parse_addresses(&buffer);
-        let is_gateway = |address: SocketAddrV4| address.ip().octets()[..2] == GATEWAY_NETWORK;
+        let is_gateway = |address: SocketAddrV4| address.ip().octets()[..2] == gateway_octets[..2];
         // A `Relay` between gateways carries a packet that is not translated yet.
         if !is_gateway(source) || is_gateway(underlay_destination) {
             continue;

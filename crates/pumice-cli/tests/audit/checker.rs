@@ -1,21 +1,28 @@
-//! Checks a record against the promises in docs/guarantees.md and the table "How connections end"
-//! in docs/endpoints.md.
+//! Checks a record against the promises in docs/guarantees.md, the table "How connections end"
+//! in docs/endpoints.md, and the bounds in docs/nat.md and docs/plain-peers.md.
 
 use std::collections::BTreeMap;
 
-use crate::record::{End, Flow, Millis, Outcome, Record, USER_TIMEOUT};
-use crate::script::{CLIENT, Ending};
+use crate::record::{
+    End, Flow, HOLDER_TIMEOUT, Millis, NAT_KEEPALIVE_INTERVAL, Outcome, Record, Transport,
+    USER_TIMEOUT,
+};
+use crate::script::{CLIENT, Ending, SERVER};
 
 /// After an outage, the first packet to reach a gateway may be this late: agents resend each second.
 const RESEND_INTERVAL: Millis = 1000;
 /// The lease of 3 s, and 1 s for the capture to read a packet.
 const STRAY_SEGMENT_LIMIT: Millis = 4000;
+/// A push to a device behind a NAT may wait this long for the device to renew its mapping.
+const NAT_PUSH_DELAY: Millis = NAT_KEEPALIVE_INTERVAL + 8000;
+/// A warm gateway resets a lost plain flow this long after its next segment.
+const PLAIN_RESET_DELAY: Millis = 5000;
 /// A longer write also waits for congestion control, so it does not measure recovery.
 const MAX_TIMED_LENGTH: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
-    /// P1: a flow whose proxies and backups survive is not reset.
+    /// P1: a flow whose endpoints and backups survive is not reset.
     Broken,
     /// P1: such a flow finishes its script.
     Stalled,
@@ -44,6 +51,8 @@ pub struct Verdict {
     pub counts: BTreeMap<&'static str, usize>,
     /// The longest time that a short message took outside outages.
     pub max_delay: Millis,
+    /// The same for messages to a device behind the NAT, which have their own limit.
+    pub max_push_delay: Millis,
 }
 
 struct Checker<'a> {
@@ -77,6 +86,32 @@ impl Checker<'_> {
         *self.verdict.counts.entry(name).or_default() += 1;
     }
 
+    fn get_transport(&self, end: &End) -> Transport {
+        self.record.incarnations[end.incarnation_index].transport
+    }
+
+    fn has_plain_peer(&self, ends: [&End; 2]) -> bool {
+        ends.map(|end| self.get_transport(end))
+            .contains(&Transport::Plain)
+    }
+
+    /// Whether a proxy accepted `client` and then failed to establish its flow.
+    fn is_refused(&self, client: &End) -> bool {
+        let incarnation = &self.record.incarnations[client.incarnation_index];
+        incarnation.refused_ports.contains(&client.port)
+    }
+
+    /// The peer of `end` is unknown, so any endpoint's fault excuses its reset.
+    fn follows_any_fault(&self, end: &End) -> bool {
+        let fault_times = self
+            .record
+            .incarnations
+            .iter()
+            .map(|incarnation| incarnation.fault_time);
+        let mut fault_times = fault_times.chain([self.record.key_loss_time]).flatten();
+        fault_times.any(|time| Some(time) <= end.end_time)
+    }
+
     fn check_flow(&mut self, flow: &Flow) -> Vec<Rule> {
         let mut rules = Vec::new();
         let has_outcome = |outcome| flow.ends.iter().any(|end| end.outcome == outcome);
@@ -87,10 +122,12 @@ impl Checker<'_> {
             rules.push(Rule::FalseEnd);
         }
         match &flow.ends[..] {
-            [] => self.count_case("proxy down"),
+            [] => self.count_case("not connected"),
             [client] if client.received_length > 0 => rules.push(Rule::WrongBytes),
             [client] if client.outcome == Outcome::Pending => rules.push(Rule::Stalled),
-            [_] => self.count_case("refused"),
+            [client] if self.is_refused(client) => self.count_case("refused"),
+            [client] if self.follows_any_fault(client) => self.count_case("ends reset with cause"),
+            [_] => rules.push(Rule::Broken),
             [client, server] => self.check_established(flow, [client, server], &mut rules),
             _ => rules.push(Rule::Rerouted),
         }
@@ -103,25 +140,30 @@ impl Checker<'_> {
 
     fn check_established(&mut self, flow: &Flow, ends: [&End; 2], rules: &mut Vec<Rule>) {
         self.count_case("established");
-        let proxies = ends.map(|end| &self.record.proxies[end.proxy_index]);
+        let incarnations = ends.map(|end| &self.record.incarnations[end.incarnation_index]);
+        // A plain flow has no sealed backup, so it must outlive the sealing key.
         let key_loss_time = self
             .record
             .key_loss_time
-            .filter(|time| ends[CLIENT].open_time <= *time);
+            .filter(|time| ends[CLIENT].open_time <= *time && !self.has_plain_peer(ends));
         let abort_time = match flow.script.ending {
             Ending::Abort { side } if ends[side].outcome == Outcome::Aborted => ends[side].end_time,
             _ => None,
         };
         let fault_times = [
-            proxies[0].fault_time,
-            proxies[1].fault_time,
+            incarnations[0].fault_time,
+            incarnations[1].fault_time,
             key_loss_time,
             abort_time,
         ];
         let fault_time = fault_times.into_iter().flatten().min();
         // A server that named the flow shows that its backup was sealed before then.
         let key_loss_time = key_loss_time.filter(|time| ends[1].open_time < *time);
-        let exit_times = [proxies[0].exit_time, proxies[1].exit_time, key_loss_time];
+        let exit_times = [
+            incarnations[0].exit_time,
+            incarnations[1].exit_time,
+            key_loss_time,
+        ];
         let loss_time = exit_times.into_iter().flatten().min();
 
         for (side, [end, peer]) in [ends, [ends[1], ends[0]]].into_iter().enumerate() {
@@ -137,7 +179,7 @@ impl Checker<'_> {
                 Outcome::Reset if is_excused => self.count_case("ends reset with cause"),
                 Outcome::Reset => rules.push(Rule::Broken),
                 Outcome::Pending if !is_excused => rules.push(Rule::Stalled),
-                Outcome::Pending if proxies[side].exit_time.is_some() => {
+                Outcome::Pending if incarnations[side].exit_time.is_some() => {
                     rules.push(Rule::MissingReset);
                 }
                 Outcome::Pending if loss_time.is_some() => {
@@ -159,7 +201,15 @@ impl Checker<'_> {
                     && fault_time.is_none_or(|time| read_time < time)
                 {
                     self.count_case("timed messages");
-                    let delay = self.measure_delay(write_time, read_time);
+                    let mut delay = self.measure_delay(write_time, read_time);
+                    if self.has_plain_peer(ends) {
+                        delay = delay.saturating_sub(self.get_tcp_backoff(write_time, read_time));
+                    } else if side == SERVER && incarnations[CLIENT].is_behind_nat {
+                        self.verdict.max_push_delay = self.verdict.max_push_delay.max(delay);
+                        if delay <= NAT_PUSH_DELAY {
+                            continue;
+                        }
+                    }
                     self.verdict.max_delay = self.verdict.max_delay.max(delay);
                     if delay > self.delay_limit {
                         rules.push(Rule::SlowRecovery);
@@ -172,10 +222,17 @@ impl Checker<'_> {
     /// Only a running process of the peer's identity, or its revocation, shows that a flow is lost.
     /// Without either, the reset comes at `user_timeout`. A fenced sender is reset when it exits.
     fn is_reset_in_time(&self, ends: [&End; 2], write_time: Millis, reset_time: Millis) -> bool {
-        let identities = ends.map(|end| self.record.proxies[end.proxy_index].identity);
-        let mut faults: Vec<_> = (self.record.proxies.iter())
-            .filter(|proxy| identities.contains(&proxy.identity))
-            .filter_map(|proxy| Some((proxy.fault_time?, proxy.evidence_time)))
+        if self.has_plain_peer(ends) {
+            // Gateways are certainly warm only `holder_timeout` after the last fault. By then the
+            // peer's retransmission interval has grown to the age of its segment.
+            let last_fault_time = self.record.faults.last().map_or(0, |(time, _)| *time);
+            let wait = (last_fault_time + HOLDER_TIMEOUT).saturating_sub(write_time);
+            return reset_time <= write_time + 2 * wait + PLAIN_RESET_DELAY;
+        }
+        let identities = ends.map(|end| self.record.incarnations[end.incarnation_index].identity);
+        let mut faults: Vec<_> = (self.record.incarnations.iter())
+            .filter(|incarnation| identities.contains(&incarnation.identity))
+            .filter_map(|incarnation| Some((incarnation.fault_time?, incarnation.evidence_time)))
             .filter(|&(fault_time, _)| fault_time <= reset_time)
             .collect();
         faults.sort_unstable();
@@ -189,6 +246,20 @@ impl Checker<'_> {
         }
         // Twice the limit: a reset may follow a search for a gateway and two queries.
         self.measure_delay(due_time, reset_time) / 2 <= self.delay_limit
+    }
+
+    /// A plain peer's TCP doubles its timeout, so it retransmits a message of `start..end` up to
+    /// as long after an outage as it had waited until the end of that outage.
+    fn get_tcp_backoff(&self, start: Millis, end: Millis) -> Millis {
+        let outages = self
+            .record
+            .outages
+            .iter()
+            .filter(|outage| outage.start <= end && start <= outage.end);
+        outages
+            .map(|outage| outage.end - outage.start.min(start))
+            .max()
+            .unwrap_or(0)
     }
 
     /// The part of `start..end` that follows the last outage in it.
@@ -220,7 +291,7 @@ impl Checker<'_> {
                             .filter_map(|index| end.write_times.get(index))
                     });
             let last_time = *write_times.max().unwrap_or(&server.open_time);
-            let key = (translation.public_tuple, server.proxy_index);
+            let key = (translation.public_tuple, server.incarnation_index);
             periods.push((key, server.open_time, last_time, index));
             self.count_case("public tuples seen");
         }
@@ -246,34 +317,34 @@ impl Checker<'_> {
                 .iter()
                 .map(|error| (Rule::ProcessExit, error.clone())),
         );
-        for proxy in &record.proxies {
-            let last_time = proxy
+        for incarnation in &record.incarnations {
+            let last_time = incarnation
                 .vacated_address
                 .and_then(|address| record.last_segment_times.get(&address));
-            if let (Some(exit_time), Some(last_time)) = (proxy.exit_time, last_time)
+            if let (Some(exit_time), Some(last_time)) = (incarnation.exit_time, last_time)
                 && *last_time > exit_time + STRAY_SEGMENT_LIMIT
             {
                 violations.push((
                     Rule::DepartedAddress,
-                    format!("{}: segment at {last_time}", proxy.description),
+                    format!("{}: segment at {last_time}", incarnation.description),
                 ));
             }
         }
-        // The opener of an unnamed connection is unknown, so any proxy's fault excuses its reset.
-        let fault_times = record.proxies.iter().map(|proxy| proxy.fault_time);
-        let first_fault_time = fault_times.chain([record.key_loss_time]).flatten().min();
         for end in &record.unnamed_ends {
             let rule = match end.outcome {
-                Outcome::Reset
-                    if first_fault_time.is_some() && first_fault_time <= end.end_time =>
-                {
+                Outcome::Reset if self.follows_any_fault(end) => continue,
+                // `serve` connects for each SYN. If the flow was established, its client shows that.
+                Outcome::Reset if self.get_transport(end) == Transport::Proxy => {
+                    self.count_case("unused server connections");
                     continue;
                 }
                 Outcome::Reset => Rule::Broken,
                 Outcome::EarlyEnd => Rule::FalseEnd,
                 _ => Rule::WrongBytes,
             };
-            violations.push((rule, format!("unnamed connection: {end:?}")));
+            self.verdict
+                .violations
+                .push((rule, format!("unnamed connection: {end:?}")));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use crate::checker::{Rule, check_record};
-use crate::record::{End, Flow, Millis, Outcome, Proxy, Record, Translation};
+use crate::record::{End, Flow, Incarnation, Millis, Outcome, Record, Translation, Transport};
 use crate::script::{CLIENT, Ending, SERVER, Script, Step};
 
 const ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1);
@@ -28,7 +28,7 @@ fn create_flow(open_time: Millis) -> Flow {
         ..end.clone()
     };
     let server = End {
-        proxy_index: 1,
+        incarnation_index: 1,
         received_length: 16,
         read_times: [(0, open_time + 110)].into(),
         ..end
@@ -54,8 +54,12 @@ fn create_flow(open_time: Millis) -> Flow {
 
 /// Kills the server's proxy before the client's write.
 fn kill_backend(record: &mut Record) {
-    let proxy = &mut record.proxies[1];
-    [proxy.fault_time, proxy.exit_time, proxy.evidence_time] = [Some(50); 3];
+    let incarnation = &mut record.incarnations[1];
+    [
+        incarnation.fault_time,
+        incarnation.exit_time,
+        incarnation.evidence_time,
+    ] = [Some(50); 3];
     record.flows[0].ends[SERVER].read_times.clear();
     record.flows[0]
         .ends
@@ -67,7 +71,7 @@ fn kill_backend(record: &mut Record) {
 fn assert_rules(expected: &[Rule], edit: impl FnOnce(&mut Record)) {
     let mut record = Record {
         flows: vec![create_flow(0)],
-        proxies: vec![Proxy::default(); 2],
+        incarnations: vec![Incarnation::default(); 2],
         ..Record::default()
     };
     edit(&mut record);
@@ -99,7 +103,7 @@ fn checker_rejects_wrong_outcomes() {
     }
     assert_rules(&[Rule::Broken], |record| {
         record.flows[0].ends[SERVER].outcome = Outcome::Reset;
-        record.proxies[1].fault_time = Some(5000);
+        record.incarnations[1].fault_time = Some(5000);
     });
     assert_rules(&[Rule::FalseEnd], |record| {
         record.flows[0].ends[CLIENT].sent_length += 1
@@ -129,7 +133,7 @@ fn checker_rejects_wrong_placement() {
     });
     assert_rules(&[Rule::DepartedAddress], |record| {
         kill_backend(record);
-        record.proxies[1].vacated_address = Some(ADDRESS);
+        record.incarnations[1].vacated_address = Some(ADDRESS);
         record.last_segment_times.insert(ADDRESS, 5000);
     });
 }
@@ -155,8 +159,54 @@ fn checker_rejects_late_answers() {
     for (evidence_time, reset_time) in [(Some(50), 5000), (None, 50_000)] {
         assert_rules(&[Rule::MissingReset], |record| {
             kill_backend(record);
-            record.proxies[1].evidence_time = evidence_time;
+            record.incarnations[1].evidence_time = evidence_time;
             record.flows[0].ends[CLIENT].end_time = Some(reset_time);
         });
     }
+}
+
+#[test]
+fn checker_rejects_a_reset_before_the_first_byte_unless_the_flow_was_refused() {
+    let reset_client = |record: &mut Record| {
+        record.flows[0].ends.truncate(1);
+        record.flows[0].ends[CLIENT].outcome = Outcome::Reset;
+    };
+    assert_rules(&[Rule::Broken], reset_client);
+    assert_rules(&[], |record| {
+        reset_client(record);
+        record.incarnations[0].refused_ports.insert(0);
+    });
+    assert_rules(&[Rule::Broken], |record| {
+        record.incarnations[0].transport = Transport::Tun;
+        record.unnamed_ends.push(End {
+            outcome: Outcome::Reset,
+            ..End::default()
+        });
+    });
+}
+
+#[test]
+fn checker_applies_the_bounds_of_nats_and_plain_peers() {
+    // Only a message to the device has the longer limit.
+    assert_rules(&[Rule::SlowRecovery], |record| {
+        record.incarnations[0].is_behind_nat = true;
+        record.flows[0].ends[SERVER].read_times.insert(0, 2101);
+    });
+    for (read_time, expected) in [(10_100, &[][..]), (10_101, &[Rule::SlowRecovery])] {
+        assert_rules(expected, |record| {
+            record.incarnations[0].is_behind_nat = true;
+            record.flows[0].ends[SERVER].write_times.insert(0, 100);
+            record.flows[0].ends[CLIENT].read_times.insert(0, read_time);
+        });
+        assert_rules(expected, |record| {
+            record.incarnations[0].transport = Transport::Plain;
+            record.outages.push(100..3600);
+            record.flows[0].ends[SERVER].read_times.insert(0, read_time);
+        });
+    }
+    assert_rules(&[Rule::MissingReset], |record| {
+        kill_backend(record);
+        record.incarnations[0].transport = Transport::Plain;
+        record.flows[0].ends[CLIENT].end_time = Some(50_000);
+    });
 }

@@ -1,64 +1,71 @@
-//! The proxy processes and their faults.
+//! The proxies, TUN agents and plain hosts, and their faults.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener};
+use std::sync::Arc;
 
 use pumice_io::Signal;
-use pumice_testbed::Process;
+use pumice_testbed::{Namespace, Process};
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::programs::run_server;
-use crate::record::{Millis, Proxy, USER_TIMEOUT, sleep_millis};
-use crate::run::Run;
-use crate::script::OPENER_COUNT;
+use crate::record::{
+    Incarnation, Millis, NAT_KEEPALIVE_INTERVAL, Transport, USER_TIMEOUT, sleep_millis,
+};
+use crate::run::{Opener, Run};
+use crate::topology::Role;
 
 pub const SERVICE_ADDRESS: &str = "192.0.2.1:80";
 pub const OUTSIDE_SERVER: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 7), 5432);
-pub const OUTSIDE_SERVER_UNDERLAY: SocketAddrV4 =
-    get_underlay_address(OUTSIDE_SERVER_SLOT as u8, 0);
-/// Slots 0 and 1 are outside openers, and the backends follow the outside server.
-const INTERNAL_OPENER_SLOT: usize = 2;
-const OUTBOUND_OPENER_SLOT: usize = 3;
-const OUTSIDE_SERVER_SLOT: usize = OPENER_COUNT;
-pub const SLOT_COUNT: usize = OPENER_COUNT + 4;
 const DRAIN_TIMEOUT: Millis = 2000;
-
-/// The proxies of a slot have addresses in 127.2.`slot`.0/24.
-const fn get_underlay_address(slot: u8, move_count: u8) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::new(127, 2, slot, move_count + 1), 7500)
-}
+/// The exit status of a fenced or revoked endpoint.
+const FENCED_STATUS: i32 = 3;
 
 pub struct Endpoint {
     slot: usize,
     /// 0 for an outside endpoint.
     endpoint_id: u32,
     move_count: u8,
-    proxy_index: usize,
+    incarnation_index: usize,
+    namespace: Arc<Namespace>,
+    arguments: String,
     process: Process,
 }
 
 impl Endpoint {
-    pub fn start_first(run: &Run, slot: usize) -> Self {
-        let is_inside = slot >= INTERNAL_OPENER_SLOT && slot != OUTSIDE_SERVER_SLOT;
+    /// Returns `None` for a plain host, which has no process to fail.
+    pub fn start_first(run: &Run, slot: usize) -> Option<Self> {
+        let is_inside = run.topology.get_slots()[slot].0.is_inside();
         Self::start(run, slot, if is_inside { slot as u32 } else { 0 }, 0)
     }
 
-    fn start(run: &Run, slot: usize, endpoint_id: u32, move_count: u8) -> Self {
-        let underlay = get_underlay_address(slot as u8, move_count);
+    fn start(run: &Run, slot: usize, endpoint_id: u32, move_count: u8) -> Option<Self> {
+        let (role, transport) = run.topology.get_slots()[slot];
+        let underlay = match (role, transport) {
+            (Role::OutsideServer, Transport::Plain) => OUTSIDE_SERVER,
+            _ => run.topology.get_underlay_address(slot, move_count),
+        };
+        let namespace = run.hosts.get_namespace(*underlay.ip());
+        let _namespace_guard = namespace.enter();
         let description = format!("slot {slot}, id {endpoint_id}, {underlay}");
-        let proxy_index = {
-            let proxies = &mut run.recorder.lock_record().proxies;
-            proxies.push(Proxy {
+        let incarnation_index = {
+            let incarnations = &mut run.recorder.lock_record().incarnations;
+            incarnations.push(Incarnation {
                 description,
+                transport,
+                is_behind_nat: role == Role::DeviceBehindNat,
                 identity: (slot, endpoint_id),
-                ..Proxy::default()
+                ..Incarnation::default()
             });
-            proxies.len() - 1
+            incarnations.len() - 1
         };
         let mut config = format!(
             "gateways = {}\nbind = '{underlay}'\nrefresh_interval = '1s'\n\
              user_timeout = '{USER_TIMEOUT}ms'\n",
-            run.cluster.lock().unwrap().format_addresses(7400)
+            run.cluster
+                .lock()
+                .unwrap()
+                .format_addresses(run.topology, 7400)
         );
         if endpoint_id != 0 {
             run.spawn_pumice(&format!(
@@ -68,44 +75,125 @@ impl Endpoint {
             .wait_for_success();
             config += &format!("credential = 'credential-{endpoint_id}.toml'\n");
         }
-        std::fs::write(run.directory.join("endpoint.toml"), config).unwrap();
+        if role == Role::DeviceBehindNat {
+            config += &format!("nat_keepalive_interval = '{NAT_KEEPALIVE_INTERVAL}ms'\n");
+        }
+        let config_name = format!("endpoint-{incarnation_index}.toml");
+        std::fs::write(run.directory.join(&config_name), config).unwrap();
         // The port is below the namespace's ephemeral range.
-        let local_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 8000 + proxy_index as u16));
-        let command = match slot {
-            OUTBOUND_OPENER_SLOT => {
-                format!("connect --listen {local_address} --to {OUTSIDE_SERVER}")
-            }
-            0..OPENER_COUNT => format!("connect --listen {local_address} --to {SERVICE_ADDRESS}"),
-            OUTSIDE_SERVER_SLOT => format!("serve --address {OUTSIDE_SERVER} --to {local_address}"),
-            _ => format!("serve --service web --to {local_address}"),
+        let port = 8000 + incarnation_index as u16;
+        let remote_address = match role {
+            Role::OutboundOpener | Role::OutsideServer => OUTSIDE_SERVER.into(),
+            _ => SERVICE_ADDRESS.parse().unwrap(),
         };
-        if slot >= OPENER_COUNT {
-            let listener = TcpListener::bind(local_address).unwrap();
-            run.runtime
-                .spawn(run_server(run.recorder.clone(), listener, proxy_index));
+        // What the client connects to, or the server listens on.
+        let program_address: SocketAddr = match (transport, role) {
+            (Transport::Proxy, _) => (Ipv4Addr::LOCALHOST, port).into(),
+            (_, Role::Backend) => (Ipv4Addr::UNSPECIFIED, port).into(),
+            _ => remote_address,
+        };
+        if !role.is_opener() {
+            let listener = TcpListener::bind(program_address).unwrap();
+            run.runtime.spawn(run_server(
+                run.recorder.clone(),
+                listener,
+                incarnation_index,
+            ));
         }
-        let mut process = run.spawn_pumice(&format!(
-            "{command} --config endpoint.toml --drain-timeout {DRAIN_TIMEOUT}ms"
-        ));
-        process.wait_for_output("the endpoint is ready");
-        if slot < OPENER_COUNT {
-            run.openers.lock().unwrap()[slot] = (proxy_index, local_address);
+        if transport == Transport::Tun {
+            // Without its agent's route, the host must not connect as a plain client.
+            for prefix in ["192.0.2.0/24", "198.51.100.0/24"] {
+                namespace.run(&format!("ip route replace unreachable {prefix}"));
+            }
         }
-        Self {
-            slot,
-            endpoint_id,
-            move_count,
-            proxy_index,
-            process,
+        let agent = format!("agent --state-file {incarnation_index}.state");
+        let command = match (transport, role) {
+            (Transport::Plain, _) => None,
+            (Transport::Tun, Role::Backend) => Some(format!("{agent} --service web={port}")),
+            (Transport::Tun, _) => Some(format!("{agent} --route {}/32", remote_address.ip())),
+            (_, Role::Backend) => Some(format!("serve --service web --to {program_address}")),
+            (_, Role::OutsideServer) => Some(format!(
+                "serve --address {remote_address} --to {program_address}"
+            )),
+            _ => Some(format!(
+                "connect --listen {program_address} --to {remote_address}"
+            )),
+        };
+        let endpoint = command.map(|command| {
+            let arguments =
+                format!("{command} --config {config_name} --drain-timeout {DRAIN_TIMEOUT}ms");
+            let mut process = run.spawn_pumice(&arguments);
+            process.wait_for_output(" is ready");
+            Self {
+                slot,
+                endpoint_id,
+                move_count,
+                incarnation_index,
+                namespace: namespace.clone(),
+                arguments,
+                process,
+            }
+        });
+        if role.is_opener() {
+            let opener = Opener {
+                incarnation_index,
+                namespace,
+                destination: program_address,
+            };
+            run.openers.lock().unwrap().insert(slot, opener);
         }
+        endpoint
     }
 
-    pub fn kill(self, run: &Run) {
-        run.kill_process(&format!("proxy {}", self.proxy_index), self.process);
+    /// Kills a TUN agent, and restarts it after `down_time` with its state file and current seeds.
+    fn restart_with_state(&mut self, run: &Run, down_time: Millis) {
+        let name = format!("endpoint {}", self.incarnation_index);
+        run.kill_process(&name, &mut self.process);
+        sleep_millis(down_time);
+        let path = run
+            .directory
+            .join(format!("endpoint-{}.toml", self.incarnation_index));
+        let config = std::fs::read_to_string(&path).unwrap();
+        let (_, other_keys) = config.split_once('\n').unwrap();
+        let seeds = run
+            .cluster
+            .lock()
+            .unwrap()
+            .format_addresses(run.topology, 7400);
+        std::fs::write(path, format!("gateways = {seeds}\n{other_keys}")).unwrap();
+        self.process = self.namespace.call(|| run.spawn_pumice(&self.arguments));
+        self.process.wait_for_output(" is ready");
+    }
+
+    pub fn kill(mut self, run: &Run) {
+        run.kill_process(
+            &format!("endpoint {}", self.incarnation_index),
+            &mut self.process,
+        );
+        self.record_refusals(run);
+    }
+
+    fn expect_exit(mut self, run: &Run, expected_code: i32) {
+        run.expect_exit(
+            &format!("endpoint {}", self.incarnation_index),
+            &mut self.process,
+            expected_code,
+        );
+        self.record_refusals(run);
+    }
+
+    fn record_refusals(&self, run: &Run) {
+        let output = self.process.read_output();
+        let ports = output.lines().filter_map(|line| {
+            let (start, _) = line.split_once(" error=connecting through the cluster")?;
+            start.rsplit(':').next()?.parse::<u16>().ok()
+        });
+        run.recorder.lock_record().incarnations[self.incarnation_index].refused_ports =
+            ports.collect();
     }
 }
 
-/// Injects one fault into a proxy, which it pauses or replaces.
+/// Injects one fault into an endpoint, which it pauses, restarts or replaces.
 pub fn inject_endpoint_fault(run: &Run, random: &mut StdRng, endpoints: &mut Vec<Endpoint>) {
     const FAULTS: [&str; 7] = [
         "pause",
@@ -122,13 +210,21 @@ pub fn inject_endpoint_fault(run: &Run, random: &mut StdRng, endpoints: &mut Vec
         slot,
         endpoint_id,
         move_count,
-        proxy_index,
+        incarnation_index,
         ..
     } = endpoint;
     let fault = FAULTS[random.random_range(0..if endpoint_id == 0 { 3 } else { FAULTS.len() })];
-    let name = format!("proxy {proxy_index}");
-    run.recorder
-        .log_fault(format!("{fault} {name} (slot {slot})"));
+    let (role, transport) = run.topology.get_slots()[slot];
+    let fault = match (fault, transport) {
+        // Only an agent with the same inner address resets the sockets that a killed one leaves.
+        ("move" | "replace", Transport::Tun) => "restart with state",
+        _ if run.has_state_loss || fault == "pause" => fault,
+        (_, Transport::Tun) => "restart with state",
+        _ => "pause",
+    };
+    run.recorder.log_fault(format!(
+        "{fault} endpoint {incarnation_index} (slot {slot})"
+    ));
     if fault == "pause" {
         run.recorder.run_outage(|| {
             endpoint.process.send_signal(Signal::STOP);
@@ -137,40 +233,50 @@ pub fn inject_endpoint_fault(run: &Run, random: &mut StdRng, endpoints: &mut Vec
         });
         return endpoints.push(endpoint);
     }
+    if fault == "restart with state" {
+        let down_time = random.random_range(0..2) * random.random_range(0..4500);
+        run.recorder
+            .run_outage(|| endpoint.restart_with_state(run, down_time));
+        return endpoints.push(endpoint);
+    }
     let is_moved = matches!(fault, "move" | "duplicate");
     let is_new_identity = matches!(fault, "replace" | "revoke");
-    let successor_id = endpoint_id + u32::from(is_new_identity) * SLOT_COUNT as u32;
+    let successor_id =
+        endpoint_id + u32::from(is_new_identity) * run.topology.get_slots().len() as u32;
     let start_successor =
-        || Endpoint::start(run, slot, successor_id, move_count + u8::from(is_moved));
+        || Endpoint::start(run, slot, successor_id, move_count + u8::from(is_moved)).unwrap();
     let mut fault_time = run.recorder.read_clock();
     let mut successor = None;
     match fault {
         "drain" => {
             fault_time += DRAIN_TIMEOUT;
             endpoint.process.send_signal(Signal::TERM);
-            run.expect_exit(&name, endpoint.process, 0);
+            endpoint.expect_exit(run, 0);
         }
         "duplicate" => {
             successor = Some(start_successor());
-            run.expect_exit(&name, endpoint.process, 1);
+            endpoint.expect_exit(run, FENCED_STATUS);
         }
         "revoke" => {
             run.cluster
                 .lock()
                 .unwrap()
                 .revoke_endpoint(run, endpoint_id);
-            run.expect_exit(&name, endpoint.process, 1);
+            endpoint.expect_exit(run, FENCED_STATUS);
         }
         _ => endpoint.kill(run),
     }
-    let exit_time = run.recorder.read_clock();
+    run.recorder.lock_record().incarnations[incarnation_index].exit_time =
+        Some(run.recorder.read_clock());
     endpoints.push(successor.unwrap_or_else(|| {
         sleep_millis(random.random_range(0..2) * random.random_range(0..4500));
         start_successor()
     }));
-    let proxy = &mut run.recorder.lock_record().proxies[proxy_index];
-    proxy.fault_time = Some(fault_time);
-    proxy.exit_time = Some(exit_time);
-    proxy.evidence_time = (fault != "replace").then(|| run.recorder.read_clock());
-    proxy.vacated_address = is_moved.then(|| get_underlay_address(slot as u8, move_count));
+    let incarnation = &mut run.recorder.lock_record().incarnations[incarnation_index];
+    incarnation.fault_time = Some(fault_time);
+    // After a rebinding, nothing leads from an old flow to the new process of a device.
+    let has_evidence = fault != "replace" && role != Role::DeviceBehindNat;
+    incarnation.evidence_time = has_evidence.then(|| run.recorder.read_clock());
+    incarnation.vacated_address =
+        is_moved.then(|| run.topology.get_underlay_address(slot, move_count));
 }

@@ -8,15 +8,16 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use crate::endpoints::{OUTSIDE_SERVER, OUTSIDE_SERVER_UNDERLAY, SERVICE_ADDRESS};
-use crate::record::sleep_millis;
+use crate::endpoints::{OUTSIDE_SERVER, SERVICE_ADDRESS};
+use crate::record::{HOLDER_TIMEOUT, sleep_millis};
+use crate::router::{ADMIN_ADDRESS, EGRESS_PREFIX, fetch_admin_page};
 use crate::run::Run;
+use crate::topology::{Role, Topology};
 
-/// Gateway number `n` has the address 127.1.0.`n`.
-pub const GATEWAY_NETWORK: [u8; 2] = [127, 1];
 const GATEWAY_COUNT: usize = 3;
 /// Longer than the endpoints' `refresh_interval`, as docs/endpoints.md requires of a replacement.
 const OVERLAP_DURATION: u64 = 2500;
+const WRONG_KEY_DURATION: u64 = 1000;
 
 pub struct Gateway {
     pub number: u8,
@@ -52,8 +53,9 @@ impl Cluster {
     }
 
     /// The TOML array of every gateway's address with `port`.
-    pub fn format_addresses(&self, port: u16) -> String {
-        let format_address = |gateway: &Gateway| format!("127.1.0.{}:{port}", gateway.number);
+    pub fn format_addresses(&self, topology: Topology, port: u16) -> String {
+        let format_address =
+            |gateway: &Gateway| format!("{}:{port}", topology.get_gateway_ip(gateway.number));
         format!(
             "{:?}",
             Vec::from_iter(self.gateways.iter().map(format_address))
@@ -61,15 +63,31 @@ impl Cluster {
     }
 
     fn write_config(&self, run: &Run, number: u8) -> String {
-        let config = format!(
-            "listen = '127.1.0.{number}:7400'\npeers = {}\nrevoked_endpoints = {:?}\n{}\
-             services = [{{ name = 'web', address = '{SERVICE_ADDRESS}' }}]\n\
-             routes = [{{ prefix = '{}', via = '{OUTSIDE_SERVER_UNDERLAY}' }}]\n",
-            self.format_addresses(7401),
+        let mut config = format!(
+            "listen = '{}:7400'\npeers = {}\nrevoked_endpoints = {:?}\n{}\
+             services = [{{ name = 'web', address = '{SERVICE_ADDRESS}', access = 'public' }}]\n",
+            run.topology.get_gateway_ip(number),
+            self.format_addresses(run.topology, 7401),
             self.revoked_ids,
             self.settings,
-            OUTSIDE_SERVER.ip(),
         );
+        let server_slot = run.topology.find_slots(|role| role == Role::OutsideServer)[0];
+        config += &match run.topology {
+            Topology::Loopback => format!(
+                "routes = [{{ prefix = '{}', via = '{}' }}]\n",
+                OUTSIDE_SERVER.ip(),
+                run.topology.get_underlay_address(server_slot, 0)
+            ),
+            // With the feature, two of three gateways use XDP, so flows move between both paths.
+            Topology::Routed => format!(
+                "admin = '{ADMIN_ADDRESS}'\nplain.holder_timeout = '{HOLDER_TIMEOUT}ms'\n\
+                 egress = [{{ inner = '10.0.0.0/24', public = '{EGRESS_PREFIX}' }}]\n\
+                 xdp = {{ interfaces = {:?}, ipv4_capacity = 1000, ipv6_capacity = 1000 }}\n",
+                (cfg!(feature = "xdp") && !number.is_multiple_of(3))
+                    .then_some("eth0")
+                    .as_slice()
+            ),
+        };
         let file_name = format!("gateway-{number}.toml");
         fs::write(run.directory.join(&file_name), config).unwrap();
         file_name
@@ -80,6 +98,9 @@ impl Cluster {
         for index in 0..self.gateways.len() {
             if self.gateways[index].process.is_none() {
                 let file_name = self.write_config(run, self.gateways[index].number);
+                let ip = run.topology.get_gateway_ip(self.gateways[index].number);
+                let _namespace_guard = run.hosts.get_namespace(ip).enter();
+                run.gateway_ips.lock().unwrap().insert(ip);
                 let mut process = run.spawn_pumice(&format!("gateway --config {file_name}"));
                 process.wait_for_output("gateway state");
                 self.gateways[index].process = Some(process);
@@ -118,8 +139,17 @@ impl Cluster {
     pub fn kill_gateways(&mut self, run: &Run, indices: impl IntoIterator<Item = usize>) {
         for index in indices {
             let Gateway { number, process } = &mut self.gateways[index];
+            if run.topology == Topology::Routed {
+                let metrics =
+                    fetch_admin_page(run, run.topology.get_gateway_ip(*number), "/metrics");
+                let lines = metrics
+                    .lines()
+                    .filter(|line| line.starts_with("pumice_xdp_forwarded"));
+                let counts = lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+                run.recorder.lock_record().xdp_packet_count += counts.sum::<f64>() as u64;
+            }
             run.recorder.log_fault(format!("kill gateway {number}"));
-            run.kill_process(&format!("gateway {number}"), process.take().unwrap());
+            run.kill_process(&format!("gateway {number}"), &mut process.take().unwrap());
         }
     }
 
@@ -160,7 +190,7 @@ pub fn inject_gateway_fault(run: &Run, random: &mut StdRng) {
                 .log_fault(format!("drain the gateway at index {first_index}"));
             let mut process = lock_cluster().gateways[first_index].process.take().unwrap();
             process.send_signal(Signal::TERM);
-            run.expect_exit("a drained gateway", process, 0);
+            run.expect_exit("a drained gateway", &mut process, 0);
         }
         6 => run.recorder.run_outage(|| {
             lock_cluster().kill_gateways(run, 0..GATEWAY_COUNT);
@@ -182,7 +212,8 @@ pub fn inject_gateway_fault(run: &Run, random: &mut StdRng) {
     lock_cluster().start_gateways(run);
 }
 
-/// Restarts every gateway with another sealing key of the same id, so that no backup verifies.
+/// Restarts every gateway with another key of the same id, which is no evidence about any flow.
+/// Then restarts them with only a later key, so that no backup verifies.
 pub fn lose_sealing_key(run: &Run) {
     let path = run.directory.join("keys.toml");
     let mut keys: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
@@ -190,8 +221,14 @@ pub fn lose_sealing_key(run: &Run) {
     run.recorder.run_outage(|| {
         let mut cluster = run.cluster.lock().unwrap();
         cluster.kill_gateways(run, 0..GATEWAY_COUNT);
+        fs::write(&path, keys.to_string()).unwrap();
+        cluster.start_gateways(run);
+        sleep_millis(WRONG_KEY_DURATION);
+        cluster.kill_gateways(run, 0..GATEWAY_COUNT);
         run.recorder.lock_record().key_loss_time = Some(run.recorder.read_clock());
-        fs::write(path, keys.to_string()).unwrap();
+        keys["sealing_key_id"] = 2.into();
+        keys["sealing_keys"][0]["id"] = 2.into();
+        fs::write(&path, keys.to_string()).unwrap();
         cluster.start_gateways(run);
     });
 }

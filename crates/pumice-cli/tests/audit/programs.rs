@@ -6,39 +6,47 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, Interest};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::record::{End, Millis, Outcome, Recorder};
+use crate::record::{End, Millis, Outcome, Recorder, Transport};
 use crate::script::{
     BLOCK_LENGTH, CLIENT, Ending, SERVER, Script, find_flow_index, generate_bytes,
 };
 
 const CHUNK_LENGTH: usize = 32 << 10;
 
-/// Connects to `address`, the listener of the proxy `proxy_index`, and runs the flow's script.
+/// Connects `socket` to `address` through the incarnation `incarnation_index`, and runs the flow's script.
 pub async fn run_client(
     recorder: Arc<Recorder>,
     flow_index: u32,
-    proxy_index: usize,
+    incarnation_index: usize,
+    socket: TcpSocket,
     address: SocketAddr,
 ) {
     let open_time = recorder.read_clock();
-    // The proxy may be down.
-    if let Ok(socket) = TcpStream::connect(address).await {
+    // A proxy may be down, and the cluster may refuse a new connection.
+    if let Ok(socket) = socket.connect(address).await {
+        let incarnation = recorder.lock_record().incarnations[incarnation_index].clone();
+        if incarnation.transport == Transport::Tun && incarnation.exit_time.is_some() {
+            // Linux repeats a SYN, so the agent's successor may have opened this flow.
+            let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+            return;
+        }
         let end = End {
-            proxy_index,
+            incarnation_index,
             open_time,
+            port: socket.local_addr().unwrap().port(),
             ..End::default()
         };
         Connection::run_script(&recorder, socket, flow_index, CLIENT, end).await;
     }
 }
 
-/// Accepts the connections of the proxy `proxy_index`.
+/// Accepts the connections of the incarnation `incarnation_index`.
 pub async fn run_server(
     recorder: Arc<Recorder>,
     listener: std::net::TcpListener,
-    proxy_index: usize,
+    incarnation_index: usize,
 ) {
     listener.set_nonblocking(true).unwrap();
     let listener = TcpListener::from_std(listener).unwrap();
@@ -48,7 +56,7 @@ pub async fn run_server(
         tokio::spawn(async move {
             let open_time = recorder.read_clock();
             let mut end = End {
-                proxy_index,
+                incarnation_index,
                 open_time,
                 ..End::default()
             };

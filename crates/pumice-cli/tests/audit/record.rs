@@ -11,8 +11,24 @@ use crate::script::Script;
 /// Milliseconds since the load started.
 pub type Millis = u64;
 
-/// The `user_timeout` of every proxy.
+/// The `user_timeout` of every endpoint.
 pub const USER_TIMEOUT: Millis = 45_000;
+/// The gateways' `plain.holder_timeout`.
+pub const HOLDER_TIMEOUT: Millis = 20_000;
+/// The `nat_keepalive_interval` of every device behind the NAT.
+pub const NAT_KEEPALIVE_INTERVAL: Millis = 2000;
+
+/// What carries a program's connections to the gateways.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Transport {
+    /// `pumice connect` or `pumice serve`.
+    #[default]
+    Proxy,
+    /// `pumice agent`.
+    Tun,
+    /// The host's own TCP, with no agent.
+    Plain,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Outcome {
@@ -34,9 +50,11 @@ pub enum Outcome {
 /// One program's view of one connection.
 #[derive(Clone, Debug, Default)]
 pub struct End {
-    /// An index into [`Record::proxies`].
-    pub proxy_index: usize,
+    /// An index into [`Record::incarnations`].
+    pub incarnation_index: usize,
     pub open_time: Millis,
+    /// A client's own port.
+    pub port: u16,
     pub sent_length: usize,
     pub received_length: usize,
     /// When this end began its first write of each step, if it writes in that step.
@@ -63,10 +81,12 @@ pub struct Flow {
     pub translations: BTreeSet<Translation>,
 }
 
-/// One process of `pumice connect` or `pumice serve`.
+/// One proxy process, the TUN agents that share one state file, or one plain host.
 #[derive(Clone, Debug, Default)]
-pub struct Proxy {
+pub struct Incarnation {
     pub description: String,
+    pub transport: Transport,
+    pub is_behind_nat: bool,
     /// The slot and the identifier, which all lives of one endpoint share.
     pub identity: (usize, u32),
     /// From this time on, its flows may break.
@@ -77,18 +97,20 @@ pub struct Proxy {
     pub evidence_time: Option<Millis>,
     /// Its UDP address, if no process took that after it.
     pub vacated_address: Option<SocketAddrV4>,
+    /// The ports of the clients for which `pumice connect` logged that its own `connect` failed.
+    pub refused_ports: BTreeSet<u16>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Record {
     pub flows: Vec<Flow>,
-    pub proxies: Vec<Proxy>,
+    pub incarnations: Vec<Incarnation>,
     /// Server connections that ended before they named a flow.
     pub unnamed_ends: Vec<End>,
     pub faults: Vec<(Millis, String)>,
     /// Periods in which a packet may not reach any working gateway or its peer.
     pub outages: Vec<Range<Millis>>,
-    /// When every gateway was killed, to be restarted with another sealing key.
+    /// When every gateway was killed, to be restarted with the sealing key retired.
     pub key_loss_time: Option<Millis>,
     /// When a gateway last sent a segment to each address.
     pub last_segment_times: BTreeMap<SocketAddrV4, Millis>,
@@ -96,6 +118,8 @@ pub struct Record {
     pub is_network_delaying: bool,
     /// Processes that exited unasked, did not exit, or had an undocumented exit status.
     pub process_errors: Vec<String>,
+    /// The packets that XDP programs had forwarded when their gateways were killed.
+    pub xdp_packet_count: u64,
     /// The last time at which any program read a byte or ended.
     pub progress_time: Millis,
     /// The most that one of the run's own threads overslept. It excuses no violation, but tells a

@@ -1,5 +1,6 @@
-//! One seeded run, in its own network namespace.
+//! One seeded run, in its own network namespaces.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -13,31 +14,49 @@ use std::time::Instant;
 use pumice_testbed::{Namespace, Process};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::net::TcpSocket;
 
 use crate::capture::capture_segments;
-use crate::endpoints::{Endpoint, SLOT_COUNT, inject_endpoint_fault};
+use crate::endpoints::{Endpoint, inject_endpoint_fault};
 use crate::gateways::{Cluster, inject_gateway_fault, lose_sealing_key};
 use crate::network::{inject_network_fault, prepare_network};
 use crate::programs::run_client;
-use crate::record::{End, Flow, Millis, Outcome, Record, Recorder, USER_TIMEOUT, sleep_millis};
-use crate::script::{OPENER_COUNT, Script};
+use crate::record::{
+    End, Flow, Millis, Outcome, Record, Recorder, Transport, USER_TIMEOUT, sleep_millis,
+};
+use crate::router::{maintain_routes, rebind_nat};
+use crate::script::Script;
+use crate::topology::{Hosts, Role, Topology};
 
 const FLOWS_PER_SECOND: u64 = 30;
 /// After the last fault and the last step, a run ends when no program has progressed for this long.
 const QUIET_PERIOD: Millis = 15_000;
 
+/// Where the clients of one slot run, and what they connect to.
+#[derive(Clone)]
+pub struct Opener {
+    pub incarnation_index: usize,
+    pub namespace: Arc<Namespace>,
+    pub destination: SocketAddr,
+}
+
 pub struct Run {
     pub recorder: Arc<Recorder>,
-    pub namespace: Namespace,
+    pub topology: Topology,
+    pub hosts: Hosts,
     /// Configurations, logs and the record.
     pub directory: PathBuf,
     pub runtime: tokio::runtime::Handle,
     pub cluster: Mutex<Cluster>,
-    /// The proxy index and the listener of each opener slot.
-    pub openers: Mutex<[(usize, SocketAddr); OPENER_COUNT]>,
+    /// Every address at which a gateway has been started.
+    pub gateway_ips: Mutex<BTreeSet<Ipv4Addr>>,
+    /// By slot.
+    pub openers: Mutex<BTreeMap<usize, Opener>>,
     /// Written while all gateway addresses change, and read by faults that could hide that from an
     /// endpoint: the promises assume that each endpoint can learn of a running gateway.
     pub discovery_lock: RwLock<()>,
+    /// Whether endpoint faults include those that end flows.
+    pub has_state_loss: bool,
     /// The first gateway fault after this time replaces the sealing key.
     key_loss_time: Option<Millis>,
 }
@@ -54,22 +73,22 @@ impl Run {
     }
 
     /// Kills `process`, which must be running.
-    pub fn kill_process(&self, name: &str, mut process: Process) {
+    pub fn kill_process(&self, name: &str, process: &mut Process) {
         if !process.is_running() {
             let error = format!("{name} exited unasked: {}", process.wait_for_exit());
             self.recorder.lock_record().process_errors.push(error);
         }
         process.kill();
-        self.save_output(name, &process);
+        self.save_output(name, process);
     }
 
-    pub fn expect_exit(&self, name: &str, mut process: Process, expected_code: i32) {
+    pub fn expect_exit(&self, name: &str, process: &mut Process, expected_code: i32) {
         let status = process.wait_for_exit();
         if status.code() != Some(expected_code) {
             let error = format!("{name}: {status}, expected {expected_code}");
             self.recorder.lock_record().process_errors.push(error);
         }
-        self.save_output(name, &process);
+        self.save_output(name, process);
     }
 
     fn save_output(&self, name: &str, process: &Process) {
@@ -86,12 +105,13 @@ impl Run {
     fn open_flows(&self, open_times: Vec<(Millis, usize)>) {
         for (flow_index, (time, slot)) in open_times.into_iter().enumerate() {
             sleep_millis(time.saturating_sub(self.recorder.read_clock()));
-            let (proxy_index, address) = self.openers.lock().unwrap()[slot];
+            let opener = self.openers.lock().unwrap()[&slot].clone();
             let client = run_client(
                 self.recorder.clone(),
                 flow_index as u32,
-                proxy_index,
-                address,
+                opener.incarnation_index,
+                opener.namespace.call(TcpSocket::new_v4).unwrap(),
+                opener.destination,
             );
             self.runtime.spawn(client);
         }
@@ -115,7 +135,7 @@ impl Run {
             let now = self.recorder.read_clock();
             let is_pending = |end: &End| end.outcome == Outcome::Pending;
             let is_awaiting_timeout = |end: &End, peer: &End| {
-                let exit_time = record.proxies[peer.proxy_index].exit_time;
+                let exit_time = record.incarnations[peer.incarnation_index].exit_time;
                 let mut write_times = end.write_times.values();
                 is_pending(end)
                     && exit_time.is_some_and(|exit_time| write_times.any(|time| *time > exit_time))
@@ -127,7 +147,13 @@ impl Run {
                 [client] => is_pending(client),
                 _ => false,
             });
-            let quiet_period = QUIET_PERIOD + if needs_timeout { USER_TIMEOUT } else { 0 };
+            // A plain peer's retransmissions are up to 51 s apart by then.
+            let has_plain_peer = record
+                .incarnations
+                .iter()
+                .any(|incarnation| incarnation.transport == Transport::Plain);
+            let timeout = USER_TIMEOUT * if has_plain_peer { 2 } else { 1 };
+            let quiet_period = QUIET_PERIOD + if needs_timeout { timeout } else { 0 };
             if !record
                 .flows
                 .iter()
@@ -154,11 +180,13 @@ impl Drop for FinishGuard<'_> {
 
 /// Runs load and faults for `duration`. The seed fixes the settings, the scripts and the order of
 /// each kind of fault, but not the timing of the processes.
-pub fn run_seed(seed: u64, duration: Millis, directory: &Path) -> Record {
+pub fn run_seed(topology: Topology, seed: u64, duration: Millis, directory: &Path) -> Record {
     let mut random = StdRng::seed_from_u64(seed);
     let flow_count = duration * FLOWS_PER_SECOND / 1000;
-    let mut scripts =
-        Vec::from_iter((0..flow_count).map(|_| Script::generate(&mut random, duration)));
+    let opener_count = topology.find_slots(Role::is_opener).len();
+    let mut scripts = Vec::from_iter(
+        (0..flow_count).map(|_| Script::generate(&mut random, duration, opener_count)),
+    );
     scripts.sort_by_key(|script| script.steps[0].start_time);
     let open_times = scripts
         .iter()
@@ -174,9 +202,9 @@ pub fn run_seed(seed: u64, duration: Millis, directory: &Path) -> Record {
         ..Record::default()
     };
 
-    let namespace = Namespace::create("audit");
-    prepare_network(&namespace);
-    let _namespace_guard = namespace.enter();
+    let hosts = Hosts::new(topology);
+    prepare_network(&hosts.router);
+    let _namespace_guard = hosts.router.enter();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(1).enable_all().build().unwrap();
     fs::create_dir_all(directory).unwrap();
@@ -185,19 +213,25 @@ pub fn run_seed(seed: u64, duration: Millis, directory: &Path) -> Record {
             start: OnceLock::new(),
             record: record.into(),
         }),
-        namespace,
+        topology,
+        hosts,
         directory: directory.to_owned(),
         runtime: runtime.handle().clone(),
         cluster: Cluster::generate(&mut random).into(),
-        openers: [(0, (Ipv4Addr::LOCALHOST, 0).into()); OPENER_COUNT].into(),
+        gateway_ips: Mutex::default(),
+        openers: Mutex::default(),
         discovery_lock: RwLock::default(),
+        has_state_loss: topology == Topology::Loopback || seed & 4 != 0,
         key_loss_time: (seed % 5 == 4).then_some(duration / 3),
     };
     run.spawn_pumice("init .").wait_for_success();
     run.cluster.lock().unwrap().start(run);
-    let endpoints = (0..SLOT_COUNT)
+    if topology == Topology::Routed {
+        rebind_nat(run, &mut random);
+    }
+    let endpoints = (0..topology.get_slots().len())
         .rev()
-        .map(|slot| Endpoint::start_first(run, slot));
+        .filter_map(|slot| Endpoint::start_first(run, slot));
     let endpoints = &Mutex::new(Vec::from_iter(endpoints));
 
     run.recorder.start.set(Instant::now()).unwrap();
@@ -243,8 +277,18 @@ pub fn run_seed(seed: u64, duration: Millis, directory: &Path) -> Record {
                 inject_endpoint_fault(run, random, &mut endpoints.lock().unwrap());
             });
         }
+        if topology == Topology::Routed {
+            spawn_injector(8000, |run, random, _| rebind_nat(run, random));
+            scope.spawn(|| maintain_routes(run, is_finished));
+            for slot in topology.find_slots(|role| role == Role::Backend) {
+                let ip = *topology.get_underlay_address(slot, 0).ip();
+                let namespace = run.hosts.get_namespace(ip);
+                scope.spawn(move || namespace.call(|| capture_segments(run, is_finished)));
+            }
+        } else {
+            scope.spawn(|| capture_segments(run, is_finished));
+        }
         drop(stopped_sender);
-        scope.spawn(|| capture_segments(&run.recorder, is_finished));
         scope.spawn(|| run.measure_scheduling_delay(is_finished));
         run.open_flows(open_times);
         stopped_receiver.recv().unwrap_err();
@@ -258,10 +302,12 @@ pub fn run_seed(seed: u64, duration: Millis, directory: &Path) -> Record {
         let mut cluster = run.cluster.lock().unwrap();
         let indices = 0..cluster.gateways.len();
         cluster.kill_gateways(run, indices);
-        let process_errors = run.recorder.lock_record().process_errors.clone();
+        // The final kills add the processes' own evidence, and are no faults of the flows.
         Record {
-            process_errors,
-            ..record
+            flows: record.flows,
+            unnamed_ends: record.unnamed_ends,
+            faults: record.faults,
+            ..run.recorder.lock_record().clone()
         }
     })
 }

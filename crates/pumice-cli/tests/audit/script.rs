@@ -11,8 +11,6 @@ pub const BLOCK_LENGTH: usize = 16;
 pub const MARKERS: [[u8; 4]; 2] = [*b"\xa5CLI", *b"\xa5SRV"];
 pub const CLIENT: usize = 0;
 pub const SERVER: usize = 1;
-/// The `connect` proxies: two inbound, one internal and one outbound.
-pub const OPENER_COUNT: usize = 4;
 
 /// Both sides write their `lengths` from `start_time` on, and read the other's.
 #[derive(Clone, Debug)]
@@ -41,7 +39,7 @@ pub struct Script {
 
 impl Script {
     /// Draws a flow that opens before `duration` and has no step after `duration` + 1 s.
-    pub fn generate(random: &mut StdRng, duration: Millis) -> Self {
+    pub fn generate(random: &mut StdRng, duration: Millis, opener_count: usize) -> Self {
         let mut time = random.random_range(0..duration);
         let mut side = CLIENT;
         let mut steps = Vec::new();
@@ -102,7 +100,7 @@ impl Script {
             true => Ending::Abort { side },
             false => Ending::Close { side, tail_length },
         };
-        let opener_slot = random.random_range(0..OPENER_COUNT);
+        let opener_slot = random.random_range(0..opener_count);
         Self {
             opener_slot,
             steps,
