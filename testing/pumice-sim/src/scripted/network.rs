@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::HashMap;
 use pumice_check::Micros;
+use pumice_wire::DatagramFlags;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -47,12 +48,13 @@ impl LinkQueue {
         }
     }
 
-    /// Returns the time that a datagram waits, or `None` if the queue is full.
-    fn enqueue_datagram(&mut self, now: Micros) -> Option<Micros> {
+    /// Returns the time that `item_count` items wait, or `None` if the queue is full. Priority items
+    /// pass the queue, but use capacity.
+    fn enqueue_items(&mut self, now: Micros, item_count: u64, is_priority: bool) -> Option<Micros> {
         let backlog = self.busy_until.saturating_sub(now);
-        (backlog <= self.max_queue_delay).then(|| {
-            self.busy_until = now + backlog + self.service_time;
-            backlog
+        (is_priority || backlog <= self.max_queue_delay).then(|| {
+            self.busy_until = now + backlog + item_count * self.service_time;
+            if is_priority { 0 } else { backlog }
         })
     }
 }
@@ -71,6 +73,7 @@ pub struct ScriptedNetwork {
     pub held: Vec<Datagram>,
     rules: Vec<Option<Rule>>,
     max_jitters: HashMap<IpAddr, Micros>,
+    frame_queues: HashMap<SocketAddr, LinkQueue>,
     random: ChaCha8Rng,
     /// For each limited host, its outgoing and its incoming link.
     links: HashMap<IpAddr, [LinkQueue; 2]>,
@@ -85,6 +88,7 @@ impl Default for ScriptedNetwork {
             held: Vec::new(),
             rules: Vec::new(),
             max_jitters: HashMap::new(),
+            frame_queues: HashMap::new(),
             random: ChaCha8Rng::seed_from_u64(0),
             links: HashMap::new(),
         }
@@ -113,6 +117,18 @@ impl ScriptedNetwork {
         })
     }
 
+    /// Makes each frame to `address` take `service_time`, in a queue that its receiver cannot see. A
+    /// datagram without PRIORITY is dropped if it would wait longer than `max_queue_delay`.
+    pub fn limit_frame_rate(
+        &mut self,
+        address: SocketAddr,
+        service_time: Micros,
+        max_queue_delay: Micros,
+    ) {
+        self.frame_queues
+            .insert(address, LinkQueue::new(service_time, max_queue_delay));
+    }
+
     /// Delays each datagram from `host` by a random time of up to `max_jitter`.
     pub fn set_jitter(&mut self, host: IpAddr, max_jitter: Micros) {
         self.max_jitters.insert(host, max_jitter);
@@ -130,8 +146,13 @@ impl ScriptedNetwork {
         let mut delay = 0;
         for (direction, address) in [datagram.source, datagram.destination].iter().enumerate() {
             if let Some(links) = self.links.get_mut(&address.ip()) {
-                delay += links[direction].enqueue_datagram(now)?;
+                delay += links[direction].enqueue_items(now, 1, false)?;
             }
+        }
+        if let Some(queue) = self.frame_queues.get_mut(&datagram.destination) {
+            let is_priority = datagram.has_flags(DatagramFlags::PRIORITY);
+            delay +=
+                queue.enqueue_items(now, datagram.iter_frames().count() as u64, is_priority)?;
         }
         if let Some(&max_jitter) = self.max_jitters.get(&datagram.source.ip()) {
             delay += self.random.random_range(0..=max_jitter);

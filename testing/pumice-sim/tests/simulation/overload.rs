@@ -10,9 +10,18 @@ const SERVICE_TIME: Micros = 10_000;
 /// With its ACK, each device's message at this period uses a quarter of the capacity.
 const MESSAGE_PERIOD: Micros = 40 * SECOND;
 
+/// What limits a survivor.
+#[derive(Clone, Copy, Debug)]
+enum Bottleneck {
+    /// Its CPU, on which a bundled frame is cheap and the worker sees its backlog.
+    Processor,
+    /// A queue before it, in which every frame costs the same.
+    FrameQueue,
+}
+
 /// Kills one of four gateways as every device sends a message, and continues with a light load.
 /// Returns the time until nearly no device waits, or `None` if that is over 300 s.
-fn run_storm(max_queue_delay: Micros) -> Option<Micros> {
+fn run_storm(bottleneck: Bottleneck, max_queue_delay: Micros) -> Option<Micros> {
     let mut cluster = TestCluster::new();
     cluster.network.latency = 5000;
     cluster.network.is_recording = false;
@@ -30,12 +39,18 @@ fn run_storm(max_queue_delay: Micros) -> Option<Micros> {
         .collect();
     exchange_all(&mut cluster, &connections);
     for survivor in survivors {
-        // A forwarded segment is two datagrams and two frames.
-        let socket_capacity = (max_queue_delay / SERVICE_TIME) as usize;
-        cluster.set_processor(
-            survivor,
-            Processor::new(SERVICE_TIME * 2 / 5, socket_capacity),
-        );
+        match bottleneck {
+            Bottleneck::Processor => {
+                // A forwarded segment is two datagrams and two frames.
+                let socket_capacity = (max_queue_delay / SERVICE_TIME) as usize;
+                let processor = Processor::new(SERVICE_TIME * 2 / 5, socket_capacity);
+                cluster.set_processor(survivor, processor);
+            }
+            Bottleneck::FrameQueue => {
+                let address = cluster.get_address(survivor);
+                (cluster.network).limit_frame_rate(address, SERVICE_TIME, max_queue_delay);
+            }
+        }
     }
     cluster.kill(victim);
     let mut sent_lengths: Vec<_> = (connections.iter())
@@ -71,22 +86,25 @@ fn run_storm(max_queue_delay: Micros) -> Option<Micros> {
     None
 }
 
+#[track_caller]
+fn assert_storm_drains(max_queue_delay: Micros) {
+    for bottleneck in [Bottleneck::Processor, Bottleneck::FrameQueue] {
+        let duration = run_storm(bottleneck, max_queue_delay);
+        println!(
+            "{bottleneck:?}, max_queue_delay = {max_queue_delay} µs: duration = {duration:?} µs"
+        );
+        assert!(duration.is_some_and(|duration| duration < 100 * SECOND));
+    }
+}
+
 #[test]
 fn overload_of_deep_queues_drains_before_any_flow_times_out() {
-    let duration = run_storm(3 * SECOND);
-    assert!(
-        duration.is_some_and(|duration| duration < 100 * SECOND),
-        "duration = {duration:?} µs"
-    );
+    assert_storm_drains(3 * SECOND);
 }
 
 #[test]
 fn overload_of_shallow_queues_drains() {
-    let duration = run_storm(SECOND / 10);
-    assert!(
-        duration.is_some_and(|duration| duration < 100 * SECOND),
-        "duration = {duration:?} µs"
-    );
+    assert_storm_drains(SECOND / 10);
 }
 
 #[test]
