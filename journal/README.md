@@ -57,6 +57,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [simulation](simulation.md) | How are whole clusters replayed from a seed? |
 | [model-check](model-check.md) | Are the handshake and the reset rules safe in every interleaving? |
 | [planted-faults](planted-faults.md) | Can the tests fail? |
+| [upgrade-trial](upgrade-trial.md) | What do flows see when the protocol version changes? |
 | [independent-check](independent-check.md) | Do the promises hold for a checker that shares no code? |
 | [operator-trial](operator-trial.md) | Does an operator's day work from the manual alone? |
 | [systemd-trial](systemd-trial.md) | Do the package and its units work under systemd? |
