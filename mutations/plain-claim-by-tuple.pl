@@ -1,2 +1,2 @@
 # An endpoint claims every segment on a tuple that it holds, whatever its sequence numbers.
-s/fn classify_segment.*?\K_ => Match::Foreign/_ => Match::Current/s;
+s/pub fn classify_segment.*?\K_ => Match::Foreign/_ => Match::Current/s;

@@ -359,19 +359,3 @@ fn build_header(
         ..SegmentHeader::default()
     }
 }
-
-/// The reset that answers a segment of no connection (RFC 9293, 3.10.7.1).
-pub(super) fn build_reset_reply(header: &SegmentHeader) -> Option<SegmentHeader> {
-    let zero = SequenceNumber(0);
-    match header.flags {
-        flags if flags.contains(TcpFlags::RST) => None,
-        flags if flags.contains(TcpFlags::ACK) => {
-            Some(build_header(header.acknowledgment, zero, TcpFlags::RST))
-        }
-        _ => Some(build_header(
-            zero,
-            header.sequence + 1,
-            TcpFlags::RST | TcpFlags::ACK,
-        )),
-    }
-}

@@ -252,6 +252,17 @@ impl Agent {
         deliver: &mut Deliver<'_>,
     ) -> Result<(), DropReason> {
         let outer_tuple = segment.packet.tuple.reverse();
+        // A late copy of the SYN may have started a second handshake, which the client has not taken.
+        if let (Some((index, flow)), CookieMatch::First(..)) =
+            (self.plain.find(&outer_tuple), &cookie_match)
+            && flow
+                .handshake
+                .as_ref()
+                .is_some_and(|handshake| handshake.early_packets.is_none())
+            && flow.record.splice.is_none()
+        {
+            self.fail_flow(index, FlowError::ResetByPeer);
+        }
         if let Some((index, _)) = self.plain.find(&outer_tuple)
             && self.flows[index].is_active()
         {

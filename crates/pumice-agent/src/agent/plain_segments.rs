@@ -1,8 +1,9 @@
 //! The segments of flows with plain TCP peers, and the gateways' questions about them.
 
 use pumice_wire::{
-    Backup, Claim, Frame, IcmpError, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
-    RefuseReason, SegmentHeader, SegmentSummary, SessionOption, TcpFlags, Timestamps, Tuple,
+    Backup, Claim, Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet,
+    PacketBuilder, RefuseReason, SegmentHeader, SegmentSummary, SessionOption, TcpFlags,
+    Timestamps, Tuple,
 };
 
 use super::input::{Deliver, DropReason, Segment};
@@ -57,7 +58,7 @@ impl Agent {
         let Some((index, plain)) = self.plain.find(&outer_tuple) else {
             return self.handle_unclaimed_segment(arrival, segment, deliver);
         };
-        let relation = self.classify_segment(index, plain, &segment.get_summary());
+        let relation = self.classify_segment(arrival.now, index, plain, &segment.get_summary());
         let flow = &mut self.flows[index];
         if flow.is_opening() {
             return self.handle_plain_reply(arrival, index, segment, deliver);
@@ -105,11 +106,19 @@ impl Agent {
         Ok(())
     }
 
-    /// An ended flow leaves distant numbers to the next connection on its tuple, whose cookie may be one.
+    /// An ended flow leaves distant numbers and cookies to the next connection on its tuple.
     #[inline]
-    fn classify_segment(&self, index: u32, plain: &PlainFlow, segment: &SegmentSummary) -> Match {
+    fn classify_segment(
+        &self,
+        now: Instant,
+        index: u32,
+        plain: &PlainFlow,
+        segment: &SegmentSummary,
+    ) -> Match {
         match plain.window.classify_segment(segment) {
-            Match::Distant if !self.flows[index].is_active() => Match::Foreign,
+            relation if self.flows[index].is_active() => relation,
+            Match::Distant => Match::Foreign,
+            _ if self.check_cookie(now, segment).is_some() => Match::Foreign,
             relation => relation,
         }
     }
@@ -203,7 +212,7 @@ impl Agent {
                 .is_some_and(|state| state.is_contested(arrival.now))
         };
         let claim = match flow.map_or(Match::Foreign, |(index, plain)| {
-            self.classify_segment(index, plain, segment)
+            self.classify_segment(arrival.now, index, plain, segment)
         }) {
             Match::Current => Claim::Held,
             Match::Reordered | Match::Distant => Claim::Uncertain,
@@ -330,7 +339,7 @@ impl Agent {
                 ending: Ending::TimeWait,
                 deadline,
             } = self.flows[index].phase
-            && deadline != pumice_wire::Instant::MAX
+            && deadline != Instant::MAX
         {
             let id = self
                 .plain

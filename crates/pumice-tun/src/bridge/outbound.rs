@@ -7,7 +7,7 @@ use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;
 use crate::coalescer::Coalescer;
-use crate::connection::{Connection, Stage, build_reset_reply};
+use crate::connection::{Connection, Stage};
 use crate::records::{Handshake, SynFields};
 
 /// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
@@ -103,7 +103,7 @@ impl Bridge {
                 true
             }
         };
-        if let Some(reset) = build_reset_reply(&header).filter(|_| !is_handled) {
+        if let Some(reset) = header.build_reset_reply().filter(|_| !is_handled) {
             output.push_segment(queue_index.into(), packet.tuple.reverse(), &reset, &[]);
         }
     }

@@ -7,6 +7,8 @@ use crate::{End, ProcessId};
 
 /// From a lost flow's next segment to its RST, once no endpoint is silent.
 const MAX_RESET_DELAY: Micros = 5 * SECOND;
+/// Until then, a backend takes one segment in 1,024 for a cookie connection's, and vetoes its RST.
+const MAX_COOKIE_AGE: Micros = 120 * SECOND;
 const MAX_RETRANSMISSION_TIMEOUT: Micros = 60 * SECOND;
 /// For an exchange through gateways with empty caches.
 const MAX_RECOVERY_DELAY: Micros = 2 * SECOND;
@@ -64,6 +66,9 @@ impl PlainRun {
     /// After the faults: lets every wait end, empties the caches, and makes every live end send.
     pub(super) fn check_streams(&mut self) {
         self.cluster.run_for(HOLDER_TIMEOUT + 20 * SECOND);
+        let has_cookies = self.cluster.agent_config.max_unvalidated_count <= 1;
+        self.cluster
+            .run_for(MAX_COOKIE_AGE * u64::from(has_cookies));
         self.match_acceptors();
         for &gateway in &self.gateways {
             self.cluster
@@ -86,10 +91,13 @@ impl PlainRun {
         self.cluster.run_for(MAX_RECOVERY_DELAY);
         (0..self.streams.len()).for_each(|index| self.check_live_stream(index));
         self.cluster.run_for(MAX_RESET_DELAY - MAX_RECOVERY_DELAY);
+        self.match_acceptors();
         idle.into_iter()
             .for_each(|index| self.check_lost_stream(index));
         self.cluster
             .run_for(MAX_RETRANSMISSION_TIMEOUT * u64::from(!backed_off.is_empty()));
+        // A SYN that had backed off may have been accepted only now.
+        self.match_acceptors();
         backed_off
             .into_iter()
             .for_each(|index| self.check_lost_stream(index));
