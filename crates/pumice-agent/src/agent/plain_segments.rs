@@ -160,8 +160,8 @@ impl Agent {
     ) -> Result<(), DropReason> {
         let (summary, header) = (segment.get_summary(), &segment.header);
         if self.has_tombstone(&summary) {
-            // The peer has missed the last ACK.
-            if header.flags.contains(TcpFlags::FIN) {
+            // The peer has missed the last ACK, which may have covered data before its FIN.
+            if header.flags.contains(TcpFlags::FIN) || !segment.packet.payload.is_empty() {
                 let last_ack = SegmentHeader {
                     sequence: header.acknowledgment,
                     acknowledgment: header.get_end_sequence(segment.packet.payload.len()),
