@@ -113,22 +113,10 @@ impl Host {
         }
     }
 
-    /// Starts a search whose rounds cover 63 gateways in a third of `horizon`. The first round follows
-    /// after `skipped_round_count` rounds.
-    pub fn start_search(
-        &mut self,
-        now: Instant,
-        first_index: u16,
-        horizon: Duration,
-        skipped_round_count: u32,
-    ) {
-        let interval = (self.gateways.get_probe_interval()).max(horizon / 6);
-        (self.search).start(
-            now,
-            now + interval * skipped_round_count,
-            first_index,
-            interval,
-        );
+    /// Starts a search whose rounds cover 63 gateways in a third of the horizon.
+    pub fn start_search(&mut self, now: Instant, first_index: u16) {
+        let interval = (self.gateways.get_probe_interval()).max(self.get_horizon() / 6);
+        self.search.start(now, first_index, interval);
     }
 
     /// Probes the seeds that are not listed. Returns false if that was done within the shortest horizon.

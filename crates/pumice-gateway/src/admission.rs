@@ -1,6 +1,7 @@
 //! The SYNs that wait for the [`Scheduler`](crate::scheduler::Scheduler) or for their acceptor.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -9,7 +10,7 @@ use pumice_wire::{EndpointId, Instant, SessionId};
 use crate::scheduler::{Class, QUEUED_NOTICE_DELAY};
 
 /// How long a SYN waits in the queue before it is refused.
-const SYN_TIMEOUT: Duration = Duration::from_secs(3);
+const SYN_TIMEOUT: Duration = Duration::from_secs(4);
 /// Within [`OVERLOAD_MEMORY`] of a refusal, the overload is no passing storm, and a longer wait than this
 /// would only delay the next refusal.
 const OVERLOADED_SYN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -68,6 +69,8 @@ pub(crate) struct AdmissionController<T> {
     /// The queued SYNs whose openers have not been sent `Queued`, with the time for that.
     notice_queue: VecDeque<(Instant, SessionId)>,
     overloaded_until: Instant,
+    /// From the first of the recently dropped SYN-ACKs until [`OVERLOAD_MEMORY`] after the last.
+    accept_drop_span: Range<Instant>,
     /// The acceptors of the SYNs that hold a slot.
     sent_syns: ExpiringMap<EndpointId>,
     /// `None` while the latest turn has left no input unread.
@@ -80,6 +83,7 @@ impl<T> Default for AdmissionController<T> {
             queued_syns: ExpiringMap::new(),
             notice_queue: VecDeque::new(),
             overloaded_until: Instant::ZERO,
+            accept_drop_span: Instant::ZERO..Instant::ZERO,
             sent_syns: ExpiringMap::new(),
             frame_credit: None,
         }
@@ -121,6 +125,14 @@ impl<T> AdmissionController<T> {
     /// Whether a SYN has just been refused for its wait.
     pub fn is_overloaded(&self, now: Instant) -> bool {
         now < self.overloaded_until
+    }
+
+    /// Returns whether SYN-ACKs have been dropped for so long that their openers should be refused,
+    /// which ends their resends.
+    pub fn record_dropped_accept(&mut self, now: Instant) -> bool {
+        let span = &mut self.accept_drop_span;
+        *span = if span.contains(&now) { span.start } else { now }..now + OVERLOAD_MEMORY;
+        now - span.start >= SYN_TIMEOUT
     }
 
     pub fn is_full(&self) -> bool {
@@ -225,7 +237,7 @@ mod tests {
                 is_reported
             );
         }
-        for (arrival_millis, refusal_millis) in [(0, 3000), (3500, 3600), (4600, 7600)] {
+        for (arrival_millis, refusal_millis) in [(0, 4000), (4500, 4600), (5600, 9600)] {
             insert_syn(&mut admission, arrival_millis);
             assert_eq!(
                 admission.poll_refused(get_instant(refusal_millis - 1)),

@@ -62,6 +62,8 @@ pub(crate) struct RecoveryTable {
     block_quota: Quota,
     hasher: FixedState,
     next_serial: u32,
+    /// The recoveries whose packet goes to an inside endpoint.
+    inward_count: usize,
 }
 
 impl RecoveryTable {
@@ -72,11 +74,21 @@ impl RecoveryTable {
             block_quota: Quota::new(max_held_bytes / BLOCK_SIZE),
             hasher: FixedState::with_seed(seed),
             next_serial: 0,
+            inward_count: 0,
         }
     }
 
     pub fn len(&self) -> usize {
         self.storage.recoveries.len()
+    }
+
+    /// Whether under a third of the recoveries have the direction of `purpose`.
+    pub fn is_minority_direction(&self, purpose: &Purpose) -> bool {
+        let count = match purpose.get_peer_id().is_inside() {
+            true => self.inward_count,
+            false => self.len() - self.inward_count,
+        };
+        3 * count < self.len()
     }
 
     pub fn is_nearly_full(&self) -> bool {
@@ -121,6 +133,7 @@ impl RecoveryTable {
         {
             return Err(DropReason::RecoveryFull);
         }
+        self.inward_count += usize::from(purpose.get_peer_id().is_inside());
         let serial = self.next_serial;
         self.next_serial = serial.wrapping_add(1);
         let index = self.storage.recoveries.insert(Recovery {
@@ -129,7 +142,7 @@ impl RecoveryTable {
             started_at: now,
             last_segment: None,
             slot: None,
-            has_queued_notice: false,
+            notified_at: None,
             holder_answer: None,
             sender_copy: None,
             is_key_unknown: false,
@@ -163,6 +176,7 @@ impl RecoveryTable {
         {
             entry.remove();
         }
+        self.inward_count -= usize::from(recovery.purpose.get_peer_id().is_inside());
         self.recovery_quota.refund(recovery.accounts, 1);
         self.block_quota
             .refund(recovery.accounts, recovery.packets.block_count);

@@ -40,6 +40,9 @@ const MAX_HOLDER_COUNT: usize = 1 << 17;
 /// The priority of a request. Queries, which serve established flows, go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
+    /// A query for the direction with fewer waiting misses. Behind routers that is the answer to a segment
+    /// that has already waited in another gateway's queue, and whose sender would otherwise resend.
+    ReplyQuery,
     Query,
     Syn,
 }
@@ -86,9 +89,9 @@ impl HolderTiming {
 
 struct Holder<T> {
     /// For each class, the requests with their times of arrival.
-    queues: [VecDeque<(Instant, T)>; 2],
+    queues: [VecDeque<(Instant, T)>; 3],
     /// For each class, whether the holder is in [`Scheduler::ready_queues`].
-    is_listed: [bool; 2],
+    is_listed: [bool; 3],
     window: Window,
     timing: HolderTiming,
 }
@@ -96,7 +99,7 @@ struct Holder<T> {
 impl<T> Holder<T> {
     fn has_capacity(&self, class: Class) -> bool {
         !self.window.is_full()
-            || class == Class::Query && self.window.in_flight_count < MIN_QUERY_WINDOW
+            || class != Class::Syn && self.window.in_flight_count < MIN_QUERY_WINDOW
     }
 }
 
@@ -108,7 +111,9 @@ impl<T> Holder<T> {
 pub(crate) struct Scheduler<T> {
     holders: HashMap<EndpointId, Holder<T>>,
     /// The queues that are not empty and whose holder's window had room, by their oldest request.
-    ready_queues: BinaryHeap<Reverse<(Class, Instant, EndpointId)>>,
+    ready_queues: [BinaryHeap<Reverse<(Instant, EndpointId)>>; 3],
+    /// The order in which classes are served. The two kinds of query swap after each run.
+    class_order: [Class; 3],
     shared_window: Window,
     /// When each request in the shared window was sent. An answer removes all earlier requests too: they
     /// have left the gateway's queues, so a dead or slow holder occupies only its own window.
@@ -130,7 +135,8 @@ impl<T> Scheduler<T> {
     pub fn new(initial_window: u16) -> Self {
         Self {
             holders: HashMap::new(),
-            ready_queues: BinaryHeap::new(),
+            ready_queues: Default::default(),
+            class_order: [Class::ReplyQuery, Class::Query, Class::Syn],
             shared_window: Window::new(initial_window),
             initial_holder_window: initial_window.div_ceil(HOLDER_WINDOWS_PER_SHARED_WINDOW),
             send_times: VecDeque::new(),
@@ -169,9 +175,10 @@ impl<T> Scheduler<T> {
     /// Takes the next request of at most `max_class` that the windows and the turn allow.
     pub fn poll_request(&mut self, max_class: Class) -> Option<T> {
         loop {
-            self.get_sendable_class()
+            let class = self
+                .get_sendable_class()
                 .filter(|&class| class <= max_class)?;
-            let &Reverse((class, _, holder_id)) = self.ready_queues.peek()?;
+            let &Reverse((_, holder_id)) = self.ready_queues[class as usize].peek()?;
             let holder = self.holders.get_mut(&holder_id)?;
             let can_continue =
                 self.run_length < self.initial_holder_window && holder.has_capacity(class);
@@ -186,7 +193,8 @@ impl<T> Scheduler<T> {
             }
             holder.is_listed[class as usize] = false;
             self.run_length = 0;
-            self.ready_queues.pop();
+            self.ready_queues[class as usize].pop();
+            self.class_order.swap(0, 1);
             self.list_ready_queues(holder_id);
         }
     }
@@ -216,12 +224,15 @@ impl<T> Scheduler<T> {
         holder_id: EndpointId,
         sent_at: Instant,
     ) -> Instant {
-        let round_trip_count = self.get_holder(holder_id).window.count_idle_round_trips();
-        if round_trip_count == 0.0 {
+        let pause = self
+            .get_holder(holder_id)
+            .window
+            .get_pause(now, now - sent_at);
+        if pause.is_zero() {
             self.release_slot(holder_id);
             return now;
         }
-        let release_at = now + (now - sent_at).mul_f32(round_trip_count).min(MAX_SYN_GAP);
+        let release_at = now + pause.min(MAX_SYN_GAP);
         self.delayed_releases.push(Reverse((release_at, holder_id)));
         release_at
     }
@@ -310,7 +321,8 @@ impl<T> Scheduler<T> {
     ) -> impl Iterator<Item = T> + use<T> {
         let holder = self.get_holder(holder_id);
         holder.timing.cancelled_at = Some(now);
-        let queue = std::mem::take(&mut holder.queues[Class::Query as usize]);
+        let mut queue = std::mem::take(&mut holder.queues[Class::Query as usize]);
+        queue.append(&mut holder.queues[Class::ReplyQuery as usize]);
         self.queued_count -= queue.len();
         queue.into_iter().map(|(_, request)| request)
     }
@@ -334,7 +346,10 @@ impl<T> Scheduler<T> {
     /// Ends a turn. Returns its request count if queries are left that wait only for the gateway.
     pub fn finish_turn(&mut self) -> Option<u16> {
         let request_count = std::mem::take(&mut self.turn_request_count);
-        (self.get_ready_class() == Some(Class::Query)).then_some(request_count)
+        (self
+            .get_ready_class()
+            .is_some_and(|class| class != Class::Syn))
+        .then_some(request_count)
     }
 
     pub fn is_holder_congested(&self, holder_id: EndpointId) -> bool {
@@ -350,13 +365,13 @@ impl<T> Scheduler<T> {
     fn has_capacity(&self, class: Class) -> bool {
         self.turn_request_count < MAX_REQUESTS_PER_TURN
             && (!self.shared_window.is_full()
-                || class == Class::Query
+                || class != Class::Syn
                     && self.shared_window.in_flight_count
                         < MIN_QUERY_WINDOW.max(self.initial_holder_window.into()))
     }
 
     fn get_ready_class(&self) -> Option<Class> {
-        self.ready_queues.peek().map(|&Reverse((class, ..))| class)
+        (self.class_order.into_iter()).find(|&class| !self.ready_queues[class as usize].is_empty())
     }
 
     fn get_holder(&mut self, holder_id: EndpointId) -> &mut Holder<T> {
@@ -367,7 +382,7 @@ impl<T> Scheduler<T> {
         }
         self.holders.entry(holder_id).or_insert_with(|| Holder {
             queues: Default::default(),
-            is_listed: [false; 2],
+            is_listed: [false; 3],
             window: Window::new(self.initial_holder_window),
             timing: HolderTiming::default(),
         })
@@ -377,13 +392,13 @@ impl<T> Scheduler<T> {
         let Some(holder) = self.holders.get_mut(&holder_id) else {
             return;
         };
-        for class in [Class::Query, Class::Syn] {
+        for class in self.class_order {
             if !holder.is_listed[class as usize]
                 && holder.has_capacity(class)
                 && let Some(&(arrived_at, _)) = holder.queues[class as usize].front()
             {
                 holder.is_listed[class as usize] = true;
-                (self.ready_queues).push(Reverse((class, arrived_at, holder_id)));
+                self.ready_queues[class as usize].push(Reverse((arrived_at, holder_id)));
             }
         }
     }

@@ -41,8 +41,9 @@ pub struct EndpointConfig {
     pub assume_nat: bool,
     /// The time between DNS lookups of the names in `gateways`.
     pub resolve_interval: ConfigDuration,
-    /// How often an outside endpoint asks one gateway whether the list of gateways has changed.
-    pub refresh_interval: ConfigDuration,
+    /// How often an outside endpoint asks one gateway whether the list of gateways has changed, while it is idle.
+    /// The default is 3 min, or 15 min behind a NAT.
+    pub refresh_interval: Option<ConfigDuration>,
     /// The largest underlay IP packet that reaches every gateway unfragmented.
     pub path_mtu: u16,
     /// The longest time to poll for the next datagram instead of sleeping. The endpoint polls only
@@ -77,7 +78,7 @@ impl Default for EndpointConfig {
             nat_keepalive_interval: agent.nat_keepalive_interval.into(),
             assume_nat: agent.assume_nat,
             resolve_interval: Duration::from_secs(30).into(),
-            refresh_interval: Duration::from_secs(5).into(),
+            refresh_interval: None,
             path_mtu: agent.path_mtu,
             busy_poll: None,
             attach_backup: agent.attach_backup,
@@ -129,7 +130,11 @@ impl EndpointConfig {
             ("user_timeout", self.user_timeout.0.is_zero()),
             ("keepalive_interval", self.keepalive_interval.0.is_zero()),
             ("resolve_interval", self.resolve_interval.0.is_zero()),
-            ("refresh_interval", self.refresh_interval.0.is_zero()),
+            (
+                "refresh_interval",
+                self.refresh_interval
+                    .is_some_and(|interval| interval.0.is_zero()),
+            ),
             ("max_flows", self.max_flows == 0),
         ]
         .into_iter()

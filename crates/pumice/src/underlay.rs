@@ -63,7 +63,7 @@ impl Underlay {
             anycast: config.anycast,
             user_timeout: config.user_timeout.0,
             keepalive_interval: config.keepalive_interval.0,
-            list_refresh_interval: Some(config.refresh_interval.0),
+            list_refresh_interval: config.refresh_interval.map(|interval| interval.0),
             nat_keepalive_interval: config.nat_keepalive_interval.0,
             assume_nat: config.assume_nat,
             attach_backup: config.attach_backup,

@@ -37,6 +37,14 @@ impl Agent {
         if list != self.io.seeds {
             self.config.seeds = seeds.to_vec();
             self.io.seeds = list;
+            let list = self.hosts[LOCAL_HOST as usize].gateways.get_list();
+            if self.final_state.is_none()
+                && (self.config.anycast.is_none() || self.registration.is_some())
+            {
+                self.io
+                    .get_prober(now, LOCAL_HOST)
+                    .probe_unlisted_seeds(list);
+            }
             self.refresh_gateways(now);
         }
     }
@@ -81,11 +89,12 @@ impl Agent {
         (self.config.list_refresh_interval).unwrap_or(default_interval)
     }
 
-    /// Asks one seed for the list's version, and then ever more gateways until one answers.
+    /// Asks one seed for the list's version, and on a retry searches for any gateway.
     pub(super) fn start_refresh(&mut self, now: Instant, host_index: u32) {
         let refresh_interval = self.get_refresh_interval(host_index);
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(now, host_index);
+        let horizon = host.get_horizon();
         if self.final_state.is_some() {
             host.refresh_timer = RefreshTimer::STOPPED;
             return;
@@ -98,7 +107,11 @@ impl Agent {
             (host.refresh_timer).start_attempt(now, FIRST_JOIN_INTERVAL, max_interval);
             return prober.probe_unlisted_seeds(host.gateways.get_list());
         }
-        (host.refresh_timer).start_attempt(now, FIRST_REFRESH_DELAY, refresh_interval);
+        (host.refresh_timer).start_attempt(
+            now,
+            FIRST_REFRESH_DELAY.max(horizon / 4),
+            refresh_interval,
+        );
         match self.config.anycast {
             // Behind routers a host needs no list. It probes only to learn that the cluster exists.
             Some(_) if host.horizon.is_some() => host.refresh_timer = RefreshTimer::STOPPED,
@@ -112,8 +125,12 @@ impl Agent {
                 if let Some(index) = usize::from(selector).checked_rem(prober.seeds.len()) {
                     prober.send_probe(prober.seeds[index].address);
                 }
-                host.try_probe_unlisted_seeds(&mut prober);
-                host.start_search(now, selector, host.get_horizon(), 1);
+                if host.refresh_timer.is_retrying() {
+                    prober.probe_unlisted_seeds(host.gateways.get_list());
+                    if host.search.deadline == Instant::MAX {
+                        host.start_search(now, selector);
+                    }
+                }
             }
         }
     }

@@ -201,6 +201,11 @@ impl Agent {
         let flow = &mut self.flows[index];
         flow.sequences
             .set_last_acknowledgment(segment.header.sequence + 1);
+        // The last SYN may have gone to a dead gateway while an earlier one waited in this one's queue.
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        if gateways.is_usable(arrival.key) {
+            flow.gateway = arrival.key;
+        }
         flow.expect_confirmation(arrival.now);
         flow.resend_timer.is_sample_valid = true;
         // One sample says little about the variance, so the first timeout is that of RFC 6298.

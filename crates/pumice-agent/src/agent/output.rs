@@ -61,9 +61,7 @@ impl Agent {
         let flow = &self.flows[index];
         let was_waiting = flow.sequences.is_waiting();
         let length = payload[0].len() + payload[1].len();
-        if flow.resend_timer.timeout_count == 1
-            && flow.sequences.is_unrequested_retransmission(header, length)
-        {
+        if was_waiting && flow.sequences.is_unrequested_retransmission(header, length) {
             self.yield_to_retransmission(now, index);
         }
         let expects_reply = self.flows[index].handle_sent(now, header, length);

@@ -53,48 +53,56 @@ impl Agent {
         let is_gateway_heard = match is_steered {
             true => host.gateways.is_heard_after(flow.gateway, recent_time),
             false => host.gateways.heard_time > recent_time,
-        } && !(is_steered && host.gateways.is_failed(flow.gateway));
-        let mut action = timer.select_action(is_gateway_heard);
-        if is_steered && host.gateways.is_failed(flow.gateway) {
-            action = TimeoutAction::Move;
-        }
-        if action == TimeoutAction::Wait && flow.has_prompt_retransmission() {
-            return self.back_off(now, index);
-        }
-        if is_steered && action == TimeoutAction::Move {
-            if !is_gateway_heard {
-                host.gateways.suspect_gateway(now, flow.gateway);
+        };
+        let action = match is_steered && host.gateways.is_failed(flow.gateway) {
+            true => TimeoutAction::Move,
+            false => timer.select_action(now, is_gateway_heard),
+        };
+        match action {
+            TimeoutAction::Wait if flow.has_prompt_retransmission() => {
+                let deadline = now + timer.get_base_timeout();
+                return flow.resend_timer.set_deadline(deadline);
             }
-            let age = now - timer.wait_start;
-            let search_interval = age.min(self.config.user_timeout.saturating_sub(age) / 2);
-            let mut prober = self.io.get_prober(now, flow.host_index);
-            if timer.timeout_count > 0 {
-                host.try_probe_unlisted_seeds(&mut prober);
-            }
-            let horizon = host.get_horizon();
-            // The SYNs of a new host try one seed after another, and an overloaded cluster drops them unread.
-            let search_age = match host.connect_limiter.is_first_handshake_pending() {
-                true => self.config.user_timeout,
-                false => horizon,
-            };
-            if timer.timeout_count > 0 && age >= search_age && now >= host.search.next_start {
-                host.search.next_start = now + search_interval.max(horizon);
-                host.start_search(now, self.rng.random(), horizon, 0);
-                if let Some(gateway) = host.gateways.get_list().find(flow.gateway) {
-                    prober.send_probe(gateway.address);
+            TimeoutAction::Move if is_steered => {
+                if !is_gateway_heard {
+                    host.gateways.suspect_gateway(now, flow.gateway);
                 }
-                // The search finds a live gateway in a round trip, so the flow does not guess one.
-                if host.gateways.heard_time <= timer.wait_start {
-                    action = TimeoutAction::Resend;
+                if timer.timeout_count == 0 || !self.search_for_gateway(now, index) {
+                    self.move_flow(index);
                 }
             }
-            let host_index = flow.host_index;
-            self.schedule_host(host_index);
-        }
-        if is_steered && action == TimeoutAction::Move {
-            self.move_flow(index);
+            _ => {}
         }
         self.resend_segment(now, index);
+    }
+
+    /// Starts a search for the flow at `index`, unless its host has had one recently. Returns whether the
+    /// flow should await the result, which is cheaper than a guess.
+    fn search_for_gateway(&mut self, now: Instant, index: u32) -> bool {
+        let flow = &self.flows[index];
+        let (host_index, wait_start) = (flow.host_index, flow.resend_timer.wait_start);
+        let host = &mut self.hosts[host_index as usize];
+        let mut prober = self.io.get_prober(now, host_index);
+        host.try_probe_unlisted_seeds(&mut prober);
+        let (age, horizon) = (now - wait_start, host.get_horizon());
+        // An overloaded cluster drops the SYNs of new hosts unread, and their probes would be read.
+        if age < horizon
+            || now < host.search.next_start
+            || host.connect_limiter.is_first_handshake_pending()
+        {
+            return false;
+        }
+        host.search.next_start = now
+            + age
+                .min(self.config.user_timeout.saturating_sub(age) / 2)
+                .max(horizon);
+        host.start_search(now, self.rng.random());
+        if let Some(gateway) = host.gateways.get_list().find(flow.gateway) {
+            prober.send_probe(gateway.address);
+        }
+        let is_host_unanswered = host.gateways.heard_time <= wait_start;
+        self.schedule_host(host_index);
+        is_host_unanswered
     }
 
     pub(super) fn move_flow(&mut self, index: u32) {
@@ -113,28 +121,32 @@ impl Agent {
         (flow.gateway, flow.gateway_epoch) = (key, gateways.epoch);
     }
 
-    /// Counts a timeout of the flow at `index`, and sets the next one.
-    fn back_off(&mut self, now: Instant, index: u32) {
-        let flow = &mut self.flows[index];
-        let input = BackoffInput {
+    fn build_backoff_input(&mut self, now: Instant, index: u32) -> BackoffInput {
+        let flow = &self.flows[index];
+        BackoffInput {
             horizon: self.hosts[flow.host_index as usize].get_horizon(),
             user_timeout: self.config.user_timeout,
             is_syn: flow.is_opening(),
             idle_time: flow.sequences.get_idle_time(now),
             jitter: self.rng.random(),
-        };
-        flow.resend_timer.back_off(now, input);
+        }
     }
 
-    /// Lets TCP's first retransmission replace the second timeout, which would repeat it on the same path.
+    /// Lets a retransmission by TCP replace the next timeout, if that would repeat it on the same path.
     pub(super) fn yield_to_retransmission(&mut self, now: Instant, index: u32) {
         let flow = &self.flows[index];
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
-        if self.config.anycast.is_some()
-            || gateways.is_heard_after(flow.gateway, flow.resend_timer.wait_start)
-                && !gateways.is_failed(flow.gateway)
+        let (timer, gateways) = (
+            &flow.resend_timer,
+            &self.hosts[flow.host_index as usize].gateways,
+        );
+        let base_timeout = timer.get_base_timeout();
+        if timer.timeout_count <= u8::from(self.config.anycast.is_some())
+            && now - timer.wait_start > base_timeout
+            && (self.config.anycast.is_some()
+                || gateways.is_heard_after(flow.gateway, now - base_timeout))
         {
-            self.back_off(now, index);
+            let input = self.build_backoff_input(now, index);
+            self.flows[index].resend_timer.back_off(now, input);
         }
     }
 
@@ -145,7 +157,8 @@ impl Agent {
         // Routers need longer than the first timeout to drop a gateway, so TCP's first one is useful.
         flow.is_suppressing_retransmissions =
             self.config.anycast.is_none() || flow.resend_timer.timeout_count > 0;
-        self.back_off(now, index);
+        let input = self.build_backoff_input(now, index);
+        self.flows[index].resend_timer.back_off(now, input);
         self.repeat_segment(now, index);
     }
 
@@ -208,19 +221,17 @@ impl Agent {
         queue_delay: Duration,
     ) -> Result<(), DropReason> {
         let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
+        let input = self.build_backoff_input(arrival.now, index);
         let (now, flow) = (arrival.now, &mut self.flows[index]);
-        if !flow.can_resend()
-            || !(flow.resend_timer).handle_queued(now, queue_delay, self.config.user_timeout)
-        {
+        if !flow.can_resend() || !(flow.resend_timer).handle_queued(now, queue_delay, input) {
             return Ok(());
         }
         flow.is_suppressing_retransmissions = true;
         self.note_gateway_heard(arrival, index, Evidence::AliveSince(now));
         let flow = &mut self.flows[index];
         let host = &mut self.hosts[flow.host_index as usize];
-        let silence = (now - flow.resend_timer.wait_start).max(host.get_horizon());
-        host.search.next_start =
-            flow.resend_timer.get_deadline().min(now + silence) + host.get_horizon();
+        // The resend after the announced wait draws another `Queued` if the gateway still lives.
+        host.search.next_start = flow.resend_timer.get_deadline() + host.get_horizon();
         if !host.gateways.is_failed(arrival.key) {
             (flow.gateway, flow.gateway_epoch) = (arrival.key, host.gateways.epoch);
         }

@@ -189,9 +189,7 @@ impl Agent {
         let is_eligible =
             is_ready || follows_silence && (!flow.is_opener || !gateways.is_usable(flow.gateway));
         let is_followed = is_listed && (observation.is_duplicate || is_follower && is_eligible);
-        let is_resending = flow.resend_timer.timeout_count
-            > u8::from(flow.resend_timer.is_peer_waiting)
-            && flow.can_resend();
+        let is_resending = flow.resend_timer.timeout_count > 0 && flow.can_resend();
         let old_gateway = flow.gateway;
         // A flow that is resending follows only one duplicate, since late copies must not pin it.
         let is_first_duplicate = observation.is_duplicate && duplicate_count == 1;
@@ -246,7 +244,7 @@ impl Agent {
         if host.search.unanswered_since == Instant::MAX {
             if now >= host.search.next_start || now - host.gateways.heard_time >= horizon {
                 host.search.next_start = now + horizon;
-                host.start_search(now, self.rng.random(), horizon, 0);
+                host.start_search(now, self.rng.random());
             }
         } else if may_ask_sender && now - host.search.unanswered_since >= horizon {
             // The sender has proved only that it knows the session, so it is asked last.

@@ -34,6 +34,10 @@ impl RefreshTimer {
         }
     }
 
+    pub fn is_retrying(&self) -> bool {
+        self.attempt_count > 1
+    }
+
     pub fn postpone(&mut self, deadline: Instant) {
         self.deadline = self.deadline.max(deadline);
     }

@@ -16,7 +16,7 @@ const RECOVERY_BOUND: Duration = Duration::from_secs(2);
 /// What a flow does at a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TimeoutAction {
-    /// Leaves the segment to TCP's retransmission timer.
+    /// Checks again after another base timeout. Meanwhile TCP's own timer repeats the segment.
     Wait,
     /// Resends through the same gateway.
     Resend,
@@ -95,12 +95,17 @@ impl ResendTimer {
     }
 
     /// While other traffic arrives through the flow's gateway, the likely cause is a loss or a slow
-    /// peer, and a move would cost a recovery. From the third timeout on it may be a partition.
-    pub fn select_action(&self, is_gateway_heard: bool) -> TimeoutAction {
-        match (self.timeout_count, is_gateway_heard) {
+    /// peer, and a move would cost a recovery. Only a longer silence suggests a partition.
+    pub fn select_action(&self, now: Instant, is_gateway_heard: bool) -> TimeoutAction {
+        let age = now - self.wait_start;
+        match self.timeout_count {
             _ if self.is_queued => TimeoutAction::Resend,
-            (0, _) if is_gateway_heard || self.is_peer_waiting => TimeoutAction::Wait,
-            (1, true) => TimeoutAction::Resend,
+            0 if (is_gateway_heard || self.is_peer_waiting)
+                && age < self.get_base_timeout() + MIN_RESEND_INTERVAL =>
+            {
+                TimeoutAction::Wait
+            }
+            0 if is_gateway_heard => TimeoutAction::Resend,
             _ => TimeoutAction::Move,
         }
     }
@@ -122,36 +127,43 @@ impl ResendTimer {
     /// Counts a timeout and sets the next one.
     pub fn back_off(&mut self, now: Instant, input: BackoffInput) {
         let BackoffInput {
-            horizon, jitter, ..
+            horizon,
+            jitter,
+            user_timeout,
+            ..
         } = input;
         let age = now - self.wait_start;
-        let backoff_age = age
-            .saturating_sub(self.get_contact_age())
-            .min(input.idle_time);
-        let interval = match input.is_syn {
-            true => backoff_age.saturating_sub(INITIAL_BASE_TIMEOUT),
-            false => backoff_age.min(horizon / 2),
-        };
-        // A silence far beyond the horizon is an outage and no storm, so the interval then grows slowly.
-        let interval = (interval.mul_f32(0.5 + jitter))
-            .max(backoff_age.saturating_sub(RECOVERY_BOUND / 2) / 4);
-        // One timeout falls at the horizon, when the search is due, and several before `user_timeout`.
-        let max_interval = (horizon.checked_sub(age).unwrap_or(Duration::MAX))
-            .min(get_max_interval(age, input.user_timeout));
-        // Two resends fit the rest of the bound after routers have dropped a dead gateway.
-        let max_interval = match backoff_age < RECOVERY_BOUND {
-            true => max_interval.min(RECOVERY_BOUND / 3),
-            false => max_interval,
+        let silence = (age.saturating_sub(self.get_contact_age())).min(input.idle_time);
+        let interval = if input.is_syn {
+            (silence
+                .saturating_sub(INITIAL_BASE_TIMEOUT)
+                .mul_f32(1.0 + jitter))
+            .min(user_timeout / 8)
+        } else {
+            // Several resends fit P4's bound, and a silence far beyond the horizon is an outage.
+            let max_interval = if silence < RECOVERY_BOUND {
+                RECOVERY_BOUND / 3
+            } else {
+                horizon / 2
+            };
+            let outage_interval = silence.saturating_sub(RECOVERY_BOUND / 2) / 4;
+            input
+                .limit_interval(
+                    age,
+                    (silence * 3 / 2)
+                        .min(max_interval)
+                        .min(horizon)
+                        .max(outage_interval),
+                )
+                // One timeout falls at the horizon, when the search is due.
+                .min(horizon.checked_sub(age).unwrap_or(Duration::MAX))
         };
         let min_interval = (self.get_base_timeout()
             + 2 * Duration::from_micros(self.round_trip_micros.into()))
-        .clamp(MIN_RESEND_INTERVAL.max(horizon / 32), 4 * horizon);
-        let interval = interval
-            .min(max_interval)
-            .max(min_interval.mul_f32(1.0 + jitter / 8.0));
+        .clamp(MIN_RESEND_INTERVAL, 4 * horizon);
         self.timeout_count = self.timeout_count.checked_add(1).unwrap_or(128);
         (self.is_sample_valid, self.is_queued) = (false, false);
-        self.set_deadline(now + interval);
+        self.set_deadline(now + interval.max(min_interval.mul_f32(1.0 + jitter / 8.0)));
     }
 
     /// Postpones the timeout, because a gateway expects to hold the segment for `queue_delay`. Returns
@@ -160,13 +172,16 @@ impl ResendTimer {
         &mut self,
         now: Instant,
         queue_delay: Duration,
-        user_timeout: Duration,
+        input: BackoffInput,
     ) -> bool {
         if std::mem::replace(&mut self.is_queued, true) {
             return false;
         }
         let age = now - self.wait_start;
-        let delay = (age.max(2 * queue_delay)).min(get_max_interval(age, user_timeout));
+        let delay = input.limit_interval(
+            age,
+            (age * 3 / 2).max(3 * queue_delay).max(input.horizon / 8),
+        );
         self.is_sample_valid = false;
         self.set_deadline(now + self.get_base_timeout() + delay);
         true
@@ -212,7 +227,10 @@ impl ResendTimer {
     }
 }
 
-/// The longest wait of a flow that has waited for `age`, so that several more fit before it fails.
-fn get_max_interval(age: Duration, user_timeout: Duration) -> Duration {
-    (user_timeout / 16).min(user_timeout.saturating_sub(age) / 4)
+impl BackoffInput {
+    /// Shortens `interval` so that several more fit before a wait of `age` fails, and by a jitter of up to a third.
+    fn limit_interval(&self, age: Duration, interval: Duration) -> Duration {
+        let max_interval = (self.user_timeout / 12).min(self.user_timeout.saturating_sub(age) / 4);
+        interval.min(max_interval).mul_f32(1.0 - self.jitter / 3.0)
+    }
 }

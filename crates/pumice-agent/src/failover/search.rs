@@ -32,18 +32,11 @@ impl Search {
         probed_count: 0,
     };
 
-    /// Begins a search whose first probe the caller has sent. Its first round is due at `deadline`,
-    /// and starts at the list's `first_index`.
-    pub fn start(
-        &mut self,
-        now: Instant,
-        deadline: Instant,
-        first_index: u16,
-        round_interval: Duration,
-    ) {
+    /// Begins a search whose first probe the caller has sent. Its first round starts at the list's `first_index`.
+    pub fn start(&mut self, now: Instant, first_index: u16, round_interval: Duration) {
         self.round_interval_millis = round_interval.as_millis() as u16;
         self.unanswered_since = self.unanswered_since.min(now);
-        (self.deadline, self.first_index, self.probed_count) = (deadline, first_index, 0);
+        (self.deadline, self.first_index, self.probed_count) = (now, first_index, 0);
     }
 
     /// Ends the search, because a ready gateway was heard. Returns whether one was unanswered.

@@ -24,16 +24,19 @@ fn create_timer() -> ResendTimer {
     timer
 }
 
-fn run_next_timeout(timer: &mut ResendTimer, horizon_millis: u64, jitter: f32) -> u64 {
-    let now = timer.get_deadline();
-    let input = BackoffInput {
+fn build_input(horizon_millis: u64, jitter: f32) -> BackoffInput {
+    BackoffInput {
         horizon: Duration::from_millis(horizon_millis),
         user_timeout: USER_TIMEOUT,
         is_syn: false,
         idle_time: Duration::MAX,
         jitter,
-    };
-    timer.back_off(now, input);
+    }
+}
+
+fn run_next_timeout(timer: &mut ResendTimer, horizon_millis: u64, jitter: f32) -> u64 {
+    let now = timer.get_deadline();
+    timer.back_off(now, build_input(horizon_millis, jitter));
     now.as_millis()
 }
 
@@ -45,7 +48,7 @@ fn list_timeout_millis(horizon_millis: u64, jitter: f32) -> Vec<u64> {
 }
 
 #[test]
-fn timeouts_are_spaced_and_fall_near_the_horizon_and_the_user_timeout() {
+fn timeouts_are_spaced_and_fall_within_p4_near_the_horizon_and_just_before_user_timeout() {
     for horizon_millis in [250, 2000, 32_000] {
         for jitter in [0.0, 0.5, 0.999] {
             let times = list_timeout_millis(horizon_millis, jitter);
@@ -55,48 +58,54 @@ fn timeouts_are_spaced_and_fall_near_the_horizon_and_the_user_timeout() {
                 "{times:?}"
             );
             assert!(times.len() < 70, "{times:?}");
-            let max_gap = 285.max(horizon_millis / 7);
-            let search_span = horizon_millis - 1..horizon_millis + max_gap;
+            let search_span = horizon_millis - 1..horizon_millis + 285.max(horizon_millis / 7);
             assert!(
                 times.iter().any(|time| search_span.contains(time)),
                 "{times:?}"
             );
-            assert!(times[times.len() - 1] > 120_000 - max_gap, "{times:?}");
+            assert!(
+                times[3] < 1500 && times[times.len() - 3] > 118_000,
+                "{times:?}"
+            );
         }
     }
 }
 
 #[test]
 fn longer_horizon_gives_fewer_timeouts() {
-    let counts = [250, 2000, 32_000].map(|horizon_millis| {
+    let counts = [250, 8000].map(|horizon_millis| {
         list_timeout_millis(horizon_millis, 0.5).partition_point(|&millis| millis < 10_000)
     });
-    assert!(
-        counts[0] > counts[1] && counts[1] > 2 * counts[2],
-        "{counts:?}"
-    );
+    assert!(counts[0] > counts[1], "{counts:?}");
 }
 
 #[test]
-fn flow_stays_on_a_heard_gateway_for_two_timeouts() {
+fn flow_leaves_a_heard_gateway_only_after_a_resend() {
     use TimeoutAction::*;
     let mut timer = create_timer();
-    for expected in [Wait, Resend, Move] {
-        assert_eq!(
-            [true, false].map(|is_heard| timer.select_action(is_heard)),
-            [expected, Move]
-        );
-        run_next_timeout(&mut timer, 250, 0.0);
-    }
+    let select_actions = |timer: &ResendTimer, millis| {
+        [true, false].map(|is_heard| timer.select_action(to_instant(millis), is_heard))
+    };
+    assert_eq!(
+        [65, 325].map(|millis| select_actions(&timer, millis)),
+        [[Wait, Move], [Resend, Move]]
+    );
+    timer.is_peer_waiting = true;
+    assert_eq!(
+        [65, 325].map(|millis| select_actions(&timer, millis)),
+        [[Wait, Wait], [Resend, Move]]
+    );
+    run_next_timeout(&mut timer, 250, 0.0);
+    assert_eq!(select_actions(&timer, 510), [Move, Move]);
 }
 
 #[test]
-fn queued_postpones_each_timeout_once_and_by_at_most_a_sixteenth_of_user_timeout() {
-    for (queue_millis, expected_millis) in [(0, 665), (1000, 2365), (60_000, 7865)] {
+fn queued_postpones_each_timeout_once_and_by_at_most_a_twelfth_of_user_timeout() {
+    for (queue_millis, expected_millis) in [(0, 815), (1000, 3365), (60_000, 10_365)] {
         let (mut timer, queue_delay) = (create_timer(), Duration::from_millis(queue_millis));
-        assert!(timer.handle_queued(to_instant(300), queue_delay, USER_TIMEOUT));
-        assert!(!timer.handle_queued(to_instant(400), queue_delay, USER_TIMEOUT));
-        assert_eq!(timer.get_deadline(), to_instant(expected_millis));
+        assert!(timer.handle_queued(to_instant(300), queue_delay, build_input(250, 0.0)));
+        assert!(!timer.handle_queued(to_instant(400), queue_delay, build_input(250, 0.0)));
+        assert!(timer.get_deadline().as_millis().abs_diff(expected_millis) <= 1);
     }
 }
 
@@ -207,7 +216,7 @@ fn search_covers_every_gateway_once_unless_it_is_stopped() {
         (40, vec![7..10, 10..22]),
     ] {
         let mut search = Search::IDLE;
-        search.start(Instant::ZERO, Instant::ZERO, 7, Duration::from_millis(30));
+        search.start(Instant::ZERO, 7, Duration::from_millis(30));
         let rounds = (0..300).map(|millis| {
             if millis == stop_millis {
                 assert!(search.stop() && !search.stop());

@@ -99,8 +99,9 @@ fn concurrent_streams_survive_the_replacement_of_every_gateway() {
 #[test]
 fn idle_outside_endpoint_learns_of_a_new_gateway() {
     let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
-    let configure =
-        |config: &mut EndpointConfig| config.refresh_interval = Duration::from_millis(100).into();
+    let configure = |config: &mut EndpointConfig| {
+        config.refresh_interval = Some(Duration::from_millis(100).into())
+    };
     let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, configure));
     let (mut stream, accepted) = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
     runtime.spawn(echo_stream(accepted));

@@ -110,8 +110,8 @@ pub(crate) struct Recovery {
     pub is_key_unknown: bool,
     /// False while the source has sent only RSTs, which are never answered.
     pub expects_answer: bool,
-    /// Whether the source has been sent `Queued`.
-    pub has_queued_notice: bool,
+    /// When the source was last sent `Queued`.
+    pub notified_at: Option<Instant>,
     /// The bytes received from the source and not yet spent on queries to it.
     pub reply_budget: u32,
     pub packets: PacketQueue,

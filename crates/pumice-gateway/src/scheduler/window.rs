@@ -22,6 +22,8 @@ pub(super) struct Window {
     round_started_at: Instant,
     best_timeliness: f32,
     late_since: Option<Instant>,
+    /// When the size was last at least one request.
+    last_whole_at: Instant,
 }
 
 impl Window {
@@ -33,6 +35,7 @@ impl Window {
             round_started_at: Instant::ZERO,
             best_timeliness: 0.0,
             late_since: None,
+            last_whole_at: Instant::ZERO,
         }
     }
 
@@ -46,9 +49,11 @@ impl Window {
         self.late_since.is_some()
     }
 
-    /// A window below one request pauses for this many round trips after each.
-    pub fn count_idle_round_trips(&self) -> f32 {
-        (self.size.recip() - 1.0).max(0.0)
+    /// The pause after each request in a window below one. A passing queue causes no longer one than itself.
+    pub fn get_pause(&self, now: Instant, round_trip: Duration) -> Duration {
+        round_trip
+            .mul_f32((self.size.recip() - 1.0).max(0.0))
+            .min(now - self.last_whole_at)
     }
 
     /// The round trips in which `request_count` requests pass.
@@ -64,6 +69,9 @@ impl Window {
             return;
         }
         self.round_started_at = now;
+        if self.size >= 1.0 {
+            self.last_whole_at = now;
+        }
         let factor = std::mem::take(&mut self.best_timeliness).clamp(0.5, 2.0);
         let demand = 2.0 * self.in_flight_count as f32;
         let late_duration = now - self.late_since.unwrap_or(now);
@@ -106,9 +114,12 @@ mod tests {
         run_rounds(&mut window, 1, &[0.1]);
         assert_eq!(window.size.round(), 32.0);
         run_rounds(&mut window, 20, &[0.1]);
-        assert!(
-            (6.9..=7.0).contains(&window.count_idle_round_trips()),
-            "{window:?}"
+        assert_eq!(
+            window
+                .get_pause(Instant::MAX, Duration::from_secs(1))
+                .as_secs_f32()
+                .round(),
+            7.0
         );
         run_rounds(&mut window, 9, &[9.0]);
         assert!(window.size >= 64.0, "{window:?}");

@@ -185,6 +185,14 @@ impl<'a> Turn<'a> {
         // Routers send the acceptor's later packets here too, whichever gateway has admitted the SYN.
         if !self.finish_offer(session.session_id, option.endpoint_id) && input.source.is_relayable {
             if !self.state.admission.has_credit() {
+                if self.state.admission.record_dropped_accept(self.now) {
+                    self.send_refusal(
+                        &opener_route,
+                        record.nonce,
+                        session.opener_tuple,
+                        RefuseReason::Overloaded,
+                    );
+                }
                 return Err(DropReason::OpenDeferred);
             }
             self.state.admission.charge_connection();

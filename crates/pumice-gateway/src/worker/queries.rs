@@ -107,7 +107,10 @@ impl<'a> Turn<'a> {
             self.state.scheduler.release_slot(slot);
         }
         if recovery.phase != Phase::AskingHolder(holder_id)
-            && !self.state.scheduler.can_send(holder_id, Class::Query)
+            && !self
+                .state
+                .scheduler
+                .can_send(holder_id, self.get_query_class(recovery))
         {
             return self.enqueue_query(id, recovery, holder_id);
         }
@@ -125,7 +128,7 @@ impl<'a> Turn<'a> {
                 return self.fail_recovery(id, Event::QueryTimedOut);
             }
             self.state.scheduler.record_timeout(now, holder_id, start);
-            if !recovery.has_queued_notice && timing.last_answer_at > start {
+            if recovery.notified_at.is_none() && timing.last_answer_at > start {
                 self.send_queued_notice(id);
             }
             if !(self.state.scheduler).try_retry(now, holder_id, start, interval) {
@@ -152,7 +155,19 @@ impl<'a> Turn<'a> {
         }
     }
 
+    fn get_query_class(&self, recovery: &Recovery) -> Class {
+        match self
+            .state
+            .recoveries
+            .is_minority_direction(&recovery.purpose)
+        {
+            true => Class::ReplyQuery,
+            false => Class::Query,
+        }
+    }
+
     fn enqueue_query(&mut self, id: RecoveryId, recovery: &Recovery, holder_id: EndpointId) {
+        let class = self.get_query_class(recovery);
         let (now, state) = (self.now, &mut *self.state);
         // A flood can repeat the ids of ended sessions, so those get only a window that is idle.
         if (state.recoveries).was_denied(holder_id, recovery.purpose.get_session_id()) {
@@ -162,7 +177,7 @@ impl<'a> Turn<'a> {
             recovery.set_phase(now, Phase::Queued(holder_id));
         }
         state.recoveries.set_timer(id, now + QUEUED_NOTICE_DELAY);
-        (state.scheduler).enqueue(now, holder_id, Class::Query, Request::Query(id));
+        (state.scheduler).enqueue(now, holder_id, class, Request::Query(id));
         self.count_event(Event::QueryQueued);
     }
 
@@ -181,11 +196,11 @@ impl<'a> Turn<'a> {
             return;
         };
         if let Phase::Queued(holder_id) | Phase::AskingHolder(holder_id) = recovery.phase
-            && self.now - recovery.started_at >= QUEUED_NOTICE_DELAY
+            && self.now - recovery.notified_at.unwrap_or(recovery.started_at) >= QUEUED_NOTICE_DELAY
             && recovery.expects_answer
             && recovery.reply_budget >= QUEUED_NOTICE_LENGTH + FINAL_ANSWER_LENGTH
         {
-            recovery.has_queued_notice = true;
+            recovery.notified_at = Some(self.now);
             recovery.reply_budget -= QUEUED_NOTICE_LENGTH;
             let wait = self.state.scheduler.estimate_wait(holder_id);
             let frame = Frame::Queued {

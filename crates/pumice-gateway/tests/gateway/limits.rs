@@ -311,6 +311,7 @@ fn long_queued_miss_draws_a_notice_and_its_repetition_is_not_forwarded() {
             .iter()
             .any(is_notice)
     );
+    gateway.advance(MILLISECOND * 200);
     let output = gateway.send_packet(&device, &flow.request[0]);
     assert!(is_notice(&output.get_only_frame(&device)));
 
@@ -361,7 +362,7 @@ fn syn_waits_behind_its_backends_misses_and_a_probe_does_not() {
 }
 
 #[test]
-fn backend_that_answers_no_syn_gets_one_window_and_the_rest_are_refused_after_three_seconds() {
+fn backend_that_answers_no_syn_gets_one_window_and_the_rest_are_refused_after_four_seconds() {
     let ((mut gateway, _), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
     (1..=200).for_each(|port| _ = gateway.send_open(&device, port, SERVICE));
     let output = gateway.advance(SECOND);
@@ -376,7 +377,7 @@ fn backend_that_answers_no_syn_gets_one_window_and_the_rest_are_refused_after_th
     // The first window times out, and a second one goes.
     assert_eq!(
         gateway
-            .advance(SECOND * 2 - MILLISECOND)
+            .advance(SECOND * 3 - MILLISECOND)
             .get_frames(&device),
         []
     );
