@@ -192,18 +192,6 @@ impl Connection {
         }
     }
 
-    /// Records `header` and returns `true` if it only advances the cumulative acknowledgment, which
-    /// the flow's next segment does as well. Duplicate and selective ACKs must reach the peer.
-    pub fn absorb_ack(&mut self, header: &SegmentHeader) -> bool {
-        let is_plain = self.stage == Stage::Established
-            && header.flags == TcpFlags::ACK
-            && header.sack_blocks.is_empty();
-        (self.position.as_mut())
-            .filter(|position| is_plain && header.acknowledgment.is_after(position.receive_next))
-            .map(|position| position.receive_next = header.acknowledgment)
-            .is_some()
-    }
-
     /// Passes on a segment from the peer, which has neither SYN nor RST.
     #[inline]
     pub fn deliver_segment(

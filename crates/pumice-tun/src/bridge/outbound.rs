@@ -20,45 +20,34 @@ impl Bridge {
         &mut self,
         now: Instant,
         queue_index: u8,
-        packets: impl ExactSizeIterator<Item = &'a [u8]>,
+        mut packets: impl ExactSizeIterator<Item = &'a [u8]>,
         output: &mut Coalescer,
     ) {
-        let mut parsed = Vec::with_capacity(packets.len());
-        let (mut last_data_indexes, mut has_empty_packet) = (foldhash::HashMap::default(), false);
-        for bytes in packets {
-            let Ok(packet) = Packet::parse(bytes) else {
-                self.counters.unsupported_packets += 1;
-                continue;
-            };
-            has_empty_packet |= packet.payload.is_empty();
-            if has_empty_packet && !packet.payload.is_empty() {
-                last_data_indexes.insert(packet.tuple, parsed.len());
-            }
-            parsed.push((parsed.len(), packet));
-        }
-        for chunk in parsed.chunks(BATCH_LENGTH) {
+        while let count @ 1.. = packets.len().min(BATCH_LENGTH) {
+            let parsed: Vec<_> = packets
+                .by_ref()
+                .take(count)
+                .flat_map(Packet::parse)
+                .collect();
+            self.counters.unsupported_packets += (count - parsed.len()) as u64;
             if self.connections.needs_prefetch() {
                 let tuples: ArrayVec<_, BATCH_LENGTH> =
-                    chunk.iter().map(|(_, packet)| packet.tuple).collect();
+                    parsed.iter().map(|packet| packet.tuple).collect();
                 self.agent
                     .prefetch_tuples(&tuples, |index| self.connections.prefetch_connection(index));
             }
-            for (index, packet) in chunk {
-                let is_superseded =
-                    packet.payload.is_empty() && last_data_indexes.get(&packet.tuple) > Some(index);
-                self.handle_packet(now, queue_index, packet, is_superseded, output);
+            for packet in &parsed {
+                self.handle_packet(now, queue_index, packet, output);
             }
         }
     }
 
-    /// `is_superseded` says that `packet` has no payload, and a later one of its flow and batch has.
     #[inline]
     fn handle_packet(
         &mut self,
         now: Instant,
         queue_index: u8,
         packet: &Packet<'_>,
-        is_superseded: bool,
         output: &mut Coalescer,
     ) {
         let Ok(header) = packet.parse_header() else {
@@ -72,9 +61,6 @@ impl Bridge {
             let previous_time = std::mem::replace(&mut connection.last_send_time, now);
             self.moderator
                 .record_packet(now, now - previous_time.min(now));
-            if is_superseded && connection.absorb_ack(&header) {
-                return;
-            }
         }
         // A SYN with another sequence number comes from a new socket.
         let is_new = header.flags == TcpFlags::SYN
