@@ -59,6 +59,8 @@ pub(crate) struct Link {
     /// Whether the gateway heard last asked for one packet a datagram. Gateways that disagree each
     /// prevail for their share of the traffic, which costs only speed.
     pub is_unbundled_requested: bool,
+    /// Whether that request is ignored.
+    pub is_bundling_forced: bool,
     is_tracing: bool,
     /// Each trace with the index of its datagram.
     indexed_traces: Vec<(usize, Trace)>,
@@ -76,6 +78,7 @@ impl Link {
             anycast: config.anycast,
             flags,
             is_unbundled_requested: false,
+            is_bundling_forced: false,
             is_tracing: config.is_tracing,
             indexed_traces: Vec::new(),
             sorted_traces: Vec::new(),
@@ -130,7 +133,7 @@ impl Link {
         let route = self.get_route(target);
         (self.outbox).allocate_body(
             &route,
-            self.is_unbundled_requested,
+            self.is_unbundled_requested && !self.is_bundling_forced,
             PACKET_FRAME_TYPE,
             length,
         )
@@ -149,7 +152,7 @@ impl Link {
         );
         let mut body = self.outbox.allocate_body(
             &route,
-            self.is_unbundled_requested,
+            self.is_unbundled_requested && !self.is_bundling_forced,
             PLAIN_FRAME_TYPE,
             length,
         );
@@ -169,7 +172,7 @@ impl Link {
             ..self.get_route(target)
         };
         // An open bundle would leave ahead of the flow's earlier single packets.
-        route.is_bundled &= !self.is_unbundled_requested;
+        route.is_bundled &= !self.is_unbundled_requested || self.is_bundling_forced;
         let frame = Frame::Backup { backup };
         self.outbox.allocate_packet_after(&route, &frame, length)
     }

@@ -150,6 +150,9 @@ impl DataPath {
     ) -> T {
         let mut bridge = self.bridge.lock();
         let now = read_clock();
+        // A datagram for each packet of a large batch costs the hosts more than XDP saves the gateway.
+        let is_batching = bridge.moderator.is_active(now);
+        bridge.agent.set_bundling_forced(is_batching);
         let result = action(&mut bridge, now, &mut output.packets);
         bridge.handle_notices(now, &mut output.packets);
         bridge.agent.flush(|transmits| {

@@ -1,4 +1,4 @@
-//! Loading flows into the CPU's cache ahead of a batch. This changes nothing but the time taken.
+//! Preparing for a large batch of packets. These calls change only what the batch costs.
 
 use pumice_wire::Tuple;
 use pumice_wire::prefetch::{prefetch_value, visit_sessions};
@@ -6,6 +6,11 @@ use pumice_wire::prefetch::{prefetch_value, visit_sessions};
 use super::Agent;
 
 impl Agent {
+    /// While `is_forced`, packets are bundled even if an XDP gateway asks for one in each datagram.
+    pub fn set_bundling_forced(&mut self, is_forced: bool) {
+        self.io.link.is_bundling_forced = is_forced;
+    }
+
     /// Starts to load the flows of `datagrams`, and passes their likely indexes to `prefetch_index`.
     pub fn prefetch_datagrams<'a>(
         &self,

@@ -85,10 +85,14 @@ impl Network {
             );
             namespace.run(&format!("ip route add default via 10.1.{subnet}.1"));
             if cores != other_cores {
-                let script = format!(
-                    "echo {} >/sys/class/net/{router_device}/queues/rx-0/rps_cpus",
-                    format_mask(other_cores)
-                );
+                let queue_cores = if subnet < 2 { cores } else { &cores[..1] };
+                for (namespace, device) in [(&router, &*router_device), (&namespace, "eth0")] {
+                    namespace.run(&format!(
+                        "ethtool --set-channels {device} rx {0} tx {0}",
+                        queue_cores.len()
+                    ));
+                }
+                let script = format_steering_script(&router_device, queue_cores, other_cores);
                 let arguments = ["netns", "exec", router.get_name(), "sh", "-c", &script];
                 Process::spawn(Command::new("ip").args(arguments)).wait_for_success();
             }
@@ -117,6 +121,22 @@ impl Network {
             router,
         }
     }
+}
+
+/// Shell commands that give each of `queue_cores` a transmit queue of the router's `device`, so that
+/// a gateway's XDP program runs on all of them, and move received packets to `receiver_cores`.
+fn format_steering_script(device: &str, queue_cores: &[usize], receiver_cores: &[usize]) -> String {
+    let mut script = format!("set -e; cd /sys/class/net/{device}/queues");
+    for (index, core) in queue_cores.iter().enumerate() {
+        script += &format!(
+            "; echo {} >rx-{index}/rps_cpus",
+            format_mask(receiver_cores)
+        );
+        if queue_cores.len() > 1 {
+            script += &format!("; echo {} >tx-{index}/xps_cpus", format_mask(&[*core]));
+        }
+    }
+    script
 }
 
 /// A CPU mask as sysfs takes it: 32-bit words, the highest first.
