@@ -1,12 +1,12 @@
-//! Handshakes with plain TCP peers, as acceptor and as opener.
+//! Handshakes with plain TCP peers, as acceptor, and the SYNs of both roles.
 
-use std::net::IpAddr;
+mod opening;
+
 use std::time::Duration;
 
 use pumice_wire::{
-    Frame, InnerAddress, Instant, Nonce, Origin, PacketBuilder, PlainOffer, RefuseReason,
-    RejectReason, SegmentHeader, SegmentSummary, SessionId, TcpFlags, Timestamps, Tuple,
-    get_max_segment_size,
+    Frame, InnerAddress, Instant, Origin, PacketBuilder, PlainOffer, RejectReason, SegmentHeader,
+    SegmentSummary, SessionId, TcpFlags, Timestamps, Tuple, get_max_segment_size,
 };
 use rand::Rng;
 
@@ -443,67 +443,5 @@ impl Agent {
                 }
             }
         }
-    }
-
-    /// Turns an opening flow into a plain one, from a free port of this host's block.
-    pub(super) fn handle_plain_grant(
-        &mut self,
-        now: Instant,
-        nonce: Nonce,
-        ip: IpAddr,
-        ports: (u16, u16),
-    ) -> Result<(), DropReason> {
-        let index = self.find_opening_flow(nonce)?;
-        let tuple = Tuple {
-            source: InnerAddress { ip, port: 0 },
-            ..self.flows[index].tuple
-        };
-        if self.plain.token.is_none() || self.plain.get(index).is_some() || !tuple.has_one_family()
-        {
-            return Err(DropReason::Unexpected);
-        }
-        let flow = &self.flows[index];
-        (self.hosts[flow.host_index as usize].connect_limiter)
-            .handle_completion(now, now - flow.resend_timer.wait_start);
-        match self.plain.allocate_port(tuple, ports.0..=ports.1) {
-            Some(outer_tuple) => {
-                self.open_plain_flow(index, outer_tuple);
-                self.request_resend(index);
-            }
-            None => self.fail_flow(index, FlowError::Refused(RefuseReason::PortsExhausted)),
-        }
-        Ok(())
-    }
-
-    /// Handles a server's segment in SYN-SENT (RFC 9293, 3.10.7.3).
-    pub(super) fn handle_plain_reply(
-        &mut self,
-        arrival: &Arrival,
-        index: u32,
-        segment: PlainSegment<'_>,
-        deliver: &mut Deliver<'_>,
-    ) -> Result<(), DropReason> {
-        let header = &segment.header;
-        let window = self
-            .plain
-            .get(index)
-            .map(|flow| flow.window)
-            .unwrap_or_default();
-        if !window.is_known
-            || !header.flags.contains(TcpFlags::ACK)
-            || header.acknowledgment != window.send_next
-        {
-            // The server still has an earlier connection on this tuple, which only this host can have held.
-            let reset = header.build_reset_reply().ok_or(DropReason::Unexpected)?;
-            self.push_plain_reply(arrival.sender, segment.packet.tuple.reverse(), &reset);
-        } else if header.flags.contains(TcpFlags::RST) {
-            self.fail_flow(index, FlowError::Refused(RefuseReason::NotListening));
-        } else if header.flags.contains(TcpFlags::SYN) {
-            self.set_phase(index, Phase::Established);
-            self.flows[index].has_session = true;
-            self.store_plain_record(index);
-            self.deliver_plain_segment(arrival, index, segment, None, deliver);
-        }
-        Ok(())
     }
 }

@@ -1,0 +1,71 @@
+//! The answers to a SYN for a plain TCP server: the gateway's grant, and the server's reply.
+
+use std::net::IpAddr;
+
+use pumice_wire::{InnerAddress, Instant, Nonce, RefuseReason, TcpFlags, Tuple};
+
+use super::{Agent, Arrival, Deliver, DropReason, FlowError, Phase, PlainSegment};
+
+impl Agent {
+    /// Turns an opening flow into a plain one, from a free port of this host's block.
+    pub(in crate::agent) fn handle_plain_grant(
+        &mut self,
+        now: Instant,
+        nonce: Nonce,
+        ip: IpAddr,
+        ports: (u16, u16),
+    ) -> Result<(), DropReason> {
+        let index = self.find_opening_flow(nonce)?;
+        let tuple = Tuple {
+            source: InnerAddress { ip, port: 0 },
+            ..self.flows[index].tuple
+        };
+        if self.plain.token.is_none() || self.plain.get(index).is_some() || !tuple.has_one_family()
+        {
+            return Err(DropReason::Unexpected);
+        }
+        let flow = &self.flows[index];
+        (self.hosts[flow.host_index as usize].connect_limiter)
+            .handle_completion(now, now - flow.resend_timer.wait_start);
+        match self.plain.allocate_port(tuple, ports.0..=ports.1) {
+            Some(outer_tuple) => {
+                self.open_plain_flow(index, outer_tuple);
+                self.request_resend(index);
+            }
+            None => self.fail_flow(index, FlowError::Refused(RefuseReason::PortsExhausted)),
+        }
+        Ok(())
+    }
+
+    /// Handles a server's segment in SYN-SENT (RFC 9293, 3.10.7.3).
+    pub(in crate::agent) fn handle_plain_reply(
+        &mut self,
+        arrival: &Arrival,
+        index: u32,
+        segment: PlainSegment<'_>,
+        deliver: &mut Deliver<'_>,
+    ) -> Result<(), DropReason> {
+        let header = &segment.header;
+        let window = self
+            .plain
+            .get(index)
+            .map(|flow| flow.window)
+            .unwrap_or_default();
+        if !window.is_known
+            || !header.flags.contains(TcpFlags::ACK)
+            || header.acknowledgment != window.send_next
+        {
+            // The server still has an earlier connection on this tuple, which only this host can have held.
+            let reset = header.build_reset_reply().ok_or(DropReason::Unexpected)?;
+            self.push_plain_reply(arrival.sender, segment.packet.tuple.reverse(), &reset);
+        } else if header.flags.contains(TcpFlags::RST) {
+            self.fail_flow(index, FlowError::Refused(RefuseReason::NotListening));
+        } else if header.flags.contains(TcpFlags::SYN) {
+            self.set_phase(index, Phase::Established);
+            self.flows[index].has_session = true;
+            self.store_plain_record(index);
+            self.deliver_plain_segment(arrival, index, segment, None, deliver);
+        }
+        Ok(())
+    }
+}
