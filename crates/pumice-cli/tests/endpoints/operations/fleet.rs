@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use pumice::{Endpoint, EndpointConfig, Listener, Stream};
 use pumice_testbed::wait_for_value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Notify;
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::Site;
@@ -21,6 +22,8 @@ const NETWORK: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
 const BATCH_COUNT: u32 = 10;
 const EXCHANGES_PER_FLOW: usize = 10;
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
+/// A handshake that takes longer was abandoned: its repeated SYN reached another backend.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn issue_group(site: &Site) -> PathBuf {
     site.run_credential_command(&format!(
@@ -39,30 +42,52 @@ pub fn create_host_config(site: &Site, group: &Path, offset: u32) -> EndpointCon
 struct Host {
     endpoint: Endpoint,
     acceptor: JoinHandle<()>,
+    drain_request: Arc<Notify>,
 }
 
 impl Host {
     async fn start(config: EndpointConfig) -> Self {
         let endpoint = Endpoint::start(config).await.unwrap();
+        let listener = endpoint.listen_service(SERVICE_NAME, 1).unwrap();
+        let drain_request = Arc::<Notify>::default();
         let acceptor = tokio::spawn(accept_flows(
-            endpoint.listen_service(SERVICE_NAME, 1).unwrap(),
+            endpoint.clone(),
+            listener,
+            drain_request.clone(),
         ));
         endpoint.wait_ready().await.unwrap();
-        Self { endpoint, acceptor }
+        Self {
+            endpoint,
+            acceptor,
+            drain_request,
+        }
     }
 
     async fn drain(self) {
-        self.acceptor.abort();
-        assert!(self.acceptor.await.unwrap_err().is_cancelled());
+        self.drain_request.notify_one();
+        self.acceptor.await.unwrap();
         self.endpoint.close(pumice_testbed::TIMEOUT).await.unwrap();
     }
 }
 
-/// Echoes, and panics if two of its live flows have one public address.
-async fn accept_flows(mut listener: Listener) {
+/// Echoes, and panics if two of its live flows have one public address. Like a kernel's listener,
+/// this one resets what it has not accepted, so a drain first sets the weight to 0.
+async fn accept_flows(endpoint: Endpoint, mut listener: Listener, drain_request: Arc<Notify>) {
     let mut flows: Vec<(SocketAddr, JoinHandle<_>)> = Vec::new();
-    loop {
-        let stream = listener.accept().await.unwrap();
+    let mut drain_start: Option<Instant> = None;
+    while drain_start.is_none_or(|start| {
+        let has_handshakes = endpoint.get_status().handshake_count > 0;
+        has_handshakes && start.elapsed() < HANDSHAKE_TIMEOUT || listener.get_backlog_length() > 0
+    }) {
+        let stream = tokio::select! {
+            stream = listener.accept() => stream.unwrap(),
+            () = drain_request.notified() => {
+                listener.set_weight(0);
+                drain_start = Some(Instant::now());
+                continue;
+            }
+            () = tokio::time::sleep(EXCHANGE_INTERVAL), if drain_start.is_some() => continue,
+        };
         let public_address = stream.peer_address();
         flows.retain(|(_, task)| !task.is_finished());
         assert!(flows.iter().all(|(address, _)| *address != public_address));
