@@ -28,6 +28,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [heartbeat-cost](heartbeat-cost.md) | Why did an idle gateway use 15% of a core? |
 | [membership](membership.md) | How do gateways find each other? |
 | [balancing](balancing.md) | How do weights, least-connections and affinity work without shared state? |
+| [group-credentials](group-credentials.md) | How do hosts that an autoscaler starts get an identity? |
 | [key-rotation](key-rotation.md) | When is it safe to retire a key, and what may a reload change? |
 | [hostile-input](hostile-input.md) | What can forged datagrams and floods do? |
 | [batched-io](batched-io.md) | How are datagrams batched, and spread over workers on one port? |
@@ -78,6 +79,10 @@ The [manual](../README.md#documentation) has the current ones.
 - [The last gateway withdrew its route](bugs/last-gateway-withdraws.md)
 - [A late duplicate made a dead gateway look alive](bugs/late-duplicate-revives-a-gateway.md)
 - [A late zero window delayed a failover](bugs/late-zero-window-delays-failover.md)
+- [A gateway with the wrong key file reset flows](bugs/gateway-with-wrong-key-file.md)
+- [Suspended, cloned and restored VMs](bugs/suspended-and-cloned-vms.md)
+- [A lease proved the wrong path, and lapsed on a slow one](bugs/lease-proved-the-wrong-path.md)
+- [A departed backend's idle flows hung](bugs/departed-backend-forgotten.md)
 - [An older process displaced its successor](bugs/older-process-displaces-its-successor.md)
 - [The soak's endpoint processes grew](bugs/soak-memory-growth.md)
 - [An ending overtook the data before it](bugs/ending-overtakes-data.md)

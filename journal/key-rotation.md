@@ -55,3 +55,19 @@ The simulator rotates keys in one seed of five, and retires by this same rule: 3
 
 A file may mix reloadable keys with ones that need a restart. Refusing it whole was the first plan, but then a pending change of `workers` would block an urgent revocation. The reload applies
 the reloadable keys and names the others. The code lists the reloadable keys, so a new key needs a restart until someone decides otherwise.
+
+## A dead backend
+
+A backend that was killed blocked `retire` until it was revoked on every gateway, which an autoscaled fleet cannot do. It now counts as dead after `--max-silence`, or when *exactly* the stated number of
+endpoints are in lease. "At least" would let a lazy `--endpoint-count 1` write off a paused backend. A reload must then drop a key that the dead backend's last heartbeat still names, and a
+gateway cannot tell that file from a forced one. So `retire` writes the silence that it accepted into the file.
+
+## The cluster secret
+
+It rotates in the same three phases, since a leak is of the whole file. Gateways accept two secrets and sign with one.
+
+| what derives from it | in a rotation |
+|---|---|
+| the peer key, cookies | They follow the secret. A cookie that crosses the change costs one more round trip. |
+| credentials | The operator renews each file. Sending new keys over the old ones would give them to the thief too. An endpoint polls its file, because a restart would end a proxy's flows, and first tries the new keys from another socket, so a wrong file harms nothing. |
+| session ids, placement, the cluster's identifier | They stay with the first secret. A flow keeps its id for months, so rotating would mean a list of check keys that never shrinks and a hash for each on every miss. An id remains unguessable, since it hashes the opener's random nonce. The thief keeps only the ability to pass the cheap check, which any client has with ended sessions. |

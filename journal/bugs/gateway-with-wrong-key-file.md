@@ -25,4 +25,10 @@ that have never known the address send none. An endpoint in lease overrules a re
 **What the tests then found.** A wrong gateway behind routers relayed the SYN and dropped the SYN-ACK, which routers also sent to it; it now relays that too. And a gateway that had dropped
 a key too early reset flows that a peer could open, so a key id that any peer still has is no longer *retired*.
 
+At first every verdict outlasted its witnesses. Seeds 4347 and 11891 showed the deadlock: gateways that start sealing a moment before their peers have the key each become unready, and none is left to be a witness.
+The verdict "the others lack my key" now ends with its witnesses.
+
+**Endpoints.** The upper half of a list's version names its cluster. An outside host ignores another cluster until its seeds have answered for that one three times, with no answer of its own in between, over
+`user_timeout` if it has flows. Never changing would strand every device after a deliberate rebuild.
+
 Tests: the module `failure_cases::wrong_keys`, and `gateway_with_another_cluster_secret_is_not_a_member` on real processes.

@@ -16,7 +16,7 @@
 | A keepalive to the data port beside the heartbeat | It opens a firewall, but proves nothing and registers the wrong port behind a NAT. |
 | A separate proof of the data path, echoed in the heartbeat | Two addresses and two timers for each endpoint and gateway. |
 | Workers pass heartbeats to the controller | They would wait, and be dropped, with the flows of an overloaded worker. Leases would lapse just when they are needed. |
-| **The kernel's steering program gives them to one more socket of the data port** | Chosen. It is four instructions, and heartbeats keep their own queue and thread. |
+| **The kernel's steering program gives them to one more socket of the data port** | Chosen. It is four instructions, and heartbeats keep their own queue and thread. The price: a port filter no longer shields that queue from a flood. |
 
 Receive offload can merge a heartbeat with a flow's datagrams, and the merged run goes to one socket. Either thread then passes the stray datagram to the other in a `Relay` frame.
 

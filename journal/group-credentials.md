@@ -1,0 +1,36 @@
+# Group credentials
+
+## Problem
+
+Each of 3,000 backends needed its own identifier, inner address and credential, made with the cluster secret. An autoscaler can do none of that.
+
+## Who picks the identifier
+
+| option | verdict |
+|---|---|
+| Gateways allocate one | Needs agreement between gateways, and a disk to keep it stable. |
+| The host draws one at random | 32 bits collide too often at thousands of starts an hour, inner addresses far more often, and the directory grows without end. |
+| **The host's offset in an underlay prefix** | Chosen. The network has already made it unique. A new host at an old address is that identifier's successor, so the old flows are reset at once. It excludes hosts behind a masquerade, and sparse IPv6 addresses. |
+
+## Where a host gets its keys
+
+The first design put the host's key in the heartbeat's challenge. The agent would then run without an identifier or an inner address until a gateway answers, and the TUN agent needs that address
+to create its device. So enrollment is one exchange *before* the agent starts, and its result is an ordinary credential. The agent knows nothing of groups but one field to repeat.
+
+The request has no tag. The answer goes to the request's source and is sealed under the group's key, so reading it proves both the address and the possession of the file. The host's keys also derive from its
+address, so a host that has left cannot use them from elsewhere.
+
+## Result
+
+`cargo test -p pumice-cli --test endpoints -- --ignored --nocapture three_thousand` starts 3,000 library endpoints on distinct loopback addresses from one file, against three gateway processes.
+It replaces them in ten batches while 3,000 clients verify an echo every 100 ms, and kills a gateway half-way. It checks the echoes, each host's public addresses and the final directory itself, not with the lab's checker.
+The figures are of the test profile on a busy 32-core VM.
+
+| runs | all hosts joined | flows | broken | longest exchange |
+|---|---|---|---|---|
+| four, with eight threads | 0.7 to 1.6 s | about 15,500 each | 0 | 0.4 to 1.0 s |
+| three, confined to five cores | 0.8 to 1.5 s | about 15,400 each | 0 | 0.4 to 1.1 s |
+| five, confined to three cores | 1.3 to 3.0 s | 15,600 to 22,200 | 0 | 1.4 to 2.6 s |
+
+On two cores, connections were refused as overloaded and the test failed. Two earlier failures were of its drain. Dropping a listener reset 60 connections that it had not accepted yet, as a kernel's listener would.
+Waiting for every handshake instead timed out twice: a repeated SYN can leave a half-open flow at a second backend for minutes.
