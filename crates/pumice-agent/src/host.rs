@@ -92,6 +92,16 @@ impl Host {
     pub fn add_request_sample(&mut self, now: Instant, round_trip: Duration) {
         if now - round_trip > self.last_answered_request {
             self.last_answered_request = now - round_trip;
+            let estimate = self.gateways.get_round_trip();
+            if round_trip < estimate / 4 {
+                self.gateways
+                    .add_round_trip_sample(round_trip, Duration::MAX);
+            } else if !estimate.is_zero() && round_trip > 4 * estimate + Horizon::MIN.as_duration()
+            {
+                // A jump may come from a pause of either side, so another probe checks it.
+                self.refresh_timer
+                    .expedite(now + Horizon::MIN.as_duration());
+            }
             self.add_round_trip_sample(now, round_trip);
         }
     }

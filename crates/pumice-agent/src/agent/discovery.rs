@@ -81,7 +81,7 @@ impl Agent {
         self.schedule_host(host_index);
     }
 
-    fn get_refresh_interval(&self, host_index: u32) -> Duration {
+    pub(super) fn get_refresh_interval(&self, host_index: u32) -> Duration {
         let default_interval = match self.hosts[host_index as usize].nat.presence {
             NatPresence::Present => NAT_REFRESH_INTERVAL,
             _ => IDLE_REFRESH_INTERVAL,
@@ -122,8 +122,19 @@ impl Agent {
             }
             None => {
                 let selector: u16 = self.rng.random();
-                if let Some(index) = usize::from(selector).checked_rem(prober.seeds.len()) {
-                    prober.send_probe(prober.seeds[index].address);
+                let seed = (usize::from(selector).checked_rem(prober.seeds.len()))
+                    .map(|index| prober.seeds[index]);
+                // Seeds may have been replaced long ago.
+                let substitute = match seed.is_some_and(|seed| host.gateways.is_usable(seed.key)) {
+                    true => None,
+                    false => host
+                        .gateways
+                        .get_list()
+                        .find(host.gateways.select_best(selector.into()))
+                        .copied(),
+                };
+                for gateway in seed.into_iter().chain(substitute) {
+                    prober.send_probe(gateway.address);
                 }
                 if host.refresh_timer.is_retrying() {
                     prober.probe_unlisted_seeds(host.gateways.get_list());

@@ -193,10 +193,14 @@ impl Agent {
             .handle_completion(arrival.now, duration);
         if is_first {
             // A short connection that a queue delays should still end before the first fetch.
-            host.refresh_timer.postpone(arrival.now + 16 * duration);
+            let host_index = flow.host_index;
+            let delay = (16 * duration).min(self.get_refresh_interval(host_index));
+            self.hosts[host_index as usize]
+                .refresh_timer
+                .postpone(arrival.now + delay);
         }
         self.key_usages
-            .store(&mut flow.backup, backup, Some(key_id));
+            .store(&mut self.flows[index].backup, backup, Some(key_id));
         self.deliver_segment(arrival, index, &segment, None, deliver);
         let flow = &mut self.flows[index];
         flow.sequences

@@ -4,6 +4,7 @@ mod departures;
 mod directory;
 mod flow_steps;
 mod leases;
+mod list_refresh;
 mod recovery;
 mod stale_endpoints;
 mod tuples;
