@@ -14,6 +14,7 @@ The order was one gateway, the backends, the clients, and the other two gateways
 |---|---|---|---|---|
 | at once | 101 of 101 continue | 3.8 / 4.7 s | 1.4 / 2.9 s | all 199 reset |
 | 30 s later | 98 of 98 continue | 43.6 / 57.7 s | 11.9 / 26.2 s | all 202 reset |
+| 130 s later | the 37 idle ones continue, and the 71 active ones are reset | | | all 192 reset |
 
 No flow saw a wrong byte, a false end of stream or a hang. Idle TUN flows saw nothing. No state slot was lost. The proxies were stopped after 1 s of their drain.
 

@@ -1,0 +1,38 @@
+# Review of the seal, migration and group keys
+
+By a reader that wrote none of them, from the code at `6c7ac2c` and against the [trust model](../docs/guarantees.md#trust). It is a reading, not a proof or an outside audit.
+
+## The backup's seal
+
+No design error was found in the [construction](backup-seal.md).
+
+| question | answer |
+|---|---|
+| Is it SIV? | Yes. The tag covers the fixed-length header and the plaintext, and is the IV. Cipher key, MAC key and key check have separate derivations. |
+| Can two keystreams overlap? | Only with equal 96-bit nonces and adjacent 31-bit counters, about 2^-125 for a pair. The cleared top bit prevents a counter overflow. |
+| Are session id, key id and address counter bound? | Yes, as header. A version 2 backup relabelled as 1 meets an independent key. |
+| Can unverified plaintext leave? | It is decrypted in place before the constant-time comparison, but in a copy that a failure discards. A new caller must keep that so. |
+| The key check is outside the tag. | Changing it with the tag turns "damaged" into "another key", which delays the reset of one's own flow. One wrong key in 65,536 has the right check; the comparison of key fingerprints covers that. |
+
+Its strength rests on the 128-bit output of SipHash-2-4, which has had less analysis than the 64-bit one.
+
+## Address migration
+
+The proof is sound against an off-path sender. The cookie binds session and observed address, the tag binds cookie and counter, a proof goes only to a listed gateway, and the two tags have
+different keys. Nonces come from ChaCha8, so one handshake does not reveal the next. A replayed proof has a lower counter than the holder's.
+
+| finding | weight |
+|---|---|
+| A probe that only renews a NAT mapping started `user_timeout`, so a flow that only read was reset while its backend was paused. | A fault, seen on real processes. |
+| The keepalive tried one gateway for each doubling wait. With several dead, pushes took 14 to 16 s against a bound of 10. | A fault, seen by the [independent check](independent-check.md). |
+| While only some gateways have activated a new key, a holder that has resealed drops a migration sealed under the old one. | Delays that migration. Read, not run. |
+| A holder accepts another address under an equal counter. | A gateway's entry can then stay stale until the device sends through it. No misdelivery beyond the device's former address. |
+| One observed proof allows an offline search of the 64-bit key. | Outside the model, and an observer of the handshake needs no search. |
+
+## Group keys
+
+The derivations are separated, edited claims give another key, and a host's keys are valid in a heartbeat only from its address. Three limits follow from the design.
+
+- A host's keys travel under the **group's** key. A member that can read another's packets learns them, which an individual credential never allows.
+- They depend only on the group and the address. A former holder of an address keeps its keys until the cluster secret is rotated.
+- A rotation keeps `hash_secret`, the first cluster secret. Its thief can still pass the check of session ids, which bounds floods, and predict placement.
