@@ -23,9 +23,9 @@ different keys. Nonces come from ChaCha8, so one handshake does not reveal the n
 
 | finding | weight |
 |---|---|
-| A probe that only renews a NAT mapping started `user_timeout`, so a flow that only read was reset while its backend was paused. | A fault, seen on real processes. |
-| The keepalive tried one gateway for each doubling wait. With several dead, pushes took 14 to 16 s against a bound of 10. | A fault, seen by the [independent check](independent-check.md). |
-| While only some gateways have activated a new key, a holder that has resealed drops a migration sealed under the old one. | Delays that migration. Read, not run. |
+| A probe that only renews a NAT mapping started `user_timeout`, so a flow that only read was reset while its backend was paused. | Seen on real processes, and fixed. |
+| The keepalive tried one gateway for each doubling wait. With several dead, pushes took 14 to 16 s against a bound of 10. | Seen by the [independent check](independent-check.md), and fixed. |
+| While only some gateways had activated a new key, a holder that had resealed dropped a migration sealed under the old one. | Found by reading, and fixed. |
 | A holder accepts another address under an equal counter. | A gateway's entry can then stay stale until the device sends through it. No misdelivery beyond the device's former address. |
 | One observed proof allows an offline search of the 64-bit key. | Outside the model, and an observer of the handshake needs no search. |
 

@@ -7,7 +7,7 @@ Of 581 tests, 29 were gone, and 220 were new. No regression seed was removed. `s
 |---|---|
 | `overload`: a queue of 100 frames a second became a processor on which bundled frames are cheap. | **Weaker, and restored.** The storms drain in 44 and 50 s on the new model, and in 66 and 68 s on the old. Both now run, with the old limit of 100 s. |
 | The independent check's service got no `access = "public"`. | **Weaker by omission, and restored.** Outside clients would be refused, which the check counted and accepted. It also still expected exit status 1. |
-| `gateway_does_not_take_its_own_pause_for_congestion` was removed with its detector. | **A gap.** The new estimate of the horizon took a pause for a round trip, and no test saw it. |
+| `gateway_does_not_take_its_own_pause_for_congestion` was removed with its detector. | **A gap.** The new estimate of the horizon took a pause for a round trip, and no test saw it. `list_refresh` now does. |
 | An unanswered device: under 20 frames in 10 s became 14 in 8 s and 57 in the next 4. | **Looser,** and accepted as a trade: the search probes each of 40 gateways once, and the bound for finding the last survivor fell from 80 s to 12. |
 | The congestion model divides the initial query window by 16, and is told its horizon. | Accepted with a reservation. The model is a hundredth of full size, but it does not test that a gateway measures its own rate. |
 | 20 tests of the old detectors, shedding shares and deferral went with those mechanisms. | Accepted. Their outcomes are held by `lasting_overload`, `endpoint_queues` and the new tests of admission and windows. |
