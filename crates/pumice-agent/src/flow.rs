@@ -223,6 +223,9 @@ impl Flow {
     /// Records a transmission, and returns whether the peer must answer it.
     #[inline]
     pub fn handle_sent(&mut self, now: Instant, header: &SegmentHeader, length: usize) -> bool {
+        if length > 0 || header.flags.intersects(TcpFlags::FIN | TcpFlags::RST) {
+            self.sequences.try_cancel_optional_probe();
+        }
         let (was_waiting, was_required) = (
             self.sequences.is_waiting(),
             self.sequences.is_answer_required(),

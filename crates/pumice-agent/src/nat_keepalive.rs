@@ -7,8 +7,9 @@ use pumice_wire::Instant;
 use crate::FlowId;
 use crate::discovery::GatewayKey;
 
-/// The wait for the first reply. It doubles up to 32 s, so that retries do not sustain an overload.
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The wait for the first reply is the keepalive interval divided by this, or 2 s by default. It
+/// doubles up to that interval, so that retries do not sustain an overload.
+const RETRY_DIVISOR: u32 = 14;
 /// After this many unanswered keepalives, each further one tries another gateway.
 const ATTEMPTS_BEFORE_MOVE: u8 = 2;
 
@@ -65,9 +66,9 @@ impl NatKeepalive {
     }
 
     /// Counts a keepalive. Returns whether it must try another gateway.
-    pub fn start_attempt(&mut self, now: Instant) -> bool {
-        let interval = RETRY_INTERVAL * (1 << self.attempt_count.min(4));
-        self.deadline = now + interval;
+    pub fn start_attempt(&mut self, now: Instant, interval: Duration) -> bool {
+        self.deadline =
+            now + interval.min(interval / RETRY_DIVISOR * (1 << self.attempt_count.min(4)));
         self.attempt_count = self.attempt_count.checked_add(1).unwrap_or(128);
         self.attempt_count > ATTEMPTS_BEFORE_MOVE
     }

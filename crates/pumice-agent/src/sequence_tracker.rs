@@ -32,6 +32,8 @@ bitflags::bitflags! {
         const SEQUENCES_UNKNOWN = 1024;
         /// The peer has closed its window over content in flight.
         const WINDOW_SHRUNK = 2048;
+        /// The unanswered probe only tests the path through a NAT, so its timeout ends no flow.
+        const PROBE_OPTIONAL = 4096;
     }
 }
 
@@ -154,6 +156,22 @@ impl SequenceTracker {
             || self.has_unacknowledged_content()
     }
 
+    /// Marks the probe that is sent next as optional, unless the flow already waits.
+    pub fn mark_probe_optional(&mut self) {
+        if !self.is_waiting() {
+            self.flags.insert(Flags::PROBE_OPTIONAL);
+        }
+    }
+
+    /// Ends the wait for an optional probe. Returns whether that began the current wait.
+    pub fn try_cancel_optional_probe(&mut self) -> bool {
+        let is_optional = self.flags.contains(Flags::PROBE_OPTIONAL);
+        if is_optional {
+            self.cancel_confirmation();
+        }
+        is_optional
+    }
+
     pub fn is_reset_unconfirmed(&self) -> bool {
         self.flags.contains(Flags::RESET_UNCONFIRMED)
     }
@@ -249,7 +267,10 @@ impl SequenceTracker {
 
     /// Ends the wait for everything but the ACK of content.
     pub fn cancel_confirmation(&mut self) {
-        self.flags -= Flags::PROBING | Flags::ACK_UNCONFIRMED | Flags::RESET_UNCONFIRMED;
+        self.flags -= Flags::PROBE_OPTIONAL
+            | Flags::PROBING
+            | Flags::ACK_UNCONFIRMED
+            | Flags::RESET_UNCONFIRMED;
     }
 
     /// Requires an answer to the last ACK.
@@ -320,7 +341,8 @@ impl SequenceTracker {
         if has_progress {
             self.send_unacknowledged = header.acknowledgment;
             if self.flags.contains(Flags::PROBING) {
-                self.flags.remove(Flags::PROBING | Flags::ACK_UNCONFIRMED);
+                self.flags
+                    .remove(Flags::PROBING | Flags::ACK_UNCONFIRMED | Flags::PROBE_OPTIONAL);
             }
         }
         observation

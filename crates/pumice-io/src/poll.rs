@@ -41,6 +41,13 @@ pub struct Poller {
     events: Vec<epoll::Event>,
 }
 
+/// A poller is readable while any of its sources is.
+impl AsFd for Poller {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
+    }
+}
+
 impl Poller {
     /// A poller without sources.
     pub fn new() -> io::Result<Self> {

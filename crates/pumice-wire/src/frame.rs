@@ -367,9 +367,13 @@ impl<'a> Frame<'a> {
             Self::Query { session_id }
             | Self::Deny { session_id, .. }
             | Self::Reset { session_id, .. }
+            | Self::AddressChallenge { session_id, .. }
             | Self::Queued { session_id, .. }
             | Self::Unreachable { session_id } => Some(session_id),
-            Self::Backup { backup } | Self::Repair { backup } => backup.peek_session_id(),
+            Self::AddressProof { claim, .. } => Some(claim.session_id),
+            Self::Backup { backup }
+            | Self::AddressUpdate { backup, .. }
+            | Self::Repair { backup } => backup.peek_session_id(),
             _ => {
                 let packet = Packet::parse(self.get_packet()?).ok()?;
                 Some(packet.get_session_option().ok()?.session_id)

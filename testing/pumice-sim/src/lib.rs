@@ -19,6 +19,6 @@ pub use plain::FIRST_PLAIN_SEED;
 pub use pumice_check::{Micros, SECOND};
 pub use scripted::*;
 pub use seeded::{
-    Marks, OTHER_SIZE_OFFSET, SeedResult, SweepResult, run_seed, run_seeds, trace_seed,
+    Marks, NAT_OFFSET, OTHER_SIZE_OFFSET, SeedResult, SweepResult, run_seed, run_seeds, trace_seed,
 };
 pub use trace::describe_datagram;

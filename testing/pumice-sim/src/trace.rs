@@ -143,6 +143,18 @@ fn describe_frame(frame: &Frame<'_>) -> String {
             }
             Err(error) => format!("HeartbeatAck {error}"),
         },
+        Frame::AddressChallenge {
+            session_id,
+            address_counter,
+            ..
+        } => format!(
+            "AddressChallenge {session_id} counter={}",
+            address_counter.0
+        ),
+        Frame::AddressProof { claim, .. } => format!(
+            "AddressProof {} counter={}",
+            claim.session_id, claim.address_counter.0
+        ),
         Frame::Relay { source, datagram } => {
             format!("Relay {source} ({} )", describe_payload(datagram))
         }

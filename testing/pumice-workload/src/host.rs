@@ -103,6 +103,7 @@ impl<'a> Host<'a> {
         let start = plan.find_life(id.endpoint).map_or(0, |life| life.start);
         let mut config = plan.get_agent_config(credential, start);
         config.is_plain_peer = plan.get_link(id).is_plain;
+        config.assume_nat = plan.has_nat(plan.get_socket(id));
         let tcp_config = pumice_tcp::Config::default();
         let stack = Stack::new(config, tcp_config, random_seed, wall_clock_millis, now);
         Self::with_stack((plan, tally), id, stack, now)

@@ -198,6 +198,12 @@ impl Plan {
         }
     }
 
+    /// Whether `socket` is a device's, behind a NAT.
+    pub fn has_nat(&self, socket: SocketId) -> bool {
+        socket.target.role == Role::Device
+            && self.device_links[socket.profile as usize].symmetric_nat
+    }
+
     /// Returns the index of the gateway that has `address` as its data or control address.
     #[inline]
     pub fn find_gateway(&self, address: SocketAddr) -> Option<u16> {

@@ -24,6 +24,8 @@ const RESEAL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct Reseal {
     pub scan: Scan,
     sealer: Option<(KeyId, GatewayInfo)>,
+    /// The lowest key with which any gateway has recently sealed, and when it last said so.
+    lowest_sealing_key: (KeyId, Instant),
 }
 
 impl Agent {
@@ -98,7 +100,11 @@ impl Agent {
         let flow = &mut self.flows[index];
         let stored = &mut flow.backup;
         // A delayed frame must not bring back an earlier address, or a key that has been reported as unused.
-        if check_backup(stored.as_backup(), contents.session_id) > Some(contents.key_id)
+        // During a rotation, a migration may come from a gateway that still seals with the old key.
+        let is_key_in_use = contents.key_id >= self.reseal.lowest_sealing_key.0
+            && contents.address_counter.is_after(flow.address_counter);
+        if !is_key_in_use
+            && check_backup(stored.as_backup(), contents.session_id) > Some(contents.key_id)
             || flow.address_counter.is_after(contents.address_counter)
         {
             return Err(DropReason::Unexpected);
@@ -118,6 +124,10 @@ impl Agent {
 
     pub(super) fn start_reseal(&mut self, now: Instant, ack: &HeartbeatAck) {
         let key_id = ack.keys.sealing_key.key_id;
+        let (lowest_id, time) = self.reseal.lowest_sealing_key;
+        if key_id <= lowest_id || now - time > 2 * Duration::from_millis(ack.period_millis.into()) {
+            self.reseal.lowest_sealing_key = (key_id, now);
+        }
         // A gateway that is not ready may have the wrong key, and would answer nothing.
         if ack.gateway.state == GatewayState::Ready
             && self.reseal.scan.deadline.is_none()

@@ -123,6 +123,7 @@ impl Agent {
         }
         match flow.phase {
             Phase::Established if flow.is_opener || flow.can_resend() => {
+                flow.sequences.mark_probe_optional();
                 flow.resend_timer.postpone(now);
                 self.repeat_segment(now, index);
                 self.schedule_flow(index);

@@ -94,9 +94,24 @@ impl Agent {
         }
         let host = &mut self.hosts[host_index as usize];
         let selector = self.rng.random();
-        if host.nat.start_attempt(now) || host.gateways.get_list().find(host.nat.gateway).is_none()
-        {
-            host.nat.gateway = (host.gateways).select_any(selector, host.nat.gateway, 0);
+        let interval = self.config.nat_keepalive_interval;
+        let (is_retry, is_steered) = (host.nat.is_awaiting_reply(), self.config.anycast.is_none());
+        if is_retry && is_steered {
+            // By the next attempt, the search has found a gateway that answers.
+            host.start_search(now, selector as u16);
+            host.try_probe_unlisted_seeds(&mut self.io.get_prober(now, host_index));
+        }
+        let retry_limit = if interval.is_zero() {
+            self.config.user_timeout / 4
+        } else {
+            interval
+        };
+        let must_move = host.nat.start_attempt(now, retry_limit)
+            || host.gateways.get_list().find(host.nat.gateway).is_none();
+        if must_move && is_steered {
+            let answer_time = host.gateways.heard_time - Duration::from_millis(1);
+            host.nat.gateway =
+                (host.gateways).select_next(selector, host.nat.gateway, 1, answer_time);
             host.nat.forget_mapping();
         }
         let target = match self.config.anycast {
@@ -128,6 +143,14 @@ impl Agent {
         }
     }
 
+    /// A peer that is paused for any time must not lose a flow that only its device's NAT makes send.
+    fn probe_path(&mut self, now: Instant, id: FlowId) {
+        if (self.flows.get_by_id(id)).is_some_and(|flow| matches!(flow.phase, Phase::Established)) {
+            self.flows[id.index].sequences.mark_probe_optional();
+            self.probe_flow(now, id);
+        }
+    }
+
     /// Probes the watched download once it has paused. Returns whether it is still running.
     fn check_download(&mut self, now: Instant, host_index: u32) -> bool {
         let download = &mut self.hosts[host_index as usize].nat.download;
@@ -137,7 +160,7 @@ impl Agent {
         };
         let (paused_id, is_running) = (download.take_if(has_paused), download.is_some());
         if let Some(id) = paused_id.filter(|&id| !self.is_awaiting_answer(id)) {
-            self.probe_flow(now, id);
+            self.probe_path(now, id);
         }
         is_running
     }
@@ -253,7 +276,7 @@ impl Agent {
                     (flow.gateway, flow.gateway_epoch) = (host.nat.gateway, host.gateways.epoch);
                 }
                 let id = flow.get_id(index);
-                self.probe_flow(now, id);
+                self.probe_path(now, id);
             }
         }
         let nat = &mut self.hosts[host_index as usize].nat;

@@ -88,7 +88,9 @@ impl Agent {
             header,
             payload,
         };
+        // A migrated device's copy would hide that the holder has missed the new address.
         let is_attached = self.config.attach_backup
+            && (!flow.is_opener || flow.address_counter == AddressCounter::INITIAL)
             && expects_reply
             && (flow.resend_timer.timeout_count > 0
                 || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);

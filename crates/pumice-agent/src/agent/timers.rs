@@ -127,7 +127,10 @@ impl Agent {
     fn handle_flow_timeout(&mut self, now: Instant, index: u32) {
         let flow = &self.flows[index];
         let final_deadline = flow.get_final_deadline(self.config.user_timeout, self.grace_end);
-        if final_deadline <= now {
+        if final_deadline <= now && self.flows[index].sequences.try_cancel_optional_probe() {
+            self.note_address_change(now, self.flows[index].host_index);
+        } else if final_deadline <= now {
+            let flow = &self.flows[index];
             let Phase::Ended { ending, .. } = flow.phase else {
                 return self.fail_flow(index, FlowError::TimedOut);
             };
@@ -181,9 +184,14 @@ impl Agent {
             .take_batch(KEEPALIVE_BATCH_LENGTH, self.flows.index_limit);
         for index in indexes {
             if let Some(flow) = self.flows.get_mut(index)
-                && !flow.sequences.is_waiting()
                 && flow.sequences.get_idle_time(now) >= self.config.keepalive_interval
+                && (flow.sequences.try_cancel_optional_probe() || !flow.sequences.is_waiting())
             {
+                // Rebalancing would take the flow off the one NAT mapping that is kept open.
+                let host = &self.hosts[flow.host_index as usize];
+                if flow.gateway == host.nat.gateway && host.gateways.is_usable(flow.gateway) {
+                    flow.gateway_epoch = host.gateways.epoch;
+                }
                 let id = flow.get_id(index);
                 self.probe_flow(now, id);
             }

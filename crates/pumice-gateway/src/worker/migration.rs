@@ -78,14 +78,19 @@ impl<'a> Turn<'a> {
             .filter(|_| snapshot.can_seal())
         else {
             input.needs_relay = true;
+            if echoed_address.is_none() && self.find_relay(&input.source).is_none() {
+                let (route, session_id) = (self.get_source_route(&input.source), claim.session_id);
+                self.send_frame(&route, &Frame::Unreachable { session_id });
+            }
             return Err(DropReason::ReceiverUnreachable);
         };
-        let record =
-            (backup.parse().ok()).and_then(|contents| snapshot.open_backup(&contents).ok());
+        let record = (backup.parse().ok())
+            .filter(|contents| contents.session_id == claim.session_id)
+            .and_then(|contents| snapshot.open_backup(&contents).ok());
         match (record, echoed_address) {
             (Some(record), _) => self.move_session(record, (claim, tag), address),
             (None, Some(_)) => Err(DropReason::InvalidBackup),
-            // A device never reseals, so its copy may be under a retired key.
+            // A device never reseals, so its copy may be under a retired key, if it is not damaged.
             (None, None) => {
                 let frame = Frame::AddressProof {
                     claim,

@@ -27,6 +27,7 @@ pub struct Network {
     pub reorder: Option<f64>,
     pub mtu: Option<u16>,
     pub shared_hosts: Option<bool>,
+    pub symmetric_nat: Option<bool>,
 }
 
 impl Network {
@@ -38,6 +39,7 @@ impl Network {
             duplicate: self.duplicate.unwrap_or(base.duplicate),
             reorder: self.reorder.unwrap_or(base.reorder),
             mtu: self.mtu.unwrap_or(base.mtu),
+            symmetric_nat: self.symmetric_nat.unwrap_or(base.symmetric_nat),
             shared_hosts: self.shared_hosts.unwrap_or(base.shared_hosts),
             is_plain: base.is_plain,
         }
@@ -63,6 +65,8 @@ pub struct Link {
     pub shared_hosts: bool,
     /// Whether the hosts have no agent.
     pub is_plain: bool,
+    /// Whether each gateway sees a device at another address, and reaches it only there.
+    pub symmetric_nat: bool,
 }
 
 impl Default for Link {
@@ -76,6 +80,7 @@ impl Default for Link {
             mtu: 1500,
             shared_hosts: false,
             is_plain: false,
+            symmetric_nat: false,
         }
     }
 }

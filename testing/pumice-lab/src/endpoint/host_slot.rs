@@ -53,12 +53,11 @@ pub(super) struct HostSlot<'a> {
 impl<'a> HostSlot<'a> {
     /// Binds `id` for `lives`, which are in order.
     pub fn new(process: &'a Process, id: SocketId, mut lives: Vec<Life>) -> anyhow::Result<Self> {
-        let address = process.placement.sockets[&id];
         lives.reverse();
         Ok(Self {
             process,
             id,
-            socket: HostSocket::bind(&process.placement, address)?,
+            socket: HostSocket::bind(&process.placement, id)?,
             future_lives: lives,
             running: None,
             detector: StrayDetector::new(&process.placement.plan, id),

@@ -1,6 +1,7 @@
 //! An endpoint process: threads that drive hosts on real sockets, and one that writes records.
 
 mod host_slot;
+mod nat;
 mod socket;
 mod worker;
 

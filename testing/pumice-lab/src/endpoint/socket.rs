@@ -2,11 +2,13 @@
 
 use std::io;
 use std::net::{SocketAddr, SocketAddrV4};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use anyhow::Context;
 use pumice_io::{ReceiveBatch, SendBatch, SocketOptions, Transmit, UdpSocket};
-use pumice_workload::{IncomingDatagram, OutgoingDatagram};
+use pumice_workload::{IncomingDatagram, OutgoingDatagram, SocketId};
 
+use super::nat::NatSockets;
 use crate::Placement;
 use crate::trunk::{NodeAddress, PacketQueue, TrunkPacket, TrunkSocket};
 
@@ -45,29 +47,49 @@ impl ThreadIo {
     }
 }
 
-pub(super) enum HostSocket {
+pub(super) struct HostSocket {
+    pub kind: SocketKind,
+    /// Behind a NAT, the gateways in the order of their mappings. Otherwise it is empty.
+    mapped_gateways: Vec<SocketAddr>,
+}
+
+pub(super) enum SocketKind {
     Real(UdpSocket),
+    Translated(NatSockets),
     /// The thread fills the queue from its trunk socket.
     Emulated(NodeAddress, PacketQueue),
 }
 
 impl HostSocket {
-    pub fn bind(placement: &Placement, address: SocketAddr) -> anyhow::Result<Self> {
-        if let (Some(_), SocketAddr::V4(address)) = (&placement.trunk, address) {
-            return Ok(Self::Emulated(address.into(), PacketQueue::default()));
-        }
+    pub fn bind(placement: &Placement, id: SocketId) -> anyhow::Result<Self> {
+        let (plan, address) = (&placement.plan, placement.sockets[&id]);
+        let gateways = (plan.options.gateways.values()).filter(|_| plan.has_nat(id));
+        let mapped_gateways = Vec::from_iter(gateways.map(|gateway| gateway.data));
         let options = SocketOptions {
             enable_gro: true,
             ..SocketOptions::default()
         };
-        (UdpSocket::bind(address, options).map(Self::Real))
-            .with_context(|| format!("cannot bind {address}"))
+        let kind = match (&placement.trunk, address, mapped_gateways.len()) {
+            (Some(_), SocketAddr::V4(address), _) => {
+                Ok(SocketKind::Emulated(address.into(), PacketQueue::default()))
+            }
+            (_, _, 0) => UdpSocket::bind(address, options).map(SocketKind::Real),
+            (_, _, count) => {
+                NatSockets::bind(address.ip(), count, options).map(SocketKind::Translated)
+            }
+        };
+        Ok(Self {
+            kind: kind.with_context(|| format!("cannot bind {address}"))?,
+            mapped_gateways,
+        })
     }
 
-    pub fn get_real_socket(&self) -> Option<&UdpSocket> {
-        match self {
-            Self::Real(socket) => Some(socket),
-            Self::Emulated(..) => None,
+    /// What is readable while datagrams wait, unless they come through the trunk.
+    pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        match &self.kind {
+            SocketKind::Real(socket) => Some(socket.as_fd()),
+            SocketKind::Translated(nat) => Some(nat.poller.as_fd()),
+            SocketKind::Emulated(..) => None,
         }
     }
 
@@ -78,8 +100,22 @@ impl HostSocket {
         handle_datagrams: impl FnOnce(&[IncomingDatagram<'_>]),
     ) -> io::Result<bool> {
         let mut datagrams = Vec::with_capacity(RECEIVE_BATCH_LENGTH);
-        let has_more = match self {
-            Self::Real(socket) => {
+        let gateways = &self.mapped_gateways;
+        let mapping_count = gateways.len().max(1) as u32;
+        let has_more = match &mut self.kind {
+            SocketKind::Translated(nat) => {
+                let index = nat.poll_readable()?;
+                if let Some(index) = index {
+                    io.receive_batch.receive(&nat.sockets[index])?;
+                    let admitted =
+                        (io.receive_batch.iter()).filter(|(source, _)| *source == gateways[index]);
+                    datagrams.extend(
+                        admitted.map(|(source, bytes)| IncomingDatagram::new(source, bytes)),
+                    );
+                }
+                index.is_some()
+            }
+            SocketKind::Real(socket) => {
                 io.receive_batch.receive(socket)?;
                 datagrams.extend(
                     io.receive_batch
@@ -88,12 +124,17 @@ impl HostSocket {
                 );
                 io.receive_batch.is_full()
             }
-            Self::Emulated(_, queue) => {
+            SocketKind::Emulated(_, queue) => {
                 let (packets, has_more) = queue.pop_packets(RECEIVE_BATCH_LENGTH);
-                datagrams.extend(packets.map(|packet| IncomingDatagram {
+                let is_admitted = |packet: &TrunkPacket<'_>| {
+                    let index = io.get_device(packet.destination) % mapping_count;
+                    (gateways.get(index as usize))
+                        .is_none_or(|&gateway| gateway == packet.source.into())
+                };
+                datagrams.extend(packets.filter(is_admitted).map(|packet| IncomingDatagram {
                     source: packet.source.into(),
                     bytes: packet.payload,
-                    device: io.get_device(packet.destination),
+                    device: io.get_device(packet.destination) / mapping_count,
                 }));
                 has_more
             }
@@ -109,18 +150,28 @@ impl HostSocket {
         datagrams: impl Iterator<Item = OutgoingDatagram<'a>>,
         is_device_shard: bool,
     ) -> usize {
-        match self {
-            Self::Real(socket) => {
-                // A gateway's socket for unbundled traffic has no GRO, so the kernel splits a run
-                // of device datagrams before the gateway reads them.
-                let transmits = datagrams.map(|datagram| Transmit {
-                    destination: datagram.destination,
-                    payload: datagram.bytes,
-                    is_coalescible: datagram.is_bundled || is_device_shard,
-                });
-                io.send_batch.send(socket, transmits).dropped_count
+        let gateways = &self.mapped_gateways;
+        // A gateway's socket for unbundled traffic has no GRO, so the kernel splits a run
+        // of device datagrams before the gateway reads them.
+        let create_transmit = |datagram: OutgoingDatagram<'a>| Transmit {
+            destination: datagram.destination,
+            payload: datagram.bytes,
+            is_coalescible: datagram.is_bundled || is_device_shard,
+        };
+        match &self.kind {
+            SocketKind::Real(socket) => {
+                (io.send_batch.send(socket, datagrams.map(create_transmit))).dropped_count
             }
-            Self::Emulated(address, _) => {
+            SocketKind::Translated(nat) => {
+                let transmits = Vec::from_iter(datagrams.map(create_transmit));
+                let reports = nat.sockets.iter().zip(gateways).map(|(socket, &gateway)| {
+                    let selected =
+                        (transmits.iter()).filter(|transmit| transmit.destination == gateway);
+                    io.send_batch.send(socket, selected.copied())
+                });
+                reports.map(|report| report.dropped_count).sum()
+            }
+            SocketKind::Emulated(address, _) => {
                 for OutgoingDatagram {
                     destination,
                     bytes: payload,
@@ -128,7 +179,9 @@ impl HostSocket {
                     ..
                 } in datagrams
                 {
-                    let source = io.get_device_address(*address, device);
+                    let index = gateways.iter().position(|&gateway| gateway == destination);
+                    let mapping = device * gateways.len().max(1) as u32 + index.unwrap_or(0) as u32;
+                    let source = io.get_device_address(*address, mapping);
                     if let (Some(trunk), SocketAddr::V4(destination)) = (&mut io.trunk, destination)
                     {
                         trunk.push_packet(TrunkPacket {
@@ -145,9 +198,12 @@ impl HostSocket {
 
     /// Returns the number of datagrams that found the receive buffer full.
     pub fn get_dropped_count(&self) -> io::Result<u64> {
-        match self {
-            Self::Real(socket) => Ok(socket.get_receive_queue_status()?.dropped_count.into()),
-            Self::Emulated(_, queue) => Ok(queue.dropped_count),
+        match &self.kind {
+            SocketKind::Translated(nat) => (nat.sockets.iter())
+                .map(|socket| Ok(u64::from(socket.get_receive_queue_status()?.dropped_count)))
+                .sum(),
+            SocketKind::Real(socket) => Ok(socket.get_receive_queue_status()?.dropped_count.into()),
+            SocketKind::Emulated(_, queue) => Ok(queue.dropped_count),
         }
     }
 }

@@ -11,7 +11,7 @@ use pumice_wire::Instant;
 use pumice_workload::Traffic;
 
 use super::host_slot::{Buffers, HostSlot};
-use super::socket::{HostSocket, ThreadIo};
+use super::socket::{SocketKind, ThreadIo};
 use super::{Process, send_update};
 use crate::message::{Update, WorkerStatus};
 use crate::sampler::Sampler;
@@ -108,9 +108,7 @@ impl<'a> Worker<'a> {
             .transpose()?;
         if let Some(poller) = &poller {
             poller.register(&process.control.wakers[index], WAKER_TOKEN)?;
-            let sockets = slots
-                .iter()
-                .filter_map(|slot| slot.socket.get_real_socket());
+            let sockets = slots.iter().filter_map(|slot| slot.socket.get_descriptor());
             for (token, socket) in sockets.enumerate() {
                 poller.register(socket, token)?;
             }
@@ -224,7 +222,7 @@ impl<'a> Worker<'a> {
                 state.is_readable = slot.run_turn(is_readable, &mut self.buffers)?;
                 has_input |= state.is_readable;
                 state.deadline = slot.get_deadline();
-                let polled_socket = self.poller.as_ref().zip(slot.socket.get_real_socket());
+                let polled_socket = self.poller.as_ref().zip(slot.socket.get_descriptor());
                 match (polled_socket, was_paused, slot.is_paused) {
                     (Some((poller, socket)), false, true) => poller.deregister(socket)?,
                     (Some((poller, socket)), true, false) => poller.register(socket, token)?,
@@ -252,7 +250,7 @@ impl<'a> Worker<'a> {
         for packet in trunk.receive_packets(receive_batch)? {
             let index =
                 NodeAddress::from(packet.destination).socket_number as usize % self.slots.len();
-            if let HostSocket::Emulated(_, queue) = &mut self.slots[index].socket {
+            if let SocketKind::Emulated(_, queue) = &mut self.slots[index].socket.kind {
                 queue.push_packet(packet);
                 self.states[index].is_readable = true;
             }
@@ -278,12 +276,10 @@ impl<'a> Worker<'a> {
             }
             None => {
                 let slot = self.slots.first().filter(|slot| !slot.is_paused);
-                let socket = slot.and_then(|slot| slot.socket.get_real_socket());
+                let socket = slot.and_then(|slot| slot.socket.get_descriptor());
                 let is_readable;
-                [is_woken, is_readable] = wait_readable(
-                    [Some(waker.as_fd()), socket.map(AsFd::as_fd)],
-                    Some(timeout),
-                )?;
+                [is_woken, is_readable] =
+                    wait_readable([Some(waker.as_fd()), socket], Some(timeout))?;
                 (self.states.iter_mut()).for_each(|state| state.is_readable = is_readable);
             }
         }

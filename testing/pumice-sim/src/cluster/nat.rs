@@ -38,6 +38,9 @@ pub struct Nat {
 }
 
 impl Nat {
+    /// Every public port is above this.
+    pub const PORT_BASE: u16 = 20_000;
+
     /// A NAT with a timeout of 30 s, the shortest in common use.
     pub fn new(kind: NatKind, private_address: SocketAddr, public_ip: IpAddr) -> Self {
         Self {
@@ -46,7 +49,7 @@ impl Nat {
             kind,
             private_address,
             mappings: BTreeMap::new(),
-            last_port: 20_000,
+            last_port: Self::PORT_BASE,
         }
     }
 

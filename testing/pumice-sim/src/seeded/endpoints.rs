@@ -12,7 +12,7 @@ use super::addresses::get_socket_address;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
 use super::windows::WindowMonitor;
-use crate::{Datagram, Gateway, Process, ProcessId, Program};
+use crate::{Datagram, Gateway, Nat, NatKind, Process, ProcessId, Program};
 
 const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
 
@@ -107,6 +107,25 @@ impl Run<'_> {
         config.keepalive_interval = tuning.keepalive_interval;
         if let Some(count) = tuning.max_unvalidated_count {
             config.max_unvalidated_count = count;
+        }
+        if let Some(kind) = self
+            .script
+            .nat_kind
+            .filter(|_| id.endpoint.target.role == pumice_check::Role::Device)
+        {
+            // The product's ratio, which leaves a push the time to arrive.
+            (config.nat_keepalive_interval, config.assume_nat) =
+                (config.user_timeout * 28 / 120, true);
+            // Routers have replaced the anycast address before this NAT sees a datagram.
+            let kind = if config.anycast.is_some() {
+                NatKind::FullCone
+            } else {
+                kind
+            };
+            let address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
+            self.cluster
+                .nats
+                .push(Nat::new(kind, address, address.ip()));
         }
         let mut tcp_config = pumice_tcp::Config::default();
         if let Some(bytes) = tuning.tcp_buffer_bytes {

@@ -20,8 +20,8 @@ use pumice_workload::MemoryTally;
 use rayon::prelude::*;
 
 use run::{Run, create_plan};
-pub use script::OTHER_SIZE_OFFSET;
 use script::Script;
+pub use script::{NAT_OFFSET, OTHER_SIZE_OFFSET};
 
 use crate::plain::{FIRST_PLAIN_SEED, execute_plain_seed};
 

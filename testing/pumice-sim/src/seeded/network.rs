@@ -163,7 +163,9 @@ impl Network for FaultyNetwork {
     }
 
     fn handle_unbound(&mut self, now: Micros, datagram: Datagram) {
-        if datagram.iter_packets().next().is_some() {
+        if datagram.destination.port() > crate::Nat::PORT_BASE {
+            self.loss_log.record_loss(now..now, &datagram);
+        } else if datagram.iter_packets().next().is_some() {
             self.unbound.push((now, datagram));
         }
     }

@@ -241,6 +241,11 @@ impl<'a> Run<'a> {
             Task::Seal { key_id, lag } => self.start_sealing(key_id, lag),
             Task::Retire(key_id) => self.poll_retirement(key_id),
             Task::Step(Step::SkipTo(time)) => self.cluster.skip_to(time.min(limit)),
+            Task::Step(Step::ClearNatMappings) => self
+                .cluster
+                .nats
+                .iter_mut()
+                .for_each(crate::Nat::clear_mappings),
             Task::Step(Step::ClearCache(index)) => {
                 self.update_workers(index, |worker| worker.clear_cache())
             }

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::faults::add_faults;
 use super::network::{Disturbance, Effect};
+use crate::NatKind;
 
 pub const MILLISECOND: Micros = 1000;
 const DAY: Micros = 86_400 * SECOND;
@@ -38,12 +39,16 @@ pub enum Step {
     /// A key rotation starts, and each gateway takes each phase up to `lag` later. With
     /// `seals_at_once`, sealing starts early, so that some gateways meet a key that they do not know yet.
     RotateKey { lag: Micros, seals_at_once: bool },
+    /// Every NAT forgets its mappings.
+    ClearNatMappings,
     /// The clock skips to this time, through a silence in which no flow has anything to send.
     SkipTo(Micros),
 }
 
 /// A quarter of the seeds run as a large cluster. Adding this to a seed repeats its script with the other size.
 pub const OTHER_SIZE_OFFSET: u64 = 1_000_000_000;
+/// Adding this to any seed below it repeats its script with the devices behind NATs.
+pub const NAT_OFFSET: u64 = 4 * OTHER_SIZE_OFFSET;
 
 /// Settings that scenario files cannot express.
 #[derive(Clone, Debug, PartialEq)]
@@ -78,6 +83,8 @@ pub struct Script {
     pub tuning: Tuning,
     pub disturbances: Vec<Disturbance>,
     pub steps: Vec<(Micros, Step)>,
+    /// What stands in front of each device socket.
+    pub nat_kind: Option<NatKind>,
 }
 
 /// The source of a seed's choices.
@@ -130,6 +137,10 @@ pub fn to_duration(micros: Micros) -> ConfigDuration {
 impl Script {
     /// Derives the script of `seed`.
     pub fn generate(seed: u64) -> Self {
+        let (has_nats, seed) = (
+            seed >= NAT_OFFSET,
+            seed.checked_sub(NAT_OFFSET).unwrap_or(seed),
+        );
         let is_cluster_large = (seed % 4 == 3) != (seed >= OTHER_SIZE_OFFSET);
         let seed = seed.checked_sub(OTHER_SIZE_OFFSET).unwrap_or(seed);
         let generator = &mut Generator::new(seed, 0);
@@ -153,6 +164,7 @@ impl Script {
             tuning: draw_tuning(generator, has_silence),
             disturbances: Vec::new(),
             steps: Vec::new(),
+            nat_kind: None,
         };
         script.tuning.is_cluster_large = is_cluster_large;
         script.select_variants(seed, generator);
@@ -172,6 +184,15 @@ impl Script {
         add_faults(&mut script, generator, &windows);
         if matches!(seed % 47, 1 | 19 | 23) {
             script.add_abort(generator);
+        }
+        if has_nats {
+            script.nat_kind = Some(generator.draw_item(&NatKind::ALL));
+            for window in &windows {
+                for _ in 0..generator.draw_count(0..=3) {
+                    let time = generator.draw_number(window.start..=window.end);
+                    script.steps.push((time, Step::ClearNatMappings));
+                }
+            }
         }
         script.steps.sort_by_key(|step| step.0);
         script

@@ -327,3 +327,55 @@ fn device_without_a_nat_sends_one_keepalive_until_it_moves() {
         assert!(measure_push(&mut cluster, &[connection]) <= 2 * ROUND_TRIP);
     }
 }
+
+#[test]
+fn idle_device_uses_under_10_megabytes_a_month() {
+    const HOUR_COUNT: u64 = 3;
+    const UNDERLAY_HEADER_BYTES: usize = 28;
+    let (mut cluster, _) = create_cluster::<4>();
+    open_translated_flows(&mut cluster, NatKind::Symmetric, 12);
+    cluster.run_for(600 * SECOND);
+    cluster.network.sent.clear();
+    cluster.run_for(HOUR_COUNT * 3600 * SECOND);
+    let public_ip = cluster.nats[0].public_ip;
+    let byte_count: usize = (cluster.network.sent.iter())
+        .filter(|(_, datagram)| {
+            [datagram.source.ip(), datagram.destination.ip()].contains(&public_ip)
+        })
+        .map(|(_, datagram)| UNDERLAY_HEADER_BYTES + datagram.bytes.len())
+        .sum();
+    let monthly_bytes = byte_count as u64 * 30 * 24 / HOUR_COUNT;
+    println!("{monthly_bytes} bytes in 30 days");
+    assert!(monthly_bytes <= 10_000_000);
+}
+
+#[test]
+fn nat_probes_end_no_flow_of_an_unreachable_backend() {
+    let (mut cluster, [gateway]) = create_cluster();
+    let connections = open_translated_flows(&mut cluster, NatKind::Symmetric, 2);
+    cluster.transfer(connections[0].acceptor, connections[0].opener, &[7; 50_000]);
+    cluster.run_for(SECOND / 5);
+    let outage = cluster.cut_link(gateway, connections[0].acceptor.process);
+    cluster.nats[0].clear_mappings();
+    cluster.run_for(600 * SECOND);
+    cluster.network.remove_rule(outage);
+    assert!(measure_push(&mut cluster, &connections) <= MAX_PUSH_DELAY);
+}
+
+#[test]
+fn device_migrates_through_a_gateway_that_still_seals_with_the_old_key() {
+    let mut cluster = TestCluster::new();
+    (cluster.settings.keys.sealing_keys).insert(KeyId(2), Secret([2; 32]));
+    let gateways = cluster.add_gateways::<2>();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    let other = gateways[usize::from(cluster.find_gateway(connection.opener) == Some(gateways[0]))];
+    let mut settings = cluster.settings.clone();
+    settings.keys.sealing_key_id = KeyId(2);
+    cluster.update_gateway(other, |gateway, now| {
+        gateway.controller.replace_settings(now, settings).unwrap()
+    });
+    cluster.run_for(5 * SECOND);
+    assert!(count_frames(&cluster, |_, frame| matches!(frame, Frame::Reseal { .. })) > 0);
+    cluster.nats[0].clear_mappings();
+    assert!(measure_exchange(&mut cluster, connection) <= 12 * cluster.network.latency);
+}

@@ -1,7 +1,7 @@
 //! The quick set of seeds, the seeds that have failed before, and determinism.
 
 use pumice_gateway::Event;
-use pumice_sim::{FIRST_PLAIN_SEED, OTHER_SIZE_OFFSET, run_seed, run_seeds};
+use pumice_sim::{FIRST_PLAIN_SEED, NAT_OFFSET, OTHER_SIZE_OFFSET, run_seed, run_seeds};
 
 const QUICK_SEED_COUNT: u64 = 2000;
 
@@ -20,6 +20,13 @@ fn quick_seeds_keep_every_promise_and_reach_every_outcome() {
     for label in ["retired_keys", "fenced_processes", "closed_windows"] {
         assert!(result.marks[&("run", label)] > 0, "no seed has {label}");
     }
+}
+
+#[test]
+fn seeds_keep_every_promise_behind_nats() {
+    let result = run_seeds(NAT_OFFSET..NAT_OFFSET + QUICK_SEED_COUNT / 2, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    assert!(result.marks[&("event", Event::SessionMigrated.get_name())] > QUICK_SEED_COUNT / 2);
 }
 
 #[test]
