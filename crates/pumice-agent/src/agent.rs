@@ -42,6 +42,7 @@ use crate::migration::RecentProofs;
 use crate::plain::PlainTable;
 use crate::registration::Registration;
 use crate::source_quotas::SourceQuotas;
+use crate::statistics::Statistics;
 use crate::timer_queue::TimerQueue;
 use crate::tombstones::Tombstones;
 use crate::{
@@ -122,6 +123,7 @@ pub struct Agent {
     final_state: Option<AgentState>,
     rng: ChaCha8Rng,
     counters: Counters,
+    statistics: Statistics,
 
     pub(crate) flows: FlowTable,
     plain: PlainTable,
@@ -214,6 +216,7 @@ impl Agent {
             incarnation,
             final_state: None,
             counters: Counters::default(),
+            statistics: Statistics::default(),
             flows: FlowTable::new(rng.random()),
             plain: PlainTable::new(
                 credential
@@ -302,6 +305,11 @@ impl Agent {
     /// Whether the agent has ever been the acceptor of a flow.
     pub fn has_accepted_flow(&self) -> bool {
         self.has_accepted_flow
+    }
+
+    /// The totals for each service and gateway.
+    pub fn get_statistics(&self) -> &Statistics {
+        &self.statistics
     }
 
     /// The next notice.
@@ -411,6 +419,9 @@ impl Agent {
 
     fn insert_flow(&mut self, now: Instant, flow: Flow) -> FlowId {
         self.start_keepalive_scan(now);
+        self.statistics
+            .get_service_mut(flow.get_service_address())
+            .connection_count += 1;
         self.has_accepted_flow |= !flow.is_opener;
         self.flows.insert(flow)
     }
@@ -449,6 +460,10 @@ impl Agent {
             };
             self.set_phase(index, phase);
             self.flows[index].is_peer_connected = false;
+            (self
+                .statistics
+                .get_service_mut(self.flows[index].get_service_address()))
+            .count_failure(error);
             self.notify(index, NoticeKind::Failed(error));
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::prefetch::prefetch_bytes;
 use pumice_wire::{
-    AddressCounter, EndpointId, Instant, Nonce, SegmentHeader, SessionId, TcpFlags, Tuple,
+    AddressCounter, EndpointId, InnerAddress, Instant, Nonce, SegmentHeader, SessionId, TcpFlags,
+    Tuple,
 };
 
 use crate::backup_store::StoredBackup;
@@ -194,6 +195,16 @@ impl Flow {
         FlowId {
             index,
             serial: self.serial,
+        }
+    }
+
+    /// The acceptor's inner address, as this end knows it.
+    #[inline]
+    pub fn get_service_address(&self) -> InnerAddress {
+        if self.is_opener {
+            self.tuple.destination
+        } else {
+            self.tuple.source
         }
     }
 

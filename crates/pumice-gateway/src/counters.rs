@@ -236,6 +236,16 @@ const RESET_OFFSET: usize = DROP_OFFSET + DropReason::ALL.len();
 const REFUSAL_OFFSET: usize = RESET_OFFSET + RESET_LABELS.len();
 const COUNTER_COUNT: usize = REFUSAL_OFFSET + REFUSAL_LABELS.len();
 
+/// The metric label of `cause`.
+pub fn get_reset_label(cause: ResetCause) -> &'static str {
+    RESET_LABELS[cause as usize]
+}
+
+/// The metric label of `reason`.
+pub fn get_refusal_label(reason: RefuseReason) -> &'static str {
+    REFUSAL_LABELS[reason as usize]
+}
+
 /// The totals of one worker or controller since it was created.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Counters([u64; COUNTER_COUNT]);

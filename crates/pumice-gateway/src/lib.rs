@@ -36,7 +36,7 @@ pub use controller::{
     Controller, ControllerStatus, DirectoryEvent, DirectoryEventKind, EndpointState,
     EndpointStatus, KeyConflict, PeerSummaries, UnreadyCause, compute_min_lease,
 };
-pub use counters::{Counters, DropReason, Event};
+pub use counters::{Counters, DropReason, Event, get_refusal_label, get_reset_label};
 pub use flow_events::{FlowEvent, FlowEventKind, FlowLogMode};
 pub use keys::{ClusterKeys, Secret, StandbySecret, issue_credential, issue_group_credential};
 pub use limits::Limits;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pumice::offer::{Offer, warn_of_unknown_service};
 use pumice::underlay::{AddressMonitor, CredentialWatcher, Resolver, Underlay};
 use pumice_agent::AgentState;
+use pumice_agent::{Statistics, Status};
 use pumice_io::read_clock;
 use pumice_io::tun::SocketDiagnostics;
 use pumice_wire::ServiceId;
@@ -178,6 +179,17 @@ impl TunAgent {
         setup::delete_device(&self.config.instance)?;
         deletion.map_err(TunError::describe("delete the state file"))?;
         result
+    }
+
+    /// Returns a function that reads the agent's state and totals.
+    pub fn create_status_reader(
+        &self,
+    ) -> impl Fn() -> (Status, Statistics) + Clone + Send + Sync + use<> {
+        let path = self.path.clone();
+        move || {
+            let agent = &path.bridge.lock().agent;
+            (agent.get_status(), agent.get_statistics().clone())
+        }
     }
 
     async fn run_tick(&mut self) -> Result<(), TunError> {

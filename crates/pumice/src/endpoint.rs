@@ -82,6 +82,17 @@ impl Endpoint {
         self.underlay_address
     }
 
+    /// The totals for each service and each gateway.
+    pub fn get_statistics(&self) -> pumice_agent::Statistics {
+        self.shared
+            .state
+            .lock()
+            .stack
+            .get_agent()
+            .get_statistics()
+            .clone()
+    }
+
     /// The agent's state, gauges and counters.
     pub fn get_status(&self) -> Status {
         self.shared.state.lock().stack.get_status()

@@ -64,7 +64,7 @@ pub use config::{EndpointBuilder, EndpointConfig};
 pub use endpoint::Endpoint;
 pub use error::{StartError, get_flow_error};
 pub use listener::{DEFAULT_WEIGHT, Listener};
-pub use pumice_agent::{FlowError, Status};
+pub use pumice_agent::{AgentState, FlowError, GatewayCounts, ServiceCounts, Statistics, Status};
 pub use pumice_wire::{Origin, RefuseReason, ResetCause};
 pub use resolver::HostAddress;
 pub use stream::{OwnedReadHalf, OwnedWriteHalf, ReadHalf, ReuniteError, Stream, WriteHalf};

@@ -276,6 +276,9 @@ impl Agent {
     ) {
         let flow = &mut self.flows[index];
         let payload = segment.packet.payload;
+        let counts = self.statistics.get_service_mut(flow.get_service_address());
+        counts.received_bytes += payload.len() as u64;
+        counts.received_reset_count += u64::from(segment.header.flags.contains(TcpFlags::RST));
         if !flow.is_opener {
             let is_marked = has_nat_mark(segment.packet.as_bytes(), flow.tuple.source.ip.is_ipv4());
             flow.return_path = match is_marked && self.plain.get(index).is_none() {

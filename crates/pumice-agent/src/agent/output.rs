@@ -61,6 +61,9 @@ impl Agent {
         let flow = &self.flows[index];
         let was_waiting = flow.sequences.is_waiting();
         let length = payload[0].len() + payload[1].len();
+        self.statistics
+            .get_service_mut(flow.get_service_address())
+            .sent_bytes += length as u64;
         if was_waiting && flow.sequences.is_unrequested_retransmission(header, length) {
             self.yield_to_retransmission(now, index);
         }

@@ -41,6 +41,11 @@ impl Agent {
                 .resend_timer
                 .set_deadline(earliest_answer + Duration::from_millis(1));
         }
+        let listed_address =
+            (host.gateways.get_list().find(flow.gateway)).map(|gateway| gateway.address);
+        if let Some(address) = self.config.anycast.or(listed_address) {
+            self.statistics.get_gateway_mut(address).timeout_count += 1;
+        }
         let is_steered = self.config.anycast.is_none();
         let ack_deadline = timer.wait_start + timer.get_base_timeout() + PLAIN_PEER_ACK_DELAY;
         if now < ack_deadline
@@ -117,6 +122,10 @@ impl Agent {
             timer.timeout_count,
             timer.wait_start,
         );
+        if let Some(gateway) = gateways.get_list().find(flow.gateway) {
+            self.statistics.get_gateway_mut(gateway.address).move_count +=
+                u64::from(key != flow.gateway);
+        }
         self.counters.move_count += u64::from(key != flow.gateway);
         (flow.gateway, flow.gateway_epoch) = (key, gateways.epoch);
     }

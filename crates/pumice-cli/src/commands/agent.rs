@@ -11,6 +11,7 @@ use pumice_node::config::Prefix;
 use pumice_tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
 
 use super::endpoint_arguments::EndpointArguments;
+use super::endpoint_metrics::MetricsArguments;
 use super::endpoint_runtime::run_with_stop_count;
 use super::offer_arguments::OfferArguments;
 
@@ -58,6 +59,8 @@ pub struct Arguments {
     instance: InstanceArguments,
     #[command(flatten)]
     endpoint: EndpointArguments,
+    #[command(flatten)]
+    metrics: MetricsArguments,
     #[command(flatten)]
     offer: OfferArguments,
 }
@@ -119,9 +122,12 @@ fn parse_service(text: &str) -> Result<(String, NonZeroU16), &'static str> {
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.query.take() {
         None => {
+            let metrics = arguments.metrics.clone();
             let config = build_config(arguments)?;
             return run_with_stop_count(async |stop_count| {
-                Ok(TunAgent::start(config).await?.run(stop_count).await?)
+                let agent = TunAgent::start(config).await?;
+                let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
+                Ok(agent.run(stop_count).await?)
             });
         }
         Some(Query::Status(instance)) => {

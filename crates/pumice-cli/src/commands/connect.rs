@@ -9,6 +9,7 @@ use pumice_config::ConfigDuration;
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::endpoint_arguments::EndpointArguments;
+use super::endpoint_metrics::MetricsArguments;
 use super::endpoint_runtime::{run_proxy, start_endpoint, wait_for_signals};
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -33,6 +34,8 @@ pub struct Arguments {
     drain_timeout: ConfigDuration,
     #[command(flatten)]
     endpoint: EndpointArguments,
+    #[command(flatten)]
+    metrics: MetricsArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -47,6 +50,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             drain_timeout: arguments.drain_timeout.0,
         };
         tracing::info!(address = %proxy.listener.local_addr()?, to = %arguments.to, "listening");
+        let _metrics_server = arguments
+            .metrics
+            .start_proxy_server(&proxy.endpoint)
+            .await?;
         Ok(proxy.run(wait_for_signals(stop_count, 1)).await?)
     })
 }

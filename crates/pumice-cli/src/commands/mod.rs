@@ -7,6 +7,7 @@ mod config;
 mod connect;
 mod credential;
 mod endpoint_arguments;
+mod endpoint_metrics;
 mod endpoint_runtime;
 mod explain;
 mod flow_log;

@@ -9,6 +9,7 @@ use pumice::proxy::{ProxySource, ServeProxy, encode_local_header};
 use pumice_config::ConfigDuration;
 
 use super::endpoint_arguments::EndpointArguments;
+use super::endpoint_metrics::MetricsArguments;
 use super::endpoint_runtime::{run_proxy, start_endpoint, wait_for_signals};
 use super::offer_arguments::OfferArguments;
 
@@ -40,6 +41,8 @@ pub struct Arguments {
     #[command(flatten)]
     endpoint: EndpointArguments,
     #[command(flatten)]
+    metrics: MetricsArguments,
+    #[command(flatten)]
     offer: OfferArguments,
 }
 
@@ -65,6 +68,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     run_proxy(async |stop_count| {
         let endpoint = start_endpoint(config).await?;
+        let _metrics_server = arguments.metrics.start_proxy_server(&endpoint).await?;
         let listener = match arguments.address {
             Some(address) => endpoint.listen(address)?,
             None => {

@@ -11,6 +11,7 @@ mod fixture;
 mod flood;
 mod flow_log;
 mod https;
+mod incidents;
 mod library;
 mod monitoring;
 mod operations;

@@ -85,6 +85,7 @@ impl Controller {
                 proven_at: issued_at,
                 start_bounds: get_start(issued_at) - 1000..=get_start(now),
                 uptime_millis: heartbeat.uptime_millis,
+                sequence: heartbeat.sequence,
                 period: self.heartbeat_period,
                 secret_fingerprint,
                 precedence,
@@ -172,6 +173,11 @@ impl Controller {
             return Ok(Some(Verdict::Challenge));
         }
         let is_registered = own_entry.is_some();
+        // A lapsed lease means an outage of the endpoint rather than a lossy path.
+        let lost_count = (own_entry.filter(|entry| entry.endpoint.is_leased(now)))
+            .map_or(0, |entry| {
+                entry.report.count_missing_heartbeats(&claimant.report)
+            });
         let verdict = self.claim_identifier(now, claimant);
         if verdict == Some(Verdict::Fenced) {
             self.report_claimant(DirectoryEventKind::Fenced, claimant);
@@ -186,6 +192,7 @@ impl Controller {
             self.register_claimant(now, claimant)?;
         }
         self.store_claimant(claimant);
+        self.counters.add_events(Event::HeartbeatLost, lost_count);
         self.registry.assign_inner_addresses(&heartbeat.claims);
         self.catch_up.record_registration(now, endpoint_id);
         let Some(endpoint) =

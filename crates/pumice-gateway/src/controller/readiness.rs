@@ -75,6 +75,12 @@ impl Controller {
         )
     }
 
+    /// The control addresses of the configured peers that have another cluster secret.
+    pub fn iter_foreign_peers(&self) -> impl Iterator<Item = SocketAddr> {
+        (self.configured_peers.0.iter())
+            .filter_map(|(&address, rejection)| rejection.map(|_| address))
+    }
+
     /// Sets the control addresses that the configuration names. The gateway is not ready while they
     /// belong to a cluster with another secret.
     pub fn set_configured_peers(&mut self, addresses: &[SocketAddr]) {

@@ -30,6 +30,7 @@ pub(super) struct Report {
     /// When the process started, in microseconds on this gateway's clock.
     pub start_bounds: RangeInclusive<i128>,
     pub uptime_millis: u64,
+    pub sequence: u8,
     /// The period that the endpoint was last told.
     pub period: Duration,
     /// Of the cluster secret that issued the credential.
@@ -43,6 +44,15 @@ pub(super) struct Report {
 }
 
 impl Report {
+    /// How many heartbeats are missing between this report and `next`, of the same incarnation.
+    pub fn count_missing_heartbeats(&self, next: &Self) -> usize {
+        let gap = next.sequence.wrapping_sub(self.sequence).wrapping_sub(1) as i8;
+        usize::try_from(gap)
+            .ok()
+            .filter(|_| self.is_earlier_than(next))
+            .unwrap_or(0)
+    }
+
     /// Whether this report was sent before `other`, of the same incarnation. The nonce comes first,
     /// because a restored snapshot has a lower uptime.
     pub fn is_earlier_than(&self, other: &Self) -> bool {

@@ -16,6 +16,7 @@ use super::error::ApiError;
 use super::{AdminClient, AdminError};
 use crate::config::NodeConfig;
 use crate::flow_description::FlowEnd;
+use crate::reports::ProblemKind;
 use crate::runtime::Node;
 
 /// The parameters of `/explain`.
@@ -103,7 +104,18 @@ pub(super) async fn get_explanation(
         describe_opener(&query, opener_id, &cluster),
         describe_destination(&query, opener_id, &cluster, &config),
     ];
+    // Only the acceptor knows its tuples, so the evidence is what recent connections have met.
+    let exhaustion = (cluster.problems.iter()).find(|problem| {
+        problem.kind == ProblemKind::PortsExhausted
+            && problem.subject == query.destination.to_string()
+    });
     let outcome = match prediction {
+        Prediction::Offered(..) if let Some(problem) = exhaustion => {
+            reasons.push(format!("A gateway reports the problem {problem}."));
+            Outcome::Refuse {
+                cause: RefuseReason::PortsExhausted.to_string(),
+            }
+        }
         Prediction::Offered(locator, address) => {
             reasons.extend(algorithm.map(describe_algorithm));
             reasons.extend(describe_backend(
@@ -115,6 +127,11 @@ pub(super) async fn get_explanation(
                 "The public source is one of {} with this IP version, drawn with the SYN's random nonce. The outbound flows of one host share their IP address. The acceptor names another if it is in use.",
                 config.public.count_tuples(query.source.ip()),
             ));
+            let subject = FlowEnd::from(locator).to_string();
+            let problems = (cluster.problems.iter()).filter(|problem| problem.subject == subject);
+            reasons.extend(
+                problems.map(|problem| format!("A gateway reports the problem {problem}.")),
+            );
             Outcome::Forward {
                 acceptor: locator.into(),
                 address: address.into(),

@@ -7,97 +7,45 @@ mod descriptions;
 mod pool_use;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use hdrhistogram::Histogram;
-use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
-use prometheus_client::metrics::MetricType;
-use prometheus_client::registry::Registry;
 use pumice_wire::GatewayState;
 
 use self::descriptions::find_help;
 use super::cluster::{ClusterStatus, collect_cluster};
 use super::error::ApiError;
+use super::scrape::Scrape;
 use crate::monitor::{Status, collect_status};
+use crate::reports::TrafficTotals;
 use crate::runtime::Node;
 
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// From a round trip in a rack to beyond P4's 2 s.
-const LATENCY_BOUNDS_MICROS: [u64; 13] = [
-    250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000,
-    2_000_000,
-];
 /// The most series of `problem` for each kind.
 const MAX_PROBLEM_SERIES_COUNT: usize = 20;
 
-type Labels = Vec<(&'static str, String)>;
+/// The slowest backends get a series, since 3,000 at each of 40 gateways would be too many.
+const MAX_BACKEND_SERIES_COUNT: usize = 100;
 
-/// The values of one scrape. Each map is keyed by metric name.
-#[derive(Debug, Default)]
-struct Scrape {
-    counters: BTreeMap<String, Vec<(Labels, f64)>>,
-    gauges: BTreeMap<String, Vec<(Labels, f64)>>,
-    /// One for each worker, in microseconds.
-    recovery_latencies: Vec<Histogram<u64>>,
-}
-
-pub(super) async fn get_metrics(
-    State(node): State<Arc<Node>>,
-) -> Result<impl IntoResponse, ApiError> {
+pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape, ApiError> {
     let (status, cluster) = (collect_status(&node).await?, collect_cluster(&node).await?);
     let offer_counts = node
         .call_workers(|state| Vec::from_iter(state.worker.iter_offer_counts()))
         .await?;
-    let mut scrape = Scrape {
-        recovery_latencies: node
-            .call_workers(|state| state.worker.get_recovery_latency().clone())
-            .await?,
-        ..Scrape::default()
-    };
+    let mut scrape = Scrape::new(find_help);
+    scrape.recovery_latencies = node
+        .call_workers(|state| state.worker.get_recovery_latency().clone())
+        .await?;
     let config = node.get_config();
     scrape.add_status(&status);
     scrape.add_gauge("cache_capacity_flows", [], config.cache.capacity as f64);
     scrape.add_cluster(&cluster);
     scrape.add_backend_pool_use(&cluster, &config.public);
     scrape.add_destination_pool_use(offer_counts.into_iter().flatten());
-    let mut registry = Registry::with_prefix("pumice");
-    registry.register_collector(Box::new(scrape));
-    let mut body = String::new();
-    text::encode(&mut body, &registry)
-        .map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], body))
+    scrape.add_traffic(&node.traffic.lock());
+    Ok(scrape)
 }
 
 impl Scrape {
-    fn add_counter<const N: usize>(
-        &mut self,
-        name: &str,
-        labels: [(&'static str, String); N],
-        value: f64,
-    ) {
-        self.counters
-            .entry(name.into())
-            .or_default()
-            .push((labels.into(), value));
-    }
-
-    fn add_gauge<const N: usize>(
-        &mut self,
-        name: &str,
-        labels: [(&'static str, String); N],
-        value: f64,
-    ) {
-        self.gauges
-            .entry(name.into())
-            .or_default()
-            .push((labels.into(), value));
-    }
-
     fn add_status(&mut self, status: &Status) {
         for (name, &count) in &status.counters {
             let (family, label) = match name.split_once('.') {
@@ -198,46 +146,24 @@ impl Scrape {
         self.add_gauge("key_backups", [("key_id", "unknown".into())], unknown_count);
     }
 
-    fn encode_recovery_latency(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
-        let mut buckets =
-            Vec::from_iter(LATENCY_BOUNDS_MICROS.map(|micros| (micros as f64 / 1e6, 0)));
-        buckets.push((f64::INFINITY, 0));
-        let (mut sum_s, mut count) = (0.0, 0);
-        for histogram in &self.recovery_latencies {
-            for item in histogram.iter_recorded() {
-                let micros = histogram.median_equivalent(item.value_iterated_to());
-                buckets[LATENCY_BOUNDS_MICROS.partition_point(|&bound| bound < micros)].1 +=
-                    item.count_at_value();
-            }
-            sum_s += histogram.mean() * histogram.len() as f64 / 1e6;
-            count += histogram.len();
-        }
-        let name = "recovery_latency_seconds";
-        (encoder.encode_descriptor(name, find_help(name), None, MetricType::Histogram)?)
-            .encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
-    }
-}
-
-impl Collector for Scrape {
-    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        for (families, metric_type) in [
-            (&self.counters, MetricType::Counter),
-            (&self.gauges, MetricType::Gauge),
-        ] {
-            for (name, series) in families {
-                let mut family =
-                    encoder.encode_descriptor(name, find_help(name), None, metric_type)?;
-                for (labels, value) in series {
-                    let mut metric = family.encode_family(labels)?;
-                    match metric_type {
-                        MetricType::Counter => {
-                            metric.encode_counter::<NoLabelSet, _, f64>(value, None)?
-                        }
-                        _ => metric.encode_gauge(value)?,
-                    }
-                }
+    fn add_traffic(&mut self, totals: &TrafficTotals) {
+        for ((service, (family, reason)), &count) in &totals.service_counts {
+            let (service, count) = (("service", service.clone()), count as f64);
+            match *family {
+                "event" => self.add_counter("service_connections", [service], count),
+                _ => self.add_counter(
+                    &format!("service_{family}s"),
+                    [service, ("reason", reason.to_string())],
+                    count,
+                ),
             }
         }
-        self.encode_recovery_latency(&mut encoder)
+        for (latency, id) in totals.latencies.iter().take(MAX_BACKEND_SERIES_COUNT) {
+            self.add_gauge(
+                "backend_handshake_seconds",
+                [("endpoint_id", id.to_string())],
+                latency.as_secs_f64(),
+            );
+        }
     }
 }

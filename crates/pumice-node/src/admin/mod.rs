@@ -11,6 +11,7 @@ mod operations;
 mod port_owner;
 mod problems;
 mod routes;
+mod scrape;
 mod server;
 
 pub use client::{AdminClient, AdminError, fetch_status};
@@ -18,7 +19,8 @@ pub use cluster::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
 pub use explain::{ExplainQuery, Explanation, Outcome};
 pub use flows::{FlowEntry, FlowPage, FlowQuery};
 pub use port_owner::PortOwner;
-pub(crate) use server::AdminServer;
+pub use scrape::Scrape;
+pub use server::AdminServer;
 
 pub use crate::config::AdminToken;
 pub use crate::monitor::Status;

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::routing::get;
 use axum::serve::Listener;
 use axum::{Router, middleware};
 use hyper::server::conn::http1;
@@ -18,6 +19,7 @@ use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
 use super::access::check_access;
 use super::routes::build_router;
+use super::scrape::Scrape;
 use crate::config::{AdminAddress, AdminToken};
 use crate::runtime::Node;
 
@@ -29,7 +31,7 @@ const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REQUEST_HEAD_BYTES: usize = 16 << 10;
 
 /// Serves the API on the current tokio runtime until it is dropped.
-pub(crate) struct AdminServer {
+pub struct AdminServer {
     address: AdminAddress,
     task: JoinHandle<()>,
 }
@@ -40,10 +42,26 @@ impl AdminServer {
         token: Option<AdminToken>,
         node: Arc<Node>,
     ) -> io::Result<Self> {
+        Self::serve_router(address, token, build_router().with_state(node)).await
+    }
+
+    /// Serves only `/metrics`, with the results of `collect` and the access rules of a gateway's API.
+    pub async fn serve_metrics(
+        address: &AdminAddress,
+        token: Option<AdminToken>,
+        collect: impl Fn() -> Scrape + Clone + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let router = Router::new().route("/metrics", get(move || std::future::ready(collect())));
+        Self::serve_router(address, token, router).await
+    }
+
+    async fn serve_router(
+        address: &AdminAddress,
+        token: Option<AdminToken>,
+        router: Router,
+    ) -> io::Result<Self> {
         let is_authenticated = token.is_some();
-        let router = build_router()
-            .layer(middleware::from_fn_with_state(token, check_access))
-            .with_state(node);
+        let router = router.layer(middleware::from_fn_with_state(token, check_access));
         let server = match address {
             AdminAddress::Tcp(address) => {
                 let listener = TcpListener::bind(address).await?;

@@ -1,6 +1,7 @@
 //! Samples a gateway once a second, to tell its peers its figures and to log what its counters
 //! show. Workers therefore write no log line for a packet, a flow or a recovery.
 
+mod diagnosis;
 mod memory;
 mod status;
 mod storm;
@@ -9,11 +10,13 @@ mod summary;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use pumice_gateway::TrafficStatistics;
 use tokio::time::{MissedTickBehavior, interval};
 
 pub use status::Status;
 pub(crate) use status::collect_status;
 
+use self::diagnosis::Diagnosis;
 use self::memory::ShrinkDetector;
 use self::storm::StormDetector;
 use self::summary::Reporter;
@@ -30,6 +33,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     let mut ticks = interval(SAMPLE_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut reporter = Reporter::default();
+    let mut diagnosis = Diagnosis::default();
     let mut storm = StormDetector::default();
     let mut cache_size = ShrinkDetector::default();
     let mut previous = collect_status(node).await?;
@@ -38,7 +42,12 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     loop {
         ticks.tick().await;
         let status = collect_status(node).await?;
-        let summary = summary::build_summary(node, &previous, &status).await?;
+        let statistics = take_statistics(node).await?;
+        (node.traffic.lock()).add_statistics(&statistics, &node.get_config());
+        diagnosis.add_sample(statistics, &previous, &status);
+        node.traffic.lock().latencies = diagnosis.list_latencies();
+        let mut summary = summary::build_summary(node, &previous, &status).await?;
+        summary.problems.extend(diagnosis.find_problems(&status));
         storm.log_transition(&previous, &status);
         if cache_size.record_size(status.get_gauge("cache.bytes")) {
             pumice_io::release_free_memory();
@@ -66,6 +75,23 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         }
         previous = status;
     }
+}
+
+/// Sums the workers' counts since the last call, and logs one flow for each cause of failure.
+async fn take_statistics(node: &Node) -> Result<TrafficStatistics, RequestError> {
+    let mut total = TrafficStatistics::default();
+    for statistics in node
+        .call_workers(|state| state.worker.take_statistics())
+        .await?
+    {
+        total += &statistics;
+    }
+    for (&(family, label), sample) in &total.failures {
+        if (family, label) != ("reset", "closed") {
+            tracing::info!(cause = %format_args!("{family}.{label}"), flow = %sample.tuple, underlay = %sample.underlay, "flow failed");
+        }
+    }
+    Ok(total)
 }
 
 /// Logs the resets, refusals and drops between two samples.

@@ -44,18 +44,29 @@ pub(super) async fn build_summary(
         sealing_key_id,
         key_ids,
         settings_hash: String::new(),
-        problems: Vec::from_iter(node.control.call(find_key_problem).await?),
+        problems: node.control.call(find_key_problems).await?,
     })
 }
 
-fn find_key_problem(control: &mut ControlLoop) -> Option<Problem> {
-    let controller = &control.controller;
-    let cause = (controller.get_unready_cause()).filter(|_| controller.has_wrong_key_file())?;
-    Some(Problem::new(
-        ProblemKind::WrongKeyFile,
-        controller.get_info().data_address,
-        cause,
-    ))
+fn find_key_problems(control: &mut ControlLoop) -> Vec<Problem> {
+    let (controller, kind) = (&control.controller, ProblemKind::WrongKeyFile);
+    match (controller.get_unready_cause()).filter(|_| controller.has_wrong_key_file()) {
+        Some(cause) => vec![Problem::new(
+            kind,
+            controller.get_info().data_address,
+            cause,
+        )],
+        // Such a peer cannot report for itself.
+        None => (controller.iter_foreign_peers())
+            .map(|address| {
+                Problem::new(
+                    kind,
+                    address,
+                    "the gateway with this control address has another cluster secret",
+                )
+            })
+            .collect(),
+    }
 }
 
 /// Sends this gateway's summary and, while any member has other settings, some pages of its own.

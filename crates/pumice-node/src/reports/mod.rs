@@ -2,6 +2,7 @@
 
 mod problem;
 mod summary;
+mod totals;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::problem::{Problem, ProblemKind};
 pub use self::summary::GatewaySummary;
+pub(crate) use self::totals::TrafficTotals;
 use crate::config::SharedSettings;
 
 /// With the headers and the trailer, a report of this length fits the least `path_mtu`.

@@ -2,7 +2,10 @@
 
 use std::fmt;
 
+use pumice_wire::EndpointId;
 use serde::{Deserialize, Serialize};
+
+use crate::flow_description::FlowEnd;
 
 /// One cause of lost or delayed connections.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +19,10 @@ pub struct Problem {
 }
 
 impl Problem {
+    pub(crate) fn for_endpoint(kind: ProblemKind, id: EndpointId, detail: String) -> Self {
+        Self::new(kind, FlowEnd::EndpointId(id.0), detail)
+    }
+
     pub(crate) fn new(kind: ProblemKind, subject: impl ToString, detail: impl ToString) -> Self {
         Self {
             kind,

@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pumice_config::ConfigError;
 use pumice_gateway::Controller;
 use pumice_io::{SocketOptions, UdpSocket, WorkerSockets, bind_socket_group, read_clock};
@@ -29,6 +30,7 @@ pub(crate) use worker_loop::WorkerLoop;
 use crate::NodeError;
 use crate::config::NodeConfig;
 use crate::flow_log::{FlowLogWriter, Retention};
+use crate::reports::TrafficTotals;
 
 /// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
 const DATA_BUFFER_BYTES: usize = 64 << 20;
@@ -60,6 +62,7 @@ pub(crate) struct Node {
     pub(crate) start_time: Instant,
     /// The configuration in force.
     pub(crate) config: watch::Sender<Arc<NodeConfig>>,
+    pub(crate) traffic: Mutex<TrafficTotals>,
 }
 
 impl Node {
@@ -155,6 +158,7 @@ impl Node {
             flow_log_retention,
             config_path: config_path.to_owned(),
             start_time: now,
+            traffic: Mutex::default(),
             config: watch::Sender::new(Arc::new(config.clone())),
         })
     }

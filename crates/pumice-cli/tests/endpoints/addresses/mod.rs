@@ -15,7 +15,7 @@ use crate::fixture::Fixture;
 
 /// The addresses of one IP version on the links to the router.
 #[derive(Clone, Copy, Debug)]
-enum Family {
+pub enum Family {
     Ipv4,
     Ipv6,
 }
@@ -38,8 +38,8 @@ const HOST_SUBNET: u8 = 1;
 const CLUSTER_SUBNET: u8 = 3;
 
 /// A namespace with the addresses 2 and 3 of its subnet, and a runtime whose threads are in it.
-struct Site {
-    runtime: Runtime,
+pub struct Site {
+    pub runtime: Runtime,
     namespace: Namespace,
 }
 
@@ -58,12 +58,12 @@ impl Site {
         }
     }
 
-    fn start_endpoint(&self, config: EndpointConfig) -> Endpoint {
+    pub fn start_endpoint(&self, config: EndpointConfig) -> Endpoint {
         self.namespace
             .call(|| start_endpoint(&self.runtime, config))
     }
 
-    fn start_backend(&self, fixture: &mut Fixture) -> Endpoint {
+    pub fn start_backend(&self, fixture: &mut Fixture) -> Endpoint {
         let credential = fixture.issue_credential();
         let config = fixture.create_config(Some(&credential));
         self.namespace
@@ -72,16 +72,19 @@ impl Site {
 }
 
 /// The host under test, a router, and two gateways at different addresses.
-struct Network {
-    fixture: Fixture,
-    host: Site,
-    cluster: Site,
-    router: Namespace,
+pub struct Network {
+    pub fixture: Fixture,
+    pub host: Site,
+    pub cluster: Site,
+    pub router: Namespace,
 }
 
 impl Network {
     /// Returns `None` if the test is skipped.
-    fn start(family: Family, configure: impl FnOnce(&Namespace, &mut NodeConfig)) -> Option<Self> {
+    pub fn start(
+        family: Family,
+        configure: impl FnOnce(&Namespace, &mut NodeConfig),
+    ) -> Option<Self> {
         if !check_requirements(&["nft"]) {
             return None;
         }

@@ -86,6 +86,13 @@ pub(super) fn find_help(name: &str) -> &'static str {
             "Workers that delay or refuse new connections because of a backlog."
         }
         "problem" => "1 for each problem that `pumice status` lists.",
+        "backend_handshake_seconds" => {
+            "Recent median time from a SYN to its answer, rounded down to a power of two of milliseconds, for the 100 slowest backends."
+        }
+        "service_connections" => "Completed handshakes, by service.",
+        "service_drops" => "Segments that did not match their record, by service.",
+        "service_refusals" => "Refused connections, by service and reason.",
+        "service_resets" => "Resets sent, by service and reason.",
         "xdp_bytes" => "Kernel memory of the XDP program's directory and hash buckets.",
         "xdp_dropped_syns" => "SYNs that the XDP program dropped because a worker's ring was full.",
         "xdp_endpoints" => "Directory entries that the XDP program has.",

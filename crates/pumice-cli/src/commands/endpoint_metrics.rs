@@ -1,0 +1,136 @@
+//! The Prometheus endpoint of `serve`, `connect` and `agent`.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use pumice::{AgentState, Endpoint, FlowError, Statistics, Status};
+use pumice_gateway::{get_refusal_label, get_reset_label};
+use pumice_node::admin::{AdminServer, AdminToken, Scrape};
+use pumice_node::config::AdminAddress;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Metrics")]
+pub struct MetricsArguments {
+    /// Serve Prometheus metrics at /metrics on IP:PORT or unix:PATH
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<AdminAddress>,
+    /// A file with the bearer token of each scrape. An address other than loopback needs it
+    #[arg(long, value_name = "FILE", requires = "metrics")]
+    metrics_token_file: Option<PathBuf>,
+}
+
+impl MetricsArguments {
+    /// Serves the results of `read_status` until the returned value is dropped.
+    pub async fn start_server(
+        &self,
+        read_status: impl Fn() -> (Status, Statistics) + Clone + Send + Sync + 'static,
+    ) -> anyhow::Result<Option<AdminServer>> {
+        let Some(address) = &self.metrics else {
+            return Ok(None);
+        };
+        let token = (self.metrics_token_file.as_deref().map(AdminToken::load)).transpose()?;
+        anyhow::ensure!(
+            token.is_some()
+                || !matches!(address, AdminAddress::Tcp(address) if !address.ip().is_loopback()),
+            "--metrics: {address} is not a loopback address, so it needs --metrics-token-file"
+        );
+        let server =
+            AdminServer::serve_metrics(address, token, move || build_scrape(read_status()));
+        (server.await.map(Some)).with_context(|| format!("--metrics: cannot bind {address}"))
+    }
+
+    /// Like [`Self::start_server`], for a proxy's `endpoint`.
+    pub async fn start_proxy_server(
+        &self,
+        endpoint: &Endpoint,
+    ) -> anyhow::Result<Option<AdminServer>> {
+        let endpoint = endpoint.clone();
+        (self.start_server(move || (endpoint.get_status(), endpoint.get_statistics()))).await
+    }
+}
+
+fn build_scrape((status, statistics): (Status, Statistics)) -> Scrape {
+    let (mut scrape, counters) = (Scrape::new(find_help), status.counters);
+    for (name, value) in [
+        (
+            "agent_ready",
+            usize::from(status.state == AgentState::Ready),
+        ),
+        ("agent_flows", status.active_flow_count),
+        ("agent_gateways", status.gateway_count),
+    ] {
+        scrape.add_gauge(name, [], value as f64);
+    }
+    for (name, count) in [
+        ("agent_resends", counters.resend_count),
+        ("agent_migrations", counters.migration_count),
+        ("agent_rejections", counters.rejection_count),
+    ] {
+        scrape.add_counter(name, [], count as f64);
+    }
+    for (reason, count) in [
+        ("malformed", counters.malformed_count),
+        ("unauthenticated", counters.unauthenticated_count),
+        ("unexpected", counters.unexpected_count),
+        ("unroutable", counters.unroutable_count),
+    ] {
+        scrape.add_counter("agent_drops", [("reason", reason.into())], count as f64);
+    }
+    for (address, counts) in statistics.gateways {
+        for (name, count) in [
+            ("agent_timeouts", counts.timeout_count),
+            ("agent_moves", counts.move_count),
+        ] {
+            scrape.add_counter(name, [("gateway", address.to_string())], count as f64);
+        }
+    }
+    for counts in statistics.services {
+        let service = (
+            "service",
+            (counts.address).map_or("other".into(), |address| address.to_string()),
+        );
+        for (name, count) in [
+            ("agent_connections", counts.connection_count),
+            ("agent_sent_bytes", counts.sent_bytes),
+            ("agent_received_bytes", counts.received_bytes),
+            ("agent_received_resets", counts.received_reset_count),
+        ] {
+            scrape.add_counter(name, [service.clone()], count as f64);
+        }
+        for (error, count) in counts.failure_counts {
+            let (name, reason) = match error {
+                FlowError::Refused(reason) => ("agent_refusals", get_refusal_label(reason)),
+                FlowError::Reset(cause) => ("agent_resets", get_reset_label(cause)),
+                FlowError::TimedOut => ("agent_resets", "timed_out"),
+                // The process exits for any other cause, or its own application has ended the flow.
+                _ => continue,
+            };
+            scrape.add_counter(
+                name,
+                [service.clone(), ("reason", reason.into())],
+                count as f64,
+            );
+        }
+    }
+    scrape
+}
+
+fn find_help(name: &str) -> &'static str {
+    match name {
+        "agent_connections" => "Handshakes begun, by the acceptor's inner address.",
+        "agent_drops" => "Frames and segments dropped, by reason.",
+        "agent_flows" => "Flows that have not ended.",
+        "agent_gateways" => "Known gateways.",
+        "agent_migrations" => "Proofs of a new underlay address.",
+        "agent_moves" => "Unanswered flows that left a gateway.",
+        "agent_ready" => "1 while the cluster serves this endpoint.",
+        "agent_received_bytes" => "TCP payload received, with duplicates.",
+        "agent_received_resets" => "RSTs from the peer's TCP.",
+        "agent_refusals" => "Connections of this endpoint that were refused, by reason.",
+        "agent_rejections" => "SYNs that this endpoint rejected, other than for a conflict.",
+        "agent_resends" => "Segments repeated ahead of TCP's own timer.",
+        "agent_resets" => "Flows that a gateway reset or that timed out, by reason.",
+        "agent_sent_bytes" => "TCP payload sent, with retransmissions.",
+        _ => "Segments through a gateway that had no answer in time.",
+    }
+}
