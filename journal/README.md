@@ -11,6 +11,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [wire-format](wire-format.md) | What goes in a datagram, when kernel traversals are the cost? |
 | [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
 | [steering](steering.md) | When does a flow leave its gateway? |
+| [nat](nat.md) | How does a flow follow a device to a new address, with no state in gateways? |
 | [congestion-control](congestion-control.md) | How does a storm drain when the network, not the gateway, is full? |
 | [endpoint-overload](endpoint-overload.md) | How do established flows survive an overload that lasts, wherever it is? |
 | [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
@@ -35,6 +36,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [bundling](bundling.md) | What do bundles and batching gain, and cost? |
 | [xdp](xdp.md) | How are cache hits forwarded in the driver? |
 | [monitoring](monitoring.md) | How is a gateway observed without slowing its workers? |
+| [diagnosis](diagnosis.md) | How does `status` find the culprit of an incident? |
 | [flow-log](flow-log.md) | How does the flow log stay complete when a gateway dies? |
 | [own-tcp](own-tcp.md) | Why a TCP of our own, and how does it hold a million connections? |
 | [sequence-wrap](sequence-wrap.md) | How is a segment from before a wrap recognized, at any delay? |
@@ -99,6 +101,8 @@ The [manual](../README.md#documentation) has the current ones.
 - [Six ways in which steering missed its bound](bugs/slow-failover.md)
 - [A lost SACK stalled a failover](bugs/lost-sack-after-failover.md)
 - [A slow search when most gateways are dead](bugs/slow-search.md)
+- [Stalled readers and rotated files](bugs/stalled-readers-and-rotated-files.md)
+- [A host with several addresses answered from the wrong one](bugs/wrong-source-address.md)
 - [Spoofed sources gained bytes, slots and memory](bugs/spoofed-sources.md)
 - [A late answer under a retired key reset a healthy flow](bugs/stale-answer-under-a-retired-key.md)
 - [Three faults in the placement of a new flow](bugs/placement-policy.md)

@@ -119,18 +119,18 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: 'pumice_members_with_other_settings{job="pumice", instance="a"}'
+      - series: 'pumice_problem{job="pumice", instance="a", kind="settings_differ", subject="path_mtu"}'
         values: '1x20'
     alert_rule_test:
       - alertname: PumiceSettingsDiffer
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {job: 'pumice', severity: warning}
+          - exp_labels: {job: 'pumice', subject: path_mtu, severity: warning}
             exp_annotations:
-              summary: "The gateways do not all have the same shared settings."
+              summary: "The gateways differ in path_mtu."
   - interval: 1m
     input_series:
-      - series: 'pumice_members_with_other_settings{job="pumice", instance="a"}'
+      - series: 'pumice_problem{job="pumice", instance="a", kind="settings_differ", subject="path_mtu"}'
         values: '0x17 1 1 1'
     alert_rule_test:
       - {alertname: PumiceSettingsDiffer, eval_time: 20m, exp_alerts: []}
@@ -310,3 +310,16 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "No gateway answers as ready. Established flows end when their user_timeout passes."
+
+  - interval: 1m
+    input_series:
+      - series: 'pumice_problem{job="pumice", instance="a", kind="slow_backend", subject="endpoint 2"}'
+        values: '1x9 stale'
+    alert_rule_test:
+      - alertname: PumiceProblem
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: 'pumice', kind: slow_backend, subject: 'endpoint 2', severity: warning}
+            exp_annotations:
+              summary: "endpoint 2 has the problem slow_backend. See docs/runbook.md."
+      - {alertname: PumiceProblem, eval_time: 20m, exp_alerts: []}

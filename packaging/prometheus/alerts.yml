@@ -44,11 +44,17 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} lacks a key that seals live flows."
       - alert: PumiceSettingsDiffer
-        expr: max by (job) (pumice_members_with_other_settings) > 0
+        expr: max by (job, subject) (pumice_problem{kind="settings_differ"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The gateways do not all have the same shared settings."
+          summary: "The gateways differ in {{ $labels.subject }}."
+      - alert: PumiceProblem
+        expr: max by (job, kind, subject) (pumice_problem{kind!~"settings_differ|no_backend|silent_gateway"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }} has the problem {{ $labels.kind }}. See docs/runbook.md."
       - alert: PumiceConnectionsRefused
         expr: rate(pumice_refusals_total{reason=~"ports_exhausted|overloaded"}[5m]) > 0
         for: 2m
