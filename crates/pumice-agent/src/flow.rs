@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::prefetch::prefetch_bytes;
+use pumice_memory::prefetch::prefetch_bytes;
 use pumice_wire::{
     AddressCounter, EndpointId, InnerAddress, Instant, Nonce, SegmentHeader, SessionId, TcpFlags,
     Tuple,

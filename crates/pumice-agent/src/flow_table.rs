@@ -7,7 +7,7 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 use arrayvec::ArrayVec;
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
-use pumice_wire::prefetch::{BATCH_LENGTH, prefetch_value};
+use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{SessionId, Tuple};
 use rand::Rng;
 use slab::Slab;

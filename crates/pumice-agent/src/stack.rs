@@ -6,7 +6,7 @@ mod sockets;
 
 use std::net::SocketAddr;
 
-use pumice_wire::prefetch::{prefetch_value, visit_sessions};
+use pumice_memory::prefetch::{prefetch_value, visit_sessions};
 use pumice_wire::{Credential, Incarnation, InnerAddress, Instant, Origin, ServiceId, SessionId};
 
 use self::sockets::Sockets;

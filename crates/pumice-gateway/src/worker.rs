@@ -23,7 +23,7 @@ mod steering;
 use std::net::SocketAddr;
 
 use hdrhistogram::Histogram;
-use pumice_wire::prefetch::visit_sessions;
+use pumice_memory::prefetch::visit_sessions;
 use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;

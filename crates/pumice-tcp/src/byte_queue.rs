@@ -1,6 +1,6 @@
 //! The ring buffer under the send and receive buffers. Every operation works on whole slices.
 
-use pumice_wire::inline_queue::InlineQueue;
+use pumice_memory::inline_queue::InlineQueue;
 
 /// A message of up to this length needs no allocation besides that of its buffer's owner.
 const INLINE_BYTES: usize = 96;

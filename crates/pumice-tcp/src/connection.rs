@@ -144,7 +144,7 @@ impl Connection {
     #[inline]
     pub fn prefetch_sender(&self) {
         if let Some(sender) = &self.sender {
-            pumice_wire::prefetch::prefetch_value::<Sender>(sender);
+            pumice_memory::prefetch::prefetch_value::<Sender>(sender);
         }
     }
 

@@ -7,7 +7,7 @@
 use core::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use pumice_wire::inline_queue::InlineQueue;
+use pumice_memory::inline_queue::InlineQueue;
 use pumice_wire::{Instant, SackBlock, SequenceNumber};
 
 /// Enough for a 4 MiB window of 256-byte segments. At the limit, new data waits for an ACK.

@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::net::IpAddr;
 
 use pumice_agent::{Agent, FlowId};
-use pumice_wire::prefetch::prefetch_value;
+use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 

@@ -19,15 +19,11 @@ mod group;
 mod horizon;
 mod icmp;
 mod identifiers;
-#[cfg(feature = "std")]
-pub mod inline_queue;
 mod key_report;
 #[cfg(feature = "std")]
 mod outbox;
 mod packet;
 mod plain;
-#[cfg(feature = "std")]
-pub mod prefetch;
 mod seal;
 mod segment;
 mod tcp_options;

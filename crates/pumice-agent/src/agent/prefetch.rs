@@ -1,7 +1,7 @@
 //! Preparing for a large batch of packets. These calls change only what the batch costs.
 
+use pumice_memory::prefetch::{prefetch_value, visit_sessions};
 use pumice_wire::Tuple;
-use pumice_wire::prefetch::{prefetch_value, visit_sessions};
 
 use super::Agent;
 

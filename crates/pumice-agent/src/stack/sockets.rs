@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use pumice_memory::prefetch::prefetch_value;
 use pumice_tcp::{Config, Connection, Events, State};
-use pumice_wire::prefetch::prefetch_value;
 use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, get_max_segment_size};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;

@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::SessionId;
-use pumice_wire::prefetch::{BATCH_LENGTH, prefetch_value};
 
 use super::chunked_vec::ChunkedVec;
 use super::packing::Layout;

@@ -65,7 +65,7 @@ pub trait SessionStore: Send {
     ) -> Option<Position>;
 
     /// Starts to load the entries of `session_ids`, of which there are at most
-    /// [`BATCH_LENGTH`](pumice_wire::prefetch::BATCH_LENGTH).
+    /// [`BATCH_LENGTH`](pumice_memory::prefetch::BATCH_LENGTH).
     fn prefetch_entries(&self, session_ids: &[SessionId]);
 
     /// Appends `session` to the open region. Returns `false` if it does not fit this store.

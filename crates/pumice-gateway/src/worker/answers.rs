@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use pumice_wire::prefetch::BATCH_LENGTH;
+use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{
     Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
 };

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use aya::maps::Map;
-use pumice_wire::prefetch::prefetch_value;
+use pumice_memory::prefetch::prefetch_value;
 use pumice_xdp::{
     CHUNK_BYTES, FlowTableLayout, FlowValue, Link, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR, Slot,
 };

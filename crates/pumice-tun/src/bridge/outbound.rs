@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use pumice_agent::{ConnectError, FlowId};
-use pumice_wire::prefetch::BATCH_LENGTH;
+use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;

@@ -7,7 +7,7 @@ use pumice_check::{
     EndRecord, Endpoint, ExchangeKind, ExchangeRecord, FlowId, GatewayPath, Micros, Outcome, Peer,
     RECOVERY_BOUND, Side, Sweep, Unanswered,
 };
-use pumice_wire::inline_queue::InlineQueue;
+use pumice_memory::inline_queue::InlineQueue;
 use pumice_wire::{EndpointId, InnerAddress, Tuple};
 
 use super::framing::{Reader, Writer};

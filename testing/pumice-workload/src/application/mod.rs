@@ -18,8 +18,8 @@ use pumice_check::{
     ExchangeKind, FlowId, LateAcknowledgementRecord, Micros, NEVER, Operation, RECOVERY_BOUND,
     Record, Side,
 };
+use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::Instant;
-use pumice_wire::prefetch::prefetch_value;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};

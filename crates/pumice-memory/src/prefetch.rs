@@ -5,7 +5,7 @@
 
 use arrayvec::ArrayVec;
 
-use crate::{Datagram, SessionId};
+use pumice_wire::{Datagram, SessionId};
 
 /// The most flows of one pass. Their state then fits the second-level cache many times over.
 pub const BATCH_LENGTH: usize = 128;

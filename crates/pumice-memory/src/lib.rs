@@ -1,0 +1,4 @@
+//! What gateways and endpoints share to avoid cache misses when they hold millions of flows.
+
+pub mod inline_queue;
+pub mod prefetch;
