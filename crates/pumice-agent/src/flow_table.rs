@@ -128,6 +128,11 @@ impl FlowTable {
         self.by_session.find(&self.flows, &session_id)
     }
 
+    #[inline]
+    pub fn get(&self, index: u32) -> Option<&Flow> {
+        self.flows.get(index as usize)
+    }
+
     /// Starts to load the flows at `indexes`.
     #[inline]
     pub fn prefetch_flows(&self, indexes: impl Iterator<Item = u32>) {

@@ -93,6 +93,7 @@ impl Stack {
                 .iter()
                 .for_each(|index| prefetch_value(&flows[*index]));
             self.sockets.prefetch_sockets(indexes.iter().copied());
+            self.agent.prefetch_hosts(indexes.iter().copied());
             indexes
                 .iter()
                 .for_each(|index| prefetch_token(flows[*index].token));

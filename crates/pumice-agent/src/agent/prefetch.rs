@@ -6,6 +6,23 @@ use pumice_wire::Tuple;
 use super::Agent;
 
 impl Agent {
+    /// Starts to load the flows at `indexes`, and then their hosts.
+    #[inline]
+    pub(crate) fn prefetch_flows(&self, indexes: impl Iterator<Item = u32> + Clone) {
+        self.flows.prefetch_flows(indexes.clone());
+        self.prefetch_hosts(indexes);
+    }
+
+    /// Starts to load the hosts of the flows at `indexes`, if the agent emulates any.
+    #[inline]
+    pub(crate) fn prefetch_hosts(&self, indexes: impl Iterator<Item = u32>) {
+        if self.hosts.len() > 1 {
+            indexes
+                .filter_map(|index| self.hosts.get(self.flows.get(index)?.host_index as usize))
+                .for_each(prefetch_value);
+        }
+    }
+
     /// While `is_forced`, packets are bundled even if an XDP gateway asks for one in each datagram.
     pub fn set_bundling_forced(&mut self, is_forced: bool) {
         self.io.link.is_bundling_forced = is_forced;

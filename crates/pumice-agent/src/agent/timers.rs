@@ -67,8 +67,7 @@ impl Agent {
             self.handle_cluster_timeouts(now);
         }
         let entries = self.timers.pop_due(now);
-        self.flows
-            .prefetch_flows(entries.iter().map(|&(_, index)| index));
+        self.prefetch_flows(entries.iter().map(|&(_, index)| index));
         for (entry, index) in entries {
             if self
                 .flows

@@ -375,9 +375,7 @@ impl Sockets {
 
     /// Passes every pending segment to `agent`, and restarts the senders' timers.
     pub fn send_segments(&mut self, now: Instant, agent: &mut Agent) {
-        agent
-            .flows
-            .prefetch_flows(self.dirty_ids.iter().map(|id| id.index));
+        agent.prefetch_flows(self.dirty_ids.iter().map(|id| id.index));
         for id in self.dirty_ids.drain(..) {
             let socket = self.sockets[id.get_index()].as_mut();
             let Some(socket) = socket.filter(|socket| socket.serial == id.serial) else {
