@@ -41,3 +41,4 @@ With devices behind NATs, 29 of the first 10,000 seeds failed.
 - **A lost last ACK.** A device in TIME-WAIT sends nothing, so the backend's repeated FIN cannot pass its NAT through another gateway. A small lab run lost 1 of 1,600 short connections so.
   Confirming the last ACK would cost every connection two more datagrams. The seeds excuse the case, and `storm-nat` has no NAT in front of its short connections.
 - **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without.
+- **Seed 4000005011 fails P4 by 0.24 s.** Routers keep its device on a starting gateway that knows no peer, and so may neither seal nor relay. The other 10,999 of the first 11,000 seeds pass.

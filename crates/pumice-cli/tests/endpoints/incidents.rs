@@ -153,7 +153,12 @@ fn wrong_key_file() {
         if !has_other_secret {
             keys.cluster_secret = fixture.cluster.get_keys().cluster_secret.clone();
         }
-        wait_for_metric(&fixture, 0, "pumice_directory_leased_endpoints", 1.0);
+        wait_for_metric(
+            &fixture,
+            0,
+            r#"pumice_service_backends{service="web",state="active"}"#,
+            1.0,
+        );
         fixture.cluster.kill_gateway(2).unwrap();
         let config = fixture.cluster.get_gateway_config_mut(2);
         config.key_file = path.with_file_name("other-keys.toml");

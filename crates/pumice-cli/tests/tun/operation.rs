@@ -232,3 +232,20 @@ fn lookup_gives_the_original_client_after_a_restart() {
     }
     assert_eq!(look_up("203.0.113.99:1").status.code(), Some(1));
 }
+
+#[test]
+fn agent_exports_metrics() {
+    let Some(network) = Network::start(&["curl"]) else {
+        return;
+    };
+    let _agents = [
+        network.start_client_agent("--metrics 127.0.0.1:7403"),
+        network.start_backend_agent(""),
+    ];
+    let _pair = network.open_pair(&network.listen(), SERVICE_IPV4);
+    let text = (network.client).run("curl -sS --noproxy 127.0.0.1 http://127.0.0.1:7403/metrics");
+    assert!(
+        text.contains("pumice_agent_connections_total{service="),
+        "{text}"
+    );
+}
