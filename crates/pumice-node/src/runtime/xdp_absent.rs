@@ -81,7 +81,7 @@ impl ProgramRecoveries {
         match *self {}
     }
 
-    pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant) {
+    pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant, _: usize) {
         match *self {}
     }
 }
