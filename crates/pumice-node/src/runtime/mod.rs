@@ -3,11 +3,9 @@
 mod control_loop;
 mod event_log;
 mod event_loop;
-mod miss_buffer;
 mod moderation;
 mod plain_device;
 mod socket_io;
-mod worker_input;
 mod worker_loop;
 #[cfg_attr(not(feature = "xdp"), path = "xdp_absent.rs")]
 mod xdp;

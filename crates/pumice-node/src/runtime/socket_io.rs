@@ -14,7 +14,7 @@ use super::xdp::{RawSender, ReceiveRing};
 const RECEIVE_BATCH_SIZE: usize = 32;
 /// A datagram takes one unit of a work budget, and one more for each this many bytes, which is
 /// about one small inner packet.
-pub(super) const BYTES_PER_WORK_UNIT: usize = 128;
+const BYTES_PER_WORK_UNIT: usize = 128;
 /// Reading and holding a packet is this many times cheaper than all the work that it causes.
 const DEFERRED_WORK_DIVISOR: usize = 8;
 const SEND_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -70,7 +70,7 @@ impl SocketIo {
     }
 
     /// Passes batches of datagrams to `handle_batch` until `source` is empty or `work_budget` is spent, and
-    /// returns whether more may be queued. `handle_batch` returns the units of work that
+    /// returns whether more may be queued. `handle_batch` returns the number of packets whose work
     /// it has left to later turns.
     pub(super) fn receive(
         &mut self,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use pumice_gateway::Worker;
+use pumice_gateway::{DropReason, Event, Worker};
 use pumice_io::{
     BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable,
 };
@@ -16,8 +16,7 @@ use super::event_loop::EventLoop;
 use super::moderation::Moderator;
 use super::plain_device::PlainQueue;
 use super::socket_io::{SocketCounters, SocketIo};
-use super::worker_input::WorkerInput;
-use super::xdp::ReceiveRing;
+use super::xdp::{ProgramRecoveries, ReceiveRing};
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
@@ -51,7 +50,7 @@ pub(crate) struct WorkerLoop {
     io: SocketIo,
     /// The XDP program's rings, in the order of [`CLASSES`].
     rings: Option<[ReceiveRing; CLASSES.len()]>,
-    input: WorkerInput,
+    recoveries: Option<ProgramRecoveries>,
     moderator: Moderator,
     busy_poll: BusyPoll,
 }
@@ -98,7 +97,7 @@ impl WorkerLoop {
             sockets: Sockets { data, anycast },
             io: SocketIo::new(raw_paths.sender),
             rings: raw_paths.rings,
-            input: WorkerInput::new(raw_paths.recoveries),
+            recoveries: raw_paths.recoveries,
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: BusyPoll::new(config.busy_poll.0),
         }
@@ -126,7 +125,9 @@ impl WorkerLoop {
             self.worker.get_deadline(),
             self.get_flow_log_retry_time(),
             self.plain_queue.as_ref().map(PlainQueue::get_deadline),
-            self.input.get_deadline(),
+            self.recoveries
+                .as_ref()
+                .and_then(ProgramRecoveries::get_deadline),
         ];
         let now = read_clock();
         let timeout = match self.busy_poll.begin_poll(now) {
@@ -152,8 +153,13 @@ impl WorkerLoop {
     fn receive_input(&mut self, readable: &[bool]) -> io::Result<bool> {
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
         let mut handle = |plain_queue: Option<&mut PlainQueue>, now, batch: &ReceiveBatch| {
-            self.input
-                .handle_batch(&mut self.worker, plain_queue, now, batch)
+            handle_batch(
+                &mut self.worker,
+                &mut self.recoveries,
+                plain_queue,
+                now,
+                batch,
+            )
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
             // While established flows wait, new connections get one batch.
@@ -177,19 +183,46 @@ impl WorkerLoop {
     }
 }
 
+/// Returns the number of frames that only joined a queue, or repeated one in it. `plain_queue` is
+/// given for a ring's batch, in which source port 0 marks a plain peer's packet.
+fn handle_batch(
+    worker: &mut Worker,
+    recoveries: &mut Option<ProgramRecoveries>,
+    mut plain_queue: Option<&mut PlainQueue>,
+    now: Instant,
+    batch: &ReceiveBatch,
+) -> usize {
+    let count_deferred = |worker: &Worker| {
+        let counters = worker.get_counters();
+        counters.get_event(Event::QueryQueued)
+            + counters.get_event(Event::RequestDeferred)
+            + counters.get_drop(DropReason::SpuriousRetransmission)
+    };
+    let old_count = count_deferred(worker);
+    worker.prefetch_sessions(batch.iter().map(|(_, payload)| payload));
+    for (source, payload) in batch.iter() {
+        match (&mut plain_queue, &mut *recoveries) {
+            (Some(queue), _) if source.port() == 0 => queue.handle_packet(worker, payload),
+            (_, Some(recoveries)) => recoveries.handle_datagram(worker, now, source, payload),
+            (_, None) => worker.handle_datagram(now, source, payload),
+        }
+    }
+    (count_deferred(worker) - old_count) as usize
+}
+
 impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
-        let wait_start = read_clock();
         let readable = self.wait_for_input(waker)?;
         let turn_start = read_clock();
-        self.input.start_turn(&self.worker, turn_start - wait_start);
         let mut has_input = self.receive_input(&readable)?;
         if let Some(queue) = &mut self.plain_queue {
             has_input |= queue.receive_packets(&mut self.worker)?;
         }
-        has_input |= self.input.finish_turn(&mut self.worker);
         self.worker.set_unread_input(has_input);
         let now = read_clock();
+        if let Some(recoveries) = &mut self.recoveries {
+            recoveries.poll_table(&mut self.worker, now);
+        }
         if readable.contains(&true) {
             self.busy_poll.record_activity(now);
         }

@@ -81,7 +81,7 @@ impl ProgramRecoveries {
         match *self {}
     }
 
-    pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant, _: usize) {
+    pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant) {
         match *self {}
     }
 }

@@ -113,8 +113,7 @@ impl ProgramRecoveries {
     }
 
     /// Call it once in each turn, after the input and before [`Worker::flush`].
-    /// `buffered_count` misses are waiting for the worker.
-    pub fn poll_table(&mut self, worker: &mut Worker, now: Instant, buffered_count: usize) {
+    pub fn poll_table(&mut self, worker: &mut Worker, now: Instant) {
         if self
             .poll_at
             .map_or(!self.has_activity, |poll_at| now < poll_at)
@@ -130,7 +129,7 @@ impl ProgramRecoveries {
         });
         self.handover.deliver_contents(worker, now);
         let has_activity = std::mem::take(&mut self.has_activity);
-        if worker.get_recovery_count() + buffered_count >= MAX_WORKER_RECOVERY_COUNT {
+        if worker.get_recovery_count() >= MAX_WORKER_RECOVERY_COUNT {
             self.permit_end = self.permit_end.min(now);
         } else if has_activity {
             self.permit_end = now + PERMIT_DURATION;
