@@ -35,6 +35,8 @@ The [manual](../README.md#documentation) has the current ones.
 | [batched-io](batched-io.md) | How are datagrams batched, and spread over workers on one port? |
 | [bundling](bundling.md) | What do bundles and batching gain, and cost? |
 | [xdp](xdp.md) | How are cache hits forwarded in the driver? |
+| [miss-path](miss-path.md) | How does a miss come to cost less than twice a hit? |
+| [backup-seal](backup-seal.md) | Which cipher can the XDP program open? |
 | [monitoring](monitoring.md) | How is a gateway observed without slowing its workers? |
 | [diagnosis](diagnosis.md) | How does `status` find the culprit of an incident? |
 | [flow-log](flow-log.md) | How does the flow log stay complete when a gateway dies? |

@@ -114,3 +114,18 @@ And a deleted namespace frees its entries later, so one run saw no growth at all
 
 A repeat at a load average of 52 to 55 gave 79.5 µs for conntrackd and 47.5 for XDP (0.60), and then stopped: the kernel under HAProxy sent RSTs to devices. The likely cause is a stall beyond TCP's timeout,
 since the stateless generator answers a retransmission as a new segment. That was not confirmed.
+
+## With rings and AF_XDP
+
+[The miss path](miss-path.md) made `raw_receive` the default and replaced the packet socket with AF_XDP. The targets were 0.25 of nftables with conntrackd and 0.1 of HAProxy. Both are missed.
+
+| three alternating rounds at `150ba5e`, quiet VM | µs a connection |
+|---|---|
+| nftables with conntrackd | 58.5, 48.5, 50.2 |
+| HAProxy | 125, 107, 119 |
+| XDP | 24.8, 19.0, 18.4 |
+| XDP with `--no-batch-delay --rate 70000`, which saturates the core at 47,000 a second | 20.8, 20.7, 21.5 |
+
+The guess that a saturated core would be cheaper was wrong. In a profile of 21 µs, the receive threads take 11, half of it in waking up; the worker takes 8.8, of which 3 are its two sends; heartbeats take 1.
+No function of the worker is above 3.5% of the whole. The receive threads alone nearly use up both targets, 12.5 and 11.9 µs, so tuning the worker cannot meet them.
+That would take a handshake in the program, and devices with interrupt moderation. Neither was built.

@@ -23,7 +23,16 @@ The third gains little, and its replies overtake their backups. The other two we
 | ring | `5f9ee58`, and `86f5b18` for AF_XDP | Each worker has a ring for each class of its sockets, so the order of service is unchanged. |
 | in the program | `e340e93` | It needs [a second seal](backup-seal.md), and a place to put an entry. |
 
-COMPARISON
+On a quiet 32-core VM at `94f74c6`, with the same binary and traffic; for the ring, the permit was never granted:
+
+| | ring | in the program |
+|---|---|---|
+| `recovery`: µs a flow, and over three hits | 9.0, 3.8 | 4.5, 1.8; 4.7, 1.9 |
+| the same with attached backups | 5.8, 2.1 | 3.3, 1.4; 3.2, 1.4 |
+| `storm-per-core`: gateway µs a flow | 6.9 | 7.0; 5.7 |
+| its stall: p50 / p99.9 / max, ms | 138 / 213 / 220 | 116 / 281 / 342; 103 / 121 / 126 |
+
+The slow storm was that VM's first, on memory that it had never touched. **The program is kept,** with the ring beneath it. It costs 900 lines, 5 MB and 3 MB for each worker, and puts keys in BPF maps.
 
 Each step alone, in single runs on a busy machine, so only the order counts:
 
@@ -72,7 +81,7 @@ One run of each attempt, on a quiet 32-core VM. Every one failed P4.
 | rings 16 times as long | 4,629 | 17.8 |
 | the same, with no recovery in the program | 3,152 | 11.9 |
 | the same, with the permit never withheld | 2,450 | 10.1 |
-| a buffer of raw misses before the worker's queue, without duplicates (BUFFER) | 3,101 | 11.9 |
+| a buffer of raw misses before the worker's queue, without duplicates | 3,101 | 11.9 |
 | the buffer, and rings 8 times as long | 2,771 | 10.1 |
 | the same, with four times the recoveries in progress | 3,467 | 11.6 |
 | the same, with the permit never withheld | 7,958 | 16.7 |
