@@ -5,6 +5,8 @@
 The agent was written against our own TCP, which matches on the session id, never repeats a SYN-ACK on a timer, acknowledges within 20 ms and resends
 on request. Linux does none of these, and cannot be changed. `crates/pumice-tun/src/` makes up each difference with segments alone.
 
+[Accepting a flow](tun-accept.md), [the host's faults](bugs/tun-host-assumptions.md) and [the storm](tun-speed.md) later changed the handshake, netlink and the loop.
+
 All numbers are from a 32-core VM shared with other builds (load average 25 to 80). That makes throughput vary by 2x between runs, so every
 comparison alternates its paths.
 
