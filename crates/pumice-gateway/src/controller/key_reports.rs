@@ -14,6 +14,10 @@ use crate::keys::summarize_keys;
 use crate::snapshot::KeyAgreement;
 use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret};
 
+/// For this long after its start or a conflict with peers, endpoints alone can show that a gateway's
+/// key differs. They may have learned theirs from a wrong gateway, so that must not last.
+const ENDPOINT_VETO_DURATION: Duration = Duration::from_secs(120);
+
 struct ReceivedReport {
     report: KeyReport,
     keys: KeySet,
@@ -34,6 +38,7 @@ pub(super) struct KeyReports {
     pub own_keys: KeySet,
     /// Unless it is [`KeyConflict::Unshared`], it outlasts its witnesses.
     pub conflict: Option<KeyConflict>,
+    endpoint_veto_end: Instant,
     pub agreement: KeyAgreement,
 }
 
@@ -56,6 +61,7 @@ impl KeyReports {
             encoded_report: Vec::new(),
             own_keys: create_key_set(keys),
             conflict: None,
+            endpoint_veto_end: now + ENDPOINT_VETO_DURATION,
             agreement: KeyAgreement::default(),
         }
     }
@@ -65,6 +71,7 @@ impl KeyReports {
             self.record_disagreement(now);
         }
         (self.own_keys, self.conflict) = (create_key_set(keys), None);
+        self.endpoint_veto_end = now;
     }
 
     fn record_disagreement(&mut self, now: Instant) {
@@ -257,11 +264,16 @@ impl Controller {
             && !(peers.clone()).any(|peer| peer.is_older && compare_peer(peer).is_some());
         if votes.is_empty() {
             has_own_vote = false;
+            let has_veto = now < reports.endpoint_veto_end
+                && (reports.received.values()).all(|peer| compare_peer(peer).is_some());
+            let is_counted = |conflict: &_| has_veto || matches!(conflict, KeyConflict::Retired(_));
             votes = (self.registry.entries.values())
                 .filter(|entry| entry.endpoint.is_leased(now))
                 .filter_map(|entry| entry.report.cluster_keys)
-                .map(|summary| own_keys.compare_with_summary(summary))
+                .map(|summary| own_keys.compare_with_summary(summary).filter(is_counted))
                 .collect();
+        } else if votes.find_majority_conflict(has_own_vote).is_some() {
+            reports.endpoint_veto_end = now + ENDPOINT_VETO_DURATION;
         }
         // Peers that lacked a key may have got it since, and be waiting for a witness themselves.
         if !votes.is_empty() || matches!(reports.conflict, Some(KeyConflict::Unshared(_))) {

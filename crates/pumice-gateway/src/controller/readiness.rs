@@ -34,6 +34,10 @@ impl ConfiguredPeers {
             .and_modify(|rejection| *rejection = None);
     }
 
+    pub fn clear_rejections(&mut self) {
+        self.0.values_mut().for_each(|rejection| *rejection = None);
+    }
+
     /// A peer that rejects this gateway, if such peers have endpoints or outnumber the members.
     fn find_rejecter(&self, member_count: usize) -> Option<SocketAddr> {
         let mut rejections =

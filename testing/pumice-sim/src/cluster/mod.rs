@@ -203,6 +203,12 @@ impl<E: Process, N: Network> Cluster<E, N> {
         self.schedule_turn(id, self.now);
     }
 
+    /// Takes `duration` off the clock of a process that is paused for as long, as a VM's suspension does.
+    pub fn set_clock_back(&mut self, id: ProcessId, duration: Micros) {
+        let offset = &mut self.nodes[id.0].clock_offset;
+        *offset = offset.wrapping_sub(duration);
+    }
+
     /// From now on, the turns of the process take time on `processor`.
     pub fn set_processor(&mut self, id: ProcessId, processor: Processor) {
         self.nodes[id.0].processor = Some(processor);

@@ -16,6 +16,16 @@ use crate::{Datagram, Gateway, Nat, NatKind, Process, ProcessId, Program};
 
 const WALL_CLOCK_ORIGIN_MILLIS: u64 = 1_800_000_000_000;
 
+/// What makes the incarnation, the counter and the uptime of a process.
+#[derive(Clone, Copy)]
+pub struct ProcessStart {
+    pub id: HostId,
+    pub time: Micros,
+    clock: Instant,
+    wall_clock_millis: u64,
+    random_seed: [u8; 32],
+}
+
 pub struct LoadEndpoint<'a> {
     pub host: Host<'a>,
     pub address: SocketAddr,
@@ -99,8 +109,12 @@ impl Run<'_> {
         }
     }
 
-    fn start_host(&mut self, id: HostId) -> ProcessId {
-        let (plan, tuning, time) = (self.plan, &self.script.tuning, self.cluster.now());
+    /// Runs the process that `start` describes, at its socket's port plus `port_offset`.
+    pub fn spawn_host(&mut self, start: ProcessStart, port_offset: u16) -> ProcessId {
+        let (plan, tuning) = (self.plan, &self.script.tuning);
+        let ProcessStart {
+            id, time, clock, ..
+        } = start;
         let credential = (plan.get_claims(id.endpoint))
             .map(|claims| issue_credential(&self.settings.keys.cluster_secret, claims));
         let mut config = plan.get_agent_config(credential, time);
@@ -134,24 +148,17 @@ impl Run<'_> {
                 tcp_config.receive_buffer_bytes,
             ) = (bytes, bytes);
         }
-        let offset = self
-            .instances
-            .entry(id.endpoint.target)
-            .or_default()
-            .wall_clock_offset_millis;
-        let wall_clock_millis =
-            (WALL_CLOCK_ORIGIN_MILLIS + time / MILLISECOND).saturating_add_signed(offset);
-        let clock = self.draw_clock();
         let stack = Stack::new(
             config,
             tcp_config,
-            self.generator.draw_seed(),
-            wall_clock_millis,
+            start.random_seed,
+            start.wall_clock_millis,
             clock,
         );
         let mut host = Host::with_stack((plan, self.tally), id, stack, clock);
         host.start_load(Instant::from_micros(clock.as_micros() - time));
-        let address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
+        let mut address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
+        address.set_port(address.port() + port_offset);
         let endpoint = LoadEndpoint {
             window_monitor: (tuning.has_closed_windows)
                 .then(|| WindowMonitor::new(id.endpoint.target.role.get_side())),
@@ -159,7 +166,22 @@ impl Run<'_> {
             address,
         };
         let program = Program::Endpoint(endpoint.into());
-        let process = self.cluster.spawn(program, &[address], clock);
+        let clock = Instant::from_micros(clock.as_micros() + self.cluster.now() - time);
+        self.cluster.spawn(program, &[address], clock)
+    }
+
+    fn start_host(&mut self, id: HostId) -> ProcessId {
+        let (plan, time, clock) = (self.plan, self.cluster.now(), self.draw_clock());
+        let instance = self.instances.entry(id.endpoint.target).or_default();
+        let start = *instance.start.insert(ProcessStart {
+            id,
+            time,
+            clock,
+            wall_clock_millis: (WALL_CLOCK_ORIGIN_MILLIS + time / MILLISECOND)
+                .saturating_add_signed(instance.wall_clock_offset_millis),
+            random_seed: self.generator.draw_seed(),
+        });
+        let process = self.spawn_host(start, 0);
         let life = plan
             .find_life(id.endpoint)
             .filter(|life| life.endpoint_id.is_inside());

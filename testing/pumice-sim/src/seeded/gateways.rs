@@ -35,13 +35,19 @@ impl Run<'_> {
             ..defaults
         };
         let clock = self.draw_clock();
-        let gateway = Gateway::new(
+        let mut gateway = Gateway::new(
             config,
-            self.settings.clone(),
+            self.read_settings(index),
             self.generator.draw_seed(),
             clock,
         )
         .expect("generated settings are valid");
+        if self.has_other_secret(index) {
+            let peers = self
+                .iter_gateways()
+                .map(|(.., peer)| peer.get_addresses()[1]);
+            (gateway.controller).set_configured_peers(&Vec::from_iter(peers));
+        }
         self.schedule_task(
             self.cluster.now() + 2 * tuning.latency,
             Task::SetPeers(index),
@@ -116,7 +122,10 @@ impl Run<'_> {
     }
 
     pub fn set_peers(&mut self, index: u32) {
-        let is_isolated = |index| self.instances[&Target::new(Role::Gateway, index)].is_isolated;
+        let is_isolated = |index| {
+            self.instances[&Target::new(Role::Gateway, index)].is_isolated
+                || self.has_other_secret(index)
+        };
         let peers: Vec<_> = (self.iter_gateways())
             .filter(|&(peer, id, _)| {
                 !is_isolated(index) && !is_isolated(peer) && !self.cluster.is_paused(id)
@@ -129,7 +138,7 @@ impl Run<'_> {
     }
 
     pub fn reload_settings(&mut self, index: u32) {
-        let settings = self.settings.clone();
+        let settings = self.read_settings(index);
         self.update_gateway(index, |gateway, now| {
             (gateway.controller.replace_settings(now, settings))
                 .expect("generated settings are valid");

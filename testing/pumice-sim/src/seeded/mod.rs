@@ -8,6 +8,7 @@ mod gateways;
 mod network;
 mod run;
 mod script;
+mod stale_nodes;
 mod superseded;
 mod verdict;
 mod windows;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use hashbrown::HashMap;
 use pumice_check::Micros;
 use pumice_wire::codec::Field;
-use pumice_wire::{Frame, HeartbeatAck, Incarnation, Verdict};
+use pumice_wire::{Frame, Heartbeat, HeartbeatAck, Incarnation, Verdict};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,6 +21,8 @@ pub enum Scope {
     All,
     /// Those that a controller sends or receives.
     Control,
+    /// Those from or to this host.
+    Host(IpAddr),
     /// Those from any of `sources` to any of `destinations`.
     Links {
         sources: Vec<IpAddr>,
@@ -37,6 +39,10 @@ pub enum Effect {
     Duplicate(Micros),
     /// It arrives up to this much later.
     Delay(Micros),
+    /// It arrives exactly this much later.
+    Latency(Micros),
+    /// It arrives, but counts as lost, because its gateway has the wrong keys.
+    Unserved,
 }
 
 /// A network fault. A partition is a [`Effect::Drop`] with probability 1.
@@ -66,6 +72,9 @@ impl Disturbance {
         self.span.contains(&now)
             && match &self.scope {
                 Scope::All => true,
+                Scope::Host(host) => {
+                    [datagram.source.ip(), datagram.destination.ip()].contains(host)
+                }
                 Scope::Control => is_control_datagram(datagram),
                 Scope::Links {
                     sources,
@@ -91,6 +100,8 @@ pub struct FaultyNetwork {
     pub unbound: Vec<(Micros, Datagram)>,
     /// For each gateway host and endpoint address, the incarnation that it last accepted.
     pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
+    /// For each endpoint address, whether its latest heartbeat had a rank.
+    pub ranked_addresses: HashMap<SocketAddr, bool>,
     /// A hash of every datagram sent, and of its time.
     pub digest: crc32fast::Hasher,
     pub datagram_count: u64,
@@ -105,6 +116,7 @@ impl FaultyNetwork {
             loss_log: LossLog::default(),
             unbound: Vec::new(),
             acceptances: HashMap::new(),
+            ranked_addresses: HashMap::new(),
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -139,6 +151,11 @@ impl Network for FaultyNetwork {
         self.digest.update(&datagram.bytes);
         self.loss_log.record_redirections(now, &datagram);
         self.record_acceptance(&datagram);
+        if let Some(Frame::Heartbeat { mut body }) = datagram.iter_frames().next()
+            && let Ok(heartbeat) = Heartbeat::read(&mut body)
+        {
+            (self.ranked_addresses).insert(datagram.source, heartbeat.precedence.rank.is_some());
+        }
         let mut extra_delay = 0;
         for index in 0..self.disturbances.len() {
             let disturbance = &self.disturbances[index];
@@ -150,6 +167,8 @@ impl Network for FaultyNetwork {
             match disturbance.effect {
                 Effect::Drop => return self.loss_log.record_loss(now..now, &datagram),
                 Effect::Delay(limit) => extra_delay = self.random.random_range(0..=limit),
+                Effect::Latency(latency) => extra_delay = latency,
+                Effect::Unserved => self.loss_log.record_loss(now..now, &datagram),
                 Effect::Duplicate(limit) => {
                     let delay = self.random.random_range(0..=limit);
                     deliver(self.latency + delay, datagram.clone());

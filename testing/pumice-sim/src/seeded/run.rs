@@ -11,9 +11,10 @@ use pumice_wire::{Instant, KeyId, ServiceId};
 use pumice_workload::{GatewayAddresses, HostId, MemoryTally, Plan, PlanOptions};
 
 use super::addresses::{CONTROL_PORT, DATA_PORT, get_host_address, get_socket_address};
-use super::endpoints::LoadEndpoint;
+use super::endpoints::{LoadEndpoint, ProcessStart};
 use super::network::{Disturbance, FaultyNetwork};
 use super::script::{Generator, Script, Step};
+use super::stale_nodes::WrongKeyFile;
 use crate::{Cluster, ProcessId};
 
 /// Something that the driver does at a set time.
@@ -58,6 +59,8 @@ pub struct Instance {
     pub drain_event: Option<usize>,
     pub is_isolated: bool,
     pub wall_clock_offset_millis: i64,
+    /// Of its latest process.
+    pub start: Option<ProcessStart>,
 }
 
 pub struct Run<'a> {
@@ -75,6 +78,9 @@ pub struct Run<'a> {
     /// Of the gateways that have exited.
     pub counters: Counters,
     pub retired_key_count: u64,
+    /// The index of the gateway that has a wrong key file now, and that file.
+    pub wrong_key_file: Option<(u32, WrongKeyFile)>,
+    pub wrong_key_file_count: u64,
     task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -173,6 +179,8 @@ impl<'a> Run<'a> {
             faults: BTreeMap::new(),
             counters: Counters::default(),
             retired_key_count: 0,
+            wrong_key_file: None,
+            wrong_key_file_count: 0,
             task_queue: BTreeMap::new(),
             task_count: 0,
         };
@@ -269,6 +277,8 @@ impl<'a> Run<'a> {
                     });
                 }
             }
+            Task::Step(Step::SetKeyFile(index, file)) => self.set_key_file(index, file),
+            Task::Step(Step::Clone(target)) => self.clone_host(target),
             Task::Step(Step::RevokeReplaced) => self.revoke_replaced_identities(),
             Task::Step(Step::RotateKey { lag, seals_at_once }) => self.add_key(lag, seals_at_once),
         }
@@ -314,7 +324,7 @@ impl<'a> Run<'a> {
         self.faults.insert(index, fault);
     }
 
-    fn start_life(&mut self, target: Target, generation: u32) {
+    pub fn start_life(&mut self, target: Target, generation: u32) {
         let processes = match target.role {
             Role::Gateway => vec![(self.start_gateway(target.index), None)],
             _ => self.start_hosts(target, generation),
@@ -334,7 +344,7 @@ impl<'a> Run<'a> {
         );
     }
 
-    fn stop_life(&mut self, target: Target) {
+    pub fn stop_life(&mut self, target: Target) {
         self.stop_superseded_hosts(target);
         for id in self.iter_processes(target) {
             self.finish_host(id, pumice_check::Outcome::Died);

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::faults::add_faults;
 use super::network::{Disturbance, Effect};
+use super::stale_nodes::{StaleNode, WrongKeyFile};
 use crate::NatKind;
 
 pub const MILLISECOND: Micros = 1000;
@@ -34,6 +35,10 @@ pub enum Step {
     ShiftWallClock(Target, i64),
     /// The endpoint's application stops or resumes reading.
     SetReadingPaused(Target, bool),
+    /// The gateway with this index gets a wrong key file, or the right one.
+    SetKeyFile(u32, Option<WrongKeyFile>),
+    /// A second process starts with the incarnation of this endpoint.
+    Clone(Target),
     /// The identities that `replace` has ended are revoked.
     RevokeReplaced,
     /// A key rotation starts, and each gateway takes each phase up to `lag` later. With
@@ -69,6 +74,7 @@ pub struct Tuning {
     pub has_closed_windows: bool,
     /// Whether an inside endpoint's old process keeps running after a `move`.
     pub has_superseded_processes: bool,
+    pub stale_node: Option<StaleNode>,
     /// Whether gateways advertise the horizon of a full-size cluster.
     pub is_cluster_large: bool,
     /// Whether the heartbeats of many backends are late.
@@ -194,6 +200,7 @@ impl Script {
                 }
             }
         }
+        script.add_stale_node(generator, &windows[0]);
         script.steps.sort_by_key(|step| step.0);
         script
     }
@@ -223,7 +230,9 @@ impl Script {
     fn select_variants(&mut self, seed: u64, generator: &mut Generator) {
         self.scenario.cluster.attach_backup = seed % 17 == 15;
         let tuning = &mut self.tuning;
-        tuning.has_superseded_processes = matches!(seed % 29, 9 | 10);
+        tuning.stale_node = StaleNode::from_seed(seed);
+        tuning.has_superseded_processes =
+            matches!(seed % 29, 9 | 10) || tuning.stale_node == Some(StaleNode::SuspendedVm);
         if matches!(seed % 28, 6 | 18) {
             tuning.max_unvalidated_count = Some(generator.draw_item(&[0, 0, 1]));
         }
@@ -260,8 +269,8 @@ impl Script {
             .disturbances
             .iter()
             .map(|disturbance| match disturbance.effect {
-                Effect::Delay(limit) | Effect::Duplicate(limit) => limit,
-                Effect::Drop => 0,
+                Effect::Delay(limit) | Effect::Duplicate(limit) | Effect::Latency(limit) => limit,
+                Effect::Drop | Effect::Unserved => 0,
             });
         delays.max().unwrap_or(0)
     }
@@ -379,6 +388,7 @@ fn draw_tuning(generator: &mut Generator, has_silence: bool) -> Tuning {
         max_unvalidated_count: None,
         has_closed_windows: false,
         has_superseded_processes: false,
+        stale_node: None,
         is_cluster_large: false,
         has_congestion: false,
     }

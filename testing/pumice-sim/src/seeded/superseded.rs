@@ -1,13 +1,15 @@
-//! Two processes with one identity: the old process of a `move` keeps running until it is fenced.
+//! Two processes with one identity: the old process of a `move`, or a clone, runs until it is fenced.
 
 use pumice_agent::AgentState;
 use pumice_check::{Micros, Outcome, Role, SECOND, Target};
 
 use super::run::{Run, Task};
 use super::script::{MILLISECOND, Step};
+use super::stale_nodes::StaleNode;
 use crate::ProcessId;
 
 const MAX_PAUSE: Micros = 8 * SECOND;
+const CLONE_PORT_OFFSET: u16 = 50;
 
 impl Run<'_> {
     /// Whether the process of `target` outlives the `move` that happens now. It does not if gateways
@@ -16,9 +18,7 @@ impl Run<'_> {
     pub fn can_supersede(&self, target: Target) -> bool {
         let now = self.cluster.now();
         let mut lives = self.plan.timeline.get_lives(target).iter();
-        let has_clock_step = (self.script.steps.iter())
-            .any(|step| matches!(step.1, Step::ShiftWallClock(shifted, _) if shifted == target));
-        let min_age = match has_clock_step {
+        let min_age = match self.has_clock_step(target) {
             true => self.history.log.lease,
             false => MILLISECOND,
         };
@@ -37,9 +37,55 @@ impl Run<'_> {
             if self.generator.draw_flag(0.5) {
                 let pause = self.generator.draw_scale(16 * MILLISECOND..=MAX_PAUSE);
                 self.cluster.set_paused(id, true);
+                if self.script.tuning.stale_node == Some(StaleNode::SuspendedVm)
+                    && self.has_rank(target, id)
+                {
+                    self.cluster.set_clock_back(id, pause);
+                }
                 self.schedule_task(self.cluster.now() + pause, Task::Resume(id));
             }
         }
+        self.announce_superseded_addresses();
+    }
+
+    /// Whether gateways can tell that the process `id` preceded a successor without its uptime: it was
+    /// first accepted over a lease ago, and its host's wall clock never steps.
+    fn has_rank(&self, target: Target, id: ProcessId) -> bool {
+        let address = self
+            .cluster
+            .get_endpoint(id)
+            .map(|endpoint| endpoint.address);
+        !self.has_clock_step(target)
+            && address.is_some_and(|address| {
+                self.cluster.network.ranked_addresses.get(&address) == Some(&true)
+            })
+    }
+
+    fn has_clock_step(&self, target: Target) -> bool {
+        (self.script.steps.iter())
+            .any(|step| matches!(step.1, Step::ShiftWallClock(shifted, _) if shifted == target))
+    }
+
+    /// Starts a copy of the process of `target` that has none of its flows.
+    pub fn clone_host(&mut self, target: Target) {
+        let instance = &self.instances[&target];
+        let is_running = !instance.processes.is_empty() && instance.drain_event.is_none();
+        if let Some(start) = instance.start.filter(|_| is_running) {
+            let id = self.spawn_host(start, CLONE_PORT_OFFSET);
+            self.cluster.update_endpoint(id, |endpoint, now| {
+                endpoint.host.finish(now, Outcome::Died, drop)
+            });
+            (self
+                .instances
+                .entry(target)
+                .or_default()
+                .superseded_processes)
+                .push(id);
+            self.announce_superseded_addresses();
+        }
+    }
+
+    fn announce_superseded_addresses(&mut self) {
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
             self.add_superseded_addresses(id);
         }

@@ -54,6 +54,7 @@ impl Run<'_> {
             .filter_map(|(id, _)| self.cluster.get_endpoint(id)?.window_monitor.as_ref())
             .map(|monitor| monitor.zero_window_count);
         result.marks.extend([
+            (("run", "wrong_key_files"), self.wrong_key_file_count),
             (("run", "retired_keys"), self.retired_key_count),
             (("run", "fenced_processes"), superseded_hosts.len() as u64),
             (("run", "closed_windows"), closed_window_counts.sum()),

@@ -17,7 +17,12 @@ fn quick_seeds_keep_every_promise_and_reach_every_outcome() {
     }
     assert!(result.marks[&("flow", "swept")] > QUICK_SEED_COUNT);
     assert!(result.marks[&("event", Event::CookieSent.get_name())] > 0);
-    for label in ["retired_keys", "fenced_processes", "closed_windows"] {
+    for label in [
+        "retired_keys",
+        "wrong_key_files",
+        "fenced_processes",
+        "closed_windows",
+    ] {
         assert!(result.marks[&("run", label)] > 0, "no seed has {label}");
     }
 }

@@ -198,3 +198,21 @@ fn device_leaves_its_cluster_for_its_seeds_new_one_only_after_its_own_has_gone()
         new_backend
     );
 }
+
+#[test]
+fn endpoints_that_learned_a_wrong_key_do_not_keep_the_cluster_unready() {
+    for (gateway_count, limit) in [(2, 3 * SECOND), (1, 121 * SECOND)] {
+        let mut cluster = TestCluster::new();
+        set_keys(&mut cluster, &[11], 1);
+        let [wrong] = cluster.add_gateways();
+        let device = open_inbound_flow(&mut cluster).opener.process;
+        set_keys(&mut cluster, &[10], 1);
+        let gateway = cluster.restart_gateway(wrong);
+        cluster.run_for(5 * SECOND);
+        assert!(get_cause(&cluster, gateway).is_some());
+        (1..gateway_count).for_each(|_| _ = cluster.add_gateways::<1>());
+        cluster.run_for(limit);
+        assert_eq!(get_cause(&cluster, gateway), None);
+        cluster.connect(device, SERVICE);
+    }
+}

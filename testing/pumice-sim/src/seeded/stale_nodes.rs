@@ -1,0 +1,163 @@
+//! Nodes that return with an old or wrong disk or memory, and a holder that is slower than its lease.
+
+use std::ops::Range;
+
+use pumice_check::{Action, Event, Micros, Role, SECOND, Target, to_micros};
+use pumice_gateway::{ClusterKeys, Secret, Settings};
+use pumice_wire::{GatewayState, KeyId};
+
+use super::addresses::get_host_address;
+use super::network::{Disturbance, Effect, Scope};
+use super::run::Run;
+use super::script::{Generator, Script, Step, to_duration};
+
+/// Each way, which makes the round trip longer than a lease.
+const SLOW_HOLDER_LATENCY: Micros = 1_600_000;
+
+/// What is wrong with a gateway's key file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum WrongKeyFile {
+    /// It has another key under the current id.
+    OtherKey,
+    /// It has only a key that the cluster has retired.
+    RetiredKey,
+    /// It is another cluster's.
+    OtherCluster,
+}
+
+/// The fault that one seed in ten has beside its others.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum StaleNode {
+    /// A gateway joins with this file, and gets the right one when the faults end.
+    Gateway(WrongKeyFile),
+    /// The clock of a superseded process stops while it is paused.
+    SuspendedVm,
+    /// A second process runs with a backend's incarnation.
+    ClonedVm,
+    /// A backend's round trip rises to 3.2 s.
+    SlowHolder,
+}
+
+impl StaleNode {
+    /// No regression seed that is older than these faults has one of these remainders.
+    pub fn from_seed(seed: u64) -> Option<Self> {
+        match seed % 61 {
+            7 => Some(Self::Gateway(WrongKeyFile::OtherKey)),
+            8 => Some(Self::Gateway(WrongKeyFile::RetiredKey)),
+            15 => Some(Self::Gateway(WrongKeyFile::OtherCluster)),
+            45 => Some(Self::SuspendedVm),
+            47 => Some(Self::ClonedVm),
+            51 => Some(Self::SlowHolder),
+            _ => None,
+        }
+    }
+}
+
+impl Script {
+    /// Adds the seed's stale node to `window`, after the cluster's first second.
+    pub fn add_stale_node(&mut self, generator: &mut Generator, window: &Range<Micros>) {
+        let mut span = generator.draw_number(SECOND..=window.end / 2)..window.end;
+        let is_added_gateway =
+            |event: &&Event| event.action == Action::Add && event.targets[0].role == Role::Gateway;
+        let additions = self.scenario.events.iter().filter(is_added_gateway);
+        let added_count = additions.clone().count();
+        let last_added_at = additions.map(|event| to_micros(event.at)).max();
+        let gateway = Target::new(
+            Role::Gateway,
+            self.scenario.cluster.gateways + added_count as u32,
+        );
+        let backend = Target::new(Role::Backend, 0);
+        let (target, effect) = match self.tuning.stale_node {
+            None | Some(StaleNode::SuspendedVm) => return,
+            Some(StaleNode::ClonedVm) => {
+                return self.steps.push((span.start, Step::Clone(backend)));
+            }
+            Some(StaleNode::SlowHolder) => (backend, Effect::Latency(SLOW_HOLDER_LATENCY)),
+            Some(StaleNode::Gateway(file)) => {
+                // Gateways are added in the order of their indexes.
+                span.start = span.start.max(last_added_at.unwrap_or(0) + 1);
+                if span.is_empty() {
+                    return;
+                }
+                let mut event = Event::new(to_duration(span.start), Action::Add);
+                event.targets = vec![gateway.into()];
+                self.scenario.events.push(event);
+                self.steps.extend([
+                    (span.start - 1, Step::SetKeyFile(gateway.index, Some(file))),
+                    (span.end, Step::SetKeyFile(gateway.index, None)),
+                ]);
+                (gateway, Effect::Unserved)
+            }
+        };
+        self.disturbances.push(Disturbance {
+            span,
+            scope: Scope::Host(get_host_address(target, self.tuning.is_underlay_ipv6)),
+            effect,
+            probability: 1.0,
+        });
+    }
+}
+
+impl Run<'_> {
+    /// What the gateway with `index` reads when it starts or reloads.
+    pub fn read_settings(&self, index: u32) -> Settings {
+        let mut settings = self.settings.clone();
+        let keys = &mut settings.keys;
+        match self.wrong_key_file.filter(|file| file.0 == index) {
+            None => {}
+            Some((_, WrongKeyFile::OtherCluster)) => *keys = ClusterKeys::from_seed([0; 32]),
+            Some((_, WrongKeyFile::OtherKey)) => {
+                (keys.sealing_keys).insert(keys.sealing_key_id, Secret([0; 32]));
+            }
+            Some((_, WrongKeyFile::RetiredKey)) => {
+                keys.sealing_key_id = KeyId(0);
+                keys.sealing_keys = [(KeyId(0), Secret([0; 32]))].into();
+            }
+        }
+        settings
+    }
+
+    /// Whether a gateway that starts now will hear of a ready one.
+    fn has_witness(&self) -> bool {
+        let span = self.cluster.now()..self.cluster.now() + SECOND / 5;
+        let is_disturbed = self.cluster.network.disturbances.iter().any(|disturbance| {
+            matches!(disturbance.effect, Effect::Drop | Effect::Delay(_))
+                && disturbance.span.start < span.end
+                && span.start < disturbance.span.end
+        });
+        let has_outage = |index| {
+            [span.start, span.end]
+                .iter()
+                .any(|&at| !self.plan.routes.is_live(index, at))
+        };
+        !is_disturbed
+            && self.iter_gateways().any(|(index, _, gateway)| {
+                gateway.controller.get_state() == GatewayState::Ready && !has_outage(index as u16)
+            })
+    }
+
+    /// A file is wrong only in comparison, so a gateway gets one only if it has a witness.
+    pub fn set_key_file(&mut self, index: u32, file: Option<WrongKeyFile>) {
+        // A gateway that no peer has told of the mismatch takes another secret only at a restart.
+        let needs_restart = self.has_other_secret(index)
+            && (self.iter_gateways()).any(|(other, _, gateway)| {
+                other == index && !gateway.controller.has_wrong_key_file()
+            });
+        self.wrong_key_file = file
+            .filter(|_| self.has_witness())
+            .map(|file| (index, file));
+        self.wrong_key_file_count += u64::from(self.wrong_key_file.is_some());
+        if needs_restart {
+            let target = Target::new(Role::Gateway, index);
+            self.stop_life(target);
+            self.start_life(target, 0);
+        }
+        self.reload_settings(index);
+        self.schedule_membership_updates();
+    }
+
+    /// Whether the gateway with `index` cannot exchange gossip with the others.
+    pub fn has_other_secret(&self, index: u32) -> bool {
+        self.wrong_key_file == Some((index, WrongKeyFile::OtherCluster))
+    }
+}
