@@ -36,6 +36,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [bundling](bundling.md) | What do bundles and batching gain, and cost? |
 | [xdp](xdp.md) | How are cache hits forwarded in the driver? |
 | [miss-path](miss-path.md) | How does a miss come to cost less than twice a hit? |
+| [benchmark-method](benchmark-method.md) | How are the peers of the cost benchmarks set up? |
 | [backup-seal](backup-seal.md) | Which cipher can the XDP program open? |
 | [monitoring](monitoring.md) | How is a gateway observed without slowing its workers? |
 | [diagnosis](diagnosis.md) | How does `status` find the culprit of an incident? |
@@ -46,6 +47,7 @@ The [manual](../README.md#documentation) has the current ones.
 | [library-runtime](library-runtime.md) | How does the library drive that TCP, and how fast is one stream? |
 | [adaptive-polling](adaptive-polling.md) | Why is the proxy pair's round trip slow, and when should a process poll? |
 | [tun-accept](tun-accept.md) | How does a flow survive a full accept queue, or a SYN that Linux forgets? |
+| [tun-speed](tun-speed.md) | Why did TUN hosts take twice as long as conntrackd in a storm? |
 | [tun-agent](tun-agent.md) | What changes when Linux's TCP runs above the agent? |
 | [agent-state-file](agent-state-file.md) | How does the TUN agent restart without ending a connection? |
 

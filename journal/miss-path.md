@@ -81,7 +81,7 @@ One run of each attempt, on a quiet 32-core VM. Every one failed P4.
 | rings 16 times as long | 4,629 | 17.8 |
 | the same, with no recovery in the program | 3,152 | 11.9 |
 | the same, with the permit never withheld | 2,450 | 10.1 |
-| a buffer of raw misses before the worker's queue, without duplicates | 3,101 | 11.9 |
+| a buffer of raw misses before the worker's queue, without duplicates (`c362541`, removed in `37c147b`) | 3,101 | 11.9 |
 | the buffer, and rings 8 times as long | 2,771 | 10.1 |
 | the same, with four times the recoveries in progress | 3,467 | 11.6 |
 | the same, with the permit never withheld | 7,958 | 16.7 |
