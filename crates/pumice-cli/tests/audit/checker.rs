@@ -2,6 +2,7 @@
 //! in docs/endpoints.md, and the bounds in docs/nat.md and docs/plain-peers.md.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::record::{
     End, Flow, HOLDER_TIMEOUT, Millis, NAT_KEEPALIVE_INTERVAL, Outcome, Record, Transport,
@@ -58,6 +59,8 @@ pub struct Verdict {
 struct Checker<'a> {
     record: &'a Record,
     delay_limit: Millis,
+    /// For each incarnation, the omitted log lines that no client has taken.
+    unlogged_lines: Vec<Range<usize>>,
     verdict: Verdict,
 }
 
@@ -66,6 +69,9 @@ pub fn check_record(record: &Record, delay_limit: Millis) -> Verdict {
     let mut checker = Checker {
         record,
         delay_limit,
+        unlogged_lines: (record.incarnations.iter())
+            .map(|incarnation| 0..incarnation.unlogged_count)
+            .collect(),
         verdict: Verdict::default(),
     };
     for (index, flow) in record.flows.iter().enumerate() {
@@ -95,10 +101,14 @@ impl Checker<'_> {
             .contains(&Transport::Plain)
     }
 
-    /// Whether a proxy accepted `client` and then failed to establish its flow.
-    fn is_refused(&self, client: &End) -> bool {
-        let incarnation = &self.record.incarnations[client.incarnation_index];
-        incarnation.refused_ports.contains(&client.port)
+    /// Whether a proxy accepted `client` and then failed to establish its flow. Each line that its
+    /// log omitted explains one client.
+    fn take_refusal(&mut self, client: &End) -> bool {
+        let index = client.incarnation_index;
+        self.record.incarnations[index]
+            .refused_ports
+            .contains(&client.port)
+            || self.unlogged_lines[index].next().is_some()
     }
 
     /// The peer of `end` is unknown, so any endpoint's fault excuses its reset.
@@ -125,7 +135,7 @@ impl Checker<'_> {
             [] => self.count_case("not connected"),
             [client] if client.received_length > 0 => rules.push(Rule::WrongBytes),
             [client] if client.outcome == Outcome::Pending => rules.push(Rule::Stalled),
-            [client] if self.is_refused(client) => self.count_case("refused"),
+            [client] if self.take_refusal(client) => self.count_case("refused"),
             [client] if self.follows_any_fault(client) => self.count_case("ends reset with cause"),
             [_] => rules.push(Rule::Broken),
             [client, server] => self.check_established(flow, [client, server], &mut rules),
@@ -273,7 +283,7 @@ impl Checker<'_> {
         end.saturating_sub(start_times.fold(start, Millis::max))
     }
 
-    /// A flow is certainly live from the server's accept to the last write that its peer then read.
+    /// A flow is certainly live from the server's first read to the last write that its peer then read.
     /// Processes that share an inner address arbitrate separately, which the promises exclude.
     fn check_tuples(&mut self) {
         let mut periods = Vec::new();

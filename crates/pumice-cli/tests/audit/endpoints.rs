@@ -188,8 +188,16 @@ impl Endpoint {
             let (start, _) = line.split_once(" error=connecting through the cluster")?;
             start.rsplit(':').next()?.parse::<u16>().ok()
         });
-        run.recorder.lock_record().incarnations[self.incarnation_index].refused_ports =
-            ports.collect();
+        let unlogged_counts = output
+            .lines()
+            .filter(|line| line.contains("connections.rs"))
+            .filter_map(|line| {
+                let (_, rest) = line.split_once("log lines suppressed count=")?;
+                rest.split(' ').next()?.parse::<usize>().ok()
+            });
+        let incarnation = &mut run.recorder.lock_record().incarnations[self.incarnation_index];
+        incarnation.refused_ports = ports.collect();
+        incarnation.unlogged_count = unlogged_counts.sum();
     }
 }
 

@@ -68,6 +68,8 @@ pub async fn run_server(
             });
             end.outcome = match (result, flow_index) {
                 (Ok(_), Some(flow_index)) => {
+                    // `serve` connects before the handshake, so only this block shows an established flow.
+                    end.open_time = recorder.read_clock();
                     end.received_length = BLOCK_LENGTH;
                     return Connection::run_script(&recorder, socket, flow_index, SERVER, end)
                         .await;

@@ -99,6 +99,8 @@ pub struct Incarnation {
     pub vacated_address: Option<SocketAddrV4>,
     /// The ports of the clients for which `pumice connect` logged that its own `connect` failed.
     pub refused_ports: BTreeSet<u16>,
+    /// The failed connections that the rate limit of its log omitted.
+    pub unlogged_count: usize,
 }
 
 #[derive(Clone, Debug, Default)]
