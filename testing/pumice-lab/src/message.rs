@@ -34,9 +34,9 @@ pub(crate) enum Update {
         worker: usize,
         status: WorkerStatus,
     },
-    /// The event has ended a life.
+    /// The event has ended a lifetime.
     Stopped(Notice),
-    /// The event has damaged flows, or the life that it started is registered.
+    /// The event has damaged flows, or the lifetime that it started is registered.
     Applied(Notice),
     /// The last update of a process.
     Usage {

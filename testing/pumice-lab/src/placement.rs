@@ -22,7 +22,7 @@ pub struct Group {
     pub targets: Vec<Target>,
     /// The number of threads that drive hosts.
     pub worker_count: usize,
-    /// Whether it is one endpoint, with a new process for each life.
+    /// Whether it is one endpoint, with a new process for each lifetime.
     pub is_own_process: bool,
 }
 

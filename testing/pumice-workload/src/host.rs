@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use self::catch_up::CatchUp;
 use crate::network::{iter_frames, iter_sessions};
 use crate::{
-    Application, HostId, IncomingDatagram, Link, OutgoingDatagram, Plan, Progress, StrayDetector,
-    Tally,
+    Application, EmulatedLink, HostId, IncomingDatagram, OutgoingDatagram, Plan, Progress,
+    StrayDetector, Tally,
 };
 
 /// How long a backlog of input can defer the stack's timers.
@@ -23,7 +23,7 @@ const SESSION_OPTION_LENGTH: u64 = 16;
 /// The underlay's IPv4 and UDP headers.
 const UNDERLAY_HEADER_LENGTH: u64 = 28;
 
-/// An event has had its full effect on one host: its flows are damaged, or the life that the event
+/// An event has had its full effect on one host: its flows are damaged, or the lifetime that the event
 /// started is registered with every live gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
@@ -61,7 +61,7 @@ impl std::ops::AddAssign for Traffic {
     }
 }
 
-/// A [`Stack`] between its [`Application`] and its [`Link`].
+/// A [`Stack`] between its [`Application`] and its [`EmulatedLink`].
 ///
 /// In each turn, pass the socket's datagrams to [`handle_datagram`](Self::handle_datagram), call
 /// [`handle_timeout`](Self::handle_timeout) if [`get_deadline`](Self::get_deadline) is due, then
@@ -71,11 +71,11 @@ pub struct Host<'a> {
     id: HostId,
     stack: Stack,
     application: Application<'a>,
-    link: Link<'a>,
+    link: EmulatedLink<'a>,
     detector: StrayDetector<'a>,
     /// When DNS next gives other seeds.
     seed_change_time: Micros,
-    /// The event that started this life, until the life is registered.
+    /// The event that started this lifetime, until the lifetime is registered.
     unreported_event: Option<usize>,
     /// The traces of one flush, each with its gateway.
     traces: Vec<(Trace, u16)>,
@@ -100,7 +100,9 @@ impl<'a> Host<'a> {
         wall_clock_millis: u64,
         now: Instant,
     ) -> Self {
-        let start = plan.find_life(id.endpoint).map_or(0, |life| life.start);
+        let start = plan
+            .find_lifetime(id.endpoint)
+            .map_or(0, |lifetime| lifetime.start);
         let mut config = plan.get_agent_config(credential, start);
         config.is_plain_peer = plan.get_link(id).is_plain;
         config.assume_nat = plan.has_nat(plan.get_socket(id));
@@ -117,16 +119,17 @@ impl<'a> Host<'a> {
         mut stack: Stack,
         now: Instant,
     ) -> Self {
-        let life = plan.find_life(id.endpoint);
+        let lifetime = plan.find_lifetime(id.endpoint);
         Self {
             plan,
             id,
             application: Application::new(plan, tally, id, &mut stack, now),
             stack,
-            link: Link::new(plan, id),
+            link: EmulatedLink::new(plan, id),
             detector: StrayDetector::new(plan, plan.get_socket(id)),
-            seed_change_time: (plan.routes).get_next_change(life.map_or(0, |life| life.start)),
-            unreported_event: life.and_then(|life| life.start_event),
+            seed_change_time: (plan.routes)
+                .get_next_change(lifetime.map_or(0, |lifetime| lifetime.start)),
+            unreported_event: lifetime.and_then(|lifetime| lifetime.start_event),
             traces: Vec::new(),
             addressed_devices: Vec::new(),
             catch_up: plan.is_emulating_devices(id).then(CatchUp::default),
@@ -296,8 +299,8 @@ impl<'a> Host<'a> {
     /// Whether the host is outside, or as many gateways as are scheduled to serve have accepted it.
     pub fn is_registered(&self, now: Instant) -> bool {
         let (plan, time) = (self.plan, self.application.get_time(now));
-        let is_inside =
-            (plan.find_life(self.id.endpoint)).is_some_and(|life| life.endpoint_id.is_inside());
+        let is_inside = (plan.find_lifetime(self.id.endpoint))
+            .is_some_and(|lifetime| lifetime.endpoint_id.is_inside());
         let gateways = plan.routes.get_announced_gateways(time).iter();
         let live_count = gateways
             .filter(|&&gateway| plan.routes.is_live(gateway, time))

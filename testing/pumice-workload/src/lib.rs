@@ -2,7 +2,7 @@
 //!
 //! A [`Plan`] is what every party derives from the scenario: who exists when, and at which inner
 //! address. A [`Host`] is everything behind one UDP socket: a [`Stack`](pumice_agent::Stack), the
-//! [`Application`] above it and the emulated [`Link`] below it. The lab drives hosts on real
+//! [`Application`] above it and the emulated [`EmulatedLink`] below it. The lab drives hosts on real
 //! sockets, and the simulator on a virtual clock.
 //!
 //! A host applies `burst`, `forget`, `damage_backups`, `isolate`, `heal` and the emulated routers
@@ -18,9 +18,9 @@ mod timeline;
 pub use application::{Application, BURST_LEAD_TIME, Progress};
 pub use host::{Host, Notice, Traffic};
 pub use network::{
-    Departure, IncomingDatagram, Link, OutgoingDatagram, Routes, StrayDetector,
+    Departure, EmulatedLink, IncomingDatagram, OutgoingDatagram, Routes, StrayDetector,
     is_plain_peer_datagram, iter_frames, iter_sessions, unwrap_plain_packets, wrap_plain_packet,
 };
 pub use plan::{GatewayAddresses, HostId, Plan, PlanOptions, SocketId};
 pub use tally::{MemoryTally, Tally, TallyPosition};
-pub use timeline::{Life, Timeline};
+pub use timeline::{Lifetime, Timeline};

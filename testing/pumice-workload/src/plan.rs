@@ -20,11 +20,12 @@ use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use pumice_agent::AgentConfig;
 use pumice_check::{
-    Direction, Endpoint, FlowId, Link, Micros, Role, SECOND, Schedule, Steering, Target, to_micros,
+    Direction, Endpoint, FlowId, LinkConditions, Micros, Role, SECOND, Schedule, Steering, Target,
+    to_micros,
 };
 use pumice_wire::{Claims, Credential, EndpointId, InnerAddress, ServiceId};
 
-use crate::{Life, Routes, Timeline};
+use crate::{Lifetime, Routes, Timeline};
 
 const INSIDE_PREFIX: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const SERVER_PREFIX: Ipv4Addr = Ipv4Addr::new(10, 128, 0, 0);
@@ -60,7 +61,7 @@ pub struct PlanOptions {
 /// One [`Host`](crate::Host).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HostId {
-    /// The life. For [`Role::Device`], the index is a shard and the generation is 0.
+    /// The lifetime. For [`Role::Device`], the index is a shard and the generation is 0.
     pub endpoint: Endpoint,
     /// A device shard or a server has one host for each distinct outside link of its classes.
     /// This is the index of that link, and 0 for an inside endpoint.
@@ -72,7 +73,7 @@ pub struct HostId {
 pub struct SocketId {
     /// The endpoint or device shard.
     pub target: Target,
-    /// See [`Life::address_index`].
+    /// See [`Lifetime::address_index`].
     pub address_index: u32,
     /// See [`HostId::profile`].
     pub profile: u32,
@@ -90,8 +91,8 @@ pub struct Plan {
     /// The driver's choices.
     pub options: PlanOptions,
     gateway_indices: HashMap<SocketAddr, u16>,
-    device_links: Vec<Link>,
-    server_links: Vec<Link>,
+    device_links: Vec<LinkConditions>,
+    server_links: Vec<LinkConditions>,
     class_profiles: Vec<u32>,
     /// The number of flows in all earlier classes.
     class_offsets: Vec<u64>,
@@ -152,7 +153,7 @@ impl Plan {
         plan
     }
 
-    /// Returns the number of hosts in one life of an endpoint of `role`.
+    /// Returns the number of hosts in one lifetime of an endpoint of `role`.
     pub fn get_profile_count(&self, role: Role) -> u32 {
         match role {
             Role::Gateway => 0,
@@ -164,33 +165,36 @@ impl Plan {
 
     /// Yields every underlay address that the endpoint or device shard `target` ever holds.
     pub fn iter_sockets(&self, target: Target) -> impl Iterator<Item = SocketId> + use<> {
-        let last_life = self.timeline.get_lives(target).last();
+        let last_lifetime = self.timeline.get_lifetimes(target).last();
         let profile_count = self.get_profile_count(target.role);
-        (0..=last_life.map_or(0, |life| life.address_index)).flat_map(move |address_index| {
-            (0..profile_count).map(move |profile| SocketId {
-                target,
-                address_index,
-                profile,
-            })
-        })
+        (0..=last_lifetime.map_or(0, |lifetime| lifetime.address_index)).flat_map(
+            move |address_index| {
+                (0..profile_count).map(move |profile| SocketId {
+                    target,
+                    address_index,
+                    profile,
+                })
+            },
+        )
     }
 
-    /// Returns the life of `endpoint`, or `None` for a device shard.
-    pub fn find_life(&self, endpoint: Endpoint) -> Option<&Life> {
-        (self.timeline.get_lives(endpoint.target)).get(endpoint.generation as usize)
+    /// Returns the lifetime of `endpoint`, or `None` for a device shard.
+    pub fn find_lifetime(&self, endpoint: Endpoint) -> Option<&Lifetime> {
+        (self.timeline.get_lifetimes(endpoint.target)).get(endpoint.generation as usize)
     }
 
     /// Returns the underlay address that `host` holds.
     pub fn get_socket(&self, host: HostId) -> SocketId {
         SocketId {
             target: host.endpoint.target,
-            address_index: (self.find_life(host.endpoint)).map_or(0, |life| life.address_index),
+            address_index: (self.find_lifetime(host.endpoint))
+                .map_or(0, |lifetime| lifetime.address_index),
             profile: host.profile,
         }
     }
 
     /// Returns the link between `host` and the gateways.
-    pub fn get_link(&self, host: HostId) -> Link {
+    pub fn get_link(&self, host: HostId) -> LinkConditions {
         match host.endpoint.target.role {
             Role::Device => self.device_links[host.profile as usize],
             Role::Server => self.server_links[host.profile as usize],
@@ -218,7 +222,7 @@ impl Plan {
 
     /// Returns what the credential of `endpoint` must claim, or `None` if it is outside.
     pub fn get_claims(&self, endpoint: Endpoint) -> Option<Claims> {
-        let endpoint_id = self.find_life(endpoint)?.endpoint_id;
+        let endpoint_id = self.find_lifetime(endpoint)?.endpoint_id;
         let (address, is_ipv6) = (
             get_inside_address(endpoint_id),
             self.schedule.scenario().cluster.ipv6,
@@ -334,8 +338,8 @@ impl Plan {
 
     /// Returns the source address of `flow`. Port 0 lets the agent choose.
     pub(crate) fn get_source(&self, opener: Endpoint, flow: FlowId) -> InnerAddress {
-        let (address, port) = match self.find_life(opener) {
-            Some(life) => (get_inside_address(life.endpoint_id), 0),
+        let (address, port) = match self.find_lifetime(opener) {
+            Some(lifetime) => (get_inside_address(lifetime.endpoint_id), 0),
             None => {
                 let number = self.class_offsets[flow.class()] + flow.index();
                 let offset = (number % (1 << DEVICE_ADDRESS_BITS)) as u32;
@@ -357,10 +361,10 @@ impl Plan {
             return self.get_service_address(index);
         }
         let target = Target::new(Role::Server, index);
-        let life = self.timeline.find_latest_life(target, time);
+        let lifetime = self.timeline.find_latest_lifetime(target, time);
         let socket = SocketId {
             target,
-            address_index: life.map_or(0, |life| life.address_index),
+            address_index: lifetime.map_or(0, |lifetime| lifetime.address_index),
             profile: self.class_profiles[flow.class()],
         };
         SocketAddr::new(self.server_addresses[&socket], LISTEN_PORT).into()
@@ -370,7 +374,7 @@ impl Plan {
     pub(crate) fn find_listen_address(&self, host: HostId) -> Option<InnerAddress> {
         let address = match host.endpoint.target.role {
             Role::Backend => self.convert_address(get_inside_address(
-                self.find_life(host.endpoint)?.endpoint_id,
+                self.find_lifetime(host.endpoint)?.endpoint_id,
             )),
             _ => *self.server_addresses.get(&self.get_socket(host))?,
         };
@@ -430,7 +434,7 @@ fn add_offset(prefix: Ipv4Addr, offset: u32) -> Ipv4Addr {
     Ipv4Addr::from_bits(prefix.to_bits() + offset)
 }
 
-fn intern_link(links: &mut Vec<Link>, link: Link) -> u32 {
+fn intern_link(links: &mut Vec<LinkConditions>, link: LinkConditions) -> u32 {
     let index = links.iter().position(|known| *known == link);
     index.unwrap_or_else(|| {
         links.push(link);

@@ -8,7 +8,7 @@ use pumice_wire::EndpointId;
 
 /// One run of a gateway or an endpoint, from an empty state to its departure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Life {
+pub struct Lifetime {
     /// The target and the generation.
     pub endpoint: Endpoint,
     /// The index of the event that starts it, or `None` if it runs before the load starts.
@@ -29,7 +29,7 @@ pub struct Life {
 
 #[derive(Clone, Debug, Default)]
 struct TargetHistory {
-    lives: Vec<Life>,
+    lifetimes: Vec<Lifetime>,
     pauses: Vec<Range<Micros>>,
     isolations: Vec<Range<Micros>>,
 }
@@ -54,7 +54,7 @@ impl Timeline {
             (Role::Server, cluster.servers),
         ] {
             for index in 0..count {
-                timeline.start_life(Target::new(role, index), Action::Add, None, 0);
+                timeline.start_lifetime(Target::new(role, index), Action::Add, None, 0);
             }
         }
         for (index, event) in schedule.events().iter().enumerate() {
@@ -67,29 +67,32 @@ impl Timeline {
 
     fn apply_action(&mut self, target: Target, action: Action, event: usize, at: Micros) {
         let history = self.targets.entry(target).or_default();
-        let running_life = history.lives.last_mut().filter(|life| life.end == NEVER);
+        let running_lifetime = history
+            .lifetimes
+            .last_mut()
+            .filter(|lifetime| lifetime.end == NEVER);
         match action {
-            Action::Pause if running_life.is_some() => open_span(&mut history.pauses, at),
+            Action::Pause if running_lifetime.is_some() => open_span(&mut history.pauses, at),
             Action::Pause => {}
             Action::Resume => close_span(&mut history.pauses, at),
             Action::Isolate => open_span(&mut history.isolations, at),
             Action::Heal => close_span(&mut history.isolations, at),
             _ => {
-                if let Some(life) = running_life {
-                    (life.end, life.end_event) = (at, Some(event));
-                    life.is_drained = action == Action::Drain;
+                if let Some(lifetime) = running_lifetime {
+                    (lifetime.end, lifetime.end_event) = (at, Some(event));
+                    lifetime.is_drained = action == Action::Drain;
                 }
                 close_span(&mut history.pauses, at);
                 if !matches!(action, Action::Kill | Action::Drain) {
-                    self.start_life(target, action, Some(event), at);
+                    self.start_lifetime(target, action, Some(event), at);
                 }
             }
         }
     }
 
-    fn start_life(&mut self, target: Target, action: Action, event: Option<usize>, at: Micros) {
-        let lives = &mut self.targets.entry(target).or_default().lives;
-        let previous = lives.last();
+    fn start_lifetime(&mut self, target: Target, action: Action, event: Option<usize>, at: Micros) {
+        let lifetimes = &mut self.targets.entry(target).or_default().lifetimes;
+        let previous = lifetimes.last();
         let endpoint_id = match previous {
             _ if !matches!(target.role, Role::Backend | Role::Client) => EndpointId::OUTSIDE,
             Some(previous) if action != Action::Replace => previous.endpoint_id,
@@ -99,17 +102,17 @@ impl Timeline {
             }
         };
         let move_count = u32::from(action == Action::Move);
-        lives.push(Life {
+        lifetimes.push(Lifetime {
             endpoint: Endpoint {
                 target,
-                generation: lives.len() as u32,
+                generation: lifetimes.len() as u32,
             },
             start_event: event,
             start: at,
             end_event: None,
             end: NEVER,
             is_drained: false,
-            address_index: previous.map_or(0, |life| life.address_index + move_count),
+            address_index: previous.map_or(0, |lifetime| lifetime.address_index + move_count),
             endpoint_id,
         });
     }
@@ -119,15 +122,17 @@ impl Timeline {
         self.targets.keys().copied()
     }
 
-    /// Returns the lives of `target`, indexed by generation.
-    pub fn get_lives(&self, target: Target) -> &[Life] {
-        self.targets.get(&target).map_or(&[], |entry| &entry.lives)
+    /// Returns the lifetimes of `target`, indexed by generation.
+    pub fn get_lifetimes(&self, target: Target) -> &[Lifetime] {
+        self.targets
+            .get(&target)
+            .map_or(&[], |entry| &entry.lifetimes)
     }
 
-    /// Returns the last life of `target` that starts no later than `time`. It may have ended.
-    pub fn find_latest_life(&self, target: Target, time: Micros) -> Option<&Life> {
-        let lives = self.get_lives(target);
-        lives[..lives.partition_point(|life| life.start <= time)].last()
+    /// Returns the last lifetime of `target` that starts no later than `time`. It may have ended.
+    pub fn find_latest_lifetime(&self, target: Target, time: Micros) -> Option<&Lifetime> {
+        let lifetimes = self.get_lifetimes(target);
+        lifetimes[..lifetimes.partition_point(|lifetime| lifetime.start <= time)].last()
     }
 
     /// Returns the spans in which `target` is paused, in order.

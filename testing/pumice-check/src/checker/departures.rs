@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Checker;
-use super::faults::Life;
+use super::faults::Lifetime;
 use crate::histogram::to_millis;
 use crate::{Action, Endpoint, IdentityRecord, Micros, Promise, Role, StrayRecord, to_micros};
 
@@ -47,17 +47,19 @@ impl Checker<'_> {
         let stop = self.faults.get_stop(departed)?;
         let successor = self
             .faults
-            .get_lives(departed.target)
+            .get_lifetimes(departed.target)
             .get(departed.generation as usize + 1);
         // A process that stops before it is registered tells the gateways nothing.
-        let was_registered = |life: &Life| {
-            life.stop
-                .is_none_or(|stop| stop.started_at >= life.start.finished_at)
+        let was_registered = |lifetime: &Lifetime| {
+            lifetime
+                .stop
+                .is_none_or(|stop| stop.started_at >= lifetime.start.finished_at)
         };
         let is_successor_registered = successor.is_some_and(was_registered);
-        let own_life = &self.faults.get_lives(departed.target)[departed.generation as usize];
+        let own_lifetime =
+            &self.faults.get_lifetimes(departed.target)[departed.generation as usize];
         let successor = successor
-            .map(|life| life.start)
+            .map(|lifetime| lifetime.start)
             .filter(|start| start.started_at <= arrived_at);
         if successor.is_some_and(|start| matches!(start.action, Action::Restart | Action::Add)) {
             return None;
@@ -65,7 +67,8 @@ impl Checker<'_> {
         let log = &self.summary.log;
         let link = log.scenario.get_inside_link();
         let lease_end = stop.finished_at + log.lease;
-        let goodbye = (stop.action == Action::Drain && was_registered(own_life)).then_some(stop);
+        let goodbye =
+            (stop.action == Action::Drain && was_registered(own_lifetime)).then_some(stop);
         let successor = successor.filter(|_| is_successor_registered);
         // A gateway that may have missed the goodbye or the successor has only the lease.
         let announced_at = goodbye.or(successor).and_then(|announcement| {
@@ -80,7 +83,7 @@ impl Checker<'_> {
         Some(announced_at.map_or(lease_end, |at| at.min(lease_end)) + delay)
     }
 
-    /// Lives that no `replace` separates have one identifier, and no others share it.
+    /// Lifetimes that no `replace` separates have one identifier, and no others share it.
     pub(super) fn check_identities(&mut self, identities: &[IdentityRecord]) {
         let mut identifiers = BTreeMap::new();
         let mut owners = BTreeMap::new();
@@ -89,14 +92,14 @@ impl Checker<'_> {
             endpoint_id,
         } in identities.iter().filter(|record| record.endpoint_id != 0)
         {
-            let mut lives = self
+            let mut lifetimes = self
                 .faults
-                .get_lives(endpoint.target)
+                .get_lifetimes(endpoint.target)
                 .iter()
                 .take(endpoint.generation as usize + 1);
-            let replacement_count = lives
+            let replacement_count = lifetimes
                 .clone()
-                .filter(|life| life.start.action == Action::Replace)
+                .filter(|lifetime| lifetime.start.action == Action::Replace)
                 .count();
             let identity = (endpoint.target, replacement_count);
             if *identifiers.entry(identity).or_insert(endpoint_id) != endpoint_id
@@ -106,7 +109,9 @@ impl Checker<'_> {
                     "generation {} of {} has endpoint_id {endpoint_id}, which is changed or shared",
                     endpoint.generation, endpoint.target
                 );
-                let started_at = lives.next_back().map_or(0, |life| life.start.started_at);
+                let started_at = lifetimes
+                    .next_back()
+                    .map_or(0, |lifetime| lifetime.start.started_at);
                 self.summary
                     .add_violation(Promise::P6, None, started_at, detail);
             }

@@ -17,12 +17,12 @@ pub(crate) struct Transition {
 
 /// One generation of a target.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Life {
+pub(crate) struct Lifetime {
     pub start: Transition,
     pub stop: Option<Transition>,
 }
 
-const FIRST_LIFE: Life = Life {
+const FIRST_LIFETIME: Lifetime = Lifetime {
     start: Transition {
         action: Action::Add,
         started_at: 0,
@@ -33,7 +33,7 @@ const FIRST_LIFE: Life = Life {
 
 #[derive(Debug, Default)]
 struct TargetFaults {
-    lives: Vec<Life>,
+    lifetimes: Vec<Lifetime>,
     pauses: Vec<Span>,
     isolations: Vec<Span>,
     /// Spans without a running process.
@@ -54,8 +54,8 @@ impl TargetFaults {
             Action::Heal => close_span(&mut self.isolations, finished_at),
             Action::Drain if finished_at >= NEVER => {}
             _ => {
-                if let Some(life) = self.lives.last_mut() {
-                    life.stop.get_or_insert(transition);
+                if let Some(lifetime) = self.lifetimes.last_mut() {
+                    lifetime.stop.get_or_insert(transition);
                 }
                 close_span(&mut self.pauses, finished_at);
                 let absent_from = if action == Action::Drain {
@@ -66,7 +66,7 @@ impl TargetFaults {
                 open_span(&mut self.absences, absent_from);
                 if !matches!(action, Action::Kill | Action::Drain) {
                     close_span(&mut self.absences, finished_at);
-                    self.lives.push(Life {
+                    self.lifetimes.push(Lifetime {
                         start: transition,
                         stop: None,
                     });
@@ -147,7 +147,7 @@ impl FaultIndex {
                 let mut initial = TargetFaults::default();
                 match is_added {
                     true => open_span(&mut initial.absences, 0),
-                    false => initial.lives.push(FIRST_LIFE),
+                    false => initial.lifetimes.push(FIRST_LIFETIME),
                 }
                 initial
             });
@@ -182,16 +182,16 @@ impl FaultIndex {
         self.targets.contains_key(&target)
     }
 
-    /// Returns the lives of `target`, indexed by generation.
-    pub(crate) fn get_lives(&self, target: Target) -> &[Life] {
+    /// Returns the lifetimes of `target`, indexed by generation.
+    pub(crate) fn get_lifetimes(&self, target: Target) -> &[Lifetime] {
         self.targets
             .get(&target)
-            .map_or(&[FIRST_LIFE], |faults| &faults.lives)
+            .map_or(&[FIRST_LIFETIME], |faults| &faults.lifetimes)
     }
 
     /// Returns the fault that stopped `endpoint`.
     pub(crate) fn get_stop(&self, endpoint: Endpoint) -> Option<Transition> {
-        self.get_lives(endpoint.target)
+        self.get_lifetimes(endpoint.target)
             .get(endpoint.generation as usize)?
             .stop
     }

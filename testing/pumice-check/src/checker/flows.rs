@@ -120,10 +120,10 @@ impl<'a> Checker<'a> {
             }
             return;
         };
-        let lives = (0..).zip(self.faults.get_lives(peer.target));
-        let may_be_killed = lives
+        let lifetimes = (0..).zip(self.faults.get_lifetimes(peer.target));
+        let may_be_killed = lifetimes
             .filter(|(generation, _)| peer.generation.is_none_or(|known| known == *generation))
-            .any(|(_, life)| life.stop.is_some());
+            .any(|(_, lifetime)| lifetime.stop.is_some());
         let may_be_paused = self.faults.has_final_outage(peer.target);
         if self.is_single_host && !may_be_killed && !may_be_paused {
             self.summary
@@ -175,9 +175,9 @@ impl<'a> Checker<'a> {
             .flat_map(|role| self.faults.iter_targets(role))
             .any(|target| {
                 self.faults
-                    .get_lives(target)
+                    .get_lifetimes(target)
                     .iter()
-                    .any(|life| life.stop.is_some())
+                    .any(|lifetime| lifetime.stop.is_some())
             })
     }
 }

@@ -33,10 +33,10 @@ pub(super) fn list_unconditional_bursts(schedule: &Schedule) -> Vec<Unconditiona
 
 /// Whether a fault had stopped, or was about to stop, the opener of `flow` at its open time.
 fn is_opener_stopped(schedule: &Schedule, faults: &FaultIndex, flow: FlowId) -> bool {
-    let lives = faults.get_lives(schedule.get_opener(flow));
-    lives.iter().enumerate().any(|(generation, life)| {
-        life.stop.is_some_and(|stop| {
-            let restarted_at = lives
+    let lifetimes = faults.get_lifetimes(schedule.get_opener(flow));
+    lifetimes.iter().enumerate().any(|(generation, lifetime)| {
+        lifetime.stop.is_some_and(|stop| {
+            let restarted_at = lifetimes
                 .get(generation + 1)
                 .map_or(NEVER, |next| next.start.finished_at);
             let span = stop.started_at.saturating_sub(KILL_MARGIN)..=restarted_at;

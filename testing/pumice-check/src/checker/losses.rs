@@ -66,7 +66,7 @@ pub(super) struct Loss {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum LossKind {
-    /// This life of the peer was stopped by this action.
+    /// This lifetime of the peer was stopped by this action.
     PeerStopped(Endpoint, Action),
     PeerForgot,
     /// Like `PeerForgot`, but the peer sent an RST.
@@ -133,17 +133,19 @@ impl Checker<'_> {
 
     fn find_peer_stop(&self, peer: Peer, opened_at: Micros, record: &EndRecord) -> Option<Loss> {
         let established_at = record.established_at?;
-        let lives = (0..).zip(self.faults.get_lives(peer.target));
-        let candidates = lives.filter(|(generation, life)| match peer.generation {
+        let lifetimes = (0..).zip(self.faults.get_lifetimes(peer.target));
+        let candidates = lifetimes.filter(|(generation, lifetime)| match peer.generation {
             Some(known) => *generation == known,
             None => {
-                life.start.started_at <= established_at
-                    && life.stop.is_none_or(|stop| stop.finished_at >= opened_at)
+                lifetime.start.started_at <= established_at
+                    && lifetime
+                        .stop
+                        .is_none_or(|stop| stop.finished_at >= opened_at)
             }
         });
         let mut loss: Option<Loss> = None;
-        for (generation, life) in candidates {
-            let Some(stop) = life.stop else {
+        for (generation, lifetime) in candidates {
+            let Some(stop) = lifetime.stop else {
                 return loss.map(|loss| Loss {
                     is_certain: false,
                     ..loss
@@ -157,7 +159,7 @@ impl Checker<'_> {
                 kind: LossKind::PeerStopped(endpoint, stop.action),
                 started_at: loss.map_or(stop.started_at, |loss| loss.started_at),
                 finished_at: stop.finished_at,
-                // An earlier life of a server may have been at an address that nothing holds now.
+                // An earlier lifetime of a server may have been at an address that nothing holds now.
                 is_certain: loss.is_none() || peer.target.role != Role::Server,
             });
         }
@@ -305,14 +307,14 @@ impl Checker<'_> {
         };
         let successors = self
             .faults
-            .get_lives(peer.target)
+            .get_lifetimes(peer.target)
             .iter()
             .skip(peer.generation as usize + 1);
         successors
-            .take_while(|life| is_reachable(life.start.action))
-            .find_map(|life| {
-                let sent_at = find_next_packet(unanswered, life.start.finished_at)?;
-                let has_time = life
+            .take_while(|lifetime| is_reachable(lifetime.start.action))
+            .find_map(|lifetime| {
+                let sent_at = find_next_packet(unanswered, lifetime.start.finished_at)?;
+                let has_time = lifetime
                     .stop
                     .is_none_or(|stop| stop.started_at > sent_at + RECOVERY_BOUND);
                 has_time.then_some(sent_at)

@@ -29,7 +29,7 @@ pub enum Record {
     Window(WindowRecord),
 }
 
-/// One life of an endpoint.
+/// One lifetime of an endpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Endpoint {
     /// The name that events use.
@@ -319,7 +319,7 @@ pub struct DropRecord {
 /// Flow traffic for a departed endpoint arrived at its former address.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StrayRecord {
-    /// The life that held the address.
+    /// The lifetime that held the address.
     pub departed: Endpoint,
     /// The `session_id` of the traffic, or 0.
     pub session: u64,

@@ -56,21 +56,21 @@ impl Scenario {
     }
 
     /// Returns the outside link of `class`: `[network.outside]` with the class's overrides.
-    pub fn get_outside_link(&self, class: &FlowClass) -> Link {
-        Link {
+    pub fn get_outside_link(&self, class: &FlowClass) -> LinkConditions {
+        LinkConditions {
             is_plain: class.peer == PeerKind::Plain,
             ..class.network.apply_to(self.get_default_outside_link())
         }
     }
 
     /// Returns `[network.outside]`, with defaults filled in.
-    pub fn get_default_outside_link(&self) -> Link {
-        self.network.outside.apply_to(Link::default())
+    pub fn get_default_outside_link(&self) -> LinkConditions {
+        self.network.outside.apply_to(LinkConditions::default())
     }
 
     /// Returns `[network.inside]`, with defaults filled in.
-    pub fn get_inside_link(&self) -> Link {
-        self.network.inside.apply_to(Link::default())
+    pub fn get_inside_link(&self) -> LinkConditions {
+        self.network.inside.apply_to(LinkConditions::default())
     }
 
     /// Returns the emulated round trip between the two ends of a flow of `class`.

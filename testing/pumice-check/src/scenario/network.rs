@@ -15,10 +15,10 @@ pub struct Networks {
     pub inside: Network,
 }
 
-/// A network table as written. Each key that is set overrides the same field of a [`Link`].
+/// A network table as written. Each key that is set overrides the same field of a [`LinkConditions`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
-#[expect(missing_docs, reason = "the fields are documented on Link")]
+#[expect(missing_docs, reason = "the fields are documented on LinkConditions")]
 pub struct Network {
     pub rtt: Option<ConfigDuration>,
     pub jitter: Option<ConfigDuration>,
@@ -31,8 +31,8 @@ pub struct Network {
 }
 
 impl Network {
-    pub(super) fn apply_to(&self, base: Link) -> Link {
-        Link {
+    pub(super) fn apply_to(&self, base: LinkConditions) -> LinkConditions {
+        LinkConditions {
             rtt: self.rtt.map_or(base.rtt, Duration::from),
             jitter: self.jitter.map_or(base.jitter, Duration::from),
             loss: self.loss.unwrap_or(base.loss),
@@ -48,7 +48,7 @@ impl Network {
 
 /// The conditions between an endpoint and the gateways.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Link {
+pub struct LinkConditions {
     /// The round trip; each direction adds half.
     pub rtt: Duration,
     /// The largest random extra delay.
@@ -69,7 +69,7 @@ pub struct Link {
     pub symmetric_nat: bool,
 }
 
-impl Default for Link {
+impl Default for LinkConditions {
     fn default() -> Self {
         Self {
             rtt: Duration::ZERO,

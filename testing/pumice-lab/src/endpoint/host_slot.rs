@@ -6,7 +6,7 @@ use pumice_check::{Endpoint, Micros, NEVER, Outcome, Record, Role, to_micros};
 use pumice_gateway::issue_credential;
 use pumice_io::read_clock;
 use pumice_wire::{EndpointId, Instant};
-use pumice_workload::{Host, HostId, Life, Notice, Progress, SocketId, StrayDetector, Traffic};
+use pumice_workload::{Host, HostId, Lifetime, Notice, Progress, SocketId, StrayDetector, Traffic};
 
 use super::socket::{HostSocket, ThreadIo};
 use super::worker::Recorder;
@@ -25,40 +25,44 @@ pub(super) struct Buffers {
 }
 
 struct RunningHost<'a> {
-    life: Life,
+    lifetime: Lifetime,
     host: Host<'a>,
     /// Set once it drains: when it is gone.
     leave_end: Option<Micros>,
 }
 
-/// Between lives the socket stays bound and silent, and what arrives is checked for P6.
+/// Between lifetimes the socket stays bound and silent, and what arrives is checked for P6.
 pub(super) struct HostSlot<'a> {
     process: &'a Process,
     id: SocketId,
     pub socket: HostSocket,
-    /// The lives that have yet to start here, the next one last.
-    future_lives: Vec<Life>,
+    /// The lifetimes that have yet to start here, the next one last.
+    future_lifetimes: Vec<Lifetime>,
     running: Option<RunningHost<'a>>,
     detector: StrayDetector<'a>,
     load_start: Option<Instant>,
-    /// When a life next starts, ends, pauses or resumes.
+    /// When a lifetime next starts, ends, pauses or resumes.
     transition_time: Micros,
     /// While it is paused nothing reads the socket, as under SIGSTOP.
     pub is_paused: bool,
-    /// The totals of earlier lives.
+    /// The totals of earlier lifetimes.
     progress: Progress,
     traffic: Traffic,
 }
 
 impl<'a> HostSlot<'a> {
-    /// Binds `id` for `lives`, which are in order.
-    pub fn new(process: &'a Process, id: SocketId, mut lives: Vec<Life>) -> anyhow::Result<Self> {
-        lives.reverse();
+    /// Binds `id` for `lifetimes`, which are in order.
+    pub fn new(
+        process: &'a Process,
+        id: SocketId,
+        mut lifetimes: Vec<Lifetime>,
+    ) -> anyhow::Result<Self> {
+        lifetimes.reverse();
         Ok(Self {
             process,
             id,
             socket: HostSocket::bind(&process.placement, id)?,
-            future_lives: lives,
+            future_lifetimes: lifetimes,
             running: None,
             detector: StrayDetector::new(&process.placement.plan, id),
             load_start: None,
@@ -69,9 +73,9 @@ impl<'a> HostSlot<'a> {
         })
     }
 
-    /// Returns the only life of the device shard in `id`.
-    pub fn create_device_life(id: SocketId) -> Life {
-        Life {
+    /// Returns the only lifetime of the device shard in `id`.
+    pub fn create_device_lifetime(id: SocketId) -> Lifetime {
+        Lifetime {
             endpoint: Endpoint {
                 target: id.target,
                 generation: 0,
@@ -134,9 +138,9 @@ impl<'a> HostSlot<'a> {
             .map_or(transition, |deadline| deadline.min(transition))
     }
 
-    /// Whether every life here has ended.
+    /// Whether every lifetime here has ended.
     pub fn has_ended(&self) -> bool {
-        self.running.is_none() && self.future_lives.is_empty()
+        self.running.is_none() && self.future_lifetimes.is_empty()
     }
 
     pub fn is_registered(&self, now: Instant) -> bool {
@@ -166,7 +170,7 @@ impl<'a> HostSlot<'a> {
             + self.traffic.probe_count
     }
 
-    /// Records the flows that are still open, and returns the traffic of all lives.
+    /// Records the flows that are still open, and returns the traffic of all lifetimes.
     pub fn finish(mut self, recorder: &mut Recorder) -> anyhow::Result<Traffic> {
         if let Some(RunningHost { host, .. }) = &mut self.running {
             host.finish(read_clock(), Outcome::Open, |record| {
@@ -227,21 +231,23 @@ impl<'a> HostSlot<'a> {
         });
     }
 
-    /// Starts, ends, pauses and resumes lives as the timeline says.
+    /// Starts, ends, pauses and resumes lifetimes as the timeline says.
     fn apply_transitions(&mut self, buffers: &mut Buffers) -> anyhow::Result<()> {
         let Some(time) = self.get_time(read_clock()) else {
-            let is_initial = |life: &mut Life| life.start_event.is_none();
-            if let Some(life) = self.future_lives.pop_if(is_initial) {
-                self.start_life(life, buffers)?;
+            let is_initial = |lifetime: &mut Lifetime| lifetime.start_event.is_none();
+            if let Some(lifetime) = self.future_lifetimes.pop_if(is_initial) {
+                self.start_lifetime(lifetime, buffers)?;
             }
             return Ok(());
         };
         while self.transition_time <= time {
-            self.end_due_life(time, buffers)?;
+            self.end_due_lifetime(time, buffers)?;
             if self.running.is_none()
-                && let Some(life) = self.future_lives.pop_if(|life| life.start <= time)
+                && let Some(lifetime) = self
+                    .future_lifetimes
+                    .pop_if(|lifetime| lifetime.start <= time)
             {
-                self.start_life(life, buffers)?;
+                self.start_lifetime(lifetime, buffers)?;
             }
             let timeline = &self.process.placement.plan.timeline;
             self.is_paused = self.running.is_some() && timeline.is_paused(self.id.target, time);
@@ -249,8 +255,8 @@ impl<'a> HostSlot<'a> {
             let pause_edge =
                 (pauses.flat_map(|pause| [pause.start, pause.end])).find(|&edge| edge > time);
             let end = (self.running.as_ref())
-                .map(|running| running.leave_end.unwrap_or(running.life.end));
-            let start = self.future_lives.last().map(|life| life.start);
+                .map(|running| running.leave_end.unwrap_or(running.lifetime.end));
+            let start = self.future_lifetimes.last().map(|lifetime| lifetime.start);
             self.transition_time = [pause_edge, end, start]
                 .into_iter()
                 .flatten()
@@ -259,7 +265,7 @@ impl<'a> HostSlot<'a> {
         Ok(())
     }
 
-    fn start_life(&mut self, life: Life, buffers: &mut Buffers) -> anyhow::Result<()> {
+    fn start_lifetime(&mut self, lifetime: Lifetime, buffers: &mut Buffers) -> anyhow::Result<()> {
         // A new process would not get what was queued for its predecessor.
         while self.socket.receive(&mut buffers.io, |_| ())? {}
         let Process {
@@ -268,11 +274,11 @@ impl<'a> HostSlot<'a> {
             cluster_secret,
             ..
         } = self.process;
-        let claims = placement.plan.get_claims(life.endpoint);
+        let claims = placement.plan.get_claims(lifetime.endpoint);
         let mut host = Host::new(
             (&placement.plan, tally),
             HostId {
-                endpoint: life.endpoint,
+                endpoint: lifetime.endpoint,
                 profile: self.id.profile,
             },
             claims.map(|claims| issue_credential(cluster_secret, claims)),
@@ -284,23 +290,23 @@ impl<'a> HostSlot<'a> {
             host.start_load(load_start);
         }
         self.running = Some(RunningHost {
-            life,
+            lifetime,
             host,
             leave_end: None,
         });
         Ok(())
     }
 
-    fn end_due_life(&mut self, time: Micros, buffers: &mut Buffers) -> anyhow::Result<()> {
+    fn end_due_lifetime(&mut self, time: Micros, buffers: &mut Buffers) -> anyhow::Result<()> {
         let Some(RunningHost {
-            life,
+            lifetime,
             host,
             leave_end,
         }) = &mut self.running
         else {
             return Ok(());
         };
-        if time < life.end {
+        if time < lifetime.end {
             return Ok(());
         }
         let now = read_clock();
@@ -309,11 +315,11 @@ impl<'a> HostSlot<'a> {
                 buffers.recorder.write_record(record)
             });
         }
-        if life.is_drained {
+        if lifetime.is_drained {
             let leave_end = *leave_end.get_or_insert_with(|| {
                 host.leave(now);
                 let id = HostId {
-                    endpoint: life.endpoint,
+                    endpoint: lifetime.endpoint,
                     profile: self.id.profile,
                 };
                 let link = self.process.placement.plan.get_link(id);
@@ -321,14 +327,14 @@ impl<'a> HostSlot<'a> {
             });
             if time < leave_end
                 && self
-                    .future_lives
+                    .future_lifetimes
                     .last()
                     .is_none_or(|next| time < next.start)
             {
                 return Ok(());
             }
         }
-        if let Some(event) = life.end_event {
+        if let Some(event) = lifetime.end_event {
             send_update(&Update::Stopped(Notice { event, at: time }))?;
         }
         self.remove_host();

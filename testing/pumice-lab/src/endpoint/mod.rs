@@ -43,7 +43,7 @@ struct Process {
     tally: FileTally,
     cluster_secret: Secret,
     group: usize,
-    /// The one life that a process of its own runs. It is 0 in a shared process.
+    /// The one lifetime that a process of its own runs. It is 0 in a shared process.
     generation: u32,
     control: Arc<Control>,
 }
@@ -100,15 +100,15 @@ pub fn run_endpoint_process(
         peak_rss_bytes: usage.peak_resident_bytes,
         traffic,
     })?;
-    let lives = process
+    let lifetimes = process
         .placement
         .plan
         .timeline
-        .get_lives(members.targets[0]);
-    let life = lives
+        .get_lifetimes(members.targets[0]);
+    let lifetime = lifetimes
         .get(generation as usize)
         .filter(|_| members.is_own_process);
-    let is_killed = life.is_some_and(|life| life.end != NEVER && !life.is_drained);
+    let is_killed = lifetime.is_some_and(|lifetime| lifetime.end != NEVER && !lifetime.is_drained);
     if is_killed && !process.control.is_finishing.load(Ordering::Acquire) {
         signal_hook::low_level::raise(signal_hook::consts::SIGKILL)?;
     }

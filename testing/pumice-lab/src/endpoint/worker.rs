@@ -86,16 +86,17 @@ impl<'a> Worker<'a> {
         let (mut slots, mut trunk_node) = (Vec::new(), None);
         for target in group.iter_worker_targets(index) {
             for id in plan.iter_sockets(target) {
-                let mut lives = match target.role {
-                    Role::Device => vec![HostSlot::create_device_life(id)],
-                    _ => plan.timeline.get_lives(target).to_vec(),
+                let mut lifetimes = match target.role {
+                    Role::Device => vec![HostSlot::create_device_lifetime(id)],
+                    _ => plan.timeline.get_lifetimes(target).to_vec(),
                 };
-                lives.retain(|life| {
-                    life.address_index == id.address_index
-                        && (!group.is_own_process || life.endpoint.generation == process.generation)
+                lifetimes.retain(|lifetime| {
+                    lifetime.address_index == id.address_index
+                        && (!group.is_own_process
+                            || lifetime.endpoint.generation == process.generation)
                 });
-                if !lives.is_empty() {
-                    slots.push(HostSlot::new(process, id, lives)?);
+                if !lifetimes.is_empty() {
+                    slots.push(HostSlot::new(process, id, lifetimes)?);
                     trunk_node =
                         (process.placement).find_trunk_node(process.placement.sockets[&id]);
                 }
@@ -135,7 +136,7 @@ impl<'a> Worker<'a> {
         })
     }
 
-    /// Runs until the supervisor says to finish, or the only life of the process ends.
+    /// Runs until the supervisor says to finish, or the only lifetime of the process ends.
     pub fn run(mut self) -> anyhow::Result<Traffic> {
         let control = &self.process.control;
         let is_own_process = self.process.placement.groups[self.process.group].is_own_process;

@@ -11,7 +11,7 @@ use anyhow::Context as _;
 use pumice_check::{Action, Micros, NEVER, SECOND, Scenario, StreamEntry};
 use pumice_io::{ReceiveBatch, Signal, SocketOptions, UdpSocket, Waker, read_clock, wait_readable};
 use pumice_testbed::Process;
-use pumice_workload::{Life, SocketId, StrayDetector};
+use pumice_workload::{Lifetime, SocketId, StrayDetector};
 
 use super::child::{create_error, spawn_child};
 use super::{Context, Input};
@@ -19,14 +19,14 @@ use crate::message::{Instruction, WorkerStatus, write_message};
 use crate::spec::{get_process_name, get_stream_file_name};
 use crate::trunk::iter_packets;
 
-/// How long a process may take to write its records when its life ends.
+/// How long a process may take to write its records when its lifetime ends.
 const EXIT_TIMEOUT: Micros = 60 * SECOND;
 
 struct Running {
     process: Process,
     generation: u32,
-    /// The life of a process of its own.
-    life: Option<Life>,
+    /// The lifetime of a process of its own.
+    lifetime: Option<Lifetime>,
 }
 
 pub(super) struct EndpointSlot {
@@ -51,7 +51,7 @@ impl EndpointSlot {
         }
     }
 
-    /// Sends the signal of `action` to a process of its own. A process ends its own life, for
+    /// Sends the signal of `action` to a process of its own. A process ends its own lifetime, for
     /// which it must be running.
     pub fn apply_action(&mut self, action: Action) {
         let signal = match action {
@@ -76,13 +76,16 @@ impl EndpointSlot {
     /// Whether every worker of the running process, if there is one, meets `condition`.
     pub fn check_workers(&self, context: &Context, condition: fn(&WorkerStatus) -> bool) -> bool {
         let Some(Running {
-            generation, life, ..
+            generation,
+            lifetime,
+            ..
         }) = self.running
         else {
             return true;
         };
         // A stopped process cannot report.
-        let is_stopped = life.is_some_and(|life| context.is_paused(life.endpoint.target));
+        let is_stopped =
+            lifetime.is_some_and(|lifetime| context.is_paused(lifetime.endpoint.target));
         is_stopped
             || (0..context.placement.groups[self.group].worker_count).all(|worker| {
                 self.statuses
@@ -94,9 +97,15 @@ impl EndpointSlot {
     /// Reaps a process that has exited, and starts the one that is due. Returns whether it awaits
     /// an exit.
     pub fn reconcile(&mut self, context: &mut Context) -> anyhow::Result<bool> {
-        if let Some(Running { process, life, .. }) = &mut self.running {
+        if let Some(Running {
+            process, lifetime, ..
+        }) = &mut self.running
+        {
             let status = process.poll_exit();
-            let (time, end) = (context.get_time(), life.map_or(NEVER, |life| life.end));
+            let (time, end) = (
+                context.get_time(),
+                lifetime.map_or(NEVER, |lifetime| lifetime.end),
+            );
             let is_ending = context.is_finishing || time >= end;
             match status {
                 None if time > end + EXIT_TIMEOUT => {
@@ -114,8 +123,10 @@ impl EndpointSlot {
                     ));
                 }
             }
-            if let Some(life) = self.running.take().and_then(|running| running.life) {
-                for socket in iter_life_sockets(context, life).filter(|_| !context.is_finishing) {
+            if let Some(lifetime) = self.running.take().and_then(|running| running.lifetime) {
+                for socket in
+                    iter_lifetime_sockets(context, lifetime).filter(|_| !context.is_finishing)
+                {
                     self.sinks.insert(socket, Sink::start(context, socket)?);
                 }
             }
@@ -127,18 +138,23 @@ impl EndpointSlot {
             self.next_generation = 1;
             self.start_process(context, None)?;
         } else if group.is_own_process
-            && let Some(life) = context.take_due_life(group.targets[0], &mut self.next_generation)
+            && let Some(lifetime) =
+                context.take_due_lifetime(group.targets[0], &mut self.next_generation)
         {
-            for socket in iter_life_sockets(context, life) {
+            for socket in iter_lifetime_sockets(context, lifetime) {
                 self.sinks.remove(&socket);
             }
-            self.start_process(context, Some(life))?;
+            self.start_process(context, Some(lifetime))?;
         }
         Ok(false)
     }
 
-    fn start_process(&mut self, context: &mut Context, life: Option<Life>) -> anyhow::Result<()> {
-        let generation = life.map_or(0, |life| life.endpoint.generation);
+    fn start_process(
+        &mut self,
+        context: &mut Context,
+        lifetime: Option<Lifetime>,
+    ) -> anyhow::Result<()> {
+        let generation = lifetime.map_or(0, |lifetime| lifetime.endpoint.generation);
         let mut command = Command::new(&context.executable);
         command
             .args(["lab", "endpoint"])
@@ -147,7 +163,7 @@ impl EndpointSlot {
         command
             .stdin(Stdio::piped())
             .stdout(context.update_pipe.try_clone()?);
-        if life.is_none() {
+        if lifetime.is_none() {
             let scenario = context.placement.plan.schedule.scenario();
             command.env("GLIBC_TUNABLES", get_malloc_tunables(scenario));
         }
@@ -170,7 +186,7 @@ impl EndpointSlot {
         self.running = Some(Running {
             process,
             generation,
-            life,
+            lifetime,
         });
         Ok(())
     }
@@ -183,11 +199,17 @@ fn write_instruction(process: &Process, instruction: Instruction) {
         .map(|input| write_message(input, &instruction));
 }
 
-fn iter_life_sockets(context: &Context, life: Life) -> impl Iterator<Item = SocketId> + use<> {
-    let sockets = context.placement.plan.iter_sockets(life.endpoint.target);
+fn iter_lifetime_sockets(
+    context: &Context,
+    lifetime: Lifetime,
+) -> impl Iterator<Item = SocketId> + use<> {
+    let sockets = context
+        .placement
+        .plan
+        .iter_sockets(lifetime.endpoint.target);
     // On the trunk, all sockets of a process have one real address.
     let max_count = (context.placement.trunk.as_ref()).map_or(usize::MAX, |_| 1);
-    (sockets.filter(move |socket| socket.address_index == life.address_index)).take(max_count)
+    (sockets.filter(move |socket| socket.address_index == lifetime.address_index)).take(max_count)
 }
 
 /// A thread that holds a dead process's address, answers nothing, and records stray flow traffic.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Times {
-    /// The signal was sent, or the life had ended.
+    /// The signal was sent, or the lifetime had ended.
     pub stopped_at: Option<Micros>,
     /// The successor was ready, or the flows were damaged.
     pub applied_at: Option<Micros>,

@@ -13,7 +13,7 @@ use pumice_node::config::{AdminAddress, NodeConfig};
 use pumice_testbed::Process;
 use pumice_testbed::cpu::{CpuMeter, iter_threads, set_affinity};
 use pumice_wire::GatewayState;
-use pumice_workload::{Life, Notice};
+use pumice_workload::{Lifetime, Notice};
 
 use super::child::{create_error, spawn_child};
 use super::cores::AffinityGuard;
@@ -30,7 +30,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Running {
     process: Process,
-    life: Life,
+    lifetime: Lifetime,
     /// Empty until the process is ready, and so has all of its threads.
     cpu_meter: CpuMeter,
     /// Dropping it ends the thread that polls the status.
@@ -97,11 +97,14 @@ impl GatewaySlot {
         }
     }
 
-    /// Reaps a process that has exited, and starts the life that is due. Returns whether it awaits
+    /// Reaps a process that has exited, and starts the lifetime that is due. Returns whether it awaits
     /// an exit.
     pub fn reconcile(&mut self, context: &mut Context) -> anyhow::Result<bool> {
-        if let Some(Running { process, life, .. }) = &mut self.running {
-            let end_event = life
+        if let Some(Running {
+            process, lifetime, ..
+        }) = &mut self.running
+        {
+            let end_event = lifetime
                 .end_event
                 .filter(|&event| event < context.applied_event_count);
             let Some(status) = process.poll_exit() else {
@@ -114,7 +117,7 @@ impl GatewaySlot {
                     format_args!("ended unexpectedly ({status})"),
                 ));
             };
-            if life.is_drained {
+            if lifetime.is_drained {
                 context.fault_log.note_stopped(Notice {
                     event,
                     at: context.get_time(),
@@ -123,8 +126,8 @@ impl GatewaySlot {
             self.running = None;
             self.discard_traffic()?;
         }
-        if let Some(life) = context.take_due_life(self.target, &mut self.next_generation) {
-            self.start_process(context, life)?;
+        if let Some(lifetime) = context.take_due_lifetime(self.target, &mut self.next_generation) {
+            self.start_process(context, lifetime)?;
         }
         Ok(false)
     }
@@ -156,7 +159,7 @@ impl GatewaySlot {
             .as_ref()
             .filter(|_| !timeline.is_paused(self.target, context.get_time()))?;
         let status = fetch_status(&self.admin_address, STATUS_TIMEOUT).ok()?;
-        Some((running.life.endpoint.generation, status))
+        Some((running.lifetime.endpoint.generation, status))
     }
 
     /// Makes the addresses of the process that has ended answer nothing.
@@ -176,14 +179,14 @@ impl GatewaySlot {
         Ok(())
     }
 
-    fn start_process(&mut self, context: &Context, life: Life) -> anyhow::Result<()> {
+    fn start_process(&mut self, context: &Context, lifetime: Lifetime) -> anyhow::Result<()> {
         self.black_holes.clear();
         let mut command = Command::new(&context.executable);
         command.args(["gateway", "--config"]).arg(&self.config_path);
         command.stdin(Stdio::null()).stdout(Stdio::null());
         let name = get_process_name(
             &format!("gateway-{}", self.target.index),
-            life.endpoint.generation,
+            lifetime.endpoint.generation,
         );
         let mut process = {
             let cores = context.gateway_cores.get(&self.target.index);
@@ -203,13 +206,17 @@ impl GatewaySlot {
                     if status.state != GatewayState::Starting {
                         interval = STATUS_INTERVAL;
                     }
-                    let _ = inputs.send(Input::GatewayStatus(life, Box::new(status), read_clock()));
+                    let _ = inputs.send(Input::GatewayStatus(
+                        lifetime,
+                        Box::new(status),
+                        read_clock(),
+                    ));
                 }
             }
         });
         self.running = Some(Running {
             process,
-            life,
+            lifetime,
             cpu_meter: CpuMeter::default(),
             _monitor: monitor,
         });

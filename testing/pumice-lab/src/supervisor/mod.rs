@@ -28,7 +28,7 @@ use pumice_node::admin::Status;
 use pumice_node::keys::{generate_keys, save_keys};
 use pumice_testbed::cpu::get_affinity;
 use pumice_wire::Instant;
-use pumice_workload::{Life, Progress};
+use pumice_workload::{Lifetime, Progress};
 
 use self::cores::{AffinityGuard, reserve_cores};
 pub use self::external::{run_external_gateways, write_gateway_configs};
@@ -100,8 +100,8 @@ pub struct RunProgress {
 /// What the supervisor's helper threads tell it.
 enum Input {
     Update(Update),
-    /// A gateway's life, its status, and when that was read.
-    GatewayStatus(Life, Box<Status>, Instant),
+    /// A gateway's lifetime, its status, and when that was read.
+    GatewayStatus(Lifetime, Box<Status>, Instant),
     Stray(StrayRecord),
     /// From the supervisor of the machine with this index.
     Peer(usize, Vec<Observation>),
@@ -148,15 +148,16 @@ impl Context {
                 .is_paused(target, self.get_time())
     }
 
-    /// Returns the life of `target` that the applied events have started and not ended, unless its
+    /// Returns the lifetime of `target` that the applied events have started and not ended, unless its
     /// generation is below `next_generation`, and advances that past it.
-    fn take_due_life(&self, target: Target, next_generation: &mut usize) -> Option<Life> {
+    fn take_due_lifetime(&self, target: Target, next_generation: &mut usize) -> Option<Lifetime> {
         let is_applied = |event: usize| event < self.applied_event_count;
-        let lives = &self.placement.plan.timeline.get_lives(target)[*next_generation..];
-        let started_count = lives.partition_point(|life| life.start_event.is_none_or(is_applied));
+        let lifetimes = &self.placement.plan.timeline.get_lifetimes(target)[*next_generation..];
+        let started_count =
+            lifetimes.partition_point(|lifetime| lifetime.start_event.is_none_or(is_applied));
         *next_generation += started_count;
-        let life = lives[..started_count].last()?;
-        (!life.end_event.is_some_and(is_applied)).then_some(*life)
+        let lifetime = lifetimes[..started_count].last()?;
+        (!lifetime.end_event.is_some_and(is_applied)).then_some(*lifetime)
     }
 }
 

@@ -404,16 +404,16 @@ impl<'a> Supervisor<'a> {
             Input::Stray(stray) => self.records.append(&Record::Stray(stray))?,
             Input::Peer(machine, observations) => (observations.into_iter())
                 .for_each(|observation| self.handle_observation(machine, observation)),
-            Input::GatewayStatus(life, status, read_at) => {
+            Input::GatewayStatus(lifetime, status, read_at) => {
                 let is_ready = status.state == GatewayState::Ready;
-                let previous = self.gateway_statuses.insert(life.endpoint, *status);
+                let previous = self.gateway_statuses.insert(lifetime.endpoint, *status);
                 let was_starting =
                     previous.is_none_or(|status| status.state == GatewayState::Starting);
-                let slot = self.gateways.get_mut(&life.endpoint.target.index);
+                let slot = self.gateways.get_mut(&lifetime.endpoint.target.index);
                 if let Some(slot) = slot.filter(|_| was_starting && is_ready) {
                     slot.start_cpu_meter();
                 }
-                if let Some(event) = life.start_event.filter(|_| was_starting && is_ready) {
+                if let Some(event) = lifetime.start_event.filter(|_| was_starting && is_ready) {
                     let at = context.convert_instant(read_at);
                     context.fault_log.note_applied(Notice { event, at });
                 }

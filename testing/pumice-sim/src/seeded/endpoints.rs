@@ -182,10 +182,10 @@ impl Run<'_> {
             random_seed: self.generator.draw_seed(),
         });
         let process = self.spawn_host(start, 0);
-        let life = plan
-            .find_life(id.endpoint)
-            .filter(|life| life.endpoint_id.is_inside());
-        if let Some(event) = life.and_then(|life| life.start_event) {
+        let lifetime = plan
+            .find_lifetime(id.endpoint)
+            .filter(|lifetime| lifetime.endpoint_id.is_inside());
+        if let Some(event) = lifetime.and_then(|lifetime| lifetime.start_event) {
             self.schedule_task(time, Task::PollRegistration { id: process, event });
         }
         process

@@ -152,10 +152,10 @@ impl Run<'_> {
                 target,
             } = fault.operation
             {
-                let earlier_lives = (self.plan.timeline.get_lives(target).iter())
-                    .take_while(|life| life.start_event != Some(event));
-                let identifiers = earlier_lives
-                    .map(|life| life.endpoint_id)
+                let earlier_lifetimes = (self.plan.timeline.get_lifetimes(target).iter())
+                    .take_while(|lifetime| lifetime.start_event != Some(event));
+                let identifiers = earlier_lifetimes
+                    .map(|lifetime| lifetime.endpoint_id)
                     .filter(|id| id.is_inside());
                 self.settings.revoked_endpoints.extend(identifiers);
             }

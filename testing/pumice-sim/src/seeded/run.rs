@@ -23,12 +23,12 @@ pub enum Task {
     /// The index into the schedule's events.
     Event(usize),
     Step(Step),
-    /// A target that has drained exits, unless a restart has ended that life.
+    /// A target that has drained exits, unless a restart has ended that lifetime.
     Exit {
         target: Target,
         event: usize,
     },
-    /// Ends the fault of this event if the life that it started is registered with every gateway.
+    /// Ends the fault of this event if the lifetime that it started is registered with every gateway.
     PollRegistration {
         id: ProcessId,
         event: usize,
@@ -48,12 +48,12 @@ pub enum Task {
     Retire(KeyId),
 }
 
-/// The processes of the current life of a target.
+/// The processes of the current lifetime of a target.
 #[derive(Default)]
 pub struct Instance {
     /// A gateway has one; an endpoint has one for each link profile.
     pub processes: Vec<(ProcessId, Option<HostId>)>,
-    /// Processes of earlier lives that still run with the same identity.
+    /// Processes of earlier lifetimes that still run with the same identity.
     pub superseded_processes: Vec<ProcessId>,
     /// The event that is draining it.
     pub drain_event: Option<usize>,
@@ -185,11 +185,11 @@ impl<'a> Run<'a> {
             task_count: 0,
         };
         for target in plan.timeline.iter_targets() {
-            if plan.timeline.get_lives(target)[0].start_event.is_none() {
-                run.start_life(target, 0);
+            if plan.timeline.get_lifetimes(target)[0].start_event.is_none() {
+                run.start_lifetime(target, 0);
             }
         }
-        run.start_life(Target::new(Role::Device, 0), 0);
+        run.start_lifetime(Target::new(Role::Device, 0), 0);
         for (index, event) in plan.schedule.events().iter().enumerate() {
             run.schedule_task(event.at, Task::Event(index));
         }
@@ -239,7 +239,7 @@ impl<'a> Run<'a> {
             Task::Event(index) => self.apply_event(index),
             Task::Exit { target, event } => {
                 if self.instances[&target].drain_event == Some(event) {
-                    self.stop_life(target);
+                    self.stop_lifetime(target);
                 }
             }
             Task::PollRegistration { id, event } => self.poll_registration(id, event),
@@ -311,11 +311,14 @@ impl<'a> Run<'a> {
                     self.start_drain(target, index);
                 }
                 Action::Move if self.can_supersede(target) => self.supersede_hosts(target),
-                _ => self.stop_life(target),
+                _ => self.stop_lifetime(target),
             }
-            let lives = self.plan.timeline.get_lives(target);
-            if let Some(life) = lives.iter().find(|life| life.start_event == Some(index)) {
-                self.start_life(target, life.endpoint.generation);
+            let lifetimes = self.plan.timeline.get_lifetimes(target);
+            if let Some(lifetime) = lifetimes
+                .iter()
+                .find(|lifetime| lifetime.start_event == Some(index))
+            {
+                self.start_lifetime(target, lifetime.endpoint.generation);
             }
             if target.role == Role::Gateway {
                 self.schedule_membership_updates();
@@ -324,7 +327,7 @@ impl<'a> Run<'a> {
         self.faults.insert(index, fault);
     }
 
-    pub fn start_life(&mut self, target: Target, generation: u32) {
+    pub fn start_lifetime(&mut self, target: Target, generation: u32) {
         let processes = match target.role {
             Role::Gateway => vec![(self.start_gateway(target.index), None)],
             _ => self.start_hosts(target, generation),
@@ -344,7 +347,7 @@ impl<'a> Run<'a> {
         );
     }
 
-    pub fn stop_life(&mut self, target: Target) {
+    pub fn stop_lifetime(&mut self, target: Target) {
         self.stop_superseded_hosts(target);
         for id in self.iter_processes(target) {
             self.finish_host(id, pumice_check::Outcome::Died);

@@ -149,8 +149,8 @@ impl Run<'_> {
         self.wrong_key_file_count += u64::from(self.wrong_key_file.is_some());
         if needs_restart {
             let target = Target::new(Role::Gateway, index);
-            self.stop_life(target);
-            self.start_life(target, 0);
+            self.stop_lifetime(target);
+            self.start_lifetime(target, 0);
         }
         self.reload_settings(index);
         self.schedule_membership_updates();

@@ -17,14 +17,14 @@ impl Run<'_> {
     /// then compare wall clocks.
     pub fn can_supersede(&self, target: Target) -> bool {
         let now = self.cluster.now();
-        let mut lives = self.plan.timeline.get_lives(target).iter();
+        let mut lifetimes = self.plan.timeline.get_lifetimes(target).iter();
         let min_age = match self.has_clock_step(target) {
             true => self.history.log.lease,
             false => MILLISECOND,
         };
         self.script.tuning.has_superseded_processes
             && matches!(target.role, Role::Backend | Role::Client)
-            && lives.any(|life| life.end == now && now - life.start > min_age)
+            && lifetimes.any(|lifetime| lifetime.end == now && now - lifetime.start > min_age)
     }
 
     /// Ends the load of `target`, whose agent keeps its flows, heartbeats and listener. Half of the

@@ -114,7 +114,7 @@ impl Run<'_> {
     fn list_divergences(&self) -> Vec<String> {
         let mut expected: Vec<_> = (self.list_hosts().into_iter())
             .filter_map(|(id, host)| {
-                let endpoint_id = self.plan.find_life(host.endpoint)?.endpoint_id;
+                let endpoint_id = self.plan.find_lifetime(host.endpoint)?.endpoint_id;
                 let address = self.cluster.get_endpoint(id)?.address;
                 let has_offer = host.endpoint.target.role == Role::Backend;
                 endpoint_id
@@ -146,11 +146,11 @@ impl Run<'_> {
                 .filter(|&target| self.plan.is_destination(target, flow));
             // A server that moves takes another inner address.
             acceptors
-                .filter_map(|target| timeline.get_lives(target).last())
-                .any(|life| {
-                    life.end == NEVER
-                        && life.start + self.history.log.lease < ended_at
-                        && (life.endpoint_id.is_inside() || life.address_index == 0)
+                .filter_map(|target| timeline.get_lifetimes(target).last())
+                .any(|lifetime| {
+                    lifetime.end == NEVER
+                        && lifetime.start + self.history.log.lease < ended_at
+                        && (lifetime.endpoint_id.is_inside() || lifetime.address_index == 0)
                 })
         };
         (self.history.ends.iter())

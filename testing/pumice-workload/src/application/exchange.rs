@@ -127,12 +127,14 @@ impl Application<'_> {
         let (plan, flow) = (self.plan, &mut self.flows[index]);
         if let Some(id) = flow.id {
             let acceptor = decode_acceptor(greeting);
-            let life = plan.find_life(acceptor);
-            flow.acceptor = life.map(|life| life.endpoint);
+            let lifetime = plan.find_lifetime(acceptor);
+            flow.acceptor = lifetime.map(|lifetime| lifetime.endpoint);
             // The acceptor's own record may be on another host, so both identifiers are recorded.
-            if let Some(life) = life.filter(|life| life.endpoint_id != flow.identity.peer_id) {
+            if let Some(lifetime) =
+                lifetime.filter(|lifetime| lifetime.endpoint_id != flow.identity.peer_id)
+            {
                 self.records
-                    .extend([life.endpoint_id, flow.identity.peer_id].map(|id| {
+                    .extend([lifetime.endpoint_id, flow.identity.peer_id].map(|id| {
                         Record::Identity(IdentityRecord {
                             endpoint: acceptor,
                             endpoint_id: id.0,

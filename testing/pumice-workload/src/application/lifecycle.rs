@@ -204,8 +204,10 @@ impl Application<'_> {
         };
         // The peer's last datagram may still have been in flight when this end saw the flow first.
         let span = flow.opened_at.saturating_sub(SECOND)..=schedule.duration();
-        let lives = peer.map_or(&[][..], |peer| self.plan.timeline.get_lives(peer));
-        lives.iter().any(|life| span.contains(&life.end))
+        let lifetimes = peer.map_or(&[][..], |peer| self.plan.timeline.get_lifetimes(peer));
+        lifetimes
+            .iter()
+            .any(|lifetime| span.contains(&lifetime.end))
             || schedule.events().iter().any(|event| {
                 matches!(&event.operation, Operation::Forget { flows, .. } if flows.contains(id))
                     && span.contains(&event.at)

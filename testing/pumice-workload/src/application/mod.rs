@@ -117,7 +117,7 @@ pub struct Application<'a> {
 
 impl<'a> Application<'a> {
     /// Starts the application of `host` on `stack`. It offers no load before
-    /// [`start_load`](Self::start_load), and skips what was scheduled before its life.
+    /// [`start_load`](Self::start_load), and skips what was scheduled before its lifetime.
     pub fn new(
         plan: &'a Plan,
         tally: &'a dyn Tally,
@@ -126,9 +126,10 @@ impl<'a> Application<'a> {
         now: Instant,
     ) -> Self {
         let HostId { endpoint, .. } = host;
-        let life = plan.find_life(endpoint);
-        let life_start = life.map_or(0, |life| life.start);
-        let first_event = (life.and_then(|life| life.start_event)).map_or(0, |event| event + 1);
+        let lifetime = plan.find_lifetime(endpoint);
+        let lifetime_start = lifetime.map_or(0, |lifetime| lifetime.start);
+        let first_event =
+            (lifetime.and_then(|lifetime| lifetime.start_event)).map_or(0, |event| event + 1);
         if let Some(address) = plan.find_listen_address(host) {
             let service = plan.get_service_id(endpoint.target);
             let listener = Listener {
@@ -141,7 +142,7 @@ impl<'a> Application<'a> {
         let opens = (0..plan.schedule.scenario().flows.len()).filter_map(|class| {
             let (shard, shard_count) = plan.find_open_shard(host, class)?;
             let mut rest = Box::new(plan.schedule.iter_opens(class, shard, shard_count));
-            let next = rest.find(|&(at, _)| at >= life_start);
+            let next = rest.find(|&(at, _)| at >= lifetime_start);
             Some(Opens { next, rest })
         });
         let mut application = Self {

@@ -85,13 +85,13 @@ impl<'a> Application<'a> {
         self.selections = selections;
     }
 
-    /// Whether this host's life ends before it could start all of its share of `burst`, which is
+    /// Whether this host's lifetime ends before it could start all of its share of `burst`, which is
     /// due `at`. No other host would take over the rest, so it leaves the whole `count` to them.
     fn is_stopped_during(&self, at: Micros, burst: &Burst) -> bool {
-        let life = self.plan.find_life(self.host.endpoint);
+        let lifetime = self.plan.find_lifetime(self.host.endpoint);
         !burst.via.is_empty()
             && burst.count.is_some()
-            && life.is_some_and(|life| life.end <= at + burst.over)
+            && lifetime.is_some_and(|lifetime| lifetime.end <= at + burst.over)
     }
 
     /// Lets the selections whose scan has passed `index` consider that newly live flow.

@@ -20,10 +20,10 @@ const REORDER_DELAY: Micros = 10_000;
 /// Delays are rounded up to a tick of a tenth of the mean delay, within this range, so that
 /// one wake-up and one system call serve many datagrams.
 const TICK_RANGE: Range<Micros> = 50..1000;
-/// One call of [`Link::deliver_due`] starts no further batch once it has passed on this many bytes,
+/// One call of [`EmulatedLink::deliver_due`] starts no further batch once it has passed on this many bytes,
 /// so that the host sends its answers while their flows are still in the cache.
 const DELIVERY_BUDGET_BYTES: usize = 32 << 10;
-/// A batch of [`Link::send_due`] takes no further tick once it has this many datagrams.
+/// A batch of [`EmulatedLink::send_due`] takes no further tick once it has this many datagrams.
 const SEND_BATCH_LENGTH: usize = 2048;
 
 /// What became of a datagram that the host sent.
@@ -33,7 +33,7 @@ pub struct Departure {
     pub gateway: u16,
     /// The address on that gateway.
     pub destination: SocketAddr,
-    /// Whether the caller must send it now. Otherwise it is dropped, or [`Link::send_due`] yields it.
+    /// Whether the caller must send it now. Otherwise it is dropped, or [`EmulatedLink::send_due`] yields it.
     pub is_immediate: bool,
 }
 
@@ -74,9 +74,9 @@ impl<'a> IncomingDatagram<'a> {
 
 /// The path between one host and the gateways.
 #[derive(Debug)]
-pub struct Link<'a> {
+pub struct EmulatedLink<'a> {
     plan: &'a Plan,
-    conditions: pumice_check::Link,
+    conditions: pumice_check::LinkConditions,
     delay: Micros,
     jitter: Micros,
     tick: Micros,
@@ -92,7 +92,7 @@ pub struct Link<'a> {
     inbound: DelayQueue,
 }
 
-impl<'a> Link<'a> {
+impl<'a> EmulatedLink<'a> {
     /// The link of `host`. The scenario's seed and `host` determine its random choices.
     pub fn new(plan: &'a Plan, host: HostId) -> Self {
         let conditions = plan.get_link(host);

@@ -11,7 +11,7 @@ mod tests;
 
 use pumice_wire::{Datagram, Frame, Packet, SessionId};
 
-pub use link::{Departure, IncomingDatagram, Link, OutgoingDatagram};
+pub use link::{Departure, EmulatedLink, IncomingDatagram, OutgoingDatagram};
 pub(crate) use plain::compute_plain_session_id;
 pub use plain::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet};
 pub use routes::Routes;

@@ -127,19 +127,22 @@ fn build_spans(
         .map(|span| span.start + detection_delay..span.end)
         .collect();
     let mut drains = Vec::new();
-    let lives = timeline.get_lives(target);
-    if let Some(first) = lives.first().filter(|life| life.start_event.is_some()) {
+    let lifetimes = timeline.get_lifetimes(target);
+    if let Some(first) = lifetimes
+        .first()
+        .filter(|lifetime| lifetime.start_event.is_some())
+    {
         outages.push(0..first.start);
         withdrawals.push(0..first.start + ANNOUNCEMENT_DELAY);
     }
-    for (index, life) in lives.iter().enumerate() {
-        let next_start = lives.get(index + 1).map_or(NEVER, |next| next.start);
-        let (spans, delay) = match life.is_drained {
+    for (index, lifetime) in lifetimes.iter().enumerate() {
+        let next_start = lifetimes.get(index + 1).map_or(NEVER, |next| next.start);
+        let (spans, delay) = match lifetime.is_drained {
             true => (&mut drains, 0),
             false => (&mut outages, detection_delay),
         };
-        spans.push(life.end..next_start);
-        let withdrawn_at = life.end + delay;
+        spans.push(lifetime.end..next_start);
+        let withdrawn_at = lifetime.end + delay;
         withdrawals.push(withdrawn_at..withdrawn_at.max(next_start) + ANNOUNCEMENT_DELAY);
     }
     let mut failure_times: Vec<_> = (outages.iter().chain(&drains))

@@ -7,7 +7,7 @@ use pumice_wire::SessionId;
 
 use super::{find_packet, iter_frames};
 use crate::plan::{get_inside_address, shorten_address};
-use crate::{Life, Plan, SocketId};
+use crate::{Lifetime, Plan, SocketId};
 
 /// Datagrams that a process reads this soon after it resumes may have queued during its pause.
 const BACKLOG_TIME: Micros = SECOND;
@@ -16,26 +16,27 @@ const BACKLOG_TIME: Micros = SECOND;
 /// packet's inner destination shows which identity the gateway meant.
 #[derive(Debug)]
 pub struct StrayDetector<'a> {
-    /// The inside lives that hold the address, in order.
-    lives: &'a [Life],
+    /// The inside lifetimes that hold the address, in order.
+    lifetimes: &'a [Lifetime],
     pauses: &'a [Range<Micros>],
 }
 
 impl<'a> StrayDetector<'a> {
     /// The detector of `socket`.
     pub fn new(plan: &'a Plan, socket: SocketId) -> Self {
-        let all_lives = plan.timeline.get_lives(socket.target);
-        let mut groups = all_lives.chunk_by(|a, b| a.address_index == b.address_index);
-        let lives = groups.nth(socket.address_index as usize);
+        let all_lifetimes = plan.timeline.get_lifetimes(socket.target);
+        let mut groups = all_lifetimes.chunk_by(|a, b| a.address_index == b.address_index);
+        let lifetimes = groups.nth(socket.address_index as usize);
         Self {
-            lives: (lives.filter(|lives| lives[0].endpoint_id.is_inside())).unwrap_or(&[]),
+            lifetimes: (lifetimes.filter(|lifetimes| lifetimes[0].endpoint_id.is_inside()))
+                .unwrap_or(&[]),
             pauses: plan.timeline.get_pauses(socket.target),
         }
     }
 
     /// Yields a record for each packet of `datagram`, read at `time`, that is meant for a departed
-    /// identity. `holder` is the life that reads it, if any, and `has_session` tells whether that
-    /// life's agent has a session after it has handled `datagram`.
+    /// identity. `holder` is the lifetime that reads it, if any, and `has_session` tells whether that
+    /// lifetime's agent has a session after it has handled `datagram`.
     pub fn find_strays(
         &self,
         time: Micros,
@@ -43,15 +44,17 @@ impl<'a> StrayDetector<'a> {
         holder: Option<Endpoint>,
         has_session: impl Fn(SessionId) -> bool,
     ) -> impl Iterator<Item = StrayRecord> {
-        let holder_life = (self.lives.iter()).find(|life| Some(life.endpoint) == holder);
-        let earlier_lives = match holder_life {
-            Some(holder) => {
-                (self.lives).partition_point(|life| life.endpoint_id < holder.endpoint_id)
-            }
-            None => self.lives.partition_point(|life| life.end <= time),
+        let holder_lifetime =
+            (self.lifetimes.iter()).find(|lifetime| Some(lifetime.endpoint) == holder);
+        let earlier_lifetimes = match holder_lifetime {
+            Some(holder) => (self.lifetimes)
+                .partition_point(|lifetime| lifetime.endpoint_id < holder.endpoint_id),
+            None => self
+                .lifetimes
+                .partition_point(|lifetime| lifetime.end <= time),
         };
-        let departed_lives = &self.lives[..earlier_lives];
-        let inspected = if departed_lives.is_empty() {
+        let departed_lifetimes = &self.lifetimes[..earlier_lifetimes];
+        let inspected = if departed_lifetimes.is_empty() {
             &[]
         } else {
             datagram
@@ -60,11 +63,14 @@ impl<'a> StrayDetector<'a> {
             let packet = find_packet(&frame)?;
             let destination = shorten_address(packet.tuple.destination.ip);
             // An identity that has restarted here is the rightful receiver, even before it reads.
-            let started_lives = self.lives.iter().take_while(|life| life.start <= time);
-            let departed = started_lives
-                .filter(|life| get_inside_address(life.endpoint_id) == destination)
+            let started_lifetimes = self
+                .lifetimes
+                .iter()
+                .take_while(|lifetime| lifetime.start <= time);
+            let departed = started_lifetimes
+                .filter(|lifetime| get_inside_address(lifetime.endpoint_id) == destination)
                 .last()
-                .filter(|life| departed_lives.contains(life))?;
+                .filter(|lifetime| departed_lifetimes.contains(lifetime))?;
             let session_id = packet.get_session_option().ok()?.session_id;
             Some(StrayRecord {
                 departed: departed.endpoint,

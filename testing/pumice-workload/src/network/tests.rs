@@ -14,7 +14,7 @@ use pumice_wire::{
 };
 
 use crate::{
-    GatewayAddresses, Host, HostId, IncomingDatagram, Link, MemoryTally, Plan, PlanOptions,
+    EmulatedLink, GatewayAddresses, Host, HostId, IncomingDatagram, MemoryTally, Plan, PlanOptions,
     StrayDetector,
 };
 
@@ -136,7 +136,7 @@ fn link_delays_and_drops_and_records_only_drops_toward_live_gateways() {
         "endpoint",
         &format!("network.inside = {{ rtt = '20ms', loss = 0.25 }}\n{events}"),
     );
-    let (mut link, bytes) = (Link::new(&plan, BACKEND), build_datagram(&plan));
+    let (mut link, bytes) = (EmulatedLink::new(&plan, BACKEND), build_datagram(&plan));
     for (port, is_live) in [(100, true), (101, false)] {
         let transmit = Transmit {
             destination: get_address(port),
@@ -178,7 +178,7 @@ fn traffic_is_stray_only_while_its_identity_is_gone_from_the_address() {
         StrayDetector::new(&plan, plan.get_socket(BACKEND)),
         build_datagram(&plan),
     );
-    let get_life = |generation| Endpoint {
+    let get_lifetime = |generation| Endpoint {
         generation,
         ..BACKEND.endpoint
     };
@@ -190,13 +190,14 @@ fn traffic_is_stray_only_while_its_identity_is_gone_from_the_address() {
         (7, Some(2), false, Some((1, None))),
         (7, Some(2), true, Some((1, Some(2)))),
     ] {
-        let strays = detector.find_strays(seconds * SECOND, &bytes, holder.map(get_life), |_| {
-            has_session
-        });
+        let strays =
+            detector.find_strays(seconds * SECOND, &bytes, holder.map(get_lifetime), |_| {
+                has_session
+            });
         let found = strays.map(|stray| {
             (
                 stray.departed.generation,
-                stray.accepted_by.map(|life| life.generation),
+                stray.accepted_by.map(|lifetime| lifetime.generation),
             )
         });
         assert_eq!(
