@@ -166,12 +166,16 @@ impl Registration {
         }
     }
 
-    /// The round trip of the heartbeat that `ack` answers.
+    /// The round trip of the heartbeat that `ack` answers. A reordered or replayed answer says nothing about the present.
     pub fn get_round_trip_time(&self, now: Instant, ack: &HeartbeatAck) -> Option<Duration> {
         let millis = self
             .get_uptime_millis(now)
             .checked_sub(ack.echoed_uptime_millis)?;
-        (ack.echoed_uptime_millis != 0).then(|| Duration::from_millis(millis))
+        let lease = self
+            .leases
+            .get(&GatewayKey::from_address(ack.gateway.data_address));
+        (ack.echoed_uptime_millis > lease.map_or(0, |lease| lease.last_echoed_uptime_millis))
+            .then(|| Duration::from_millis(millis))
     }
 
     /// Takes an authenticated answer, and returns the final state that it proves, if any.
@@ -191,9 +195,7 @@ impl Registration {
             .entry(key)
             .or_insert(Lease::new(now, ack.gateway));
         if ack.echoed_uptime_millis != 0 {
-            // A reordered or replayed answer says nothing about the present.
-            let is_newest = ack.echoed_uptime_millis > lease.last_echoed_uptime_millis;
-            lease.add_round_trip(now, round_trip.filter(|_| is_newest)?);
+            lease.add_round_trip(now, round_trip?);
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
             lease.is_accepted = ack.verdict == Verdict::Accepted;
             lease.unknown_service_mask = ack.unknown_service_mask;
