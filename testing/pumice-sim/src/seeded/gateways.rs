@@ -8,7 +8,10 @@ use pumice_wire::{Horizon, Instant, KeyId};
 
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
-use crate::{Gateway, ProcessId, Program};
+use crate::{Gateway, ProcessId, Processor, Program};
+
+/// The datagrams that wait for a finite CPU before further ones are dropped.
+const SOCKET_CAPACITY: usize = 4096;
 
 impl Run<'_> {
     pub fn start_gateway(&mut self, index: u32) -> ProcessId {
@@ -57,6 +60,10 @@ impl Run<'_> {
             &[addresses.data, addresses.control],
             clock,
         );
+        if let Some(datagram_time) = self.script.tuning.datagram_time {
+            self.cluster
+                .set_processor(id, Processor::new(datagram_time, SOCKET_CAPACITY));
+        }
         self.add_superseded_addresses(id);
         id
     }

@@ -9,6 +9,7 @@ mod network;
 mod run;
 mod script;
 mod stale_nodes;
+mod storm;
 mod superseded;
 mod verdict;
 mod windows;
@@ -23,6 +24,7 @@ use rayon::prelude::*;
 use run::{Run, create_plan};
 use script::Script;
 pub use script::{NAT_OFFSET, OTHER_SIZE_OFFSET};
+pub use storm::STORM_SEEDS;
 
 use crate::plain::{FIRST_PLAIN_SEED, execute_plain_seed};
 

@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use super::faults::add_faults;
 use super::network::{Disturbance, Effect};
 use super::stale_nodes::{StaleNode, WrongKeyFile};
+use super::storm::{STORM_SEEDS, add_storm};
 use crate::NatKind;
 
 pub const MILLISECOND: Micros = 1000;
@@ -79,6 +80,8 @@ pub struct Tuning {
     pub is_cluster_large: bool,
     /// Whether the heartbeats of many backends are late.
     pub has_congestion: bool,
+    /// What a datagram costs a gateway whose CPU is finite.
+    pub datagram_time: Option<Micros>,
 }
 
 /// The whole input of one run.
@@ -147,7 +150,8 @@ impl Script {
             seed >= NAT_OFFSET,
             seed.checked_sub(NAT_OFFSET).unwrap_or(seed),
         );
-        let is_cluster_large = (seed % 4 == 3) != (seed >= OTHER_SIZE_OFFSET);
+        let is_storm = STORM_SEEDS.contains(&seed);
+        let is_cluster_large = (seed % 4 == 3) != (seed >= OTHER_SIZE_OFFSET && !is_storm);
         let seed = seed.checked_sub(OTHER_SIZE_OFFSET).unwrap_or(seed);
         let generator = &mut Generator::new(seed, 0);
         let fault_span = generator.draw_number(2 * SECOND..=8 * SECOND);
@@ -173,6 +177,10 @@ impl Script {
             nat_kind: None,
         };
         script.tuning.is_cluster_large = is_cluster_large;
+        if is_storm {
+            add_storm(&mut script, generator);
+            return script;
+        }
         script.select_variants(seed, generator);
         script.limit_load_to_window();
         let mut windows = Vec::from_iter(Some(100 * MILLISECOND..fault_span));
@@ -391,5 +399,6 @@ fn draw_tuning(generator: &mut Generator, has_silence: bool) -> Tuning {
         stale_node: None,
         is_cluster_large: false,
         has_congestion: false,
+        datagram_time: None,
     }
 }

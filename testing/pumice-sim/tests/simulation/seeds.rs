@@ -1,7 +1,9 @@
 //! The quick set of seeds, the seeds that have failed before, and determinism.
 
 use pumice_gateway::Event;
-use pumice_sim::{FIRST_PLAIN_SEED, NAT_OFFSET, OTHER_SIZE_OFFSET, run_seed, run_seeds};
+use pumice_sim::{
+    FIRST_PLAIN_SEED, NAT_OFFSET, OTHER_SIZE_OFFSET, STORM_SEEDS, run_seed, run_seeds,
+};
 
 const QUICK_SEED_COUNT: u64 = 2000;
 
@@ -68,4 +70,11 @@ fn seeds_with_plain_peers_keep_every_promise() {
     ] {
         assert!(result.marks[&mark] > 100, "{mark:?}");
     }
+}
+
+#[test]
+fn seeds_with_storms_keep_every_promise() {
+    let result = run_seeds(STORM_SEEDS.start..STORM_SEEDS.start + 100, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    assert!(result.marks[&("event", Event::QueryQueued.get_name())] > 0);
 }

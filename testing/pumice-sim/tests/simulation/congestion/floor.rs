@@ -90,13 +90,13 @@ fn print_stalls_over_floor() {
     storms.retain(|(name, _)| name.contains(&filter));
     storms.into_par_iter().with_max_len(1).for_each(|(name, storm)| {
         let floor = measure_floor(storm);
-for factor in [2, 20] {
+        for factor in [2, 20] {
             let outcome = spread_burst(storm, floor / factor, 2 * floor).run_to_end();
             let [p99, max, connect] = [outcome.p99_stall, outcome.max_stall, outcome.max_connect_time]
                 .map(|time| time.saturating_sub(STALL_ALLOWANCE) as f32 / floor as f32);
             println!(
-                "| {name} | {:.2} | {factor} | {} | {p99:.2} | {max:.2} | {:.1} | {connect:.2} | probes {} rec {}",
-                floor as f32 / SECOND as f32, outcome.broken_count, outcome.packets_per_flow, outcome.probe_count, outcome.recovery_count
+                "| {name} | {:.2} | {factor} | {} | {p99:.2} | {max:.2} | {:.1} | {connect:.2} |",
+                floor as f32 / SECOND as f32, outcome.broken_count, outcome.packets_per_flow
             );
         }
     });
