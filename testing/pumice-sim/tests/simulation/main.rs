@@ -11,6 +11,7 @@ mod fixtures;
 mod harness;
 mod migration;
 mod overload;
+mod plain_resets;
 mod readiness;
 mod regressions;
 mod seeds;
