@@ -24,7 +24,7 @@ The price is that `pumice flows` cannot list these flows.
 | **Thresholds** | Chosen. Each backend reports the worst rendezvous draw among its flows. That bounds the candidates with no history at any gateway. |
 
 A miss sends a query with the header's numbers, and holds the segment. Forwarding first would save a round trip when the first candidate is right, but would show a client's payload to wrong backends.
-It also explains part of the gap to conntrackd below. Outbound flows need no search: a port block names its owner.
+It may explain part of the gap to conntrackd below. Outbound flows need no search: a port block names its owner.
 
 ## When to reset
 
@@ -60,6 +60,11 @@ The backend stayed at 20 MB. The second on XDP is probably one lost SYN; its cau
 | Pumice, XDP | 848 ms | 182 MB |
 | Pumice, TUN | 2,671 ms | 56 MB |
 
+`scenarios/storm-plain.toml` passed at a tenth of its size, with 40 backends added before the kill: 158,000 flows, none broken, and a longest stall of 579 ms.
+At full size, with a load average of 100 on the 32 cores, only 596,000 of its 1,260,000 flows had opened at the kill. That run was stopped after 150 s without a verdict.
+
+A copy of the candidate scan takes 0.2 µs for 30 backends, 4.0 µs for 3,000 and 38 µs for 30,000. At the last size, 300,000 misses would need 11 CPU-seconds.
+
 ## What the simulator found
 
 Failing seeds in successive sweeps: 32 of 300, 26 of 1,000, 6 of 2,000, and about 20 of 30,000. The [bugs](bugs/plain-peers.md) are listed apart. Other failures were the check's own, and it was relaxed in three ways:
@@ -67,3 +72,5 @@ Failing seeds in successive sweeps: 32 of 300, 26 of 1,000, 6 of 2,000, and abou
 - A sender that has backed off gets 60 s more for its RST, since the bound starts at its next segment.
 - A flow whose tuple a later connection has taken needs no RST, and may get one in `LAST-ACK`.
 - Runs with cookies wait 120 s before the last exchange. Until then one segment in 1,024 passes for a cookie connection's, and its RST is vetoed.
+
+At `e5fa173`, none of the first 100,000 seeds fails. The 1,000 seeds of `cargo test` caught three of four planted faults. They missed an RST despite a silent backend, which now has a scripted test.
