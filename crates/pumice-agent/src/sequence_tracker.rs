@@ -34,6 +34,8 @@ bitflags::bitflags! {
         const WINDOW_SHRUNK = 2048;
         /// The unanswered probe only tests the path through a NAT, so its timeout ends no flow.
         const PROBE_OPTIONAL = 4096;
+        /// A restored flow took `send_unacknowledged` from a segment that may follow lost content.
+        const UNACKNOWLEDGED_GUESSED = 8192;
     }
 }
 
@@ -202,6 +204,15 @@ impl SequenceTracker {
         !self.flags.contains(Flags::RETRANSMISSION_REQUESTED)
             && end != header.sequence
             && !end.is_after(self.send_next)
+            && !self.is_untracked_content(header, length)
+    }
+
+    /// Whether the transport repeats content that it sent before the flow was restored.
+    #[inline]
+    fn is_untracked_content(&self, header: &SegmentHeader, length: usize) -> bool {
+        self.flags.contains(Flags::UNACKNOWLEDGED_GUESSED)
+            && header.get_end_sequence(length) != header.sequence
+            && header.sequence.is_before(self.send_unacknowledged)
     }
 
     pub fn mark_orphan(&mut self) {
@@ -234,6 +245,9 @@ impl SequenceTracker {
             && (length > 0 || *header != self.build_probe() && *header != self.build_ack())
         {
             self.flags -= Flags::SEQUENCES_PROVISIONAL | Flags::SEQUENCES_UNKNOWN;
+            self.flags.insert(Flags::UNACKNOWLEDGED_GUESSED);
+            self.set_initial_sequence(header.sequence);
+        } else if self.is_untracked_content(header, length) {
             self.set_initial_sequence(header.sequence);
         }
         self.last_acknowledgment = header.acknowledgment;
@@ -335,6 +349,7 @@ impl SequenceTracker {
             0
         };
         if is_current {
+            self.flags.remove(Flags::UNACKNOWLEDGED_GUESSED);
             let is_blocked = acknowledged_count == 0 && self.has_unacknowledged_content();
             (self.flags).set(Flags::WINDOW_SHRUNK, has_progress && is_blocked);
         }
@@ -387,5 +402,38 @@ impl SequenceTracker {
                 flags: TcpFlags::ACK,
                 ..SegmentHeader::default()
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_header(sequence: u32, acknowledgment: u32) -> SegmentHeader {
+        SegmentHeader {
+            sequence: SequenceNumber(sequence),
+            acknowledgment: SequenceNumber(acknowledgment),
+            flags: TcpFlags::ACK,
+            window: 1000,
+            ..SegmentHeader::default()
+        }
+    }
+
+    #[test]
+    fn restored_flow_awaits_data_that_precedes_its_first_segment() {
+        for first_length in [0, 10] {
+            let mut tracker = SequenceTracker::new(Instant::ZERO);
+            tracker.relearn_sequences();
+            tracker.handle_sent(&create_header(200, 7), first_length);
+            tracker.handle_received(Instant::ZERO, &create_header(7, 100), 0, false);
+            let lost = create_header(100, 7);
+            assert!(!tracker.is_unrequested_retransmission(&lost, 100));
+            tracker.handle_sent(&lost, 100);
+            assert!(tracker.is_content_awaited());
+            let answer = tracker.handle_received(Instant::ZERO, &create_header(7, 200), 0, false);
+            assert!(answer.has_progress);
+            tracker.handle_sent(&lost, 100);
+            assert!(!tracker.is_content_awaited());
+        }
     }
 }
