@@ -213,7 +213,7 @@ impl Checker<'_> {
                     self.count_case("timed messages");
                     let mut delay = self.measure_delay(write_time, read_time);
                     if self.has_plain_peer(ends) {
-                        delay = delay.saturating_sub(self.get_tcp_backoff(write_time, read_time));
+                        delay = delay.min(self.measure_plain_delay(write_time, read_time));
                     } else if side == SERVER && incarnations[CLIENT].is_behind_nat {
                         self.verdict.max_push_delay = self.verdict.max_push_delay.max(delay);
                         if delay <= NAT_PUSH_DELAY {
@@ -258,18 +258,13 @@ impl Checker<'_> {
         self.measure_delay(due_time, reset_time) / 2 <= self.delay_limit
     }
 
-    /// A plain peer's TCP doubles its timeout, so it retransmits a message of `start..end` up to
-    /// as long after an outage as it had waited until the end of that outage.
-    fn get_tcp_backoff(&self, start: Millis, end: Millis) -> Millis {
-        let outages = self
-            .record
-            .outages
-            .iter()
-            .filter(|outage| outage.start <= end && start <= outage.end);
-        outages
-            .map(|outage| outage.end - outage.start.min(start))
-            .max()
-            .unwrap_or(0)
+    /// Like [`Self::measure_delay`]. A plain peer's TCP doubles its timeout, so it retransmits up to
+    /// as long after an outage or a stale route as it had waited until the end of that.
+    fn measure_plain_delay(&self, start: Millis, end: Millis) -> Millis {
+        let retransmission_times = (self.record.outages.iter().chain(&self.record.stale_routes))
+            .filter(|period| period.start <= end && start <= period.end)
+            .map(|period| 2 * period.end - period.start.min(start) + RESEND_INTERVAL);
+        end.saturating_sub(retransmission_times.fold(start, Millis::max))
     }
 
     /// The part of `start..end` that follows the last outage in it.

@@ -112,6 +112,8 @@ pub struct Record {
     pub faults: Vec<(Millis, String)>,
     /// Periods in which a packet may not reach any working gateway or its peer.
     pub outages: Vec<Range<Millis>>,
+    /// Periods in which the router may have sent a plain peer's packets to a failed gateway.
+    pub stale_routes: Vec<Range<Millis>>,
     /// When every gateway was killed, to be restarted with the sealing key retired.
     pub key_loss_time: Option<Millis>,
     /// When a gateway last sent a segment to each address.

@@ -38,8 +38,9 @@ pub fn fetch_admin_page(run: &Run, ip: Ipv4Addr, path: &str) -> String {
 
 /// Routes plain peers' packets to the gateways whose `/ready` succeeds, until `is_finished`.
 pub fn maintain_routes(run: &Run, is_finished: &AtomicBool) {
-    let mut routed_ips = BTreeSet::new();
+    let (mut routed_ips, mut poll_time) = (BTreeSet::new(), 0);
     while !is_finished.load(Ordering::Relaxed) {
+        let previous_poll_time = std::mem::replace(&mut poll_time, run.recorder.read_clock());
         let mut ready_ips = run.gateway_ips.lock().unwrap().clone();
         ready_ips.retain(|ip| fetch_admin_page(run, *ip, "/ready").contains(" 200 "));
         if ready_ips != routed_ips {
@@ -55,6 +56,10 @@ pub fn maintain_routes(run: &Run, is_finished: &AtomicBool) {
                 run.hosts
                     .router
                     .run(&format!("ip route replace {kind} {prefix}{hops}"));
+            }
+            if !routed_ips.is_subset(&ready_ips) {
+                let period = previous_poll_time..run.recorder.read_clock();
+                run.recorder.lock_record().stale_routes.push(period);
             }
             routed_ips = ready_ips;
         }
