@@ -1,5 +1,7 @@
 # Congestion control without shared state
 
+[failover](failover.md) has replaced these rules.
+
 ## Problem
 
 On machines that pass 75,000 datagrams a second, a 300,000-flow storm on 40 gateways [never drained](full-size.md). The storm itself is under half a second of each link.

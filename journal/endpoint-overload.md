@@ -1,5 +1,7 @@
 # An overload that lasts
 
+[failover](failover.md) has replaced these rules.
+
 ## Problem
 
 After [congestion control](congestion-control.md), two runs at [full size](full-size.md) still lost a million flows each: one with small gateways, one with a single small outside host. The model had finite links and

@@ -1,5 +1,7 @@
 # When a flow leaves its gateway
 
+[failover](failover.md) has replaced these rules.
+
 ## Problem
 
 The stall of a flow is detection, plus recovery, plus one round trip. Recovery takes about a millisecond, so the
