@@ -39,6 +39,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
         admin_token_file: uncommented.admin_token_file.clone(),
         flow_log: Some(FlowLogConfig::new("flow-log")),
         anycast: uncommented.anycast,
+        advertise: uncommented.advertise,
         routes: uncommented.routes.clone(),
         plain: Some(PlainConfig::default()),
         egress: uncommented.egress.clone(),
