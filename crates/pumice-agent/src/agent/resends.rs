@@ -90,11 +90,13 @@ impl Agent {
         let mut prober = self.io.get_prober(now, host_index);
         host.try_probe_unlisted_seeds(&mut prober);
         let (age, horizon) = (now - wait_start, host.get_horizon());
-        // An overloaded cluster drops the SYNs of new hosts unread, and their probes would be read.
-        if age < horizon
-            || now < host.search.next_start
-            || host.connect_limiter.is_first_handshake_pending()
-        {
+        // An overloaded cluster drops the SYNs of new hosts unread, and their probes would be read. So a
+        // new host searches only when too few SYNs are left to try every gateway.
+        let min_age = match host.connect_limiter.is_first_handshake_pending() {
+            true => self.config.user_timeout / 2,
+            false => horizon,
+        };
+        if age < min_age || now < host.search.next_start {
             return false;
         }
         host.search.next_start = now
