@@ -39,3 +39,6 @@ they see their constant lengths. `pumice-wire/src/seal.rs` is the only implement
 
 A gateway with the wrong key of the right id must not take its failure as evidence about a flow. So the last two bytes are a hash of the key.
 Read as a plain field, it would turn one damaged byte into "not known yet" for ever, and the flow would hang instead of being reset. So it is outside the tag, and only a backup that fails both counts as another key's.
+
+The limit: a backup with a changed key check, a second changed byte and a matching CRC cannot be told from another key's, so its flow times out and is not reset.
+Seeds 240995, 8085785 and 8151187 built one by damaging a backup twice and recomputing the CRC. Accidental damage fails the CRC, so the fault now leaves the key check intact when it recomputes the CRC.

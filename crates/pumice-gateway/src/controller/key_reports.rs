@@ -244,7 +244,9 @@ impl Controller {
             expires_at: now + self.get_lease_duration(),
         };
         self.key_reports.received.insert(address, received);
-        if is_changed {
+        // Only the timer ends a conflict. Each change of state sends reports, so gateways with
+        // different key files could otherwise toggle each other once per round trip.
+        if is_changed && self.key_reports.conflict.is_none() {
             self.check_keys(now);
         }
         Ok(())
