@@ -54,6 +54,17 @@ fn endpoint_that_receives_data_keeps_its_lease_without_answers_to_its_heartbeats
         exchange_all(&mut cluster, &[flow]);
         assert_eq!(get_backend_state(&cluster, gateway), EndpointState::Leased);
     }
+
+    // Heartbeats alone, which echo the old nonce, do not extend the lease in a one-way partition.
+    let address = cluster.get_address(flow.acceptor.process);
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.destination == address
+    });
+    cluster.run_for(3 * SECOND);
+    for _ in 0..100 {
+        cluster.run_for(SECOND / 10);
+        assert_eq!(get_backend_state(&cluster, gateway), EndpointState::Lapsed);
+    }
 }
 
 #[test]
