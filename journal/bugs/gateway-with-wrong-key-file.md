@@ -39,3 +39,7 @@ Tests: the module `failure_cases::wrong_keys`, and `gateway_with_another_cluster
 
 Seed 7152380 found a feedback loop in a cluster split between two key files. A gateway in conflict is no witness, so its report ended the other side's conflict, whose report began a new one,
 and duplicated datagrams multiplied the exchange: 98,904 reports in 4 s. A report now only begins a conflict, and the timer ends it: 539 in the whole run.
+
+Seeds 55395, 132011 and 221315 lost flows when a running gateway got a wrong new key during a rotation, while no peer was a witness. It resealed backups under that key.
+A gateway now reseals only while every peer that it hears reports its sealing key.
+Seed 132011 still loses one flow, which that gateway opened while it had no witness.

@@ -32,6 +32,8 @@ wire_struct! {
 pub(crate) struct KeyAgreement {
     /// The key file is wrong, so the gateway seals nothing and no failed seal is evidence.
     pub has_conflict: bool,
+    /// Whether any peer, confirmed or not, lacks this gateway's sealing key.
+    pub is_sealing_key_unshared: bool,
     /// The ids under which another gateway has a key that this one lacks.
     pub foreign_key_ids: BTreeSet<KeyId>,
 }

@@ -289,6 +289,12 @@ impl Controller {
         });
         let agreement = KeyAgreement {
             has_conflict: reports.conflict.is_some(),
+            is_sealing_key_unshared: (reports.received.values()).any(|peer| {
+                !peer
+                    .keys
+                    .fingerprints
+                    .contains(&own_keys.summary.sealing_key)
+            }),
             foreign_key_ids: foreign_keys.map(|key| key.key_id).collect(),
         };
         self.is_snapshot_stale |= agreement != reports.agreement;

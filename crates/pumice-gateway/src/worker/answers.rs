@@ -182,8 +182,11 @@ impl<'a> Turn<'a> {
         };
         let sealer = &self.snapshot.policy.sealer;
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
-        // A gateway that is behind in a rotation must not move a backup to an older key.
-        if contents.key_id > sealer.sealing_key_id {
+        // A gateway that is behind in a rotation must not move a backup to an older key, nor any
+        // gateway to a key that a peer lacks: the holder discards the copy that peers can open.
+        if contents.key_id > sealer.sealing_key_id
+            || self.snapshot.key_agreement.is_sealing_key_unshared
+        {
             return Err(DropReason::UnknownKey);
         }
         let record = self.snapshot.open_backup(&contents)?;
