@@ -41,4 +41,5 @@ A gateway with the wrong key of the right id must not take its failure as eviden
 Read as a plain field, it would turn one damaged byte into "not known yet" for ever, and the flow would hang instead of being reset. So it is outside the tag, and only a backup that fails both counts as another key's.
 
 The limit: a backup with a changed key check, a second changed byte and a matching CRC cannot be told from another key's, so its flow times out and is not reset.
-Seeds 240995, 8085785 and 8151187 built one by damaging a backup twice and recomputing the CRC. Accidental damage fails the CRC, so the fault now leaves the key check intact when it recomputes the CRC.
+Seeds 240995, 8085785 and 8151187 build one by damaging a backup twice and recomputing the CRC, and are known to fail P5. Accidental damage fails the CRC and is reset in time.
+A gateway could call such a backup damaged once witnesses confirm its key, but two gateways with the same wrong file confirm each other, and would then reset intact flows.

@@ -75,10 +75,7 @@ impl Application<'_> {
             && self.random.random()
         {
             let mut sealed_record = contents.sealed_record.to_vec();
-            // With a second damaged byte, a changed key check would make it another key's backup.
-            if let Some((text_and_tag, _key_check)) = sealed_record.split_last_chunk_mut::<2>() {
-                self.invert_random_byte(text_and_tag);
-            }
+            self.invert_random_byte(&mut sealed_record);
             let sealed_record = &sealed_record;
             let changed = BackupContents {
                 sealed_record,
