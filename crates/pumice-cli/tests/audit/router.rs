@@ -68,7 +68,8 @@ pub fn maintain_routes(run: &Run, is_finished: &AtomicBool) {
 }
 
 /// Makes the NAT forget every mapping, and gives it one of two public addresses. It draws a port
-/// for each destination, and drops what matches no mapping.
+/// for each destination, and drops what matches no mapping. It also drops the router's own
+/// duplicates, which are untracked and would leave with the private address.
 pub fn rebind_nat(run: &Run, random: &mut StdRng) {
     let slots = run
         .topology
@@ -91,6 +92,8 @@ pub fn rebind_nat(run: &Run, random: &mut StdRng) {
              ip daddr {public_ip} ct zone set {zone} accept ; notrack ; }} ; \
            chain sources {{ type nat hook postrouting priority srcnat ; \
              {from_devices} snat to {public_ip} fully-random ; }} ; \
+           chain untranslated {{ type filter hook postrouting priority 200 ; \
+             {from_devices} drop ; }} ; \
          }}"
     ));
 }
