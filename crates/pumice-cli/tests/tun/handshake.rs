@@ -189,6 +189,48 @@ fn listener_that_defers_accept_gets_the_first_request() {
 }
 
 #[test]
+fn connect_under_overload_is_delayed_and_not_refused() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [client_agent, _agent] = network.start_agents();
+    let listener = network.listen();
+    let _fast_pair = network.open_pair(&listener, SERVICE_IPV4);
+    let is_blocked = Arc::new(AtomicBool::new(true));
+    let is_filtering = is_blocked.clone();
+    let _filter = filter_frames(&network, move |frame| {
+        matches!(frame, Frame::Accept { .. }) && is_filtering.load(Relaxed)
+    });
+    let start_connect = || {
+        let create_socket = || Socket::new(Domain::IPV4, Type::STREAM, None);
+        let socket = network.client.call(create_socket).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let result = socket.connect(&SERVICE_IPV4.parse::<SocketAddr>().unwrap().into());
+        assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::EINPROGRESS));
+        socket
+    };
+    let finish_connect = |socket: &Socket| {
+        wait_until("the socket is connected", || {
+            assert_eq!(socket.take_error().unwrap().map(|error| error.kind()), None);
+            socket.peer_addr().is_ok()
+        });
+    };
+    // One handshake that is 3 s slower than the fastest limits those in flight to 16.
+    let slow_socket = start_connect();
+    std::thread::sleep(Duration::from_secs(4));
+    is_blocked.store(false, Relaxed);
+    finish_connect(&slow_socket);
+
+    is_blocked.store(true, Relaxed);
+    let sockets = [(); 24].map(|()| start_connect());
+    wait_until("the agent sheds connections", || {
+        client_agent.get_status().shed_connections > 0
+    });
+    is_blocked.store(false, Relaxed);
+    sockets.iter().for_each(finish_connect);
+}
+
+#[test]
 fn refusals_and_resets_reach_the_kernel() {
     let Some(network) = Network::start(&[]) else {
         return;
