@@ -13,11 +13,14 @@ Each fault appeared with default settings on an ordinary host. The tests ran in 
 | `connect` hung while the state file's disk was full. | The acceptor sent a reset for a session that the opener did not know yet. | It rejects the SYN. |
 | `agent cleanup` left sockets open at both ends. | It only deleted the device. | It continues the saved incarnation, resets each flow and says goodbye. |
 | Old data was accepted after 4 GiB, and `tcp_tw_reuse` failed. | Timestamps were stripped. | They pass through, and resends carry the kernel's last ones. |
-| An idle flow timed out at its first keepalive after a restart. | The probe had arbitrary sequence numbers, and the peer's firewall dropped it as invalid. | A restart derives them from the sockets' byte counts. A socket behind the host's NAT is not found, so its flow still has this fault if the peer has such a firewall. |
+| An idle flow timed out at its first keepalive after a restart. | The probe had arbitrary sequence numbers, and the peer's firewall dropped it as invalid. | A restart derives them from the sockets' byte counts. |
+| The same, for a flow through the host's NAT. | Its socket has another tuple, or is in a container's namespace, so it has no byte counts. | The agent repeats the peer's SYN or SYN-ACK to its own kernel, with backoff. Connection tracking translates these in any window, and the socket's challenge ACK (RFC 5961) has the exact numbers. |
 | A reset with any sequence number ended a flow. | The session id was its only check, and a plain TCP peer has none. | An inexact reset draws a challenge (RFC 5961). |
 
 ## Rejected
 
 - **A fixed low rule priority,** to precede every other tunnel. `wg-quick` adds its two rules without a priority, so each takes one below the lowest in use, and their order is lost at 0.
 - **Probing the kernel instead of asking connection tracking.** A restarted agent does not know the sequence numbers, so its probe would be outside the window, untranslated and reset.
+- **Finding a translated socket through connection tracking,** to read its byte counts. A container's socket is in a namespace that the agent does not know.
+- **A challenge ACK for every restored flow,** in place of byte counts. Each ACK goes on to the peer, so a restart would send one segment for every idle flow.
 - **A new version of the state file.** New fields follow the old ones, and a missing field reads as zeros, so version 1 files need no migration.

@@ -118,6 +118,8 @@ pub(super) struct Connection {
     pub rejected_ack_count: u8,
     /// The sequence number of a reset that the kernel sent without a socket, until the next check.
     pub pending_reset: Option<SequenceNumber>,
+    /// Whether the flow was restored without a socket on its tuple, as behind the host's NAT.
+    pub is_socket_unlisted: bool,
     /// Those of the kernel's last segment.
     timestamps: Option<Timestamps>,
     local_fin: Fin,
@@ -150,6 +152,7 @@ impl Connection {
             is_accept_deferred: false,
             has_delivered_data: false,
             pending_reset: None,
+            is_socket_unlisted: false,
             timestamps: None,
             local_fin: Fin::Absent,
             remote_fin: Fin::Absent,
@@ -272,6 +275,21 @@ impl Connection {
         };
         self.repeated_byte = Some(sequence);
         self.write_to_kernel(&header, &[0], output);
+    }
+
+    /// Whether only the socket's next segment can give the flow its sequence numbers.
+    pub fn needs_sequences(&self) -> bool {
+        self.is_socket_unlisted && self.position.is_none()
+    }
+
+    /// Repeats the peer's SYN or SYN-ACK, which the socket answers with its exact sequence numbers
+    /// (RFC 5961, 4.2). The host's NAT translates no other segment outside the window.
+    pub fn request_challenge_ack(&self, output: &mut Coalescer) {
+        let header = match self.handshake.is_opener {
+            true => self.handshake.build_syn_ack(),
+            false => self.handshake.build_syn(),
+        };
+        self.write_to_kernel(&header, &[], output);
     }
 
     /// Removes the kernel's report (RFC 2883) of the byte that [`Self::repeat_byte`] has written.

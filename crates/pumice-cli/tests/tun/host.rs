@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream, UdpSocket};
 
 use pumice_testbed::{Namespace, TIMEOUT, set_timeouts, wait_for_value, wait_until};
 
-use crate::fixture::{Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
+use crate::fixture::{Agent, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
 use crate::streams::exchange_messages;
 
 #[test]
@@ -111,11 +111,11 @@ fn rules_move_ahead_of_another_tunnels_default_route() {
     assert!(!network.client.run("ip rule").contains("5269"));
 }
 
-#[test]
-fn flows_through_the_hosts_nat_outlive_socket_checks() {
-    let Some(network) = Network::start(&["nft"]) else {
-        return;
-    };
+/// Opens flows through DNAT and from a masqueraded container, all redirected at the backend.
+/// Returns the container, the agents, and each flow's client and server socket.
+pub fn open_translated_flows(
+    network: &Network,
+) -> (Namespace, [Agent; 2], Vec<(TcpStream, TcpStream)>) {
     let container = Namespace::create("container");
     (network.client).connect(
         "bridge0",
@@ -144,21 +144,31 @@ fn flows_through_the_hosts_nat_outlive_socket_checks() {
         "prerouting",
         "tcp dport 8000 redirect to 9000",
     );
-    let mut agents = network.start_agents();
+    let agents = network.start_agents();
     let listener = network
         .backend
         .call(|| TcpListener::bind("0.0.0.0:9000"))
         .unwrap();
-    let pairs = [
+    let routes = [
         (&network.client, "10.96.0.10:80"),
         (&container, SERVICE_IPV4),
-    ]
-    .map(|(host, address)| {
+    ];
+    let open_pair = |(host, address): (&Namespace, &str)| {
         let client = host.call(|| TcpStream::connect_timeout(&address.parse().unwrap(), TIMEOUT));
         let (client, server) = (set_timeouts(client.unwrap()), accept_stream(&listener));
         exchange_messages(&client, &server);
         (client, server)
-    });
+    };
+    let pairs = routes.repeat(8).into_iter().map(open_pair).collect();
+    (container, agents, pairs)
+}
+
+#[test]
+fn flows_through_the_hosts_nat_outlive_socket_checks() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (_container, mut agents, pairs) = open_translated_flows(&network);
     // A restart checks every socket within 50 ms, and a running agent once a minute.
     agents[0].restart(&network.client);
     agents[1].restart(&network.backend);

@@ -1,11 +1,13 @@
 //! Killing and restarting the agent.
 
 use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 
 use pumice_testbed::{Namespace, wait_until};
 
-use crate::fixture::{Network, SERVICE_IPV4, SERVICE_IPV6};
+use crate::fixture::{Agent, Network, SERVICE_IPV4, SERVICE_IPV6};
+use crate::host::open_translated_flows;
 use crate::streams::{Transfer, assert_reset, exchange_messages};
 
 #[test]
@@ -141,7 +143,7 @@ fn state_file_of_another_namespace_starts_a_new_incarnation() {
 #[test]
 fn keepalives_of_restored_flows_are_answered() {
     if let Some(network) = Network::start(&[]) {
-        keep_restored_flows_idle(&network);
+        keep_direct_flows_idle(&network);
     }
 }
 
@@ -150,18 +152,36 @@ fn keepalives_of_restored_flows_pass_stateful_firewalls() {
     let Some(network) = Network::start(&["nft"]) else {
         return;
     };
+    add_stateful_firewalls(&network);
+    keep_direct_flows_idle(&network);
+}
+
+#[test]
+fn keepalives_of_restored_flows_behind_the_hosts_nat_pass_stateful_firewalls() {
+    // One end sends the keepalives, so that it cannot learn its numbers from those of the other.
+    std::thread::scope(|scope| {
+        for index in 0..2 {
+            scope.spawn(move || {
+                let Some(network) = Network::start(&["nft"]) else {
+                    return;
+                };
+                add_stateful_firewalls(&network);
+                let (_container, mut agents, pairs) = open_translated_flows(&network);
+                restart_and_keep_idle(&network, &mut agents, &[index], &pairs);
+            });
+        }
+    });
+}
+
+fn add_stateful_firewalls(network: &Network) {
     for host in [&network.client, &network.backend] {
         host.run("nft add table inet filter");
         host.run("nft add chain inet filter input { type filter hook input priority 0 ; }");
         host.run("nft add rule inet filter input ct state invalid drop");
     }
-    keep_restored_flows_idle(&network);
 }
 
-fn keep_restored_flows_idle(network: &Network) {
-    let config = std::fs::File::options()
-        .append(true)
-        .open(network.get_path("endpoint.toml"));
+fn keep_direct_flows_idle(network: &Network) {
     let mut agents = network.start_agents();
     let listener = network.listen();
     // Enough flows that some have sequence numbers on each side of any arbitrary one.
@@ -169,14 +189,29 @@ fn keep_restored_flows_idle(network: &Network) {
     pairs
         .iter()
         .for_each(|(client, server)| exchange_messages(client, server));
+    restart_and_keep_idle(network, &mut agents, &[0, 1], &pairs);
+}
+
+/// Restarts the agents at `indexes` with a short keepalive interval, and checks that `pairs`
+/// outlive the user timeout.
+fn restart_and_keep_idle(
+    network: &Network,
+    agents: &mut [Agent; 2],
+    indexes: &[usize],
+    pairs: &[(TcpStream, TcpStream)],
+) {
+    let config = std::fs::File::options()
+        .append(true)
+        .open(network.get_path("endpoint.toml"));
     write!(
         config.unwrap(),
         "\nkeepalive_interval = '1s'\nuser_timeout = '5s'"
     )
     .unwrap();
-    agents[0].restart(&network.client);
-    agents[1].restart(&network.backend);
-    // Neither agent has seen a segment, and an unanswered keepalive would end its flow.
+    for &index in indexes {
+        agents[index].restart([&network.client, &network.backend][index]);
+    }
+    // A restarted agent has seen no segment, and an unanswered keepalive would end its flow.
     std::thread::sleep(std::time::Duration::from_secs(7));
     pairs
         .iter()

@@ -15,8 +15,8 @@ use crate::records::Handshake;
 
 /// Finds the sockets that time out without sending a segment.
 pub(super) const OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(60);
-/// The wait after the first check of an ended flow. It doubles up to 6.4 s.
-const FIRST_ENDED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The first interval between checks that await a socket's answer or end. It doubles up to 6.4 s.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 6;
 
 /// A request to find the socket of a flow.
@@ -25,6 +25,13 @@ pub(crate) struct SocketCheck {
     pub tuple: Tuple,
     /// Whether the lack of a socket would end a connection that the host's NAT may translate.
     pub needs_nat_lookup: bool,
+}
+
+/// Counts a check of `connection`, and returns the interval until the next one.
+fn advance_backoff(connection: &mut Connection) -> Duration {
+    let factor = 1 << connection.check_count.min(MAX_DOUBLING_COUNT);
+    connection.check_count = connection.check_count.wrapping_add(1);
+    FIRST_RETRY_INTERVAL * factor
 }
 
 impl Bridge {
@@ -61,6 +68,7 @@ impl Bridge {
                 (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
                 connection.has_delivered_data = trailer.has_delivered_data;
                 connection.unanswered_probe_count = trailer.has_delivered_data.into();
+                connection.is_socket_unlisted = true;
                 restored_ids.push(id);
                 true
             })?;
@@ -83,9 +91,11 @@ impl Bridge {
         let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
         for SocketInfo { tuple, byte_counts } in sockets {
             if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
-                if let Some((connection, byte_counts)) =
-                    self.connections.get_mut(id).zip(byte_counts)
-                {
+                let Some(connection) = self.connections.get_mut(id) else {
+                    continue;
+                };
+                connection.is_socket_unlisted = false;
+                if let Some(byte_counts) = byte_counts {
                     let (send_unacknowledged, receive_next) =
                         connection.handshake.get_sequences(byte_counts);
                     self.agent
@@ -214,17 +224,23 @@ impl Bridge {
             Stage::Established if state == SocketState::TimeWait => {
                 return self.hold_connection(now, id, Stage::Closed, Ending::TimeWait);
             }
+            Stage::Established if connection.needs_sequences() => {
+                // A reset makes a check due at once, so answering it with a request could loop.
+                if connection.pending_reset.take().is_none() {
+                    connection.request_challenge_ack(output);
+                }
+                advance_backoff(connection)
+            }
             Stage::Unconfirmed | Stage::Established => {
                 connection.pending_reset = None;
                 OPEN_CHECK_INTERVAL
             }
             Stage::Closed | Stage::Failed => {
-                let factor = 1 << connection.check_count.min(MAX_DOUBLING_COUNT);
-                connection.check_count = connection.check_count.wrapping_add(1);
+                let interval = advance_backoff(connection);
                 if connection.stage == Stage::Failed {
                     connection.reset_kernel(output);
                 }
-                FIRST_ENDED_CHECK_INTERVAL * factor
+                interval
             }
             // The agent's own timeout ends a handshake.
             _ => return,
