@@ -42,3 +42,5 @@ With devices behind NATs, 29 of the first 10,000 seeds failed.
   Confirming the last ACK would cost every connection two more datagrams. The seeds excuse the case, and `storm-nat` has no NAT in front of its short connections.
 - **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without.
 - **Seed 4000005011 fails P4 by 0.24 s.** Routers keep its device on a starting gateway that knows no peer, and so may neither seal nor relay. The other 10,999 of the first 11,000 seeds pass.
+- **`storm-nat` has not passed.** At a thirtieth of its size it does, with twice the gateway CPU for each flow of the storm. Its one complete run had 12 cores of a busy machine: P1 held, but 1,045,189
+  flows missed P4, and the longest stall was 93 s. The cause is not isolated. Besides the lack of CPU, proofs pass no queue or window at a gateway, and 1.26 million devices send their first keepalive during the sweep.
