@@ -42,4 +42,5 @@ and duplicated datagrams multiplied the exchange: 98,904 reports in 4 s. A repor
 
 Seeds 55395, 132011 and 221315 lost flows when a running gateway got a wrong new key during a rotation, while no peer was a witness. It resealed backups under that key.
 A gateway now reseals only while every peer that it hears reports its sealing key.
-Seed 132011 still loses one flow, which that gateway opened while it had no witness.
+Seed 132011 then still lost one flow, which that gateway opened while all its peers were in conflict and so no witnesses. After a reload changes the sealing key, a gateway
+that hears any peer now seals nothing until one of them has reported that key. Requiring this at all times would let one wrong peer stop the other gateway of a pair.

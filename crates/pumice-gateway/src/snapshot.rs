@@ -34,6 +34,8 @@ pub(crate) struct KeyAgreement {
     pub has_conflict: bool,
     /// Whether any peer, confirmed or not, lacks this gateway's sealing key.
     pub is_sealing_key_unshared: bool,
+    /// Whether a reload has changed the sealing key, and none of the peers that are heard has it yet.
+    pub is_sealing_key_unconfirmed: bool,
     /// The ids under which another gateway has a key that this one lacks.
     pub foreign_key_ids: BTreeSet<KeyId>,
 }
@@ -70,7 +72,7 @@ impl Snapshot {
 
     /// Whether other gateways can open what this one seals.
     pub fn can_seal(&self) -> bool {
-        !self.key_agreement.has_conflict
+        !self.key_agreement.has_conflict && !self.key_agreement.is_sealing_key_unconfirmed
     }
 }
 

@@ -69,6 +69,7 @@ impl KeyReports {
     pub fn replace_keys(&mut self, now: Instant, keys: &ClusterKeys) {
         if keys.sealing_key_id != self.own_keys.summary.sealing_key.key_id {
             self.record_disagreement(now);
+            self.agreement.is_sealing_key_unconfirmed = true;
         }
         (self.own_keys, self.conflict) = (create_key_set(keys), None);
         self.endpoint_veto_end = now;
@@ -287,14 +288,15 @@ impl Controller {
                 None => true,
             })
         });
+        let lacks_sealing_key = |peer: &ReceivedReport| {
+            !(peer.keys.fingerprints).contains(&own_keys.summary.sealing_key)
+        };
         let agreement = KeyAgreement {
             has_conflict: reports.conflict.is_some(),
-            is_sealing_key_unshared: (reports.received.values()).any(|peer| {
-                !peer
-                    .keys
-                    .fingerprints
-                    .contains(&own_keys.summary.sealing_key)
-            }),
+            is_sealing_key_unshared: reports.received.values().any(lacks_sealing_key),
+            is_sealing_key_unconfirmed: reports.agreement.is_sealing_key_unconfirmed
+                && !reports.received.is_empty()
+                && reports.received.values().all(lacks_sealing_key),
             foreign_key_ids: foreign_keys.map(|key| key.key_id).collect(),
         };
         self.is_snapshot_stale |= agreement != reports.agreement;
