@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision or one bug: the problem, the options with their numbers, and the wrong guesses. Figures here are those of their time.
-The [manual](../README.md#documentation) has the current ones.
+The [manual](../README.md#documentation) has the current ones. A scenario that is no longer in `scenarios/` is in the Git history.
 
 ## Decisions
 
@@ -110,6 +110,7 @@ The [manual](../README.md#documentation) has the current ones.
 - [Spoofed sources gained bytes, slots and memory](bugs/spoofed-sources.md)
 - [A late answer under a retired key reset a healthy flow](bugs/stale-answer-under-a-retired-key.md)
 - [Three faults in the placement of a new flow](bugs/placement-policy.md)
+- [A starved device shard never caught up](bugs/starved-device-shard.md)
 - [A storm that never drained](bugs/storm-collapse.md)
 - [Tail probes kept a gap from ever being repaired](bugs/tail-probe-livelock.md)
 - [Receive offload gave a flow's datagrams to every worker](bugs/gro-mixes-lanes.md)

@@ -116,9 +116,53 @@ Before, the refusals outlasted their cause. Now the full rate returned with the 
 **This run is worse in every row.** The lower datagram rate accounts for about half of the longer drain, if it is the machines' and not the code's; I ran no bare UDP test on them. The refusals have a thin tail: 515 came more than 19 s after the loss, when the links were no longer full.
 I suspect endpoints that were still shedding, but did not check.
 
-## What is still wrong
+## With the trunk: every run
 
-- **Runs 1 and 2 have not been repeated.** Their collapses are [reproduced and fixed](endpoint-overload.md) at a small size. I had suspected the shared hosts of run 1's 67 million recoveries; any flow with a slow peer caused them.
-- **Refusal is not cheap**, so a cluster at its limit refuses far more than its excess.
-- `full-size-modulo.toml` changed from 80 gateways and a 30 s burst to 40 and 70 s, which is 14% less for each gateway. It is a new workload; neither version has run.
-- Not run at full size: separate devices, the loss of 14 gateways with the 2 s burst, `ecmp-modulo`, and the capacity steps with congestion control.
+The [trunk](trunk.md) removed the VMs' datagram limit. Devices are separate, and gateways use XDP unless a row says otherwise. Times are milliseconds. No flow was lost unless a row names P1.
+
+| run | commit | verdict | refused | stall p50 / p99.9 / max | recovery max | cause, and what followed |
+|---|---|---|---|---|---|---|
+| `tenth-size` | `98a500d` | passed | 0 | 134 / 236 / 579 | 388 | |
+| `full-size` | `98a500d` | passed | 0 | 142 / 508 / 723 | 550 | With the old failover, and one address for all devices of a shard. |
+| 5 gateways beyond their limit, twice | `98a500d`, `12c0da6` | collapsed; the second **failed** P1 for 9 flows and P4 for 16 | | | | The lab's real-time NAPI thread starved the worker: see the [trunk](trunk.md#what-went-wrong). |
+| `zone-loss` | `e1e7c95` | void | | | | Three VMs had Linux 6.18, whose verifier refused the XDP program. Fixed in `94f74c6`. |
+| `zone-loss` | after `457f042` | **failed** P4 for 71,684 | 0 | 154 / 4,129 / 18,881 | 13,136 | A device tried one gateway for each doubling wait, and did not answer through the gateway that had reached it. |
+| `full-size` on sockets | the same | **failed** P4 for 1 | 71 | 96 / 430 / 3,252 | 3,232 | Every idle device probed the two added gateways. Fixed in `413e2da`. |
+| `full-size` on 16 one-core gateways | `94f74c6` | **failed** P4 for 3; invalid | 21.6 million | 45 / 1,204 / 2,601 | 1,563 | They established 297,237 connections a second. |
+| `tenth-size`, a device host with a fifth of a core | `94f74c6` | **failed**: 307,072 violations of P1, and 69,266 of P4 | | | | [A fault of the lab](bugs/starved-device-shard.md). |
+| the same, with 57% of the CPU that it needs | `24490f7` | passed | 0 | 159 / 14,672 / 14,672 | 400 | |
+| `tenth-size`, a backend host with 29% | `24490f7` | **failed** P4 for 288; invalid | 35,253 | 231 / 2,146 / 2,240 | 2,220 | The other backend host recorded no violation. The openers' were not attributed to a host. |
+| `full-size-modulo` | `150ba5e` | passed | 0 | 55 / 231 / 682 | 662 | |
+| `zone-loss` | `413e2da` | **failed** P4 for 2,594 | 0 | 168 / 2,458 / 18,780 | 7,229 | [The search](#why-zone-loss-fails). One connection took 55 s to open. |
+| `full-size` | `413e2da` | passed | 0 | 73 / 315 / 823 | 319 | The storm's longest stall was 683. The 823 came 140 s later. |
+| `full-size` on 30 one-core gateways | `413e2da` | passed | 1,137 | 51 / 358 / 659 | 316 | |
+| `full-size` on sockets | `413e2da` | passed | 0 | 88 / 424 / 698 | 385 | |
+| `full-size`, a backend host limited to 2 cores | `413e2da` | passed | 0 | 82 / 475 / 660 | 559 | It had used 2.5 on average. |
+| `full-size`, a device host limited to 1 core | `413e2da` | **failed** P1 for 6,512 | 0 | 91 / 12,845 / 13,236 | 1,151 | It had used 2.1. It fell 160 s behind its schedule, and was still opening connections when the run ended. All 6,512 are short ones, and those listed were in progress then. Every long flow answered the sweep. |
+
+Six more starts were void, because their start time had passed before the files reached the VMs. Two short runs only recorded the profiles below.
+
+### Why `zone-loss` fails
+
+The survivors are not saturated, and no frame is lost. A device knows nothing about the other gateways, and tries one for each timeout. Each is dead with probability 0.35, so the worst of 4.2 million flows needs about 14 tries.
+A device probes several gateways at once only at the horizon. An earlier search made an overload sustain itself in the simulator. SYNs have the same tail, with doubling waits.
+
+### Capacity
+
+`scenarios/capacity.toml` at `24490f7`, with 75 backends for each one-core gateway. All four runs passed.
+
+| gateways | highest step with no refusal, for each | most connections a second in one step | for each |
+|---|---|---|---|
+| 5 | 35,000 | 179,600 | 35,900 |
+| 10 | 25,000 | 317,700 | 31,800 |
+| 20 | 20,000 | 500,800 | 25,000 |
+| 40 | 15,000 | 821,400 | 20,500 |
+
+| share of a gateway's core, at 20,000 to 24,000 connections a second | 5 gateways, 375 backends | 35 gateways, 3,000 backends (two VMs) |
+|---|---|---|
+| worker | 28% | 48%, 50% |
+| NAPI thread and XDP program | 17% | 26%, 29% |
+| controller | 2% | 7%, 8% |
+| the VM's own network driver, for the trunk | 2% | 11%, 11% |
+
+No function of the worker has more than 4%. The controller's share is heartbeats, and the driver's is the test bed's. The first two rows are not explained: the VMs differ, and so does the number of backends whose state must stay in the processor's cache.

@@ -50,6 +50,17 @@ The direction of the fourth partition and the times of the two periods of loss a
 
 Of the eight 100 ms intervals with the longest stalls, seven are in the loss at the gateways and one in the loss at the backends. The slowest connection, a device's, took 8.6 s to open, against 2.3 s at `8a788f8`, while the p99.9 stayed at 1.9 s. I did not find its cause.
 
+## With the new failover
+
+The same schedule and VM sizes, with real one-flow devices and a checker that also times responses.
+
+| commit | verdict | flows established / refused | recovery p50 / p99 / max | connect max |
+|---|---|---|---|---|
+| `94f74c6` | **failed** P4 for 2 flows, both during the 5% loss at the gateways | 375,000 / 0 | 10 / 692 / 2,233 ms | 2,397 ms |
+| `f126b17` | passed | 375,000 / 0 | 12 / 746 / 1,639 ms | 2,527 ms |
+
+One run of each cannot tell the changes between them from chance.
+
 ## The soak
 
 One 30-minute run of `scenarios/soak.toml` passed with 912,000 flows, beside builds that kept the machine's load average between 40 and 80. Random restarts would have hidden a leak, so two gateways and all endpoint

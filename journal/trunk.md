@@ -33,6 +33,18 @@ The AF_XDP rings are 100 lines of our own, shared with the gateway's sender. No 
   yields to `ksoftirqd` there. The thread now has ordinary weight and the shortest time slice, so it preempts until it has had its share.
 - **A 32 MiB socket at the adapter** put 1.3 s of queue before the heartbeats of that gateway, which no switch would. It is now 4 MiB.
 
+## What it costs
+
+Measured by its own counters during loaded runs on VMs, with 32 kB datagrams and a `batch_delay` of 2 ms. It was not driven to its limit alone.
+
+| | measured |
+|---|---|
+| rate at one gateway, in and out together | 380,000 frames a second, with no loss |
+| frames in a datagram, at full size | 21 |
+| CPU | 4.3 µs a frame at full size, 3.1 of them on the gateway's VM; 1.6 µs at the highest rate |
+| delay added to an exchange's median | about 10 ms; 5 ms on one machine |
+| longest delay at a host in a full-size run: median host, worst host | about 100 ms, 511 ms |
+
 ## What it does not emulate
 
 A gateway gets its packets in bursts, at most 2,000 a second for each peer, which helps its batching. Its card never drops. It pays for a copy of each sent frame, and not for a driver.
