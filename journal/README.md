@@ -14,6 +14,8 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [nat](nat.md) | How does a flow follow a device to a new address, with no state in gateways? |
 | [congestion-control](congestion-control.md) | How does a storm drain when the network, not the gateway, is full? |
 | [endpoint-overload](endpoint-overload.md) | How do established flows survive an overload that lasts, wherever it is? |
+| [failover](failover.md) | How do endpoints fail over without multiplying a storm? |
+| [query-window](query-window.md) | Where does a storm wait, and how fast are its queries sent? |
 | [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
 | [connection-cost](connection-cost.md) | What does a short connection cost a gateway? |
 | [worker-scaling](worker-scaling.md) | How do workers and large caches scale? |
@@ -111,6 +113,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A late answer under a retired key reset a healthy flow](bugs/stale-answer-under-a-retired-key.md)
 - [Three faults in the placement of a new flow](bugs/placement-policy.md)
 - [A starved device shard never caught up](bugs/starved-device-shard.md)
+- [A window update or a RST never failed over](bugs/unanswered-segments.md)
 - [A storm that never drained](bugs/storm-collapse.md)
 - [Tail probes kept a gap from ever being repaired](bugs/tail-probe-livelock.md)
 - [Receive offload gave a flow's datagrams to every worker](bugs/gro-mixes-lanes.md)
