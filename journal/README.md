@@ -66,6 +66,8 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [simulation](simulation.md) | How are whole clusters replayed from a seed? |
 | [model-check](model-check.md) | Are the handshake and the reset rules safe in every interleaving? |
 | [planted-faults](planted-faults.md) | Can the tests fail? |
+| [design-review](design-review.md) | Do the seal, the migration proof and group keys have design errors? |
+| [test-review](test-review.md) | Are the changed fault tests as strict as before? |
 | [upgrade-trial](upgrade-trial.md) | What do flows see when the protocol version changes? |
 | [independent-check](independent-check.md) | Do the promises hold for a checker that shares no code? |
 | [operator-trial](operator-trial.md) | Does an operator's day work from the manual alone? |
@@ -118,4 +120,5 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Tail probes kept a gap from ever being repaired](bugs/tail-probe-livelock.md)
 - [Receive offload gave a flow's datagrams to every worker](bugs/gro-mixes-lanes.md)
 - [The XDP path ignored path MTUs and stripped VLAN tags](bugs/xdp-ignores-link-settings.md)
+- [A restored flow ignored data from before the restart](bugs/restored-flow-ignores-older-data.md)
 - [The program forwarded by a removed cache entry](bugs/xdp-stale-entry.md)

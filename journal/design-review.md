@@ -12,7 +12,7 @@ No design error was found in the [construction](backup-seal.md).
 | Can two keystreams overlap? | Only with equal 96-bit nonces and adjacent 31-bit counters, about 2^-125 for a pair. The cleared top bit prevents a counter overflow. |
 | Are session id, key id and address counter bound? | Yes, as header. A version 2 backup relabelled as 1 meets an independent key. |
 | Can unverified plaintext leave? | It is decrypted in place before the constant-time comparison, but in a copy that a failure discards. A new caller must keep that so. |
-| The key check is outside the tag. | Changing it with the tag turns "damaged" into "another key", which delays the reset of one's own flow. One wrong key in 65,536 has the right check; the comparison of key fingerprints covers that. |
+| The key check is outside the tag. | Changing it with the tag turns "damaged" into "another key", so that flow times out instead of being reset, which misses P5's bound. One wrong key in 65,536 has the right check; the comparison of key fingerprints covers that. |
 
 Its strength rests on the 128-bit output of SipHash-2-4, which has had less analysis than the 64-bit one.
 

@@ -168,3 +168,64 @@ I had shared the machine to save time. The second run was to tell a regression f
 
 In the control's failure, seed 2, one flow was reset. All three gateways were killed while an identity ran in two processes. Each new gateway registered the old process 140 to 220 ms before the new one, and the flow wrote in
 that time. That matches the documented exception to "one identity runs in one process at a time", which the new build shares. The check is left as strict as it was.
+
+## Plain peers, TUN agents, XDP and NATs
+
+By a reader that wrote none of protocol 2. The topology above is now called *loopback*, and keeps its seeds. The *routed* one gives every host a namespace behind one router, and reuses the
+scripts, the checker and the faults, except reordering. It covers XDP, the TUN agent and ECMP for plain peers; the rest of "not checked" above still holds, and so do anycast and group credentials.
+
+| promise | how it is checked |
+|---|---|
+| P1 to P5 for plain clients and plain servers | The router follows `/ready`. A plain flow must outlive the loss of the sealing key. Its delay counts from TCP's first retransmission after an outage or a stale route. Its reset is held to `holder_timeout`, not to the 5 s of a warm gateway. |
+| A TUN agent that restarts with its state file keeps every flow | That restart excuses no reset. |
+| Flows survive any NAT, and a push arrives within the keepalive interval plus 8 s | The NAT draws a port for each destination, and forgets all mappings every 0.3 to 8 s. |
+| XDP behaves as a worker does | Two of three gateways use it. A run in which it forwards nothing fails. |
+
+### Rules that changed
+
+The author of these changes also judged them, so they still need a second reader.
+
+| old rule | why it was wrong | now |
+|---|---|---|
+| A server connection that is reset before its first byte is a broken flow. | `serve` now connects before it answers a SYN. | The *client* is judged instead: a reset needs a refusal in its proxy's log, or an endpoint fault. Before, any such client counted as refused. |
+| A flow is live and sealed from the server's accept. | The same. | From the server's first read. |
+| Another key under the same id must reset flows. | A gateway's own wrong key is no evidence. | For 1 s with that key, no flow may be reset. Then the key is retired, and the old limit for resets applies. |
+
+### Faults found
+
+| seen | cause | state |
+|---|---|---|
+| In 4 of 20 seeds, devices behind the NAT lost their flows at a replacement of the gateways. | With its seeds gone, a device's list refresh never reached a gateway. Without a NAT, a new gateway's packet hides that. | Fixed; the module `list_refresh` |
+| Pushes took 14 to 16 s. | The keepalive tried one gateway for each doubling wait. | Fixed; now at most 2.4 s |
+| One message never arrived after a restart of its agent. | Probably [this](bugs/restored-flow-ignores-older-data.md). | Fixed |
+
+### My wrong guesses
+
+- **A P4 regression.** Nine of 20 seeds had delays of up to 6.3 s, and `a584a08` had 0.5 s. But I had run 20 seeds in one process on a busy machine, and the control three. Side by side, both failed the same seeds.
+  One process for each seed ended that starvation.
+- **Plain flows that stalled in XDP.** The router's veth passed on unfinished checksums, as the manual warns.
+- **Idle flows that stayed unreachable.** The router's duplicates bypassed its NAT, which I infer told the device that it had none. 1,500 simulated runs with duplicates showed nothing.
+
+### Runs
+
+All on a 32-core VM with a load average of 50 to 95, in the development profile with XDP. Earlier runs had the harness faults above.
+
+| build | loopback | routed |
+|---|---|---|
+| `150ba5e` | | 13 of 20 |
+| `7bda1fa` | 18 of 20 | 15 of 20 |
+| `46501ff` | 20 of 20 | 33 of 40; five failed only by plain delays, before stale routes were recorded |
+| `c82ecd6`, with the fix for restored flows | | 39 of 40 |
+| `f126b17`, other seeds | 19 of 20 | 39 of 40 |
+| **`47540fe`**, seeds 0 to 39 | **38 of 40**, 31,416 flows | **38 of 40**, 31,696 flows |
+
+In the last row no flow broke, stalled, was rerouted or saw a wrong byte. The median seed's longest delay was 0.3 s. Four seeds missed a time limit, and the limits stay:
+
+| seed | miss | cause |
+|---|---|---|
+| routed 18 and 22 | one message each, 2.2 and 2.1 s | It was written while its TUN agent was down. The restarted agent does not prompt Linux, whose timer has backed off. P4 counts only from a packet at a gateway. |
+| loopback 5 | one message, 3.0 s | Unknown. Its backend was cut off for 4 s, and then all gateways were replaced. It took 3.2 s on `7bda1fa` and 1.5 s on `46501ff`. |
+| loopback 24 | two resets after 4.6 and 4.7 s, against 4 | Unknown. The sealing key was retired, and two of three gateways were paused. It also failed on `f126b17`. |
+
+Of 43 scripted reproductions of faults of `a584a08`, 42 pass on `47540fe`. The other needs connections to open while the only gateway has a retired key. With a healthy gateway back after 5 s,
+none of its 50 flows is reset, but the last one opens only after 12.5, 13.2 and 21.8 s in three runs, which exceeds that script's 10 s.

@@ -16,3 +16,6 @@ Of 581 tests, 29 were gone, and 220 were new. No regression seed was removed. `s
 | The simulator's waiver for congestion is gone, and an abort must now reach the peer in 2 s. | Stricter. |
 | Reno's window and throughput tests became those of the paced sender. | Accepted: they held an algorithm, not a promise. |
 | Two health tests set `fail_open = false`; XDP's fault test runs through the lab. | As strict. |
+
+A second pass, to `47540fe`, found the waivers and the storms' limits unchanged, and seven more regression seeds. Unit tests followed two constants: a queued SYN is refused after 4 s for 3, and
+`Queued` postpones by a twelfth of `user_timeout` for a sixteenth. `longer_horizon_gives_fewer_timeouts` lost its demand that a 32 s horizon halves the timeouts. None holds a promise.

@@ -16,6 +16,8 @@ The order was one gateway, the backends, the clients, and the other two gateways
 | 30 s later | 98 of 98 continue | 43.6 / 57.7 s | 11.9 / 26.2 s | all 202 reset |
 | 130 s later | the 37 idle ones continue, and the 71 active ones are reset | | | all 192 reset |
 
+On `47540fe`, the first row had 96 of 96 flows continue, with a longest stall of 1.7 s.
+
 No flow saw a wrong byte, a false end of stream or a hang. Idle TUN flows saw nothing. No state slot was lost. The proxies were stopped after 1 s of their drain.
 
 ## What the trial showed
