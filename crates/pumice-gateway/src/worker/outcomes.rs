@@ -189,6 +189,12 @@ impl<'a> Turn<'a> {
     fn wait_for_sender(&mut self, id: RecoveryId, recovery: &Recovery) {
         if recovery.is_key_unknown {
             self.block_recovery(id, Event::KeyNotKnownYet);
+        } else if recovery.source.requires_tag
+            && self.get_source_route(&recovery.source).signer.is_none()
+            && self.find_relay(&recovery.source).is_some()
+        {
+            // This gateway may be unable to send to an inside sender that has no lease.
+            self.fail_recovery(id, Event::LeaseLapsed);
         } else {
             self.ask_sender(id, recovery);
         }
