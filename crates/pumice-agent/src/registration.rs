@@ -40,6 +40,8 @@ pub(crate) struct Registration {
     pub counter: u64,
     start_time: Instant,
     leases: BTreeMap<GatewayKey, Lease>,
+    /// The last arguments of [`Self::record_progress`], so that a datagram costs one lookup.
+    last_progress: Option<(Instant, GatewayKey)>,
     /// No heartbeat is due earlier.
     pub deadline: Instant,
     /// Whether the result of [`Self::build_list`] may have changed.
@@ -60,6 +62,7 @@ impl Registration {
             counter: wall_clock_millis,
             start_time: now,
             leases: BTreeMap::new(),
+            last_progress: None,
             deadline: Instant::MAX,
             is_list_stale: false,
             is_leaving: false,
@@ -83,6 +86,16 @@ impl Registration {
     pub fn record_datagram(&mut self, now: Instant, key: GatewayKey) {
         if let Some(lease) = self.leases.get_mut(&key) {
             lease.last_heard = now;
+        }
+    }
+
+    /// Records that a segment from the gateway `key` has advanced a flow.
+    #[inline]
+    pub fn record_progress(&mut self, now: Instant, key: GatewayKey) {
+        if self.last_progress.replace((now, key)) != Some((now, key))
+            && let Some(lease) = self.leases.get_mut(&key)
+        {
+            lease.last_progress = now;
         }
     }
 

@@ -299,6 +299,11 @@ impl Agent {
         if payload.len() >= MIN_FULL_SEGMENT_LENGTH && self.local_address_hash.is_some() {
             self.watch_download(arrival.now, index);
         }
+        if let Some(registration) = &mut self.registration
+            && (observation.has_progress || observation.has_content && !observation.is_duplicate)
+        {
+            registration.record_progress(arrival.now, arrival.key);
+        }
         self.follow_arrival(arrival, index, observation);
         self.schedule_flow(index);
     }

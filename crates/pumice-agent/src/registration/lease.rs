@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::{GatewayInfo, Instant, LeaseNonce};
 
+use super::LEASE_PERIOD_COUNT;
+
 const DEFAULT_PERIOD: Duration = Duration::from_secs(1);
 /// The least time between two heartbeats to one gateway, whatever provokes them.
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
@@ -21,6 +23,8 @@ pub(super) struct Lease {
     pub last_answered: Instant,
     /// When any datagram last arrived from the gateway's data address.
     pub last_heard: Instant,
+    /// When a segment from the gateway last had new content or a new acknowledgment.
+    pub last_progress: Instant,
     pub last_echoed_uptime_millis: u64,
     /// Of the last two heartbeats that were answered, the later one first.
     round_trips: [Duration; 2],
@@ -46,6 +50,7 @@ impl Lease {
             last_sent: Instant::ZERO,
             last_answered: now,
             last_heard: now,
+            last_progress: now,
             last_echoed_uptime_millis: 0,
             round_trips: [Duration::ZERO; 2],
             observed_address: None,
@@ -74,9 +79,13 @@ impl Lease {
     /// Flow traffic that arrived after the nonce proves the path as a later nonce would, so lost
     /// answers cost a busy endpoint nothing. A lease has room for half a period of round trip, and
     /// two slow answers in a row add the rest.
+    ///
+    /// Datagrams that advance no flow may be late duplicates, so they count for one lease at most.
     pub fn get_nonce_credit(&self) -> Duration {
         let round_trip = self.round_trips[0].min(self.round_trips[1]);
-        (self.last_heard - self.last_answered) + round_trip.saturating_sub(self.period / 2)
+        let proven_at = self.last_progress.max(self.last_answered);
+        let heard_at = (self.last_heard).min(proven_at + self.period * LEASE_PERIOD_COUNT);
+        (heard_at - self.last_answered) + round_trip.saturating_sub(self.period / 2)
     }
 
     /// Keeps about one heartbeat in flight. Otherwise each late challenge starts another chain of
