@@ -102,3 +102,23 @@ One false alarm: the `outsider` target paused every process for 268 s while a by
 
 The `state` target edits the golden state file of the TUN agent and repairs its checksums. It restores the flows into a real agent without a device, and runs their timers, since a record that parses could still panic later.
 In 200 s it ran 301,760 inputs, reached 1,920 edges and found nothing. No peer or kernel segment reaches the restored flows in it.
+
+### Protocol version 2
+
+At `29e59d8` each target ran from its generated corpus, on one core of a loaded machine.
+
+| target | seconds | executions | edges |
+|---|---|---|---|
+| `gateway` | 270 | 42,894 | 13,335 |
+| `agent` | 270 | 49,038 | 12,885 |
+| `outsider` | 270 | 49,748 | 12,624 |
+| `record` | 270 | 48,797 | 12,530 |
+| `plain` | 270 | 91,478 | 7,516 |
+| `config` | 150 | 169,374 | 7,450 |
+| `tcp` | 150 | 234,289 | 1,302 |
+| `wire` | 150 | 8,603,884 | 1,225 |
+| `gossip` | 75 | 1,661,256 | 1,419 |
+| `history` | 75 | 4,560,828 | 944 |
+| `state` | until it failed | over 109,000 | 1,901 |
+
+Only `state` failed: an edited slot with a repaired checksum was restored, and the first packet of its flow to the kernel panicked.

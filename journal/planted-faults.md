@@ -40,3 +40,24 @@ The tests were written knowing the seven faults, so this is no blind trial. That
 - A late packet that is merely replayed has old sequence numbers, and TCP drops it whatever the agent does. The tests therefore craft a segment
   with the old session id and the *new* flow's next sequence number.
 - The balancer is deterministic, so choosing again gives the same backend unless the set has changed. One test adds nine backends before the recovery.
+
+## After the rewrite of the gateway and the agent
+
+At `29e59d8` all 11 faults, four of them for plain peers, plant without repair, and each is caught.
+
+The simulation tests had grown to 110 s for each fault, on three threads of a loaded machine, and take 30 s without the congestion models. The script now skips
+those and stops at the first failure, so it no longer counts the failing tests.
+
+| fault | first failing test |
+|---|---|
+| `backend-chosen-again` | `directory_rows_apply_to_cache_hits` |
+| `expired-lease-served` | `lease_ends_three_periods_after_the_nonce_despite_replays` |
+| `no-tuple-arbitration` | `resumed_gateway_resets_nothing_shares_no_tuple_and_revives_no_address` |
+| `plain-claim-by-tuple` | `seeds_with_plain_peers_keep_every_promise` |
+| `plain-reset-while-cold` | `seeds_with_plain_peers_keep_every_promise` |
+| `plain-silence-ignored` | `silent_backend_keeps_a_flow_that_its_last_threshold_does_not_cover` |
+| `plain-thresholds-ignored` | `seeds_with_plain_peers_keep_every_promise` |
+| `recovery-off` | `cold_gateway_recovers_each_kind_of_flow_from_its_backup` |
+| `reset-on-query-timeout` | `each_row_has_its_result` |
+| `seal-not-verified` | `each_row_has_its_result` |
+| `session-id-ignored` | `client_of_a_dropped_flow_is_reset_and_the_next_user_of_its_port_sees_nothing` |
