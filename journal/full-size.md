@@ -139,6 +139,12 @@ The [trunk](trunk.md) removed the VMs' datagram limit. Devices are separate, and
 | `full-size` on sockets | `413e2da` | passed | 0 | 88 / 424 / 698 | 385 | |
 | `full-size`, a backend host limited to 2 cores | `413e2da` | passed | 0 | 82 / 475 / 660 | 559 | It had used 2.5 on average. |
 | `full-size`, a device host limited to 1 core | `413e2da` | **failed** P1 for 6,512 | 0 | 91 / 12,845 / 13,236 | 1,151 | It had used 2.1. It fell 160 s behind its schedule, and was still opening connections when the run ended. All 6,512 are short ones, and those listed were in progress then. Every long flow answered the sweep. |
+| `full-size`, on three sets of VMs at once | `47540fe` | passed | 0 | 75 / 320 / 663 | 375 | |
+| | | passed | 0 | 76 / 356 / 690 | 569 | |
+| | | passed | 0 | 102 / 371 / 720 | 472 | The trunk lost 120 datagrams. |
+| `zone-loss`, on the same three | `47540fe` | **failed** P4 for 306 | 0 | 175 / 2,458 / 18,780 | 10,421 | Power failed between 0.6 s before and 0.3 s after the declared time. |
+| | | **failed** P4 for 2,104 | 0 | 185 / 2,507 / 18,791 | 11,595 | |
+| | | **failed** P4 for 3,071 | 0 | 177 / 2,638 / 18,777 | 11,574 | |
 
 Six more starts were void, because their start time had passed before the files reached the VMs. Two short runs only recorded the profiles below.
 
@@ -146,6 +152,7 @@ Six more starts were void, because their start time had passed before the files 
 
 The survivors are not saturated, and no frame is lost. A device knows nothing about the other gateways, and tries one for each timeout. Each is dead with probability 0.35, so the worst of 4.2 million flows needs about 14 tries.
 A device probes several gateways at once only at the horizon. An earlier search made an overload sustain itself in the simulator. SYNs have the same tail, with doubling waits.
+This is inferred from the code and the tail's shape. It does not explain why the longest stall is 18.8 to 18.9 s in all five runs, which suggests a fixed timer.
 
 ### Capacity
 
