@@ -44,3 +44,17 @@ Seeds 55395, 132011 and 221315 lost flows when a running gateway got a wrong new
 A gateway now reseals only while every peer that it hears reports its sealing key.
 Seed 132011 then still lost one flow, which that gateway opened while all its peers were in conflict and so no witnesses. After a reload changes the sealing key, a gateway
 that hears any peer now seals nothing until one of them has reported that key. Requiring this at all times would let one wrong peer stop the other gateway of a pair.
+
+Six seeds above 20,000,000 showed five more causes.
+
+| seeds | root cause | fix |
+|---|---|---|
+| 20016433, 20848961 | An unready gateway of another cluster could not verify the session id of a genuine outside `Accept`, and reset the handshake as forged. | A starting gateway resets no handshake as forged. |
+| 20282446 | Any change of the key file ended a conflict, even if the file still sealed with the disputed key. No peer was a witness then. | Such a reload keeps the conflict and the endpoints' veto. |
+| 20170694 | The wrong key was the new one of a rotation. The only witness became unready, because a stopped peer's last report lacked that key. The endpoints remembered the previous key, agreed, and ended the conflict. | During the veto, an endpoint that remembers only an older key has no vote on the disputed one. |
+| 20870425 | As in 20170694, but the witness still lacked the new key, and the verdict "the others lack my key" ended with its witnesses. | After that verdict, as after a reload, a gateway that hears any peer seals nothing until one reports its key. |
+| 20414572 | While its only peer was paused, a gateway in conflict reloaded a file with the right old key and a wrong new one, and sealed with the new one. | If a reload during a conflict over a different key moves to another key id, and no endpoint remembers that key, the gateway seals nothing until a peer reports it. With no peer heard, that ends after two minutes. |
+
+Delaying only the resealing was tried first for 20414572. It saved the established flows and lost one that opened under the wrong key.
+The price of the full fix: the *right* file looks the same there, so a last gateway forwards established flows but opens none for those two minutes, or until it restarts.
+At first that wait followed every kind of conflict and outlasted the peer's confirmation, which blocked new flows after a correct rotation in seed 20009956.

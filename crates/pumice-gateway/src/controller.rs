@@ -395,7 +395,7 @@ impl Controller {
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {
             self.configured_peers.clear_rejections();
-            (self.key_reports).replace_keys(now, &self.policy.settings.keys);
+            (self.key_reports).replace_keys(now, &self.policy.settings.keys, &self.registry);
             self.check_keys(now);
             self.rebuild_gateway_list();
         }

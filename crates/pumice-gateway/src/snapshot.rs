@@ -34,7 +34,7 @@ pub(crate) struct KeyAgreement {
     pub has_conflict: bool,
     /// Whether any peer, confirmed or not, lacks this gateway's sealing key.
     pub is_sealing_key_unshared: bool,
-    /// Whether a reload has changed the sealing key, and none of the peers that are heard has it yet.
+    /// Whether the sealing key is new since a reload or was unshared, and awaits a peer that has it.
     pub is_sealing_key_unconfirmed: bool,
     /// The ids under which another gateway has a key that this one lacks.
     pub foreign_key_ids: BTreeSet<KeyId>,

@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Instant, KeyReport, MAX_REPORTED_KEYS};
+use pumice_wire::{Instant, KeyId, KeyReport, MAX_REPORTED_KEYS};
 
 use super::Controller;
 use super::key_conflict::{KeyConflict, KeySet, Votes};
 use super::peers::MAX_REPORT_COUNT;
+use super::registry::Registry;
 use crate::keys::summarize_keys;
 use crate::snapshot::KeyAgreement;
 use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret};
@@ -17,6 +18,10 @@ use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret};
 /// For this long after its start or a conflict with peers, endpoints alone can show that a gateway's
 /// key differs. They may have learned theirs from a wrong gateway, so that must not last.
 const ENDPOINT_VETO_DURATION: Duration = Duration::from_secs(120);
+
+/// How long a gateway waits for a peer after a reload has ended its conflict with a sealing key that
+/// no endpoint remembers. It is finite because the gateway may be the cluster's last.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(120);
 
 struct ReceivedReport {
     report: KeyReport,
@@ -39,6 +44,8 @@ pub(super) struct KeyReports {
     /// Unless it is [`KeyConflict::Unshared`], it outlasts its witnesses.
     pub conflict: Option<KeyConflict>,
     endpoint_veto_end: Instant,
+    /// Until then, a new sealing key stays unconfirmed even if no peer is heard.
+    confirmation_deadline: Instant,
     pub agreement: KeyAgreement,
 }
 
@@ -62,17 +69,37 @@ impl KeyReports {
             own_keys: create_key_set(keys),
             conflict: None,
             endpoint_veto_end: now + ENDPOINT_VETO_DURATION,
+            confirmation_deadline: now,
             agreement: KeyAgreement::default(),
         }
     }
 
-    pub fn replace_keys(&mut self, now: Instant, keys: &ClusterKeys) {
+    pub fn replace_keys(&mut self, now: Instant, keys: &ClusterKeys, registry: &Registry) {
         if keys.sealing_key_id != self.own_keys.summary.sealing_key.key_id {
             self.record_disagreement(now);
             self.agreement.is_sealing_key_unconfirmed = true;
         }
-        (self.own_keys, self.conflict) = (create_key_set(keys), None);
-        self.endpoint_veto_end = now;
+        let old_key = self.own_keys.summary.sealing_key;
+        self.own_keys = create_key_set(keys);
+        let new_key = self.own_keys.summary.sealing_key;
+        let is_remembered = (registry.entries.values())
+            .filter_map(|entry| entry.report.cluster_keys)
+            .any(|summary| summary.sealing_key == new_key);
+        // The other conflicts also occur in a correct rotation.
+        let needs_peer = matches!(self.conflict, Some(KeyConflict::Different(_))) && !is_remembered;
+        if new_key != old_key {
+            self.confirmation_deadline = if needs_peer {
+                now + CONFIRMATION_TIMEOUT
+            } else {
+                now
+            };
+        }
+        // A file that still seals with the disputed key has corrected nothing.
+        let keeps_disputed_key =
+            new_key == old_key && self.conflict == Some(KeyConflict::Different(old_key.key_id));
+        if !keeps_disputed_key {
+            (self.conflict, self.endpoint_veto_end) = (None, now);
+        }
     }
 
     fn record_disagreement(&mut self, now: Instant) {
@@ -270,9 +297,15 @@ impl Controller {
             let has_veto = now < reports.endpoint_veto_end
                 && (reports.received.values()).all(|peer| compare_peer(peer).is_some());
             let is_counted = |conflict: &_| has_veto || matches!(conflict, KeyConflict::Retired(_));
+            // An endpoint that remembers only an older key is no witness for the disputed one.
+            let min_key_id = match reports.conflict {
+                Some(KeyConflict::Different(key_id)) if has_veto => key_id,
+                _ => KeyId(0),
+            };
             votes = (self.registry.entries.values())
                 .filter(|entry| entry.endpoint.is_leased(now))
                 .filter_map(|entry| entry.report.cluster_keys)
+                .filter(|summary| summary.sealing_key.key_id >= min_key_id)
                 .map(|summary| own_keys.compare_with_summary(summary).filter(is_counted))
                 .collect();
         } else if votes.find_majority_conflict(has_own_vote).is_some() {
@@ -291,14 +324,20 @@ impl Controller {
         let lacks_sealing_key = |peer: &ReceivedReport| {
             !(peer.keys.fingerprints).contains(&own_keys.summary.sealing_key)
         };
+        // `Unshared` ends with its witnesses, which does not show that any peer has the key.
+        let needs_confirmation = reports.agreement.is_sealing_key_unconfirmed
+            || matches!(reports.conflict, Some(KeyConflict::Unshared(_)));
         let agreement = KeyAgreement {
             has_conflict: reports.conflict.is_some(),
             is_sealing_key_unshared: reports.received.values().any(lacks_sealing_key),
-            is_sealing_key_unconfirmed: reports.agreement.is_sealing_key_unconfirmed
-                && !reports.received.is_empty()
+            is_sealing_key_unconfirmed: needs_confirmation
+                && (!reports.received.is_empty() || now < reports.confirmation_deadline)
                 && reports.received.values().all(lacks_sealing_key),
             foreign_key_ids: foreign_keys.map(|key| key.key_id).collect(),
         };
+        if !agreement.is_sealing_key_unconfirmed {
+            reports.confirmation_deadline = now;
+        }
         self.is_snapshot_stale |= agreement != reports.agreement;
         reports.agreement = agreement;
         self.update_state(now);

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    AddressCounter, Backup, EndpointId, Frame, MAX_BACKUP_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce,
-    Packet, RefuseReason, ResetCause, Route, SegmentHeader, SessionFlags, SessionId, SessionOption,
-    TcpFlags, Tuple, get_max_segment_size,
+    AddressCounter, Backup, EndpointId, Frame, GatewayState, MAX_BACKUP_LENGTH,
+    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Packet, RefuseReason, ResetCause, Route, SegmentHeader,
+    SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
 };
 
 use super::Turn;
@@ -238,6 +238,10 @@ impl<'a> Turn<'a> {
         let (Sender::Anonymous, Ok(option)) = (input.sender, syn_ack.get_session_option()) else {
             return;
         };
+        // A starting gateway may have another cluster's secrets, under which no session id verifies.
+        if self.snapshot.state == GatewayState::Starting {
+            return;
+        }
         // A genuine `Accept` may be late enough for its key to have retired.
         let sealer = &self.snapshot.policy.sealer;
         let lacks_key = reason == DropReason::UnknownKey
