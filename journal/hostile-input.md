@@ -122,3 +122,4 @@ At `29e59d8` each target ran from its generated corpus, on one core of a loaded 
 | `state` | until it failed | over 109,000 | 1,901 |
 
 Only `state` failed: an edited slot with a repaired checksum was restored, and the first packet of its flow to the kernel panicked.
+Its tuple had an IPv6 source and an IPv4 destination. Such a slot now counts as damaged.

@@ -97,6 +97,7 @@ impl StateFile {
             if bytes == [0; SLOT_LENGTH] {
                 self.free_slots.push(slot);
             } else if !decode_slot(&mut bytes)
+                .filter(|((flow, _), _): &((FlowRecord, _), _)| flow.tuple.has_one_family())
                 .is_some_and(|((flow, backup), trailer)| restore(slot, flow, backup, trailer))
             {
                 lost_count += 1;
@@ -305,6 +306,18 @@ mod tests {
             fs::write(&path, &intact[..offset]).unwrap();
             assert_eq!(read_session_numbers(&path, TRAILER), [0], "length {offset}");
         }
+    }
+
+    #[test]
+    fn slot_whose_tuple_mixes_ip_versions_is_discarded() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let mut flow = build_flow(1);
+        flow.tuple.destination.ip = [192, 0, 2, 1].into();
+        create_file(&path, 1)
+            .write_flow(&mut None, flow, BACKUP, TRAILER)
+            .unwrap();
+        assert_eq!(read_session_numbers(&path, TRAILER), [0]);
     }
 
     #[test]
