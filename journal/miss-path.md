@@ -89,4 +89,6 @@ One run of each attempt, on a quiet 32-core VM. Every one failed P4.
 No gain stands out from that noise, and the buffer did nothing for `surge` on sockets (6.5 s), so none was kept. The profile is flat: the receive threads take 42%, of which a tenth is the lab's copy of each sent frame,
 and the worker's largest item, cache lookups, 4%. With the buffer, the two cores were up to a third idle. The shared AF_XDP queue and the scheduler are suspects; neither was confirmed.
 
+Those VMs had not touched their memory beforehand. On one that had, `f126b17` took 2,988 to 3,446 ms in [three runs](storm-runs.md#runs-at-f126b17).
+
 The next thing to try is a queue of raw misses that feeds the program instead of the worker.

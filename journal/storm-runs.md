@@ -1,6 +1,6 @@
 # The storm's timed runs
 
-[The runs from `53fe5e2` to `45812b5`](#runs-with-overload-control-at-endpoints) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
+[The runs at `f126b17`](#runs-at-f126b17) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
 One 32-vCPU AMD EPYC VM alternated `de7367b` with `4717812`, and another `9a80884` with `4fec398`.
 
 A line has the commit, the seconds that the vCPUs together waited for the host during that round (all of the commit's scenarios, once each), the scenario and its exit code.
@@ -239,3 +239,27 @@ storm rc0 True True br 0 ref 0 arr 209 cpu 115 157 s222/373/395/405 r125/276/299
 ```
 
 `storm`'s median p99.9 stall is 436 ms, against 399 at `7324650` and 373 at `d2dc595`. Each ran on its own VM, so code and machine are not separated.
+
+## Runs at `f126b17`
+
+Three rounds on one 32-vCPU EPYC VM with Linux 6.18, each in the order below. The vCPUs together waited under 3 s for the host in each half of a round, except 22 s in the third round's XDP half.
+A cell is the stall's p50/p99/p99.9/max and the longest recovery in milliseconds, then gateway µs and packets for each flow. No flow was reset, and only P4 was ever violated.
+
+| scenario | round 1 | round 2 | round 3 | verdict |
+|---|---|---|---|---|
+| `storm` at `a584a08` | 214/422/444/458, 350 | 241/356/379/388, 285 | 231/373/385/399, 291 | passed |
+| `storm` | 218/332/350/377, 241, 12.8, 3.9 | 245/369/391/438, 279, 14.3, 4.0 | 217/332/352/374, 241, 12.6, 3.9 | passed; generator 50, 46 and 60 ms late |
+| `storm-one-survivor` | 348/598/610/629, 525, 14.5, 4.5 | 346/659/692/706, 602, 15.3, 4.6 | 340/594/606/621, 522, 14.9, 4.6 | passed |
+| `storm-ecmp` | 360/602/627/648, 628, 13.5, 4.7 | 371/598/623/647, 556, 13.7, 4.7 | 369/537/553/572, 340, 12.9, 4.5 | passed |
+| `surge` | 1942/3768/3867/3989, 3784, 32.4, 12.9 | 2179/4014/4145/4345, 4089, 34.6, 13.5 | 2064/3916/3981/4273, 4034, 35.2, 13.3 | **P4 failed** for 82,627, 100,390 and 98,998 flows |
+| `storm`, 32 busy loops | 696/1901/2114/2303, 1740, 31.9, 7.4 | 623/2097/2261/2341, 1870, 27.0, 6.6 | 569/1835/2114/2253, 1613, 25.1, 6.2 | promises held; invalid for 2,794, 777 and 701 refusals |
+| `storm-per-core --xdp` | 105/195/206/220, 123, 6.0, 3.9 | 106/189/221/233, 136, 6.3, 3.8 | 104/155/163/176, 82, 6.0, 3.8 | passed |
+| `storm --xdp` | 291/518/561/575, 464, 8.6, 4.4 | 244/514/553/563, 350, 7.9, 4.1 | 260/582/659/782, 523, 8.6, 4.4 | passed; generator 459, 324 and 222 ms late |
+| `storm-two-cores --xdp` | 1729/3047/3113/3160, 3067, 12.3, 7.2 | 2261/3473/3523/3545, 3446, 13.5, 6.7 | 1540/2949/3015/3082, 2988, 9.7, 6.4 | **P4 failed** for 119,031, 163,082 and 97,084; 466, 708 and 518 refusals |
+| `storm-per-core-acceptor-first --xdp` | 171/303/330/383, 318, 11.1, 3.7 | 168/297/322/384, 311, 11.1, 3.7 | 160/369/399/427, 386, 11.6, 3.7 | passed |
+| `storm-per-core-outbound --xdp` | 94/217/264/292, 241, 7.0, 3.4 | 77/191/226/276, 201, 6.1, 3.3 | 90/209/239/265, 211, 6.7, 3.4 | passed |
+| `storm-per-core-hot-holder --xdp` | 119/202/210/220, 116 | 126/230/247/254, 155 | 114/247/254/270, 163 | passed; it has two bursts, so the figures for each flow do not apply |
+| `storm-plain --xdp` | | | 340/518/623/736, 413, 6.1, 4.0 | passed |
+
+Two runs of `storm-per-core` on other VMs, at `94f74c6` and soon after it with the miss buffer, met the target: p99.9 121 and 134 ms, max 126 and 142, at 5.7 and 5.1 µs a flow. A third, on untouched memory, had a max of 342.
+The cores are nearly full during the burst, so a small rise in cost builds a backlog. Whether the later commits or the VM caused that rise was not found out.
