@@ -111,6 +111,19 @@ The same counters show where a storm's waste is: `storm` needs 10.36 million seg
 `storm-acceptor-first` lost 690,000 to 910,000, where about 90,000 are sent before the backends notice. No gateway dropped them. Read from the code: a device whose response waits 65 ms for its ACK
 moves to its best other gateway, which is the dead one that it never saw fail. That costs the survivors nothing, so it was left.
 
+## With real one-flow hosts
+
+Once each lab device had a host of its own, the generator ran 140 to 290 ms late in `storm` on a busy machine. During the storm at `c932be7`, workers used about 3.0 CPU-seconds and endpoints 4.1.
+None of these was timed alone on a quiet machine, so the profile shares are the only evidence.
+
+| change | evidence | verdict |
+|---|---|---|
+| A heap for distant timers (`c932be7`) | Every device brings its refresh forward by a random time. `insert_entry` had 255 of 32,000 samples, and left the first 22 symbols. | kept |
+| Prefetching each flow's host (`46501ff`) | `send_segments` was the largest symbol, at 2% of all samples, mostly in loads that miss the cache. | kept |
+| Transparent huge pages for the heap | 179 and 227 CPU-seconds of endpoints, against 188 without; gateways grew from 216 to over 300 MiB. | rejected: within noise |
+
+Two runs on a starved machine collapsed, with stalls of 13 and 105 s. Both preceded the fix for [a starved device shard](bugs/starved-device-shard.md), which is the likely cause.
+
 ## What is left
 
 Half of the generator's time is the kernel's, for datagrams that must reach a gateway one by one. The rest is flat. Shrinking a flow's 20 lines by a third would gain about 4% of the generator,
