@@ -12,6 +12,8 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
 | [steering](steering.md) | When does a flow leave its gateway? |
 | [nat](nat.md) | How does a flow follow a device to a new address, with no state in gateways? |
+| [plain-peers](plain-peers.md) | How does a gateway find the holder of a flow whose peer has no agent? ([Its bugs](bugs/plain-peers.md)) |
+| [service-limits](service-limits.md) | How are connections limited without shared state? |
 | [congestion-control](congestion-control.md) | How does a storm drain when the network, not the gateway, is full? |
 | [endpoint-overload](endpoint-overload.md) | How do established flows survive an overload that lasts, wherever it is? |
 | [failover](failover.md) | How do endpoints fail over without multiplying a storm? |
