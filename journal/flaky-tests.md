@@ -30,3 +30,8 @@ By a reader that did not make the changes, from their descriptions above.
 | one refusal is allowed for each denied session | Accepted. P3 and the full pool are still checked, and the refusal is explicit. It shows a real limit: a repeated SYN can hold a second port for a round trip. |
 | `iperf3` runs once in each direction | Accepted with a reservation. Both directions still cross every kill, but the stall of `--bidir` was explained by inference, not by a capture. |
 | an abort may be reported as a denial | Accepted. Either is an error that names a cause, and never a clean end of stream. |
+
+## A dropped socket that another test's child keeps open
+
+`client_may_reuse_its_port_after_a_reboot_and_for_two_addresses` failed once in a full run: its own `connect` gave EADDRNOTAVAIL, before any packet. It passed 48 times alone.
+The likely cause is a child of a concurrent test, which holds every descriptor between `fork` and `exec`. The test now waits until the kernel has no socket on the port.

@@ -36,6 +36,16 @@ fn connect_from_port(site: &Site, port: u16, address: &str) -> EchoConnection {
     EchoConnection::from_stream(socket.into()).unwrap()
 }
 
+/// A child that another test forks keeps a dropped socket open until its `exec`.
+fn wait_until_port_closed(site: &Site, port: u16) {
+    wait_until("the client's sockets are closed", || {
+        site.peer
+            .run(&format!("ss -Htan sport = :{port}"))
+            .trim()
+            .is_empty()
+    });
+}
+
 #[test]
 fn flows_survive_scaling_and_the_death_of_every_gateway() {
     let Some(mut site) = Site::start(&[]) else {
@@ -182,10 +192,12 @@ fn client_may_reuse_its_port_after_a_reboot_and_for_two_addresses() {
         let forgotten = connect_from_port(&site, 5000, SERVICES[0]);
         site.route_through(&[]);
         drop(forgotten);
+        wait_until_port_closed(&site, 5000);
         site.route_through(&[0, 1]);
         assert_echoes(
             &[SERVICES[0], "192.0.2.2:80"].map(|address| connect_from_port(&site, 5000, address)),
         );
+        wait_until_port_closed(&site, 5000);
         assert_echoes(&[connect_from_port(&site, 5000, SERVICES[0])]);
     }
 }
