@@ -140,4 +140,11 @@ the promise keeps its limit of a minute, and the 5 s are only what the seeds nee
 
 ## Open
 
-- Queued queries are reached only by scripted tests, because no seed has 512 recoveries for one holder.
+A million seeds from 20,000,000 at `df85a09` had 66 failures, nine of them of P1. Eight of those are fixed: six with a wrong key file, and two with one-way partitions behind routers.
+A fresh million from 30,000,000 at `b9ad577` then had 84. The checker and the faults are stricter than at `45812b5`, where none failed.
+
+| promise | seeds | examples | cause |
+|---|---|---|---|
+| P1 | 4 | 30299174, 30760029, 30760090, 30869951 | All have a cloned backend. In 20632260, the one that was traced, the clone registers first and accepts a flow, which the original denies. |
+| P5, late | 45 | 30692412, 30565862 | Three earlier seeds that were over 10 s late had [a backup that looks like another key's](backup-seal.md). These are not traced. |
+| P4 | 35 | 30570751, 30517151 | Not traced. |
