@@ -35,3 +35,8 @@ By a reader that did not make the changes, from their descriptions above.
 
 `client_may_reuse_its_port_after_a_reboot_and_for_two_addresses` failed once in a full run: its own `connect` gave EADDRNOTAVAIL, before any packet. It passed 48 times alone.
 The likely cause is a child of a concurrent test, which holds every descriptor between `fork` and `exec`. The test now waits until the kernel has no socket on the port.
+
+## A reset that overtook a FIN
+
+`library_backend_matches_linux` failed once under load: after a shutdown and a reset, the peer read a reset and not the end of the stream. The first guess, that pacing held the FIN, was wrong, since so small a flow is not paced.
+The script, like the proxy, resets only when nothing is unacknowledged. Linux counts a FIN in that, and `get_unacknowledged_length` did not, so a denial could pass the FIN on its way. It now counts it.

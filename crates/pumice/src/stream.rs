@@ -160,6 +160,7 @@ impl Stream {
     }
 
     /// The written bytes that the peer has not acknowledged, or 0 once the stream has failed.
+    /// Like Linux's `SIOCOUTQ`, it is 1 while only the FIN is unacknowledged.
     pub fn get_unacknowledged_length(&self) -> usize {
         let state = self.shared.state.lock();
         (state

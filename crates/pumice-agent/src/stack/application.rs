@@ -105,12 +105,17 @@ impl Stack {
     }
 
     /// The written bytes that the peer has not acknowledged, or `None` if the flow has failed.
+    /// It is 1 while only the FIN is unacknowledged.
     pub fn get_unacknowledged_length(&self, id: FlowId) -> Option<usize> {
         let socket = self
             .sockets
             .get(id)
             .filter(|socket| socket.error.is_none())?;
-        Some(socket.connection.get_unacknowledged_length())
+        let connection = &socket.connection;
+        Some(
+            (connection.get_unacknowledged_length())
+                .max(connection.has_unacknowledged_output().into()),
+        )
     }
 
     /// Whether the peer's FIN and all data before it have arrived.
