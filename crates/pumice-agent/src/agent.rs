@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod backups;
+mod closing;
 mod cluster;
 mod discovery;
 mod input;
@@ -385,19 +386,23 @@ impl Agent {
 
     /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
     pub fn end_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
-        self.set_ending(id, ending, now + LINGER);
+        self.set_ending(now, id, ending, now + LINGER);
     }
 
     /// Reports that the connection has ended but still occupies its tuple, until [`Self::end_flow`].
-    pub fn hold_flow(&mut self, id: FlowId, ending: Ending) {
-        self.set_ending(id, ending, Instant::MAX);
+    pub fn hold_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
+        self.set_ending(now, id, ending, Instant::MAX);
     }
 
-    fn set_ending(&mut self, id: FlowId, ending: Ending, deadline: Instant) {
+    fn set_ending(&mut self, now: Instant, id: FlowId, ending: Ending, deadline: Instant) {
         let ending = match self.flows.get_by_id(id).map(|flow| &flow.phase) {
             None | Some(Phase::Expired) => return,
             Some(Phase::Ended { ending, .. }) => *ending,
-            Some(_) => ending,
+            Some(_) if ending == Ending::Aborted => ending,
+            Some(_) => {
+                self.handle_close(now, id.index);
+                ending
+            }
         };
         self.set_phase(id.index, Phase::Ended { ending, deadline });
         self.schedule_flow(id.index);

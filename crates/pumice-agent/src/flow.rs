@@ -80,7 +80,7 @@ pub(crate) enum Phase {
     },
     Established,
     /// The connection is gone, but the flow keeps its tuple and backup until `deadline`. That is
-    /// [`Instant::ZERO`] once the tuple is free and only an RST is left to deliver.
+    /// [`Instant::ZERO`] once the tuple is free and only an RST or the last ACK is left to deliver.
     Ended {
         ending: Ending,
         deadline: Instant,
@@ -304,6 +304,12 @@ impl Flow {
         self.resend_timer.restart(now);
     }
 
+    /// Repeats the last ACK of a close, with a probe, until the peer confirms or denies it.
+    pub fn expect_close_confirmation(&mut self, now: Instant) {
+        self.sequences.expect_close_confirmation();
+        self.resend_timer.restart(now);
+    }
+
     /// Whether TCP's own timer will repeat the awaited segment about as soon as a second timeout would.
     pub fn has_prompt_retransmission(&self) -> bool {
         self.sequences.is_content_awaited()
@@ -316,7 +322,7 @@ impl Flow {
     pub fn can_resend(&self) -> bool {
         match self.phase {
             Phase::Opening { .. } | Phase::Established => self.sequences.is_waiting(),
-            Phase::Ended { .. } => self.sequences.is_reset_unconfirmed(),
+            Phase::Ended { .. } => self.sequences.is_ending_unconfirmed(),
             Phase::Accepting { .. } | Phase::Expired => false,
         }
     }

@@ -8,6 +8,8 @@ use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
 const DUPLICATE_BURST_GAP: Duration = Duration::from_millis(35);
 /// A duplicate after a longer silence is a new keepalive, and no sign that the last answer was lost.
 const MAX_RESEND_GAP: Duration = Duration::from_secs(25);
+/// No TCP sets PSH on an empty segment.
+const CLOSE_CONFIRMATION_FLAGS: TcpFlags = TcpFlags::ACK.union(TcpFlags::PSH);
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ bitflags::bitflags! {
         const ACK_UNCONFIRMED = 32;
         /// The same for an RST.
         const RESET_UNCONFIRMED = 64;
+        /// The same for the last ACK of a close.
+        const CLOSE_UNCONFIRMED = 128;
         /// Another process began the flow, so more may have been sent than `send_next` says.
         const RESTORED = 256;
         /// The restored flow's numbers are the peer's until the local TCP sends a segment.
@@ -36,6 +40,8 @@ bitflags::bitflags! {
         const PROBE_OPTIONAL = 4096;
         /// A restored flow took `send_unacknowledged` from a segment that may follow lost content.
         const UNACKNOWLEDGED_GUESSED = 8192;
+        /// This end's FIN did not acknowledge all of the peer's content, so a pure ACK ends the close.
+        const LAST_ACK_SENDER = 16384;
     }
 }
 
@@ -147,14 +153,17 @@ impl SequenceTracker {
     /// Whether the peer must answer something that was sent.
     #[inline]
     pub fn is_answer_required(&self) -> bool {
-        self.flags.contains(Flags::PROBING) || self.is_content_awaited()
+        self.flags
+            .intersects(Flags::PROBING | Flags::CLOSE_UNCONFIRMED)
+            || self.is_content_awaited()
     }
 
     /// Whether the flow would stall if what it sent were lost.
     #[inline]
     pub fn is_waiting(&self) -> bool {
         self.flags
-            .intersects(Flags::PROBING | Flags::ACK_UNCONFIRMED | Flags::RESET_UNCONFIRMED)
+            .intersects(Flags::PROBING | Flags::ACK_UNCONFIRMED)
+            || self.is_ending_unconfirmed()
             || self.has_unacknowledged_content()
     }
 
@@ -178,10 +187,26 @@ impl SequenceTracker {
         self.flags.contains(Flags::RESET_UNCONFIRMED)
     }
 
-    /// Starts or ends the wait for a sign that the peer has the RST.
+    /// Whether the peer may lack the RST or the last ACK.
+    #[inline]
+    pub fn is_ending_unconfirmed(&self) -> bool {
+        self.flags
+            .intersects(Flags::RESET_UNCONFIRMED | Flags::CLOSE_UNCONFIRMED)
+    }
+
+    /// Starts or ends the wait for a sign that the peer has the RST. Either ends the wait for a close.
     pub fn set_reset_unconfirmed(&mut self, is_unconfirmed: bool) {
-        self.flags.remove(Flags::PROBING);
+        self.flags -= Flags::PROBING | Flags::CLOSE_UNCONFIRMED;
         self.flags.set(Flags::RESET_UNCONFIRMED, is_unconfirmed);
+    }
+
+    pub fn is_last_ack_sender(&self) -> bool {
+        self.flags.contains(Flags::LAST_ACK_SENDER)
+    }
+
+    /// Starts the wait for [`Self::build_close_confirmation`] from the peer.
+    pub fn expect_close_confirmation(&mut self) {
+        self.flags.insert(Flags::CLOSE_UNCONFIRMED);
     }
 
     pub fn is_new_acknowledgment(&self, header: &SegmentHeader) -> bool {
@@ -249,6 +274,9 @@ impl SequenceTracker {
             self.set_initial_sequence(header.sequence);
         } else if self.is_untracked_content(header, length) {
             self.set_initial_sequence(header.sequence);
+        }
+        if self.flags.contains(Flags::FIN_SENT) && self.is_new_acknowledgment(header) {
+            self.flags.insert(Flags::LAST_ACK_SENDER);
         }
         self.last_acknowledgment = header.acknowledgment;
         let old_window = std::mem::replace(&mut self.last_window, header.window);
@@ -339,6 +367,13 @@ impl SequenceTracker {
         if header.flags.contains(TcpFlags::FIN) {
             self.flags.insert(Flags::FIN_RECEIVED);
         }
+        if self.flags.contains(Flags::FIN_SENT) {
+            if observation.has_content && !is_old {
+                self.flags.insert(Flags::LAST_ACK_SENDER);
+            } else if header.flags == CLOSE_CONFIRMATION_FLAGS && length == 0 {
+                self.flags.remove(Flags::CLOSE_UNCONFIRMED);
+            }
+        }
         self.duplicate_count = if idle_time >= MAX_RESEND_GAP {
             is_duplicate.into()
         } else if is_duplicate {
@@ -367,10 +402,16 @@ impl SequenceTracker {
     pub fn build_unconfirmed_segment(&self) -> Option<SegmentHeader> {
         let mut header = self.build_ack();
         header.flags.set(TcpFlags::RST, self.is_reset_unconfirmed());
-        (self
-            .flags
-            .intersects(Flags::ACK_UNCONFIRMED | Flags::RESET_UNCONFIRMED))
-        .then_some(header)
+        (self.flags.contains(Flags::ACK_UNCONFIRMED) || self.is_ending_unconfirmed())
+            .then_some(header)
+    }
+
+    /// The segment with which a closed end tells its peer that the last ACK has arrived.
+    pub fn build_close_confirmation(&self) -> SegmentHeader {
+        SegmentHeader {
+            flags: CLOSE_CONFIRMATION_FLAGS,
+            ..self.build_ack()
+        }
     }
 
     /// A repetition of the last ACK.

@@ -258,6 +258,11 @@ impl Agent {
             Phase::Accepting { .. } if flow.sequences.is_fully_acknowledged_by(&segment.header) => {
                 self.set_phase(index, Phase::Established);
             }
+            Phase::Ended { .. } => {
+                self.deliver_segment(arrival, index, &segment, None, deliver);
+                self.handle_late_segment(arrival.now, index, &segment.header);
+                return Ok(());
+            }
             _ => {}
         }
         self.deliver_segment(arrival, index, &segment, None, deliver);

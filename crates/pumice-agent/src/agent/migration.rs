@@ -123,17 +123,22 @@ impl Agent {
         }
         match flow.phase {
             Phase::Established if flow.is_opener || flow.can_resend() => {
-                flow.sequences.mark_probe_optional();
-                flow.resend_timer.postpone(now);
-                self.repeat_segment(now, index);
-                self.schedule_flow(index);
+                flow.sequences.mark_probe_optional()
             }
             // Nothing repeats an RST, so a denial replaces it.
             Phase::Ended { .. } if flow.is_opener && flow.is_aborted() => {
                 let (session_id, peer_id) = (flow.session_id, flow.peer_id);
-                self.deny_session(arrival, session_id, peer_id, DenyReason::Unknown);
+                return self.deny_session(arrival, session_id, peer_id, DenyReason::Unknown);
             }
-            _ => {}
+            Phase::Ended { .. } if flow.can_resend() => {}
+            // A device that knew of no NAT has sent its last ACK from a new address.
+            Phase::Ended { .. } if flow.is_opener && flow.sequences.is_last_ack_sender() => {
+                flow.expect_close_confirmation(now)
+            }
+            _ => return,
         }
+        flow.resend_timer.postpone(now);
+        self.repeat_segment(now, index);
+        self.schedule_flow(index);
     }
 }

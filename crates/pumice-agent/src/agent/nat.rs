@@ -43,9 +43,18 @@ impl Agent {
 
     /// False until the runtime has reported the host's own address, and always for an inside endpoint.
     #[inline]
-    pub(super) fn can_detect_nat(&self) -> bool {
+    fn can_detect_nat(&self) -> bool {
         (self.local_address_hash.is_some() || self.config.assume_nat)
             && !self.endpoint_id.is_inside()
+    }
+
+    /// Whether this end of the flow at `index` is a device that only some gateways may reach.
+    #[inline]
+    pub(super) fn may_have_nat(&self, index: u32) -> bool {
+        let flow = &self.flows[index];
+        flow.is_opener
+            && self.can_detect_nat()
+            && self.hosts[flow.host_index as usize].nat.presence != NatPresence::Absent
     }
 
     /// Starts the keepalive timer of a device, unless it runs or is not needed.

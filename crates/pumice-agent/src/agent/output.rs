@@ -12,7 +12,6 @@ use super::Agent;
 use crate::FlowId;
 use crate::flow::Phase;
 use crate::link::Target;
-use crate::nat_keepalive::NatPresence;
 
 /// After this long without a received segment, a flow's gateway may have changed or evicted it.
 const ATTACHMENT_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -100,14 +99,14 @@ impl Agent {
         let backup = is_attached.then(|| flow.backup.get_intact(flow.session_id));
         // A device's NAT may admit only the gateway through which it was heard. So that one gets a copy of
         // each ACK, resend and first segment that takes another.
-        let host = &self.hosts[flow.host_index as usize];
-        let may_have_nat =
-            flow.is_opener && self.can_detect_nat() && host.nat.presence != NatPresence::Absent;
-        let gateways = &host.gateways;
+        let may_have_nat = self.may_have_nat(index);
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
         let copy_target = (flow.return_path.get_peer_gateway())
             .filter(|&key| key != flow.gateway && self.config.anycast.is_none())
             .filter(|_| length == 0 || !was_waiting || flow.resend_timer.timeout_count > 0)
-            .filter(|&key| matches!(flow.phase, Phase::Established) && !gateways.is_failed(key))
+            .filter(|&key| {
+                !matches!(flow.phase, Phase::Accepting { .. }) && !gateways.is_failed(key)
+            })
             .and_then(|key| gateways.get_target(key, flow.flow_key));
         for target in copy_target.into_iter().chain([target]) {
             let (link, length) = (&mut self.io.link, packet.get_length());

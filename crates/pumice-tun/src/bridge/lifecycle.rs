@@ -292,7 +292,7 @@ impl Bridge {
                 connection.check_count = 0;
                 self.held_segments.take(id);
             }
-            self.agent.hold_flow(id, ending);
+            self.agent.hold_flow(now, id, ending);
             self.schedule_check(id, now);
         }
     }

@@ -193,9 +193,6 @@ impl Run<'_> {
             self.record_overflows(id);
         }
         let (network, history) = (&mut self.cluster.network, &mut self.history);
-        if self.script.nat_kind.is_some() {
-            excuse_lost_last_acks(&mut history.ends);
-        }
         let loss_log = std::mem::take(&mut network.loss_log);
         loss_log.exempt_flows(self.plan, history, &network.unbound);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
@@ -229,21 +226,5 @@ impl Run<'_> {
                 .for_each(|exchange| println!("{exchange:?}"));
         }
         result
-    }
-}
-
-/// A device that has finished closing keeps no NAT mapping for the flow. If its last ACK is lost, its
-/// peer times out with every byte delivered, as with plain TCP. Such a flow is not live.
-fn excuse_lost_last_acks(ends: &mut [pumice_check::EndRecord]) {
-    use pumice_check::Outcome::{Closed, TimedOut};
-    let closed = (ends.iter()).filter(|end| {
-        end.outcome == Closed && end.endpoint.target.role == pumice_check::Role::Device
-    });
-    let totals =
-        Vec::from_iter(closed.map(|end| (end.session, end.bytes_received, end.bytes_sent)));
-    for end in ends.iter_mut().filter(|end| end.outcome == TimedOut) {
-        if totals.contains(&(end.session, end.bytes_sent, end.bytes_received)) {
-            end.outcome = Closed;
-        }
     }
 }

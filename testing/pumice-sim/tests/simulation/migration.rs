@@ -250,6 +250,60 @@ fn endings_pass_a_change_of_address() {
 }
 
 #[test]
+fn close_completes_when_the_gateway_or_the_mapping_fails_at_each_step() {
+    for kind in NatKind::ALL {
+        for (step, variant) in (0..7).flat_map(|step| (0..6).map(move |variant| (step, variant))) {
+            let (mut cluster, _) = create_cluster::<3>();
+            let connection = open_translated_flows(&mut cluster, kind, 1)[0];
+            let ends = [connection.opener, connection.acceptor];
+            let gateway = cluster.find_gateway(connection.opener).unwrap();
+            // The device closes first, or the backend does, or both at once.
+            if let Some(&first) = ends.get(variant % 3) {
+                cluster.shutdown(first);
+                cluster.run_for(SECOND);
+            }
+            ends.into_iter().for_each(|end| cluster.shutdown(end));
+            cluster.run_for(step * LATENCY + LATENCY / 2);
+            let had_closed = cluster.get_flow(connection.opener).is_closed;
+            match variant < 3 {
+                true => drop(cluster.kill(gateway)),
+                false => cluster.nats[0].clear_mappings(),
+            }
+            let duration = cluster.wait_until(|cluster| {
+                assert_eq!(ends.map(|end| cluster.get_flow(end).error), [None; 2]);
+                ends.iter().all(|&end| cluster.get_flow(end).is_closed)
+            });
+            // A device that awaits the backend's FIN is idle, and that FIN is a push.
+            let limit = if had_closed { SECOND } else { MAX_PUSH_DELAY };
+            assert!(duration < limit, "{kind:?} {step} {variant}: {duration}");
+            cluster.run_for(5 * SECOND);
+            assert_eq!(ends.map(|end| count_flows(&cluster, end.process)), [0; 2]);
+        }
+    }
+}
+
+#[test]
+fn confirmation_of_a_close_costs_one_segment_and_only_if_the_device_closes_first() {
+    for is_device_first in [true, false] {
+        let (mut cluster, _) = create_cluster::<2>();
+        let Connection { opener, acceptor } =
+            open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+        let (first, second) = match is_device_first {
+            true => (opener, acceptor),
+            false => (acceptor, opener),
+        };
+        cluster.shutdown(first);
+        cluster.run_for(SECOND);
+        cluster.network.sent.clear();
+        cluster.shutdown(second);
+        cluster.run_for(10 * SECOND);
+        let hop_count = count_frames(&cluster, |_, frame| matches!(frame, Frame::Packet { .. }));
+        assert_eq!(hop_count, 2 * (2 + usize::from(is_device_first)));
+        assert_no_reset(&cluster);
+    }
+}
+
+#[test]
 fn idle_device_stays_reachable() {
     for kind in NatKind::ALL {
         let (mut cluster, _) = create_cluster::<12>();
