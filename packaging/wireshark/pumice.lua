@@ -173,7 +173,7 @@ end
 local backup_field = define_field("backup", "bytes")
 local backup_header = { define_integer("backup.version", 1), read_key_id, read_session_id }
 local read_address_counter = define_integer("address_counter", 2)
-local read_address_tag = define_hex("address_tag", 8)
+local read_address_hash = define_hex("address_hash", 4)
 local read_sealed_record = define_rest("backup.sealed_record", "bytes")
 local read_crc = define_hex("backup.crc", 4)
 
@@ -225,7 +225,7 @@ local frames = {
         })),
         read_quota, read_backup, read_packet,
     } },
-    [4] = { "Accept", { read_nonce, read_backup, read_packet } },
+    [4] = { "Accept", { read_nonce, read_address_hash, read_backup, read_packet } },
     [5] = { "Reject", {
         define_enum("reject_reason", { "conflict", "not listening", "overloaded", "cookie required", "quota reached" }),
         read_attempt, read_is_validated, define_integer("free_port", 2), read_backup, read_packet,
@@ -293,13 +293,15 @@ local frames = {
     } },
     [26] = { "PeerSummary", { define_address("data address"), define_rest("summary", "string") } },
     [28] = { "Queued", { read_session_id, define_integer("wait_millis", 2) } },
-    [31] = { "AddressChallenge", { read_session_id, read_address_counter, read_cookie } },
+    [31] = { "AddressChallenge", {
+        read_session_id, read_address_counter, define_integer("record_counter", 2), read_cookie,
+    } },
     [32] = { "AddressProof", {
-        read_session_id, read_endpoint_id, read_address_counter, read_cookie, read_address_tag,
+        read_session_id, read_endpoint_id, read_address_counter, read_cookie, define_hex("address_tag", 8),
         define_list(define_address("device address")), read_backup,
     } },
-    [33] = { "AddressUpdate", { read_address_tag, read_backup } },
-    [34] = { "NatKeepalive", { define_hex("keepalive_token", 4), define_hex("address_hash", 4) } },
+    [33] = { "NatRefresh", {} },
+    [34] = { "NatKeepalive", { define_hex("keepalive_token", 4), read_address_hash } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
         define_list(read_key), define_list(read_secret), define_integer("is_confirmed", 1),

@@ -39,7 +39,6 @@ use crate::flow_table::FlowTable;
 use crate::host::{Host, LOCAL_HOST};
 use crate::link::{Link, Target};
 use crate::listeners::Listeners;
-use crate::migration::RecentProofs;
 use crate::plain::PlainTable;
 use crate::registration::Registration;
 use crate::source_quotas::SourceQuotas;
@@ -131,7 +130,6 @@ pub struct Agent {
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
-    recent_proofs: RecentProofs,
     /// The source of this host's datagrams before any NAT, if the runtime reports it.
     local_address_hash: Option<u32>,
     has_accepted_flow: bool,
@@ -229,7 +227,6 @@ impl Agent {
             listeners: Listeners::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
-            recent_proofs: RecentProofs::default(),
             local_address_hash: None,
             has_accepted_flow: false,
             reseal: backups::Reseal::default(),

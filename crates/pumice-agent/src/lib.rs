@@ -15,7 +15,6 @@ mod flow_table;
 mod host;
 mod link;
 mod listeners;
-mod migration;
 mod nat_keepalive;
 mod plain;
 mod registration;

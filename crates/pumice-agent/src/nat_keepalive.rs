@@ -16,7 +16,7 @@ const ATTEMPTS_BEFORE_MOVE: u8 = 2;
 /// What a host knows about a NAT between it and the gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NatPresence {
-    /// The first reply decides.
+    /// The next handshake or reply decides.
     Unknown,
     /// Likewise, and the flows probe in either case, because the host's own address has changed.
     Moved,
@@ -38,6 +38,8 @@ pub(crate) struct NatKeepalive {
     address_hash: Option<u32>,
     /// The keepalives since the last reply.
     attempt_count: u8,
+    /// Whether the last keepalive had a reply.
+    is_confirmed: bool,
 }
 
 impl NatKeepalive {
@@ -49,6 +51,7 @@ impl NatKeepalive {
         download: None,
         address_hash: None,
         attempt_count: 0,
+        is_confirmed: false,
     };
 
     /// Makes a keepalive due, because the host has another address.
@@ -61,6 +64,30 @@ impl NatKeepalive {
         };
     }
 
+    /// Records the gateway and the address hash of a new flow, so that the first reply need not count as a change.
+    pub fn handle_handshake(
+        &mut self,
+        presence: NatPresence,
+        (gateway, address_hash): (GatewayKey, u32),
+        is_only_flow: bool,
+    ) {
+        if self.presence == NatPresence::Moved {
+            return;
+        }
+        self.presence = presence;
+        if is_only_flow {
+            (self.gateway, self.address_hash) = (gateway, Some(address_hash));
+        } else if self.address_hash != Some(address_hash) {
+            self.forget_mapping();
+        }
+    }
+
+    /// Returns whether this keepalive may do without a reply, which is true of every second one. Over
+    /// IPv6, a reply to each would take 11.7 MB a month.
+    pub fn try_skip_reply(&mut self) -> bool {
+        std::mem::take(&mut self.is_confirmed) && self.address_hash.is_some()
+    }
+
     pub fn is_awaiting_reply(&self) -> bool {
         self.attempt_count > 0
     }
@@ -69,14 +96,17 @@ impl NatKeepalive {
     pub fn start_attempt(&mut self, now: Instant, interval: Duration) -> bool {
         self.deadline =
             now + interval.min(interval / RETRY_DIVISOR * (1 << self.attempt_count.min(4)));
+        self.is_confirmed = false;
         self.attempt_count = self.attempt_count.checked_add(1).unwrap_or(128);
         self.attempt_count > ATTEMPTS_BEFORE_MOVE
     }
 
     /// Returns whether the address may have changed, or `None` if no keepalive awaits a reply.
     pub fn handle_reply(&mut self, address_hash: u32) -> Option<bool> {
-        (std::mem::take(&mut self.attempt_count) > 0)
-            .then(|| self.address_hash.replace(address_hash) != Some(address_hash))
+        (std::mem::take(&mut self.attempt_count) > 0).then(|| {
+            self.is_confirmed = true;
+            self.address_hash.replace(address_hash) != Some(address_hash)
+        })
     }
 
     /// Makes the next reply count as a change of address.

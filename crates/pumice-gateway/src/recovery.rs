@@ -247,7 +247,8 @@ impl RecoveryTable {
         let waits = &mut self.storage.sender_waits;
         waits.push_back(id);
         let oldest_id = (waits.len() > limit).then(|| waits.pop_front())??;
-        (self.get_mut(oldest_id)?.phase == Phase::AskingSender).then_some(oldest_id)
+        let phase = self.get_mut(oldest_id)?.phase;
+        matches!(phase, Phase::AskingSender | Phase::AwaitingProof(_)).then_some(oldest_id)
     }
 
     pub fn set_timer(&mut self, id: RecoveryId, deadline: Instant) {

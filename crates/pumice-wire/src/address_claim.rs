@@ -1,8 +1,8 @@
-//! A device's claim to a new underlay address, and the tags that the opener's nonce makes.
+//! A device's claim to a new underlay address, and the tag that the opener's nonce makes.
 
 use crate::{AddressCounter, EndpointId, SessionId, wire_struct};
 #[cfg(feature = "std")]
-use crate::{Backup, Nonce, codec::Field};
+use crate::{Nonce, codec::Field};
 
 wire_struct! {
     /// Asks for a session's packets to be sent to the address that received `cookie`.
@@ -19,7 +19,7 @@ wire_struct! {
     }
 }
 
-/// What a [`Frame::NatKeepalive`](crate::Frame::NatKeepalive) says of `address`: the low bits of the
+/// What `Accept` and `NatKeepalive` say of `address`: the low bits of the
 /// SipHash-2-4 of its encoding, under the all-zero key.
 #[cfg(feature = "std")]
 pub fn hash_underlay_address(address: core::net::SocketAddr) -> u32 {
@@ -32,19 +32,9 @@ pub fn hash_underlay_address(address: core::net::SocketAddr) -> u32 {
 impl Nonce {
     /// The tag of a [`Frame::AddressProof`](crate::Frame::AddressProof).
     pub fn compute_proof_tag(self, claim: &AddressClaim) -> u64 {
-        self.compute_tag(*b"adrproof", claim)
-    }
-
-    /// The tag of a [`Frame::AddressUpdate`](crate::Frame::AddressUpdate).
-    pub fn compute_update_tag(self, backup: Backup<'_>) -> u64 {
-        self.compute_tag(*b"adrupdat", &backup)
-    }
-
-    /// SipHash-2-4 of `message`, which is no longer than a backup, under the nonce and `label`.
-    fn compute_tag<'a>(self, label: [u8; 8], message: &impl Field<'a>) -> u64 {
-        let (mut key, mut buffer) = ([0; 16], [0; 1 + crate::MAX_BACKUP_LENGTH]);
-        (self, label).write(&mut key.as_mut_slice());
-        message.write(&mut buffer.as_mut_slice());
-        siphasher::sip::SipHasher24::new_with_key(&key).hash(&buffer[..message.get_length()])
+        let (mut key, mut buffer) = ([0; 16], [0; size_of::<AddressClaim>()]);
+        (self, *b"adrproof").write(&mut key.as_mut_slice());
+        claim.write(&mut buffer.as_mut_slice());
+        siphasher::sip::SipHasher24::new_with_key(&key).hash(&buffer[..claim.get_length()])
     }
 }

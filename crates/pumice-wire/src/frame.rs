@@ -20,7 +20,7 @@ pub const BACKUP_FRAME_TYPE: u8 = 9;
 /// The type byte of [`Frame::Heartbeat`].
 pub const HEARTBEAT_FRAME_TYPE: u8 = 19;
 /// The least packet and padding bytes in an outside [`Frame::Open`]: no reply is longer.
-pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 260;
+pub const MIN_OUTSIDE_OPEN_LENGTH: usize = 264;
 /// The padding of a [`Frame::ListRequest`], which bounds the page that answers it.
 pub const LIST_REQUEST_PADDING: Padding = Padding(1100);
 
@@ -212,6 +212,8 @@ frames! {
     Accept = 4 {
         /// The opener's nonce. It is 0 from the acceptor.
         nonce: Nonce,
+        /// To an outside opener: the hash of its address as the gateway sees it. Otherwise 0.
+        address_hash: u32,
         backup: Backup<'a>,
         packet: &'a [u8],
     }
@@ -301,7 +303,14 @@ frames! {
     /// SYN, `session_id` is the nonce.
     Queued = 28 { session_id: SessionId, wait_millis: u16 }
     /// Gateway to the source of a device's segment, if its record names another: prove that you are the device.
-    AddressChallenge = 31 { session_id: SessionId, address_counter: AddressCounter, cookie: u64 }
+    AddressChallenge = 31 {
+        session_id: SessionId,
+        /// The counter of the segment that the gateway holds.
+        segment_counter: AddressCounter,
+        /// The counter of the gateway's record.
+        record_counter: AddressCounter,
+        cookie: u64,
+    }
     /// Device to gateway: the answer to that. A gateway that cannot open `backup` sends the frame on
     /// to the holder, which returns it with its own.
     AddressProof = 32 {
@@ -311,8 +320,8 @@ frames! {
         address: Option<SocketAddr>,
         backup: Backup<'a>,
     }
-    /// Gateway to device: replace your backup with this one, which has the proven address.
-    AddressUpdate = 33 { tag: u64, backup: Backup<'a> }
+    /// Device to gateway: keeps a NAT mapping open, and has no reply.
+    NatRefresh = 33 {}
     /// Device to gateway, and back with the hash of the device's address as the gateway sees it.
     NatKeepalive = 34 { token: u32, address_hash: u32 }
     /// To a configured peer's control address: answer if this datagram's tag does not verify.
@@ -371,9 +380,7 @@ impl<'a> Frame<'a> {
             | Self::Queued { session_id, .. }
             | Self::Unreachable { session_id } => Some(session_id),
             Self::AddressProof { claim, .. } => Some(claim.session_id),
-            Self::Backup { backup }
-            | Self::AddressUpdate { backup, .. }
-            | Self::Repair { backup } => backup.peek_session_id(),
+            Self::Backup { backup } | Self::Repair { backup } => backup.peek_session_id(),
             _ => {
                 let packet = Packet::parse(self.get_packet()?).ok()?;
                 Some(packet.get_session_option().ok()?.session_id)

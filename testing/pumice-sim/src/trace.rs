@@ -145,11 +145,12 @@ fn describe_frame(frame: &Frame<'_>) -> String {
         },
         Frame::AddressChallenge {
             session_id,
-            address_counter,
+            segment_counter,
+            record_counter,
             ..
         } => format!(
-            "AddressChallenge {session_id} counter={}",
-            address_counter.0
+            "AddressChallenge {session_id} segment={} record={}",
+            segment_counter.0, record_counter.0
         ),
         Frame::AddressProof { claim, .. } => format!(
             "AddressProof {} counter={}",

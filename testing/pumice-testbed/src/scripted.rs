@@ -193,6 +193,7 @@ impl ScriptedBackend {
                 };
                 let accept = Frame::Accept {
                     nonce: Nonce(0),
+                    address_hash: 0,
                     backup,
                     packet: &encode_packet(syn.tuple.reverse(), option, &header, &[]),
                 };

@@ -112,11 +112,7 @@ impl Agent {
         self.key_usages.store(stored, backup, Some(contents.key_id));
         if flow.address_counter != contents.address_counter {
             flow.address_counter = contents.address_counter;
-            // The device's segment then need not wait for a query, which a storm would delay.
-            self.io
-                .link
-                .push_frame(arrival.sender, &Frame::Backup { backup });
-            self.resume_flow(arrival, index);
+            self.handle_peer_migration(arrival, index);
         }
         self.notify(index, NoticeKind::BackupReplaced);
         Ok(())

@@ -25,8 +25,8 @@ const FIRST_REFRESH_DELAY: Duration = Duration::from_millis(500);
 const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// An idle device then sends and receives under 4 MB a month.
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(180);
-/// Behind a NAT, keepalives show that a listed gateway answers, and take most of the 10 MB a month.
-const NAT_REFRESH_INTERVAL: Duration = Duration::from_secs(900);
+/// Behind a NAT, keepalives show when their gateway drains or fails, and take most of the 10 MB a month.
+const NAT_REFRESH_INTERVAL: Duration = Duration::from_secs(3600);
 /// A host without flows changes clusters after its own has been silent for twice this time.
 const CLUSTER_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
 

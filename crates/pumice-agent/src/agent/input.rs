@@ -165,9 +165,10 @@ impl Agent {
             Frame::Syn { .. } => self.handle_syn(arrival, &frame, deliver),
             Frame::Accept {
                 nonce,
+                address_hash,
                 backup,
                 packet,
-            } => self.handle_accept(arrival, nonce, backup, packet, deliver),
+            } => self.handle_accept(arrival, (nonce, address_hash), backup, packet, deliver),
             Frame::Refuse { nonce, reason } => {
                 let index = self.find_opening_flow(nonce)?;
                 self.fail_flow(index, FlowError::Refused(reason));
@@ -178,18 +179,21 @@ impl Agent {
             Frame::Repair { backup } => self.handle_repair(arrival, backup),
             Frame::AddressChallenge {
                 session_id,
-                address_counter,
+                segment_counter,
+                record_counter,
                 cookie,
-            } => self.handle_address_challenge(arrival, session_id, address_counter, cookie),
+            } => self.handle_address_challenge(
+                arrival,
+                session_id,
+                [segment_counter, record_counter],
+                cookie,
+            ),
             Frame::AddressProof {
                 claim,
                 tag,
                 address,
                 ..
             } => self.echo_address_proof(arrival, (claim, tag), address),
-            Frame::AddressUpdate { tag, backup } => {
-                self.handle_address_update(arrival, tag, backup)
-            }
             Frame::NatKeepalive {
                 token,
                 address_hash,

@@ -64,6 +64,31 @@ impl Agent {
         }
     }
 
+    /// Records the address that the backup of a device's new flow names.
+    pub(super) fn note_handshake_address(
+        &mut self,
+        arrival: &Arrival,
+        host_index: u32,
+        address_hash: u32,
+    ) {
+        let presence = self.detect_nat(address_hash);
+        let is_only_flow = host_index != LOCAL_HOST || self.flows.active_count == 1;
+        if self.can_detect_nat() {
+            let nat = &mut self.hosts[host_index as usize].nat;
+            nat.handle_handshake(presence, (arrival.key, address_hash), is_only_flow);
+            self.start_nat_timer(arrival.now, host_index);
+        }
+    }
+
+    /// What follows from a gateway's hash of the host's address.
+    fn detect_nat(&self, address_hash: u32) -> NatPresence {
+        let is_translated = (self.local_address_hash).is_some_and(|hash| hash != address_hash);
+        match is_translated || self.config.assume_nat {
+            true => NatPresence::Present,
+            false => NatPresence::Absent,
+        }
+    }
+
     /// Records that a gateway has seen the host at a new address.
     pub(super) fn note_address_change(&mut self, now: Instant, host_index: u32) {
         let nat = &mut self.hosts[host_index as usize].nat;
@@ -91,6 +116,9 @@ impl Agent {
         if let Some(cursor) = nat.probe_cursor {
             return self.probe_batch(now, host_index, cursor);
         }
+        if nat.presence == NatPresence::Absent {
+            return self.restart_nat_timer(now, host_index);
+        }
         if !nat.is_awaiting_reply() && nat.presence != NatPresence::Moved {
             let is_downloading = self.check_download(now, host_index);
             if !self.select_keepalive_gateway(now, host_index) {
@@ -101,8 +129,27 @@ impl Agent {
                 return;
             }
         }
-        let host = &mut self.hosts[host_index as usize];
         let selector = self.rng.random();
+        if let Some(target) = self.get_keepalive_target(host_index, selector)
+            && target.address.ip().to_canonical().is_ipv6()
+            && self.hosts[host_index as usize].nat.try_skip_reply()
+        {
+            self.io.link.push_frame(target, &Frame::NatRefresh {});
+            return self.restart_nat_timer(now, host_index);
+        }
+        self.send_nat_keepalive(now, host_index, selector);
+    }
+
+    fn get_keepalive_target(&self, host_index: u32, selector: u32) -> Option<Target> {
+        let host = &self.hosts[host_index as usize];
+        match self.config.anycast {
+            Some(address) => Some(Target::for_flow(address, host.anycast_lane_count, selector)),
+            None => host.gateways.get_target(host.nat.gateway, selector),
+        }
+    }
+
+    fn send_nat_keepalive(&mut self, now: Instant, host_index: u32, selector: u32) {
+        let host = &mut self.hosts[host_index as usize];
         let interval = self.config.nat_keepalive_interval;
         let (is_retry, is_steered) = (host.nat.is_awaiting_reply(), self.config.anycast.is_none());
         if is_retry && is_steered {
@@ -123,11 +170,8 @@ impl Agent {
                 (host.gateways).select_next(selector, host.nat.gateway, 1, answer_time);
             host.nat.forget_mapping();
         }
-        let target = match self.config.anycast {
-            Some(address) => Some(Target::for_flow(address, host.anycast_lane_count, selector)),
-            None => host.gateways.get_target(host.nat.gateway, selector),
-        };
-        if let Some(target) = target {
+        let first_flow_index = host.flow_indexes.start;
+        if let Some(target) = self.get_keepalive_target(host_index, selector) {
             // An outside endpoint's incarnation is random, and is sent nowhere else.
             let token = self.incarnation.0 ^ host_index;
             (self.io.link).push_frame(
@@ -137,6 +181,10 @@ impl Agent {
                     address_hash: 0,
                 },
             );
+            // The trace tells a load generator which device's address the keepalive has.
+            if host_index != LOCAL_HOST {
+                (self.io.link).add_trace(self.flows[first_flow_index].token, false);
+            }
         }
     }
 
@@ -153,7 +201,7 @@ impl Agent {
     }
 
     /// A peer that is paused for any time must not lose a flow that only its device's NAT makes send.
-    fn probe_path(&mut self, now: Instant, id: FlowId) {
+    pub(super) fn probe_path(&mut self, now: Instant, id: FlowId) {
         if (self.flows.get_by_id(id)).is_some_and(|flow| matches!(flow.phase, Phase::Established)) {
             self.flows[id.index].sequences.mark_probe_optional();
             self.probe_flow(now, id);
@@ -223,21 +271,12 @@ impl Agent {
         token: u32,
         address_hash: u32,
     ) -> Result<(), DropReason> {
-        let host_index = self.incarnation.0 ^ token;
+        let (host_index, presence) = (self.incarnation.0 ^ token, self.detect_nat(address_hash));
         let nat = &mut (self.hosts.get_mut(host_index as usize))
             .ok_or(DropReason::Unexpected)?
             .nat;
         let mut has_changed = (nat.handle_reply(address_hash)).ok_or(DropReason::Unexpected)?;
-        let is_translated = self
-            .local_address_hash
-            .is_some_and(|hash| hash != address_hash);
-        let is_present = is_translated || self.config.assume_nat;
-        let has_moved = nat.presence == NatPresence::Moved;
-        nat.presence = if is_present {
-            NatPresence::Present
-        } else {
-            NatPresence::Absent
-        };
+        let has_moved = std::mem::replace(&mut nat.presence, presence) == NatPresence::Moved;
         nat.download = None;
         self.note_gateway_heard_by_host(arrival, host_index, Evidence::None);
         let host = &mut self.hosts[host_index as usize];
@@ -250,7 +289,7 @@ impl Agent {
             };
             has_changed |= std::mem::replace(&mut host.nat.gateway, gateway) != gateway;
         }
-        if has_moved || is_present && has_changed {
+        if has_moved || presence == NatPresence::Present && has_changed {
             (host.nat.probe_cursor, host.nat.deadline) =
                 (Some(host.flow_indexes.start), arrival.now);
             self.schedule_host(host_index);

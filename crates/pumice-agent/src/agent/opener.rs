@@ -134,7 +134,7 @@ impl Agent {
     pub(super) fn handle_accept(
         &mut self,
         arrival: &Arrival,
-        nonce: Nonce,
+        (nonce, address_hash): (Nonce, u32),
         backup: Backup<'_>,
         packet: &[u8],
         deliver: &mut Deliver<'_>,
@@ -178,7 +178,7 @@ impl Agent {
         if !self.endpoint_id.is_inside() {
             flow.return_path = ReturnPath::from_nonce(nonce);
             let host_index = flow.host_index;
-            self.start_nat_timer(arrival.now, host_index);
+            self.note_handshake_address(arrival, host_index, address_hash);
         }
         let flow = &mut self.flows[index];
         // An answer through the gateway that the SYN last moved to says nothing about a queue.

@@ -188,6 +188,7 @@ impl Agent {
         } else {
             Frame::Accept {
                 nonce: Nonce(0),
+                address_hash: 0,
                 backup: flow.backup.as_backup(),
                 packet,
             }

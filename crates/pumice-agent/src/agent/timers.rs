@@ -183,7 +183,9 @@ impl Agent {
             .take_batch(KEEPALIVE_BATCH_LENGTH, self.flows.index_limit);
         for index in indexes {
             if let Some(flow) = self.flows.get_mut(index)
-                && flow.sequences.get_idle_time(now) >= self.config.keepalive_interval
+                // A device behind a NAT counts its bytes, so its peer must not probe in the same pass.
+                && let pass_count = KEEPALIVE_PASS_COUNT + u32::from(flow.return_path.get_peer_gateway().is_some())
+                && flow.sequences.get_idle_time(now) >= self.config.keepalive_interval / KEEPALIVE_PASS_COUNT * pass_count
                 && (flow.sequences.try_cancel_optional_probe() || !flow.sequences.is_waiting())
             {
                 // Rebalancing would take the flow off the one NAT mapping that is kept open.

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    EndpointId, Incarnation, Instant, ResetCause, SequenceNumber, SessionFlags, SessionId,
+    AddressCounter, EndpointId, Incarnation, Instant, ResetCause, SequenceNumber, SessionFlags,
+    SessionId,
 };
 
 use super::held_packets::PacketQueue;
@@ -91,6 +92,9 @@ pub(crate) enum Phase {
     /// This holder's answer.
     AskingHolder(EndpointId),
     AskingSender,
+    /// The holder's backup with the source's address, which follows the device's proof. The value
+    /// is the counter of the record that the gateway has.
+    AwaitingProof(AddressCounter),
     /// A change of the directory or of the keys.
     Blocked,
 }

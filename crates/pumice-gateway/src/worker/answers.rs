@@ -298,7 +298,7 @@ impl<'a> Turn<'a> {
                 if receiver.is_none_or(|receiver| self.is_stale(receiver)) {
                     return self.abandon_recovery(id, DropReason::RecordMismatch);
                 }
-                if !self.try_repeat_challenge(id, recovery, &record.session) {
+                if !self.try_wait_for_proof(id, recovery, &record.session) {
                     self.advance_recovery(id);
                 }
             }
@@ -354,7 +354,7 @@ impl<'a> Turn<'a> {
                     && let Some(holder) = holder.filter(|holder| holder.is_leased(self.now))
                 {
                     self.send_repair(holder, record, Event::BackupRepaired);
-                    if self.try_repeat_challenge(id, recovery, &record.session) {
+                    if self.try_wait_for_proof(id, recovery, &record.session) {
                         return;
                     }
                 }

@@ -151,6 +151,7 @@ impl<'a> Turn<'a> {
                 address,
                 backup,
             } => self.handle_address_proof(input, (claim, tag), address, backup),
+            Frame::NatRefresh {} => Ok(()),
             Frame::NatKeepalive { token, .. } => self.handle_nat_keepalive(input, token),
             Frame::Enroll { token, claims, .. } => self.handle_enroll(input, token, claims),
             Frame::Probe { token, .. } => self.handle_probe(input, token),

@@ -62,8 +62,8 @@ impl<'a> Turn<'a> {
                         }
                         return Ok(());
                     }
-                    Err(TranslationError::WrongSource) => {
-                        return Err(self.handle_wrong_source(&session, sender, source.address));
+                    Err(TranslationError::WrongSource) if !session.is_device(sender) => {
+                        return Err(self.record_wrong_source(&session, sender, source.address));
                     }
                     Err(_) if self.is_stale(session.get_locator(sender.get_opposite())) => {
                         self.count_event(Event::StaleIncarnation);

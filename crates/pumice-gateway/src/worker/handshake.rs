@@ -215,6 +215,10 @@ impl<'a> Turn<'a> {
             &opener_route,
             &Frame::Accept {
                 nonce: record.nonce,
+                address_hash: match record.session.opener {
+                    crate::Locator::Outside(address) => pumice_wire::hash_underlay_address(address),
+                    crate::Locator::Inside { .. } => 0,
+                },
                 backup,
                 packet,
             },

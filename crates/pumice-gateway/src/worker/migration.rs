@@ -1,44 +1,70 @@
-//! Moves a session to its device's new underlay address. The gateway keeps no state for it: the
-//! holder stores the new backup, and the device's next segment fetches it like any miss.
+//! Moves a session to its device's new underlay address.
+//!
+//! A segment from that address waits in a recovery while the device is challenged. The proof needs no
+//! state: it becomes a `Repair`, and the holder's `Backup` in answer releases the segment like any miss.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use pumice_wire::{AddressClaim, Backup, Frame, MAX_BACKUP_LENGTH, SessionId};
 
 use super::Turn;
 use super::input::{Input, Sender};
 use crate::record::{Record, Side};
-use crate::recovery::{Purpose, Recovery, RecoveryId};
+use crate::recovery::{Phase, Purpose, Recovery, RecoveryId};
 use crate::{DropReason, Event, Locator, Session};
 
+/// Above the round trip of a geostationary link. A later proof still counts, and the device resends.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
+
 impl<'a> Turn<'a> {
-    /// Handles a segment of `sender` from an `address` that `session` does not name, and returns why it
-    /// is dropped. A device gets a challenge, which is shorter than any segment.
+    /// Reports a segment of `sender`, which cannot migrate, from an `address` that `session` does not name.
     #[cold]
-    pub(super) fn handle_wrong_source(
+    pub(super) fn record_wrong_source(
         &mut self,
         session: &Session,
         sender: Side,
         address: SocketAddr,
     ) -> DropReason {
-        if !session.is_device(sender) {
-            let name = ("drop", DropReason::RecordMismatch.get_name());
-            self.record_result(name, session.get_sent_tuple(sender), address);
-            return DropReason::RecordMismatch;
-        }
-        let frame = Frame::AddressChallenge {
-            session_id: session.session_id,
-            address_counter: session.address_counter,
-            cookie: self.compute_address_cookie(session.session_id, address),
-        };
-        self.send_frame(&self.get_outside_route(address, session.flags), &frame);
-        self.count_event(Event::AddressChallenged);
-        DropReason::UnprovenAddress
+        let name = ("drop", DropReason::RecordMismatch.get_name());
+        self.record_result(name, session.get_sent_tuple(sender), address);
+        DropReason::RecordMismatch
     }
 
-    /// Ends a recovery with a challenge if its device has a later counter than the holder's `session`, as
-    /// after a lost proof. Returns whether it did.
-    pub(super) fn try_repeat_challenge(
+    /// Challenges the source of a recovery, which `session` does not name, unless that has been done.
+    pub(super) fn wait_for_proof(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        session: &Session,
+    ) {
+        if matches!(recovery.phase, Phase::AwaitingProof(_)) {
+            return (self.state.recoveries)
+                .set_timer(id, recovery.phase_started_at + PROOF_TIMEOUT);
+        }
+        // A device proves one address at a time, and spoofed sources must not use up the session's recoveries.
+        for other_id in self.state.recoveries.find(session.session_id) {
+            let other = self.state.recoveries.get_mut(other_id);
+            if other.is_some_and(|other| matches!(other.phase, Phase::AwaitingProof(_))) {
+                self.abandon_recovery(other_id, DropReason::UnprovenAddress);
+            }
+        }
+        if let Some(oldest_id) = self.state.recoveries.enqueue_sender_wait(id) {
+            self.abandon_recovery(oldest_id, DropReason::RecoveryFull);
+        }
+        if let Some(recovery) = self.state.recoveries.get_mut(id) {
+            recovery.set_phase(self.now, Phase::AwaitingProof(session.address_counter));
+            if let Some(holder_id) = recovery.slot.take() {
+                self.state.scheduler.release_slot(holder_id);
+            }
+        }
+        (self.state.recoveries).set_timer(id, self.now + PROOF_TIMEOUT);
+        self.try_send_challenge(id);
+    }
+
+    /// Waits for a proof if the device has a later counter than the holder's `session`, as after a lost
+    /// proof. Returns whether it has.
+    pub(super) fn try_wait_for_proof(
         &mut self,
         id: RecoveryId,
         recovery: &Recovery,
@@ -47,10 +73,40 @@ impl<'a> Turn<'a> {
         let is_device_ahead = matches!(recovery.purpose, Purpose::Forward(key)
             if session.is_outdated_by(&key) && session.find_sender(&key).is_some_and(|side| session.is_device(side)));
         if is_device_ahead {
-            let reason = self.handle_wrong_source(session, Side::Opener, recovery.source.address);
-            self.abandon_recovery(id, reason);
+            self.wait_for_proof(id, recovery, session);
         }
         is_device_ahead
+    }
+
+    /// Sends one challenge, which is shorter than any segment, if the recovery awaits a proof. Returns
+    /// whether it does.
+    pub(super) fn try_send_challenge(&mut self, id: RecoveryId) -> bool {
+        let Some(&mut Recovery {
+            phase: Phase::AwaitingProof(record_counter),
+            purpose: Purpose::Forward(key),
+            source,
+            ..
+        }) = self.state.recoveries.get_mut(id)
+        else {
+            return false;
+        };
+        let frame = Frame::AddressChallenge {
+            session_id: key.session_id,
+            segment_counter: key.address_counter,
+            record_counter,
+            cookie: self.compute_address_cookie(key.session_id, source.address),
+        };
+        self.send_frame(
+            &self.get_outside_route(source.address, source.flags),
+            &frame,
+        );
+        self.count_event(Event::AddressChallenged);
+        true
+    }
+
+    pub(super) fn has_proof_timed_out(&self, recovery: &Recovery) -> bool {
+        matches!(recovery.phase, Phase::AwaitingProof(_))
+            && self.now - recovery.phase_started_at >= PROOF_TIMEOUT
     }
 
     /// Handles a device's proof, or the holder's echo of one with `echoed_address` and its own backup.
@@ -90,7 +146,7 @@ impl<'a> Turn<'a> {
         match (record, echoed_address) {
             (Some(record), _) => self.move_session(record, (claim, tag), address),
             (None, Some(_)) => Err(DropReason::InvalidBackup),
-            // A device never reseals, so its copy may be under a retired key, if it is not damaged.
+            // A device keeps the copy of its handshake, so that may be under a retired key, if it is not damaged.
             (None, None) => {
                 let frame = Frame::AddressProof {
                     claim,
@@ -104,7 +160,7 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Sends both ends the backup of `record` at `address`, if `tag` proves `claim`.
+    /// Sends the holder the backup of `record` at `address`, if `tag` proves `claim`.
     fn move_session(
         &mut self,
         mut record: Record,
@@ -124,14 +180,11 @@ impl<'a> Turn<'a> {
         }
         session.opener = Locator::Outside(address);
         session.address_counter = claim.address_counter;
-        let device_route = self.get_outside_route(address, session.flags);
         let holder_route =
             (self.find_route(session, Side::Acceptor)).ok_or(DropReason::ReceiverUnreachable)?;
         let mut buffer = [0; MAX_BACKUP_LENGTH];
         let backup = policy.sealer.seal(&record, &mut buffer);
-        let tag = record.nonce.compute_update_tag(backup);
         self.send_frame(&holder_route, &Frame::Repair { backup });
-        self.send_frame(&device_route, &Frame::AddressUpdate { tag, backup });
         self.count_event(Event::SessionMigrated);
         Ok(())
     }

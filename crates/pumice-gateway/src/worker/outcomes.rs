@@ -23,6 +23,9 @@ impl<'a> Turn<'a> {
         let Some(&mut recovery) = self.state.recoveries.get_mut(id) else {
             return;
         };
+        if self.has_proof_timed_out(&recovery) {
+            return self.abandon_recovery(id, DropReason::UnprovenAddress);
+        }
         let holder = self.find_holder(&recovery.purpose, &recovery.source);
         let Purpose::Forward(key) = recovery.purpose else {
             return self.wait_for_holder(id, &recovery, holder);
@@ -67,9 +70,12 @@ impl<'a> Turn<'a> {
         if let Some((session, sender)) = cached {
             return match self.find_translation(&session, sender, recovery.source.address) {
                 Ok(translation) => self.release_packets(id, &key, &translation),
+                Err(TranslationError::WrongSource) if session.is_device(sender) => {
+                    self.wait_for_proof(id, &recovery, &session)
+                }
                 Err(TranslationError::WrongSource) => {
                     let reason =
-                        self.handle_wrong_source(&session, sender, recovery.source.address);
+                        self.record_wrong_source(&session, sender, recovery.source.address);
                     self.abandon_recovery(id, reason)
                 }
                 Err(TranslationError::UnknownSender) => {

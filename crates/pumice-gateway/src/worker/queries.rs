@@ -68,11 +68,15 @@ impl<'a> Turn<'a> {
             result = recoveries.hold_packet(id, packet);
         }
         match existing_id {
+            Some(_) if self.try_send_challenge(id) => {}
             Some(_) if result == Err(DropReason::SpuriousRetransmission) => {
                 self.send_queued_notice(id)
             }
             Some(_) => {}
-            None if is_query_pending => recoveries.set_timer(id, self.now + POLL_INTERVAL),
+            None if is_query_pending => self
+                .state
+                .recoveries
+                .set_timer(id, self.now + POLL_INTERVAL),
             None => self.advance_recovery(id),
         }
         result

@@ -115,6 +115,7 @@ impl Endpoints<'_> {
             self.lane_index as u8,
             Frame::Accept {
                 nonce: Nonce(0),
+                address_hash: 0,
                 backup,
                 packet,
             },

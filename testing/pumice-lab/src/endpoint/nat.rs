@@ -1,17 +1,18 @@
 //! A NAT that gives each gateway another source address, and admits only that gateway there.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use pumice_io::{Poller, SocketOptions, UdpSocket};
+use pumice_io::{Poller, ReceiveBatch, SocketOptions, UdpSocket};
 
 /// The real sockets of such a NAT: one for each gateway.
 pub(super) struct NatSockets {
     pub sockets: Vec<UdpSocket>,
     /// Readable while any of `sockets` is.
     pub poller: Poller,
-    readable_indexes: Vec<usize>,
+    readable_indexes: VecDeque<usize>,
 }
 
 impl NatSockets {
@@ -25,15 +26,28 @@ impl NatSockets {
         Ok(Self {
             sockets,
             poller,
-            readable_indexes: Vec::new(),
+            readable_indexes: VecDeque::new(),
         })
     }
 
-    /// The index of the next readable socket, in rotation.
-    pub fn poll_readable(&mut self) -> io::Result<Option<usize>> {
+    /// Fills `batch` from the next readable socket, and returns its index.
+    pub fn receive(&mut self, batch: &mut ReceiveBatch) -> io::Result<Option<usize>> {
         if self.readable_indexes.is_empty() {
             (self.readable_indexes).extend(self.poller.wait(Some(Duration::ZERO))?);
         }
-        Ok(self.readable_indexes.pop())
+        let Some(index) = self.readable_indexes.pop_front() else {
+            return Ok(None);
+        };
+        batch.receive(&self.sockets[index])?;
+        if batch.is_full() {
+            self.readable_indexes.push_back(index);
+        }
+        Ok(Some(index))
+    }
+
+    /// Whether a socket that was readable at the last poll has not been emptied. Polling again at once
+    /// would keep the thread on batches of a few datagrams.
+    pub fn has_backlog(&self) -> bool {
+        !self.readable_indexes.is_empty()
     }
 }

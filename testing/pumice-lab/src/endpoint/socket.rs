@@ -104,16 +104,14 @@ impl HostSocket {
         let mapping_count = gateways.len().max(1) as u32;
         let has_more = match &mut self.kind {
             SocketKind::Translated(nat) => {
-                let index = nat.poll_readable()?;
-                if let Some(index) = index {
-                    io.receive_batch.receive(&nat.sockets[index])?;
+                if let Some(index) = nat.receive(&mut io.receive_batch)? {
                     let admitted =
                         (io.receive_batch.iter()).filter(|(source, _)| *source == gateways[index]);
                     datagrams.extend(
                         admitted.map(|(source, bytes)| IncomingDatagram::new(source, bytes)),
                     );
                 }
-                index.is_some()
+                nat.has_backlog()
             }
             SocketKind::Real(socket) => {
                 io.receive_batch.receive(socket)?;

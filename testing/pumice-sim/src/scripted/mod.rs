@@ -78,6 +78,8 @@ pub struct TestCluster {
     pub agent_config: AgentConfig,
     /// Whether each connection of an outside opener comes from a device of its own.
     pub is_emulating_devices: bool,
+    /// Whether gateways, backends, clients and devices get IPv6 underlay addresses.
+    pub is_underlay_ipv6: bool,
     /// The endpoints' TCP.
     pub tcp_config: pumice_tcp::Config,
     /// The wall clock at time 0, from which an endpoint's counter starts.
@@ -105,11 +107,6 @@ impl DerefMut for TestCluster {
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.cluster
     }
-}
-
-/// Returns `10.network.x.y:7000` for the 16-bit `index`.
-fn create_address(network: u8, index: usize) -> SocketAddr {
-    SocketAddr::from(([10, network, (index >> 8) as u8, index as u8], 7000))
 }
 
 impl TestCluster {
@@ -141,6 +138,7 @@ impl TestCluster {
             gateway_config: GatewayConfig::new(ANYCAST, ANYCAST),
             agent_config: AgentConfig::default(),
             is_emulating_devices: false,
+            is_underlay_ipv6: false,
             tcp_config: pumice_tcp::Config::default(),
             wall_clock_millis: 1_800_000_000_000,
             gateways: Vec::new(),
@@ -149,9 +147,19 @@ impl TestCluster {
         }
     }
 
+    /// Returns `10.network.x.y:7000` for the 16-bit `index`, or that behind an IPv6 prefix.
+    pub fn create_address(&self, network: u8, index: usize) -> SocketAddr {
+        let ip = Ipv4Addr::new(10, network, (index >> 8) as u8, index as u8);
+        let ip = match self.is_underlay_ipv6 {
+            true => Ipv6Addr::from_bits((0xfd01 << 112) + u128::from(ip.to_bits())).into(),
+            false => IpAddr::V4(ip),
+        };
+        SocketAddr::new(ip, 7000)
+    }
+
     /// Starts `COUNT` gateways at new addresses.
     pub fn add_gateways<const COUNT: usize>(&mut self) -> [ProcessId; COUNT] {
-        std::array::from_fn(|_| self.start_gateway(create_address(0, self.gateways.len() + 1)))
+        std::array::from_fn(|_| self.start_gateway(self.create_address(0, self.gateways.len() + 1)))
     }
 
     /// Kills `gateway` if it runs, and starts an empty one at its address.
@@ -221,7 +229,10 @@ impl TestCluster {
 
     /// Starts a backend with the identifier `endpoint_id` at a new address.
     pub fn add_backend(&mut self, endpoint_id: u32) -> ProcessId {
-        self.add_backend_at(endpoint_id, create_address(1, self.endpoints.len() + 1))
+        self.add_backend_at(
+            endpoint_id,
+            self.create_address(1, self.endpoints.len() + 1),
+        )
     }
 
     /// Starts a backend at `address`. To restart or replace a process, kill it first.
@@ -233,12 +244,15 @@ impl TestCluster {
 
     /// Starts an inside opener with the identifier `endpoint_id`.
     pub fn add_client(&mut self, endpoint_id: u32) -> ProcessId {
-        self.start_endpoint(endpoint_id, create_address(1, self.endpoints.len() + 1))
+        self.start_endpoint(
+            endpoint_id,
+            self.create_address(1, self.endpoints.len() + 1),
+        )
     }
 
     /// Starts an outside opener.
     pub fn add_device(&mut self) -> ProcessId {
-        self.start_endpoint(0, create_address(2, self.endpoints.len() + 1))
+        self.start_endpoint(0, self.create_address(2, self.endpoints.len() + 1))
     }
 
     /// Starts the outside acceptor of [`SERVER`].

@@ -9,6 +9,7 @@ mod devices;
 mod failure_cases;
 mod fixtures;
 mod harness;
+mod idle_devices;
 mod migration;
 mod overload;
 mod plain_resets;

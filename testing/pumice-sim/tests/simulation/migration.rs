@@ -10,30 +10,44 @@ use pumice_wire::{Frame, KeyId, ResetCause};
 use crate::fixtures::*;
 
 /// From the device to the backend and back.
-const ROUND_TRIP: Micros = 4 * LATENCY;
+pub const ROUND_TRIP: Micros = 4 * LATENCY;
 const LATENCY: Micros = 10_000;
 /// The keepalive interval, its retries, and a failover.
-const MAX_PUSH_DELAY: Micros = 36 * SECOND;
+pub const MAX_PUSH_DELAY: Micros = 36 * SECOND;
 
-fn create_cluster<const COUNT: usize>() -> (TestCluster, [ProcessId; COUNT]) {
+pub fn create_cluster<const COUNT: usize>() -> (TestCluster, [ProcessId; COUNT]) {
+    create_cluster_with_underlay(false)
+}
+
+pub fn create_cluster_with_underlay<const COUNT: usize>(
+    is_ipv6: bool,
+) -> (TestCluster, [ProcessId; COUNT]) {
     let mut cluster = TestCluster::new();
+    cluster.is_underlay_ipv6 = is_ipv6;
     cluster.network.latency = LATENCY;
     let gateways = cluster.add_gateways();
     (cluster, gateways)
 }
 
-/// Adds backend 1 and a device behind `cluster.nats[0]`, and connects them `count` times.
-fn open_translated_flows(
+/// Adds backend 1 and a device behind `cluster.nats[0]`, and returns the device.
+pub fn add_translated_device(cluster: &mut TestCluster, kind: NatKind) -> ProcessId {
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    let address = cluster.get_address(device);
+    let public_ip = cluster.create_address(7, 1).ip();
+    (cluster.nats).push(Nat::new(kind, address, public_ip));
+    cluster.update_stack(device, |stack, now| stack.set_local_address(now, address));
+    cluster.wait_until_ready();
+    device
+}
+
+/// Adds those two, and connects them `count` times.
+pub fn open_translated_flows(
     cluster: &mut TestCluster,
     kind: NatKind,
     count: usize,
 ) -> Vec<Connection> {
-    cluster.add_backend(1);
-    let device = cluster.add_device();
-    let address = cluster.get_address(device);
-    (cluster.nats).push(Nat::new(kind, address, [10, 7, 0, 1].into()));
-    cluster.update_stack(device, |stack, now| stack.set_local_address(now, address));
-    cluster.wait_until_ready();
+    let device = add_translated_device(cluster, kind);
     let connections = open_flows(cluster, device, SERVICE, count);
     exchange_all(cluster, &connections);
     connections
@@ -47,7 +61,7 @@ fn measure_exchange(cluster: &mut TestCluster, connection: Connection) -> Micros
     duration
 }
 
-fn measure_push(cluster: &mut TestCluster, connections: &[Connection]) -> Micros {
+pub fn measure_push(cluster: &mut TestCluster, connections: &[Connection]) -> Micros {
     let pairs = connections.iter().map(|flow| (flow.acceptor, flow.opener));
     transfer_all(cluster, pairs.collect())
 }
@@ -96,6 +110,72 @@ fn flows_fail_over_behind_every_kind_of_nat() {
         }
         assert_eq!(count_proofs(&cluster) > 0, kind == NatKind::Symmetric);
     }
+}
+
+#[test]
+fn migration_repeats_no_segment_and_no_query() {
+    let (mut cluster, _) = create_cluster::<2>();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    cluster.run_for(SECOND);
+    cluster.nats[0].clear_mappings();
+    cluster.network.sent.clear();
+    cluster.transfer(connection.opener, connection.acceptor, &[7; 3000]);
+    let count_payloads =
+        |_: &_, frame: &Frame<'_>| frame.get_packet().is_some_and(|packet| packet.len() > 500);
+    assert_eq!(count_frames(&cluster, count_payloads), 2 * 3);
+    assert_eq!(
+        count_frames(&cluster, |_, frame| matches!(frame, Frame::Query { .. })),
+        0
+    );
+    assert_eq!(count_proofs(&cluster), 1);
+}
+
+#[test]
+fn exchange_from_a_new_address_takes_three_round_trips_during_a_storm() {
+    let (mut cluster, gateways) = create_cluster::<2>();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    let survivor = cluster.find_gateway(connection.opener).unwrap();
+    let host = cluster.add_device();
+    let batches = (0..40).flat_map(|_| open_flows(&mut cluster, host, SERVICE, 500));
+    let storm_flows = Vec::from_iter(batches);
+    exchange_all(&mut cluster, &[connection]);
+    cluster.kill(gateways[usize::from(survivor == gateways[0])]);
+    for flow in &storm_flows {
+        cluster.send(flow.opener, b"request");
+    }
+    let count_recoveries = |cluster: &TestCluster| -> usize {
+        let workers = cluster.iter_gateways().flat_map(|gateway| &gateway.workers);
+        workers.map(|worker| worker.get_recovery_count()).sum()
+    };
+    cluster.wait_until(|cluster| count_recoveries(cluster) > 9000);
+    cluster.nats[0].clear_mappings();
+    let start = cluster.now();
+    cluster.exchange(connection.opener, connection.acceptor);
+    assert!(cluster.now() - start <= 3 * ROUND_TRIP);
+    assert!(
+        count_recoveries(&cluster) > 100,
+        "the storm ended too early"
+    );
+}
+
+#[test]
+fn slow_gateways_do_not_take_a_flow_from_each_other() {
+    let (mut cluster, _) = create_cluster::<4>();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    let gateway = cluster.find_gateway(connection.opener).unwrap();
+    cluster.kill(gateway);
+    // The device has tried a second survivor before the first one's challenge arrives.
+    let backend = cluster.get_address(connection.acceptor.process);
+    cluster
+        .network
+        .add_filter(FilterAction::Delay(SECOND * 2 / 5), move |datagram| {
+            datagram.source == backend
+        });
+    assert!(measure_exchange(&mut cluster, connection) < 3 * SECOND);
+    cluster.run_for(10 * SECOND);
+    cluster.network.sent.clear();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(count_proofs(&cluster), 0);
 }
 
 #[test]
@@ -149,8 +229,8 @@ fn transfers_in_both_directions_survive_a_rebinding() {
 
 #[test]
 fn migration_survives_the_loss_or_delay_of_each_of_its_frames() {
-    // AddressChallenge, AddressProof, AddressUpdate and Repair.
-    for frame_type in [31, 32, 33, 14] {
+    // AddressChallenge, AddressProof, Repair and Backup.
+    for frame_type in [31, 32, 14, 9] {
         for action in [
             FilterAction::Drop,
             FilterAction::Delay(3 * LATENCY),
@@ -301,119 +381,6 @@ fn confirmation_of_a_close_costs_one_segment_and_only_if_the_device_closes_first
         assert_eq!(hop_count, 2 * (2 + usize::from(is_device_first)));
         assert_no_reset(&cluster);
     }
-}
-
-#[test]
-fn idle_device_stays_reachable() {
-    for kind in NatKind::ALL {
-        let (mut cluster, _) = create_cluster::<12>();
-        let connections = open_translated_flows(&mut cluster, kind, 12);
-        cluster.run_for(600 * SECOND);
-        assert!(
-            measure_push(&mut cluster, &connections) <= 2 * ROUND_TRIP,
-            "{kind:?}"
-        );
-        for step in 0..6 {
-            cluster.run_for((90 + 5 * step) * SECOND);
-            let gateway = cluster.find_gateway(connections[0].opener).unwrap();
-            match step % 3 {
-                0 => cluster.nats[0].clear_mappings(),
-                1 => drop(cluster.kill(gateway)),
-                _ => {
-                    cluster.update_gateway(gateway, |gateway, now| {
-                        gateway.controller.start_drain(now)
-                    });
-                    cluster.run_for(MAX_PUSH_DELAY);
-                    cluster.kill(gateway);
-                }
-            }
-            cluster.update_membership();
-            let (delay, limit) = (
-                measure_push(&mut cluster, &connections),
-                if step % 3 == 2 {
-                    2 * ROUND_TRIP
-                } else {
-                    MAX_PUSH_DELAY
-                },
-            );
-            assert!(delay <= limit, "{kind:?}, step {step}: {delay}");
-        }
-    }
-}
-
-#[test]
-fn push_returns_to_the_only_gateway_that_passes_the_nat() {
-    let (mut cluster, _) = create_cluster::<40>();
-    let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1);
-    let public_ip = cluster.nats[0].public_ip;
-    let outage = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
-        datagram.destination.ip() == public_ip
-    });
-    let expected_length = cluster.get_flow(connections[0].opener).received.len() + 4;
-    cluster.send(connections[0].acceptor, b"push");
-    cluster.run_for(3 * SECOND);
-    cluster.network.remove_rule(outage);
-    let delay = cluster.wait_until(|cluster| {
-        cluster.get_flow(connections[0].opener).received.len() == expected_length
-    });
-    assert!(delay < 2 * SECOND, "{delay}");
-}
-
-#[test]
-fn device_without_a_nat_sends_one_keepalive_until_it_moves() {
-    let (mut cluster, _) = create_cluster::<2>();
-    let connection = open_inbound_flow(&mut cluster);
-    let device = connection.opener.process;
-    let address = cluster.get_address(device);
-    cluster.update_stack(device, |stack, now| stack.set_local_address(now, address));
-    cluster.run_for(600 * SECOND);
-    let keepalive_count = count_frames(&cluster, |datagram, frame| {
-        datagram.source == address && matches!(frame, Frame::NatKeepalive { .. })
-    });
-    assert_eq!(keepalive_count, 1);
-
-    (cluster.nats).push(Nat::new(NatKind::Symmetric, address, [10, 7, 0, 1].into()));
-    cluster.update_stack(device, |stack, now| {
-        stack.set_local_address(now, ([192, 168, 0, 2], 7000).into())
-    });
-    for idle_time in [SECOND, 600 * SECOND] {
-        cluster.run_for(idle_time);
-        assert!(measure_push(&mut cluster, &[connection]) <= 2 * ROUND_TRIP);
-    }
-}
-
-#[test]
-fn idle_device_uses_under_10_megabytes_a_month() {
-    const HOUR_COUNT: u64 = 3;
-    const UNDERLAY_HEADER_BYTES: usize = 28;
-    let (mut cluster, _) = create_cluster::<4>();
-    open_translated_flows(&mut cluster, NatKind::Symmetric, 12);
-    cluster.run_for(600 * SECOND);
-    cluster.network.sent.clear();
-    cluster.run_for(HOUR_COUNT * 3600 * SECOND);
-    let public_ip = cluster.nats[0].public_ip;
-    let byte_count: usize = (cluster.network.sent.iter())
-        .filter(|(_, datagram)| {
-            [datagram.source.ip(), datagram.destination.ip()].contains(&public_ip)
-        })
-        .map(|(_, datagram)| UNDERLAY_HEADER_BYTES + datagram.bytes.len())
-        .sum();
-    let monthly_bytes = byte_count as u64 * 30 * 24 / HOUR_COUNT;
-    println!("{monthly_bytes} bytes in 30 days");
-    assert!(monthly_bytes <= 10_000_000);
-}
-
-#[test]
-fn nat_probes_end_no_flow_of_an_unreachable_backend() {
-    let (mut cluster, [gateway]) = create_cluster();
-    let connections = open_translated_flows(&mut cluster, NatKind::Symmetric, 2);
-    cluster.transfer(connections[0].acceptor, connections[0].opener, &[7; 50_000]);
-    cluster.run_for(SECOND / 5);
-    let outage = cluster.cut_link(gateway, connections[0].acceptor.process);
-    cluster.nats[0].clear_mappings();
-    cluster.run_for(600 * SECOND);
-    cluster.network.remove_rule(outage);
-    assert!(measure_push(&mut cluster, &connections) <= MAX_PUSH_DELAY);
 }
 
 #[test]

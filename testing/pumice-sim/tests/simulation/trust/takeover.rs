@@ -4,7 +4,7 @@ use pumice_gateway::{DropReason, Event};
 use pumice_sim::{Connection, Datagram, Nat, NatKind, ProcessId, SECOND, TestCluster};
 use pumice_wire::{AddressClaim, AddressCounter, Backup, EndpointId, Frame, Nonce};
 
-use super::{STRANGER, copy_backup, count_bytes_to, edit_backup};
+use super::{STRANGER, copy_backup, count_bytes_to};
 use crate::fixtures::*;
 
 /// A flow whose device has migrated once, and the challenge that a copy of its segment has drawn for the stranger.
@@ -46,6 +46,16 @@ fn draw_challenge() -> (TestCluster, ProcessId, Connection, AddressClaim) {
         cookie,
     };
     (cluster, gateway, connection, claim)
+}
+
+/// A challenge with the stranger's cookie, for a segment that follows the device's one migration.
+fn build_challenge(claim: AddressClaim) -> Frame<'static> {
+    Frame::AddressChallenge {
+        session_id: claim.session_id,
+        segment_counter: AddressCounter(1),
+        record_counter: claim.address_counter,
+        cookie: claim.cookie,
+    }
 }
 
 fn list_proofs(cluster: &TestCluster) -> Vec<Datagram> {
@@ -106,62 +116,30 @@ fn forged_and_replayed_proofs_move_nothing() {
 }
 
 #[test]
-fn device_proves_nothing_to_a_stranger_and_takes_no_backup_from_it() {
+fn device_proves_nothing_to_a_stranger() {
     let (mut cluster, gateway, connection, claim) = draw_challenge();
-    let AddressClaim {
-        session_id,
-        address_counter,
-        cookie,
-        ..
-    } = claim;
-    let (device, backup) = (
-        cluster.get_address(connection.opener.process),
-        copy_backup(&mut cluster, connection.opener),
+    let device = cluster.get_address(connection.opener.process);
+    cluster.inject(
+        0,
+        Datagram::from_frame(STRANGER, device, build_challenge(claim)),
     );
-    let forged_backup = edit_backup(&backup, |_, record| record[0] ^= 1);
-    for frame in [
-        Frame::AddressChallenge {
-            session_id,
-            address_counter,
-            cookie,
-        },
-        Frame::AddressUpdate {
-            tag: 0,
-            backup: Backup(&forged_backup),
-        },
-    ] {
-        cluster.inject(0, Datagram::from_frame(STRANGER, device, frame));
-    }
     assert_device_keeps_flow(&mut cluster, gateway, connection);
     assert_eq!(list_proofs(&cluster).len(), 1);
-    assert_eq!(copy_backup(&mut cluster, connection.opener), backup);
 }
 
 /// A stranger that forwards both the challenge and the proof looks like a NAT, until the device is seen again.
 #[test]
 fn device_undoes_a_forwarded_proof_by_itself() {
     let (mut cluster, gateway, connection, claim) = draw_challenge();
-    let AddressClaim {
-        session_id,
-        address_counter,
-        cookie,
-        ..
-    } = claim;
+    // The gateway drops the stranger's copy of the segment, which a proof would release.
+    cluster.run_for(SECOND);
     let (source, device) = (
         cluster.get_address(gateway),
         cluster.get_address(connection.opener.process),
     );
     cluster.inject(
         0,
-        Datagram::from_frame(
-            source,
-            device,
-            Frame::AddressChallenge {
-                session_id,
-                address_counter,
-                cookie,
-            },
-        ),
+        Datagram::from_frame(source, device, build_challenge(claim)),
     );
     cluster.wait_until(|cluster| list_proofs(cluster).len() == 2);
     let proof = list_proofs(&cluster).pop().unwrap();
