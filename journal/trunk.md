@@ -35,15 +35,29 @@ The AF_XDP rings are 100 lines of our own, shared with the gateway's sender. No 
 
 ## What it costs
 
-Measured by its own counters during loaded runs on VMs, with 32 kB datagrams and a `batch_delay` of 2 ms. It was not driven to its limit alone.
+On VMs, with 32 kB datagrams and a `batch_delay` of 2 ms. The first three rows isolate it at `cc45dc8`: one gateway with one adapter forwards only cache hits, at a third of its own limit, and the outside adds no delay.
+The exchange rate rose by 20,000 every 3 s, in one run.
 
 | | measured |
 |---|---|
-| rate at one gateway, in and out together | 380,000 frames a second, with no loss |
+| the limit of one adapter, in and out together | 960,000 frames a second (160,000 exchanges) kept pace; at 180,000 exchanges it fell behind and dropped datagrams |
+| CPU in that run, relays included | 1.9 µs a frame |
+| an exchange at 5,000 a second, p50 / p99.9, in two runs | 14 / 23 and 15 / 26 ms, against 4 / 9 and 6 / 18 on sockets without the trunk |
 | frames in a datagram, at full size | 21 |
-| CPU | 4.3 µs a frame at full size, 3.1 of them on the gateway's VM; 1.6 µs at the highest rate |
-| delay added to an exchange's median | about 10 ms; 5 ms on one machine |
-| longest delay at a host in a full-size run: median host, worst host | about 100 ms, 511 ms |
+| CPU at full size | 4.3 µs a frame, 3.1 of them on the gateway's VM |
+
+### Most of its longest delays were not its own
+
+`max_delay_ms` reached 200 to 500 ms, and I took that for the VMs' network. A temporary log of every late datagram and every long turn, beside a real-time thread that watched for pauses of the VM, showed otherwise in `tenth-size`:
+
+| delay | cause |
+|---|---|
+| 80 to 160 ms, in every device thread at once, each time that the number of flows doubled | The thread was in the kernel, with about ten page faults. These VMs map memory at its first use, at 200 MB/s, so one huge page takes 10 ms. |
+| 210 and 270 ms, once each | A gateway's first datagrams, while it started |
+| 40 to 60 ms, a few times a run | One hop of the VMs' network |
+
+No VM paused for over 30 ms. The page faults happen while flows open, yet they set the longest *stall* minutes later: a flow that opens during one takes it for its round trip, and its first timeout is that much later.
+Writing to the VMs' memory before a run avoids most of them.
 
 ## What it does not emulate
 

@@ -218,6 +218,15 @@ impl<'a> Application<'a> {
             self.timers.pop();
             self.handle_timer(stack, timer);
         }
+        // A flow that a late host opened now might have no time to finish. It counts as not offered.
+        if self.time
+            > self
+                .plan
+                .get_sweep_end()
+                .midpoint(self.plan.get_time_limit())
+        {
+            self.opens.clear();
+        }
         for _ in 0..TURN_BUDGET {
             let due_opens = (self.opens.iter_mut())
                 .filter(|opens| opens.next.is_some_and(|(at, _)| at <= self.time));

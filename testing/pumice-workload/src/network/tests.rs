@@ -240,3 +240,22 @@ fn host_records_the_identifier_that_it_signs_with_and_each_segment_of_an_unknown
     ];
     assert_eq!(Vec::from_iter(host.drain_records()), expected);
 }
+
+#[test]
+fn late_host_opens_no_flow_just_before_the_time_limit() {
+    let flows = "flows = [{ name = 'short', direction = 'inbound', rate = 1 }]";
+    let (plan, tally) = (create_plan("endpoint", flows), MemoryTally::default());
+    let mut id = BACKEND;
+    id.endpoint.target.role = Role::Device;
+    for (time, expected_count) in [(plan.get_sweep_end(), 20), (plan.get_time_limit() - 1, 0)] {
+        let now = Instant::from_micros(time);
+        let mut host = Host::new((&plan, &tally), id, None, [0; 32], 0, now);
+        host.start_load(Instant::ZERO);
+        host.handle_timeout(now);
+        let mut end_count = 0;
+        host.finish(now, pumice_check::Outcome::Open, |record| {
+            end_count += usize::from(matches!(record, Record::End(_)));
+        });
+        assert_eq!(end_count, expected_count, "at {time} µs");
+    }
+}
