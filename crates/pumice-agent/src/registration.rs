@@ -34,6 +34,16 @@ const PASSES_PER_PERIOD: u32 = 16;
 const MIN_PERIOD_SHARE: f32 = 0.85;
 const MAX_GOODBYE_COUNT: u8 = 4;
 
+/// How far a process that has moved, and so may be a copy, has replaced the one at its old address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Takeover {
+    Pending,
+    /// Every listed gateway has accepted it since then.
+    Unopposed(Instant),
+    /// It has raised its counter above that of any other copy, or has never moved.
+    Complete,
+}
+
 #[derive(Debug)]
 pub(crate) struct Registration {
     claims: Claims,
@@ -52,6 +62,7 @@ pub(crate) struct Registration {
     /// See [`Precedence`].
     rank: Option<u64>,
     moved_at_millis: u64,
+    takeover: Takeover,
     cluster_keys: Option<KeySummary>,
 }
 
@@ -70,6 +81,7 @@ impl Registration {
             first_accepted_at: None,
             rank: None,
             moved_at_millis: 0,
+            takeover: Takeover::Complete,
             cluster_keys: None,
         }
     }
@@ -78,7 +90,7 @@ impl Registration {
     /// a clone, and if it has had a successor, this one must not pass for a new start.
     pub fn mark_resumed(&mut self, now: Instant) {
         self.rank = Some(self.counter);
-        self.moved_at_millis = self.get_uptime_millis(now);
+        (self.moved_at_millis, self.takeover) = (self.get_uptime_millis(now), Takeover::Pending);
     }
 
     /// Records a datagram from the gateway `key`.
@@ -117,7 +129,7 @@ impl Registration {
     }
 
     /// Whether a gateway has recently reported a younger process with this identity. This one must
-    /// then neither outrank it nor deny its sessions.
+    /// then not outrank it, deny its sessions or accept flows.
     pub fn is_contested(&self, now: Instant) -> bool {
         now < self.contested_until
     }
@@ -215,6 +227,7 @@ impl Registration {
             let old_address = lease.observed_address.replace(ack.observed_address);
             if old_address.is_some_and(|address| address != ack.observed_address) {
                 self.moved_at_millis = ack.echoed_uptime_millis;
+                self.takeover = Takeover::Pending;
             }
         }
         self.is_list_stale |= lease.info != ack.gateway;
@@ -236,6 +249,7 @@ impl Registration {
 
         lease.unanswered_count = 0;
         let was_fenced = lease.fenced_since.is_some();
+        let lease_duration = lease.period * LEASE_PERIOD_COUNT;
         // The jitter keeps endpoints that started together from sending together.
         let interval = match ack.gateway.state {
             GatewayState::Starting => STARTING_INTERVAL.max(lease.get_min_interval()),
@@ -247,10 +261,9 @@ impl Registration {
         match ack.verdict {
             Verdict::Accepted => {
                 self.is_list_stale |= lease.accepted_until.is_none();
-                let duration = lease.period * LEASE_PERIOD_COUNT;
-                lease.accepted_until = Some(now + duration);
+                lease.accepted_until = Some(now + lease_duration);
                 lease.fenced_since = None;
-                if now - *self.first_accepted_at.get_or_insert(now) >= duration {
+                if now - *self.first_accepted_at.get_or_insert(now) >= lease_duration {
                     self.rank.get_or_insert(self.counter);
                 }
                 if ack.gateway.state == GatewayState::Ready {
@@ -287,14 +300,36 @@ impl Registration {
         {
             self.contested_until = now;
         }
-        if ack.verdict == Verdict::RaiseCounter
+        let is_outranked = ack.verdict == Verdict::RaiseCounter
             && ack.rival_counter >= self.counter
-            && !self.is_contested(now)
-        {
-            self.counter = ack.rival_counter.saturating_add(1);
+            && !self.is_contested(now);
+        if self.advance_takeover(now, lease_duration) || is_outranked {
+            self.counter = self.counter.max(ack.rival_counter).saturating_add(1);
             self.expedite_all_heartbeats(now);
         }
         None
+    }
+
+    /// Returns whether the takeover completes now.
+    fn advance_takeover(&mut self, now: Instant, lease_duration: Duration) -> bool {
+        if self.takeover == Takeover::Complete {
+            return false;
+        }
+        let mut leases = self
+            .leases
+            .values()
+            .filter(|lease| lease.is_listed)
+            .peekable();
+        let is_unopposed = !self.is_contested(now)
+            && leases.peek().is_some()
+            && leases.all(|lease| lease.is_valid(now));
+        self.takeover = match self.takeover {
+            _ if !is_unopposed => Takeover::Pending,
+            Takeover::Unopposed(since) if now - since >= lease_duration => Takeover::Complete,
+            Takeover::Unopposed(since) => Takeover::Unopposed(since),
+            _ => Takeover::Unopposed(now),
+        };
+        self.takeover == Takeover::Complete
     }
 
     /// A heartbeat without a sequence number, a nonce, flows, offers and key usages.

@@ -112,6 +112,7 @@ impl Controller {
             GatewayState::Ready
         };
         let first_lease_end = now + config.heartbeat_period * LEASE_PERIOD_COUNT;
+        let key_reports = KeyReports::new(now, &policy.settings.keys);
         let mut controller = Self {
             publisher: Arc::new(Publisher::new(Snapshot {
                 directory: Default::default(),
@@ -119,14 +120,14 @@ impl Controller {
                 remote_services: BTreeSet::new(),
                 policy: Arc::clone(&policy),
                 plain: Arc::default(),
-                key_agreement: Default::default(),
+                key_agreement: key_reports.agreement.clone(),
                 gateway_list: Arc::default(),
                 datagram_flags: DatagramFlags::empty(),
                 state,
                 first_lease_end,
             })),
             service_ids: collect_service_ids(&policy.settings),
-            key_reports: KeyReports::new(now, &policy.settings.keys),
+            key_reports,
             policy,
             registry: Registry::default(),
             peers: Peers::default(),
@@ -395,7 +396,7 @@ impl Controller {
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {
             self.configured_peers.clear_rejections();
-            (self.key_reports).replace_keys(now, &self.policy.settings.keys, &self.registry);
+            (self.key_reports).replace_keys(now, &self.policy.settings.keys);
             self.check_keys(now);
             self.rebuild_gateway_list();
         }

@@ -11,7 +11,7 @@ use pumice_wire::{Credential, EndpointId, Incarnation, Instant, LinkToken, Signe
 
 use crate::Locator;
 
-/// A change copies 1/128 of the directory, and a snapshot copies 128 pointers for each map.
+/// A change copies 1/128 of a map and its 128 pointers. A snapshot shares the unchanged maps.
 const SHARD_COUNT: usize = 128;
 
 /// An [`Instant`] that the controller and the workers share.
@@ -210,12 +210,12 @@ impl Directory {
 
 /// A copy-on-write hash map. Only authenticated endpoints add keys, so the seeds are fixed.
 #[derive(Clone)]
-struct ShardedMap<K, V>([Arc<HashMap<K, V, FixedState>>; SHARD_COUNT]);
+struct ShardedMap<K, V>(Arc<[Arc<HashMap<K, V, FixedState>>; SHARD_COUNT]>);
 
 impl<K, V> Default for ShardedMap<K, V> {
     fn default() -> Self {
         let empty_shard = Arc::new(HashMap::default());
-        Self(std::array::from_fn(|_| Arc::clone(&empty_shard)))
+        Self(Arc::new(std::array::from_fn(|_| Arc::clone(&empty_shard))))
     }
 }
 
@@ -232,6 +232,6 @@ impl<K: Clone + Eq + Hash, V: Clone> ShardedMap<K, V> {
     }
 
     fn get_shard_mut(&mut self, key: &K) -> &mut HashMap<K, V, FixedState> {
-        Arc::make_mut(&mut self.0[Self::get_shard_index(key)])
+        Arc::make_mut(&mut Arc::make_mut(&mut self.0)[Self::get_shard_index(key)])
     }
 }

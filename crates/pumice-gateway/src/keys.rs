@@ -8,7 +8,7 @@ use std::time::Duration;
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
     Claims, Credential, EndpointId, GroupClaims, GroupCredential, KeyFingerprint, KeyId,
-    KeySummary, MAX_BACKUP_LENGTH, MacKey,
+    MAX_BACKUP_LENGTH, MacKey,
 };
 use siphasher::sip::SipHasher24;
 
@@ -126,18 +126,6 @@ impl ClusterKeys {
             fingerprint: key.derive_hasher("pumice v1 fingerprint").hash(&key_id),
         })
     }
-}
-
-/// The part of `fingerprints`, in any order, that endpoints remember. It is absent if none of them
-/// has `sealing_key_id`.
-pub(crate) fn summarize_keys(
-    fingerprints: &[KeyFingerprint],
-    sealing_key_id: KeyId,
-) -> Option<KeySummary> {
-    Some(KeySummary {
-        oldest_key_id: fingerprints.iter().map(|key| key.key_id).min()?,
-        sealing_key: *(fingerprints.iter()).find(|key| key.key_id == sealing_key_id)?,
-    })
 }
 
 impl Secret {

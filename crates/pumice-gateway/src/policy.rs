@@ -78,7 +78,7 @@ impl Policy {
             peer_key: MacKey(secret.derive_key("pumice v1 peer")),
         }));
         Ok(Self {
-            sealer: Sealer::new(&settings.keys)?,
+            sealer: Sealer::new(&settings.keys),
             placement_hasher: settings
                 .keys
                 .hash_secret

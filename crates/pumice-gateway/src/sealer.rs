@@ -11,7 +11,7 @@ use pumice_wire::{
 
 use crate::keys::KeyedHasher;
 use crate::record::Record;
-use crate::{ClusterKeys, DropReason, Secret, SettingsError};
+use crate::{ClusterKeys, DropReason, Secret};
 
 /// Room for any backup.
 pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
@@ -66,26 +66,19 @@ pub(crate) struct Sealer {
     check_key: MacKey,
     /// Each key, and the cipher that opens its version 1 backups.
     keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
-    sealing_key: SealingKey,
-    pub sealing_key_id: KeyId,
 }
 
 impl Sealer {
-    pub fn new(keys: &ClusterKeys) -> Result<Self, SettingsError> {
+    pub fn new(keys: &ClusterKeys) -> Self {
         let expand_key = |(&id, secret): (&KeyId, &Secret)| {
             let old_cipher = Aes128GcmSiv::new(&secret.derive_key("pumice v1 backup").into());
             (id, (secret.derive_sealing_key(), old_cipher))
         };
-        let expanded_keys: BTreeMap<_, _> = keys.sealing_keys.iter().map(expand_key).collect();
-        let &(sealing_key, _) = (expanded_keys.get(&keys.sealing_key_id))
-            .ok_or(SettingsError::MissingSealingKey(keys.sealing_key_id))?;
-        Ok(Self {
+        Self {
             record_hasher: keys.hash_secret.derive_hasher("pumice v1 session id"),
             check_key: keys.hash_secret.derive_session_check_key(),
-            keys: expanded_keys,
-            sealing_key,
-            sealing_key_id: keys.sealing_key_id,
-        })
+            keys: keys.sealing_keys.iter().map(expand_key).collect(),
+        }
     }
 
     pub fn compute_session_id(&self, record: &Record) -> SessionId {
@@ -97,17 +90,24 @@ impl Sealer {
         session_id.attach_check(&self.check_key) == session_id
     }
 
-    pub fn seal<'a>(&self, record: &Record, buffer: &'a mut BackupBuffer) -> Backup<'a> {
+    /// Returns `None` if `key_id` is not one of this gateway's keys.
+    pub fn seal<'a>(
+        &self,
+        key_id: KeyId,
+        record: &Record,
+        buffer: &'a mut BackupBuffer,
+    ) -> Option<Backup<'a>> {
+        let (key, _) = self.keys.get(&key_id)?;
         let mut plaintext = [0; MAX_BACKUP_LENGTH];
         record.write(&mut plaintext.as_mut_slice());
         let contents = BackupContents {
             version: BACKUP_VERSION,
-            key_id: self.sealing_key_id,
+            key_id,
             session_id: record.session.session_id,
             address_counter: record.session.address_counter,
             sealed_record: &plaintext[..record.get_length()],
         };
-        self.sealing_key.seal_backup(&contents, buffer)
+        Some(key.seal_backup(&contents, buffer))
     }
 
     pub fn open(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
 use pumice_wire::{
-    BackupContents, DatagramFlags, GatewayState, Instant, KeyId, ServiceId, wire_struct,
+    Backup, BackupContents, DatagramFlags, GatewayState, Instant, KeyId, ServiceId, wire_struct,
 };
 
 use crate::balancer::Balancer;
@@ -16,7 +16,7 @@ use crate::gateway_list::GatewayList;
 use crate::plain::PlainSnapshot;
 use crate::policy::Policy;
 use crate::record::Record;
-use crate::sealer::OpenError;
+use crate::sealer::{BackupBuffer, OpenError};
 
 wire_struct! {
     /// A service and the IP version of its flows.
@@ -27,17 +27,26 @@ wire_struct! {
     }
 }
 
-/// How far a gateway's keys agree with the cluster's.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct KeyAgreement {
+/// Whether a gateway's keys are the cluster's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum KeyAgreement {
     /// The key file is wrong, so the gateway seals nothing and no failed seal is evidence.
-    pub has_conflict: bool,
-    /// Whether any peer, confirmed or not, lacks this gateway's sealing key.
-    pub is_sealing_key_unshared: bool,
-    /// Whether the sealing key is new since a reload or was unshared, and awaits a peer that has it.
-    pub is_sealing_key_unconfirmed: bool,
-    /// The ids under which another gateway has a key that this one lacks.
-    pub foreign_key_ids: BTreeSet<KeyId>,
+    Conflict,
+    Shared {
+        /// The newest activated key that the other gateways have too.
+        sealing_key_id: KeyId,
+        /// The ids under which another gateway uses a key that this one lacks.
+        foreign_key_ids: BTreeSet<KeyId>,
+    },
+}
+
+impl KeyAgreement {
+    pub fn get_sealing_key_id(&self) -> Option<KeyId> {
+        match *self {
+            Self::Conflict => None,
+            Self::Shared { sealing_key_id, .. } => Some(sealing_key_id),
+        }
+    }
 }
 
 /// One consistent view of everything that workers read.
@@ -61,18 +70,31 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     /// Opens a backup. It is unverifiable only if no other gateway could open it either.
     pub fn open_backup(&self, contents: &BackupContents<'_>) -> Result<Record, OpenError> {
-        let agreement = &self.key_agreement;
-        self.policy.sealer.open(contents).map_err(|error| {
-            match agreement.has_conflict || agreement.foreign_key_ids.contains(&contents.key_id) {
-                true => OpenError::NotKnownYet,
-                false => error,
-            }
+        (self.policy.sealer.open(contents)).map_err(|error| match &self.key_agreement {
+            KeyAgreement::Shared {
+                foreign_key_ids, ..
+            } if !foreign_key_ids.contains(&contents.key_id) => error,
+            _ => OpenError::NotKnownYet,
         })
+    }
+
+    /// Whether every running endpoint has had the time to register.
+    pub fn is_directory_complete(&self, now: Instant) -> bool {
+        self.state == GatewayState::Ready && now >= self.first_lease_end
     }
 
     /// Whether other gateways can open what this one seals.
     pub fn can_seal(&self) -> bool {
-        !self.key_agreement.has_conflict && !self.key_agreement.is_sealing_key_unconfirmed
+        self.key_agreement != KeyAgreement::Conflict
+    }
+
+    /// Seals `record`, unless the key file is wrong.
+    pub fn seal_backup<'a>(
+        &self,
+        record: &Record,
+        buffer: &'a mut BackupBuffer,
+    ) -> Option<Backup<'a>> {
+        (self.policy.sealer).seal(self.key_agreement.get_sealing_key_id()?, record, buffer)
     }
 }
 

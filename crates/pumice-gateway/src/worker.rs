@@ -91,6 +91,7 @@ struct WorkerState {
     statistics: TrafficStatistics,
     /// Limits the retries of SYNs that many backends have rejected.
     backend_retry_budget: TokenBucket,
+    recent_searches: rejection::RecentSearches,
     is_refusing: bool,
 }
 
@@ -136,6 +137,7 @@ impl Worker {
             pool_use: PoolUse::new(seed),
             statistics: TrafficStatistics::default(),
             backend_retry_budget: TokenBucket::default(),
+            recent_searches: Default::default(),
             is_refusing: false,
         };
         Self { subscriber, state }

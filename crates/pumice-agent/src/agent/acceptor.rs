@@ -82,7 +82,7 @@ impl Agent {
             }
             let flow = &mut self.flows[index];
             // The key of the first offer may have retired, and no gateway could verify its echo.
-            if flow.backup.key_id < Some(key_id) {
+            if flow.backup.get_key_id() < Some(key_id) {
                 self.key_usages
                     .store(&mut flow.backup, backup, Some(key_id));
             }
@@ -99,7 +99,7 @@ impl Agent {
         if let Some(reason) = self
             .quotas
             .check_quota(arrival.now, quota, is_validated)
-            .or_else(|| self.check_admission(&segment, is_validated))
+            .or_else(|| self.check_admission(arrival.now, &segment, is_validated))
         {
             let mut free_port = None;
             if reason == RejectReason::Conflict {
@@ -209,8 +209,15 @@ impl Agent {
     }
 
     /// Why no new flow is accepted on `address`, whoever opens it.
-    pub(super) fn check_listener(&self, address: InnerAddress) -> Option<RejectReason> {
-        if self.final_state.is_some() || !self.listeners.is_accepting(address) {
+    pub(super) fn check_listener(
+        &self,
+        now: Instant,
+        address: InnerAddress,
+    ) -> Option<RejectReason> {
+        // The flows of a process that is being fenced would fail within seconds.
+        let is_contested =
+            (self.registration.as_ref()).is_some_and(|state| state.is_contested(now));
+        if self.final_state.is_some() || is_contested || !self.listeners.is_accepting(address) {
             return Some(RejectReason::NotListening);
         }
         (self.flows.len() >= self.config.max_flow_count
@@ -218,9 +225,14 @@ impl Agent {
             .then_some(RejectReason::Overloaded)
     }
 
-    fn check_admission(&self, syn: &Segment<'_>, is_validated: bool) -> Option<RejectReason> {
+    fn check_admission(
+        &self,
+        now: Instant,
+        syn: &Segment<'_>,
+        is_validated: bool,
+    ) -> Option<RejectReason> {
         let flows = &self.flows;
-        if let Some(reason) = self.check_listener(syn.packet.tuple.destination) {
+        if let Some(reason) = self.check_listener(now, syn.packet.tuple.destination) {
             Some(reason)
         } else if !is_validated && flows.unvalidated_count >= self.config.max_unvalidated_count {
             Some(RejectReason::CookieRequired)

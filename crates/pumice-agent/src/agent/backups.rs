@@ -11,7 +11,6 @@ use super::input::DropReason;
 use super::timers::Scan;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
-use crate::backup_store::check_backup;
 use crate::link::Target;
 
 /// With the interval below, an endpoint reseals 25,600 backups a second.
@@ -39,8 +38,7 @@ impl Agent {
     /// Overwrites a flow's backup without any check. Fault tests use it.
     pub fn set_backup(&mut self, id: FlowId, bytes: &[u8]) {
         if self.flows.get_by_id(id).is_some() {
-            let stored = &mut self.flows[id.index].backup;
-            self.key_usages.store(stored, Backup(bytes), stored.key_id);
+            self.flows[id.index].backup.set_bytes(bytes);
         }
     }
 
@@ -104,7 +102,10 @@ impl Agent {
         let is_key_in_use = contents.key_id >= self.reseal.lowest_sealing_key.0
             && contents.address_counter.is_after(flow.address_counter);
         if !is_key_in_use
-            && check_backup(stored.as_backup(), contents.session_id) > Some(contents.key_id)
+            && stored
+                .get_intact(contents.session_id)
+                .and(stored.get_key_id())
+                > Some(contents.key_id)
             || flow.address_counter.is_after(contents.address_counter)
         {
             return Err(DropReason::Unexpected);
@@ -153,7 +154,7 @@ impl Agent {
             };
             if flow
                 .backup
-                .key_id
+                .get_key_id()
                 .is_none_or(|key_id| key_id >= sealing_key_id)
             {
                 continue;

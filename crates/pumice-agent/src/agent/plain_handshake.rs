@@ -85,7 +85,7 @@ impl Agent {
         let needs_cookie = quota_reason == Some(RejectReason::CookieRequired);
         if let Some(reason) = quota_reason
             .filter(|_| !needs_cookie)
-            .or_else(|| self.check_listener(local_address))
+            .or_else(|| self.check_listener(arrival.now, local_address))
         {
             let rejection = Frame::PlainReject {
                 reason,

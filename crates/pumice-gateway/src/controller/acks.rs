@@ -66,7 +66,7 @@ impl Controller {
                 endpoint.counter.max(required_counter.saturating_sub(1))
             }),
             period_millis: self.heartbeat_period.as_millis() as u32,
-            keys: self.key_reports.own_keys.summary,
+            keys: self.key_reports.arbiter.keys.summary,
             observed_address: receiver.address,
             unknown_service_mask: heartbeat.map_or(0, |heartbeat| {
                 self.compute_unknown_service_mask(&heartbeat.claims)

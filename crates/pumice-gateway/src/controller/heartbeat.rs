@@ -20,6 +20,9 @@ use crate::{DropReason, Event};
 /// An incarnation in lease moves to a new address after this many challenges to the old one have
 /// had no answer. An answer shows that a clone sends from the new one.
 const MOVE_CHALLENGE_COUNT: u8 = 4;
+/// Each challenge waits this long. Otherwise duplicates, or the heartbeats that queued up during a
+/// pause of the gateway, would use up all challenges before any answer could arrive.
+const MOVE_CHALLENGE_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// An authenticated heartbeat and where it came from.
 struct Claimant<'a> {
@@ -211,7 +214,7 @@ impl Controller {
             false => Verdict::Accepted,
         };
         // Workers must not seal a flow of this endpoint before the keys that it remembers have counted.
-        let own_keys = &self.key_reports.own_keys;
+        let own_keys = &self.key_reports.arbiter.keys;
         let conflict =
             (heartbeat.cluster_keys).and_then(|keys| own_keys.compare_with_summary(keys));
         if !was_leased && conflict.is_some() && self.get_key_conflict().is_none() {
@@ -265,7 +268,7 @@ impl Controller {
         let heartbeat = claimant.heartbeat;
         let entry = (self.registry.entries).get_mut(&heartbeat.claims.endpoint_id)?;
         if !entry.endpoint.is_leased(now)
-            || (claimant.get_contender()).is_original_of(&entry.get_contender(now))
+            || (claimant.get_contender()).outranks_copy(&entry.get_contender(now))
         {
             return Some(match claimant.report.proven_at > entry.report.proven_at {
                 true => Verdict::Accepted,
@@ -278,10 +281,14 @@ impl Controller {
         if now - entry.report.proven_at < time_since_move {
             return Some(Verdict::Fenced);
         }
+        if now < entry.challenge_deadline {
+            return None;
+        }
         if entry.challenge_count >= MOVE_CHALLENGE_COUNT {
             return Some(Verdict::Accepted);
         }
         entry.challenge_count += 1;
+        entry.challenge_deadline = now + MOVE_CHALLENGE_TIMEOUT;
         let receiver = Receiver::for_endpoint(&entry.endpoint);
         self.send_ack(now, &receiver, Verdict::Challenge, None);
         None

@@ -1,9 +1,16 @@
-//! Decides whether this gateway's sealing keys are the cluster's.
+//! Decides which key this gateway seals with, and whether its key file is the cluster's.
 //!
 //! The witnesses are the confirmed peers or, without any, the endpoints in lease. Every flow has an
 //! inside end, so a gateway whose peers are all down still meets a witness before it seals.
 
-use pumice_wire::{KeyFingerprint, KeyId, KeySummary};
+use std::time::Duration;
+
+use pumice_wire::{Instant, KeyFingerprint, KeyId, KeySummary};
+
+/// For this long after its start or a conflict with peers, a gateway that hears no confirmed peer
+/// believes the last one that it heard, or else the endpoints. It is finite because they may have had
+/// the wrong file, and the gateway may be the cluster's last.
+const PROBATION_DURATION: Duration = Duration::from_secs(120);
 
 /// How a gateway's key file differs from the cluster's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,11 +29,25 @@ pub enum KeyConflict {
 /// The sealing keys of one gateway.
 #[derive(Clone, Debug)]
 pub(super) struct KeySet {
+    /// Oldest first.
     pub fingerprints: Vec<KeyFingerprint>,
     pub summary: KeySummary,
 }
 
 impl KeySet {
+    /// The set of `fingerprints`, in any order. It is absent if none of them has `sealing_key_id`.
+    pub fn new(mut fingerprints: Vec<KeyFingerprint>, sealing_key_id: KeyId) -> Option<Self> {
+        fingerprints.sort_unstable_by_key(|key| key.key_id);
+        let summary = KeySummary {
+            oldest_key_id: fingerprints.first()?.key_id,
+            sealing_key: *(fingerprints.iter()).find(|key| key.key_id == sealing_key_id)?,
+        };
+        Some(Self {
+            fingerprints,
+            summary,
+        })
+    }
+
     /// The conflict of these keys with a cluster that `witness` describes.
     pub fn compare_with_summary(&self, witness: KeySummary) -> Option<KeyConflict> {
         let (own_id, other) = (self.summary.sealing_key.key_id, witness.sealing_key);
@@ -41,14 +62,18 @@ impl KeySet {
         }
     }
 
-    /// The conflict of these keys with a cluster that has those of `peer`.
-    pub fn compare_with_peer(&self, peer: &Self) -> Option<KeyConflict> {
+    /// The conflict of these keys, whose file activates `active_key`, with a cluster that has those
+    /// of `peer`.
+    fn compare_with_peer(&self, active_key: KeyFingerprint, peer: &Self) -> Option<KeyConflict> {
         let own_key = self.summary.sealing_key;
         let is_peer_behind = peer.summary.sealing_key.key_id < self.summary.oldest_key_id;
-        (self.compare_with_summary(peer.summary)).or(match peer.find_key(own_key.key_id) {
-            Some(key) => (key != own_key).then_some(KeyConflict::Different(key.key_id)),
-            None => (!is_peer_behind).then_some(KeyConflict::Unshared(own_key.key_id)),
-        })
+        let different_key = [own_key, active_key]
+            .into_iter()
+            .find(|&key| peer.find_key(key.key_id).is_some_and(|other| other != key));
+        let is_unshared = !is_peer_behind && !peer.fingerprints.contains(&own_key);
+        (self.compare_with_summary(peer.summary))
+            .or(different_key.map(|key| KeyConflict::Different(key.key_id)))
+            .or(is_unshared.then_some(KeyConflict::Unshared(own_key.key_id)))
     }
 
     pub fn find_key(&self, key_id: KeyId) -> Option<KeyFingerprint> {
@@ -56,87 +81,141 @@ impl KeySet {
     }
 }
 
-/// The results of comparing a gateway's keys with each witness.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Votes {
-    agreeing_count: usize,
-    conflicting_count: usize,
-    first_conflict: Option<KeyConflict>,
+/// What a peer has reported of its keys.
+#[derive(Clone, Debug)]
+pub(super) struct PeerKeys {
+    pub keys: KeySet,
+    /// Whether the peer has finished starting, and has no conflict. Only then it is a witness.
+    pub is_confirmed: bool,
+    /// Whether the peer started before this gateway.
+    pub is_older: bool,
 }
 
-impl FromIterator<Option<KeyConflict>> for Votes {
-    fn from_iter<I: IntoIterator<Item = Option<KeyConflict>>>(results: I) -> Self {
-        (results.into_iter()).fold(Self::default(), |votes, result| Self {
-            agreeing_count: votes.agreeing_count + usize::from(result.is_none()),
-            conflicting_count: votes.conflicting_count + usize::from(result.is_some()),
-            first_conflict: votes.first_conflict.or(result),
-        })
+/// A gateway's keys, and the verdict of its witnesses on them.
+#[derive(Debug)]
+pub(super) struct KeyArbiter {
+    /// Its sealing key is `active_key`, or an older one while that is unconfirmed.
+    pub keys: KeySet,
+    /// The key that the file names as the sealing key.
+    active_key: KeyFingerprint,
+    /// It outlasts its witnesses.
+    pub conflict: Option<KeyConflict>,
+    /// A peer that was on the winning side of the last vote.
+    last_witness: Option<PeerKeys>,
+    probation_end: Instant,
+}
+
+impl KeyArbiter {
+    pub fn new(now: Instant, keys: KeySet) -> Self {
+        Self {
+            active_key: keys.summary.sealing_key,
+            keys,
+            conflict: None,
+            last_witness: None,
+            probation_end: now + PROBATION_DURATION,
+        }
+    }
+
+    /// Takes a changed key file. Call [`Self::update`] next. The file of a gateway in conflict may be
+    /// wrong again, so only another gateway's probation ends.
+    pub fn replace_keys(&mut self, now: Instant, mut keys: KeySet) {
+        if self.conflict.take().is_none() {
+            self.probation_end = now;
+        }
+        self.active_key = keys.summary.sealing_key;
+        let old_key = self.keys.summary.sealing_key;
+        if keys.fingerprints.contains(&old_key) && old_key.key_id < self.active_key.key_id {
+            keys.summary.sealing_key = old_key;
+        }
+        self.keys = keys;
+    }
+
+    /// Selects the sealing key and then takes a vote on it. `peers` are all that the gateway hears,
+    /// and `endpoints` are what those in lease remember.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        is_starting: bool,
+        peers: &[&PeerKeys],
+        endpoints: impl Iterator<Item = KeySummary> + Clone,
+    ) {
+        let is_on_probation = now < self.probation_end;
+        let last_witness = self.last_witness.take().filter(|_| is_on_probation);
+        let has_live_witness = peers.iter().any(|peer| peer.is_confirmed);
+        let remembered_peer = last_witness.as_ref().filter(|_| !has_live_witness);
+        let peers = Vec::from_iter(peers.iter().copied().chain(remembered_peer));
+        let witnesses = Vec::from_iter(peers.iter().copied().filter(|peer| peer.is_confirmed));
+        let endpoints = endpoints.take(if witnesses.is_empty() { usize::MAX } else { 0 });
+        let was_confirmed = !is_starting && self.conflict.is_none();
+
+        // A key may be about to retire once all seal with its successor, so only a lost vote reverts.
+        let kept_key = (was_confirmed && self.find_peer_conflict(true, &witnesses).is_none())
+            .then_some(self.keys.summary.sealing_key);
+        let summaries = (witnesses.iter().map(|peer| peer.keys.summary)).chain(endpoints.clone());
+        let is_confirmed = |key: &KeyFingerprint| {
+            kept_key == Some(*key)
+                || (peers.iter()).all(|peer| peer.keys.fingerprints.contains(key))
+                || summaries.clone().any(|summary| summary.sealing_key == *key)
+        };
+        self.keys.summary.sealing_key = (self.keys.fingerprints.iter().rev().copied())
+            .filter(|key| key.key_id <= self.active_key.key_id)
+            .find(is_confirmed)
+            .unwrap_or(self.active_key);
+
+        if witnesses.is_empty() {
+            let has_ally = peers.iter().any(|peer| self.compare_peer(peer).is_none());
+            return self.poll_endpoints(is_on_probation && !has_ally, endpoints);
+        }
+        self.conflict = self.find_peer_conflict(was_confirmed, &witnesses);
+        if self.conflict.is_some() && has_live_witness {
+            self.probation_end = now + PROBATION_DURATION;
+        }
+        self.last_witness = (witnesses.into_iter())
+            .find(|peer| self.compare_peer(peer).is_some() == self.conflict.is_some())
+            .cloned();
+    }
+
+    fn compare_peer(&self, peer: &PeerKeys) -> Option<KeyConflict> {
+        self.keys.compare_with_peer(self.active_key, &peer.keys)
+    }
+
+    /// Of two sides of equal size, the one with the oldest gateway wins.
+    fn find_peer_conflict(&self, may_vote: bool, witnesses: &[&PeerKeys]) -> Option<KeyConflict> {
+        let is_older_rival = |peer: &&PeerKeys| peer.is_older && self.compare_peer(peer).is_some();
+        let has_own_vote = may_vote && !witnesses.iter().any(is_older_rival);
+        let votes = witnesses.iter().map(|peer| self.compare_peer(peer));
+        find_majority_conflict(votes, has_own_vote)
+    }
+
+    /// Endpoints may have learned their keys from a wrong gateway, so without `has_veto` they can
+    /// show only a retirement.
+    fn poll_endpoints(&mut self, has_veto: bool, endpoints: impl Iterator<Item = KeySummary>) {
+        let is_counted = |conflict: &_| has_veto || matches!(conflict, KeyConflict::Retired(_));
+        let mut votes = endpoints
+            .map(|summary| self.keys.compare_with_summary(summary).filter(is_counted))
+            .peekable();
+        if votes.peek().is_some() {
+            self.conflict = find_majority_conflict(votes, false);
+        }
     }
 }
 
-impl Votes {
-    pub fn is_empty(self) -> bool {
-        self.agreeing_count + self.conflicting_count == 0
-    }
-
-    /// The conflict that most votes find. `has_own_vote` adds one for the gateway's keys, unless they
-    /// are retired: only then do the keys themselves show which side is behind.
-    pub fn find_majority_conflict(self, has_own_vote: bool) -> Option<KeyConflict> {
-        self.first_conflict.filter(|conflict| {
-            let own_count = has_own_vote && !matches!(conflict, KeyConflict::Retired(_));
-            self.conflicting_count > self.agreeing_count + usize::from(own_count)
-        })
-    }
+/// The first conflict in `votes`, if most find one. `has_own_vote` adds a vote for the gateway's keys,
+/// unless they are retired: only then do the keys themselves show which side is behind.
+fn find_majority_conflict(
+    votes: impl Iterator<Item = Option<KeyConflict>>,
+    has_own_vote: bool,
+) -> Option<KeyConflict> {
+    let (margin, conflict) = votes.fold((0, None), |(margin, conflict), vote| {
+        (
+            margin + if vote.is_some() { 1 } else { -1 },
+            conflict.or(vote),
+        )
+    });
+    conflict.filter(|conflict| {
+        margin > i32::from(has_own_vote && !matches!(conflict, KeyConflict::Retired(_)))
+    })
 }
 
 #[cfg(test)]
-mod tests {
-    use super::KeyConflict::*;
-    use super::*;
-    use crate::keys::summarize_keys;
-
-    /// Each key is written as ten times its id plus a variant.
-    fn create_set(keys: &[u64], sealing_key_id: u16) -> KeySet {
-        let fingerprints = Vec::from_iter(keys.iter().map(|&fingerprint| KeyFingerprint {
-            key_id: KeyId(fingerprint as u16 / 10),
-            fingerprint,
-        }));
-        KeySet {
-            summary: summarize_keys(&fingerprints, KeyId(sealing_key_id)).unwrap(),
-            fingerprints,
-        }
-    }
-
-    #[test]
-    fn adjacent_phases_of_a_rotation_do_not_conflict() {
-        let phases = [(&[10][..], 1), (&[10, 20], 1), (&[10, 20], 2), (&[20], 2)];
-        let sets = phases.map(|(keys, sealing_key_id)| create_set(keys, sealing_key_id));
-        for pair in sets.windows(2) {
-            assert_eq!(pair[0].compare_with_peer(&pair[1]), None);
-            assert_eq!(pair[1].compare_with_peer(&pair[0]), None);
-        }
-    }
-
-    #[test]
-    fn each_side_of_a_wrong_file_names_the_key() {
-        #[rustfmt::skip]
-        let cases = [
-            (create_set(&[10], 1), create_set(&[20], 2), Some(Retired(KeyId(1))), None),
-            (create_set(&[10], 1), create_set(&[10, 20], 2), Some(Missing(KeyId(2))), Some(Unshared(KeyId(2)))),
-            (create_set(&[10, 21], 1), create_set(&[10, 20], 2), Some(Different(KeyId(2))), Some(Different(KeyId(2)))),
-        ];
-        for (left, right, expected_left, expected_right) in cases {
-            assert_eq!(left.compare_with_peer(&right), expected_left);
-            assert_eq!(right.compare_with_peer(&left), expected_right);
-        }
-    }
-
-    #[test]
-    fn own_vote_breaks_a_tie_unless_the_key_is_retired() {
-        for (conflict, expected) in [(Different(KeyId(1)), false), (Retired(KeyId(1)), true)] {
-            let votes = Votes::from_iter([Some(conflict)]);
-            assert_eq!(votes.find_majority_conflict(false), Some(conflict));
-            assert_eq!(votes.find_majority_conflict(true).is_some(), expected);
-        }
-    }
-}
+mod tests;

@@ -1,34 +1,35 @@
 //! Exchanges key reports with the other gateways: the evidence for a rotation, and for a conflict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Instant, KeyId, KeyReport, MAX_REPORTED_KEYS};
+use pumice_wire::{Instant, KeyFingerprint, KeyId, KeyReport, MAX_REPORTED_KEYS};
 
 use super::Controller;
-use super::key_conflict::{KeyConflict, KeySet, Votes};
+use super::key_conflict::{KeyArbiter, KeyConflict, KeySet, PeerKeys};
 use super::peers::MAX_REPORT_COUNT;
-use super::registry::Registry;
-use crate::keys::summarize_keys;
 use crate::snapshot::KeyAgreement;
 use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret};
 
-/// For this long after its start or a conflict with peers, endpoints alone can show that a gateway's
-/// key differs. They may have learned theirs from a wrong gateway, so that must not last.
-const ENDPOINT_VETO_DURATION: Duration = Duration::from_secs(120);
-
-/// How long a gateway waits for a peer after a reload has ended its conflict with a sealing key that
-/// no endpoint remembers. It is finite because the gateway may be the cluster's last.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(120);
-
 struct ReceivedReport {
     report: KeyReport,
-    keys: KeySet,
-    /// Whether the peer started before this gateway.
-    is_older: bool,
+    peer: PeerKeys,
     expires_at: Instant,
+}
+
+impl ReceivedReport {
+    /// The ids under which the peer may open a backup that `own_keys` cannot.
+    fn iter_foreign_key_ids(&self, own_keys: &KeySet) -> impl Iterator<Item = KeyId> {
+        let report = &self.report;
+        let has_old_backups = !report.is_settled || report.old_backup_count > 0;
+        let is_foreign = move |key: &&KeyFingerprint| match own_keys.find_key(key.key_id) {
+            Some(own_key) => own_key != **key && report.is_confirmed,
+            None => key.key_id >= report.sealing_key_id || has_old_backups,
+        };
+        report.keys.iter().filter(is_foreign).map(|key| key.key_id)
+    }
 }
 
 pub(super) struct KeyReports {
@@ -40,23 +41,14 @@ pub(super) struct KeyReports {
     /// This gateway's report, which goes with each `PeerStatus`. So a gateway with a wrong key
     /// learns of that before it has caught up.
     pub encoded_report: Vec<u8>,
-    pub own_keys: KeySet,
-    /// Unless it is [`KeyConflict::Unshared`], it outlasts its witnesses.
-    pub conflict: Option<KeyConflict>,
-    endpoint_veto_end: Instant,
-    /// Until then, a new sealing key stays unconfirmed even if no peer is heard.
-    confirmation_deadline: Instant,
+    pub arbiter: KeyArbiter,
     pub agreement: KeyAgreement,
 }
 
 /// `keys` has been validated.
 fn create_key_set(keys: &ClusterKeys) -> KeySet {
-    let fingerprints = Vec::from_iter(keys.iter_fingerprints());
-    KeySet {
-        summary: summarize_keys(&fingerprints, keys.sealing_key_id)
-            .expect("valid settings contain their sealing key"),
-        fingerprints,
-    }
+    KeySet::new(keys.iter_fingerprints().collect(), keys.sealing_key_id)
+        .expect("valid settings contain their sealing key")
 }
 
 impl KeyReports {
@@ -66,44 +58,20 @@ impl KeyReports {
             last_disagreement_at: now,
             received: BTreeMap::new(),
             encoded_report: Vec::new(),
-            own_keys: create_key_set(keys),
-            conflict: None,
-            endpoint_veto_end: now + ENDPOINT_VETO_DURATION,
-            confirmation_deadline: now,
-            agreement: KeyAgreement::default(),
+            arbiter: KeyArbiter::new(now, create_key_set(keys)),
+            agreement: KeyAgreement::Shared {
+                sealing_key_id: keys.sealing_key_id,
+                foreign_key_ids: BTreeSet::new(),
+            },
         }
     }
 
-    pub fn replace_keys(&mut self, now: Instant, keys: &ClusterKeys, registry: &Registry) {
-        if keys.sealing_key_id != self.own_keys.summary.sealing_key.key_id {
-            self.record_disagreement(now);
-            self.agreement.is_sealing_key_unconfirmed = true;
-        }
-        let old_key = self.own_keys.summary.sealing_key;
-        self.own_keys = create_key_set(keys);
-        let new_key = self.own_keys.summary.sealing_key;
-        let is_remembered = (registry.entries.values())
-            .filter_map(|entry| entry.report.cluster_keys)
-            .any(|summary| summary.sealing_key == new_key);
-        // The other conflicts also occur in a correct rotation.
-        let needs_peer = matches!(self.conflict, Some(KeyConflict::Different(_))) && !is_remembered;
-        if new_key != old_key {
-            self.confirmation_deadline = if needs_peer {
-                now + CONFIRMATION_TIMEOUT
-            } else {
-                now
-            };
-        }
-        // A file that still seals with the disputed key has corrected nothing.
-        let keeps_disputed_key =
-            new_key == old_key && self.conflict == Some(KeyConflict::Different(old_key.key_id));
-        if !keeps_disputed_key {
-            (self.conflict, self.endpoint_veto_end) = (None, now);
-        }
+    pub fn replace_keys(&mut self, now: Instant, keys: &ClusterKeys) {
+        self.arbiter.replace_keys(now, create_key_set(keys));
     }
 
-    fn record_disagreement(&mut self, now: Instant) {
-        self.last_disagreement_at = now;
+    fn get_sealing_key_id(&self) -> KeyId {
+        self.arbiter.keys.summary.sealing_key.key_id
     }
 }
 
@@ -136,7 +104,7 @@ impl Controller {
 
     /// How this gateway's keys differ from the cluster's. It then seals nothing and is not ready.
     pub fn get_key_conflict(&self) -> Option<KeyConflict> {
-        self.key_reports.conflict
+        self.key_reports.arbiter.conflict
     }
 
     /// Checks that `new_keys` keeps each key and secret that flows need. A stale or hand-edited file
@@ -150,6 +118,7 @@ impl Controller {
             let max_silence = new_keys.dead_endpoint_silence.unwrap_or(Duration::MAX);
             !entry.endpoint.is_departed && entry.get_silence(now) < max_silence
         });
+        let sealing_key_id = self.key_reports.get_sealing_key_id();
         for (&key_id, key) in &old_keys.sealing_keys {
             let backup_count = (live_entries
                 .clone()
@@ -160,7 +129,9 @@ impl Controller {
             match backup_count {
                 _ if new_keys.sealing_keys.get(&key_id) == Some(key) => {}
                 1.. => return Err(KeyInUse::Backups(key_id, backup_count)),
-                0 if key_id == old_keys.sealing_key_id => return Err(KeyInUse::Sealing(key_id)),
+                0 if [old_keys.sealing_key_id, sealing_key_id].contains(&key_id) => {
+                    return Err(KeyInUse::Sealing(key_id));
+                }
                 0 => {}
             }
         }
@@ -174,21 +145,18 @@ impl Controller {
             })
     }
 
-    fn are_keys_confirmed(&self) -> bool {
-        self.key_reports.conflict.is_none() && !self.catch_up.is_waiting()
-    }
-
     fn build_key_report(&self, now: Instant) -> KeyReport {
         let keys = &self.policy.settings.keys;
+        let sealing_key_id = self.key_reports.get_sealing_key_id();
         // A backup that was sealed before the disagreement ended has arrived by then.
         let settled_at = self.key_reports.last_disagreement_at + self.get_lease_duration();
         let mut report = KeyReport {
             data_address: self.config.data_address,
             uptime_millis: (now - self.key_reports.start_time).as_millis() as u64,
-            sealing_key_id: keys.sealing_key_id,
+            sealing_key_id,
             keys: (keys.iter_fingerprints().rev().take(MAX_REPORTED_KEYS)).collect(),
             secrets: (self.policy.secrets.iter().map(|secret| secret.fingerprint)).collect(),
-            is_confirmed: self.are_keys_confirmed(),
+            is_confirmed: self.get_key_conflict().is_none() && !self.catch_up.is_waiting(),
             is_settled: settled_at <= now,
             old_backup_count: 0,
             reported_count: 0,
@@ -204,7 +172,7 @@ impl Controller {
                 continue;
             }
             let old_backup_count: u64 = (entry.report.key_usages.iter())
-                .filter(|usage| usage.key_id < keys.sealing_key_id)
+                .filter(|usage| usage.key_id < sealing_key_id)
                 .map(|usage| u64::from(usage.backup_count))
                 .sum();
             // The heartbeat was sent after its nonce was issued, however long it was delayed.
@@ -240,14 +208,11 @@ impl Controller {
         mut body: &[u8],
     ) -> Result<(), DropReason> {
         let report = KeyReport::read(&mut body)?;
-        if report.sealing_key_id != self.policy.sealer.sealing_key_id {
-            self.key_reports.record_disagreement(now);
+        if report.sealing_key_id != self.key_reports.get_sealing_key_id() {
+            self.key_reports.last_disagreement_at = now;
         }
-        let keys = KeySet {
-            summary: summarize_keys(&report.keys, report.sealing_key_id)
-                .ok_or(DropReason::Malformed)?,
-            fingerprints: report.keys.to_vec(),
-        };
+        let keys = KeySet::new(report.keys.to_vec(), report.sealing_key_id)
+            .ok_or(DropReason::Malformed)?;
         let (address, received) = (report.data_address, &self.key_reports.received);
         let has_capacity = received.len() < MAX_REPORT_COUNT || received.contains_key(&address);
         if !has_capacity || address == self.config.data_address {
@@ -266,15 +231,18 @@ impl Controller {
             false => peer_uptime > own_uptime,
         };
         let received = ReceivedReport {
+            peer: PeerKeys {
+                keys,
+                is_confirmed: report.is_confirmed,
+                is_older,
+            },
             report,
-            keys,
-            is_older,
             expires_at: now + self.get_lease_duration(),
         };
         self.key_reports.received.insert(address, received);
         // Only the timer ends a conflict. Each change of state sends reports, so gateways with
         // different key files could otherwise toggle each other once per round trip.
-        if is_changed && self.key_reports.conflict.is_none() {
+        if is_changed && self.get_key_conflict().is_none() {
             self.check_keys(now);
         }
         Ok(())
@@ -282,61 +250,24 @@ impl Controller {
 
     /// Compares this gateway's keys with those of its witnesses, and updates its state.
     pub(super) fn check_keys(&mut self, now: Instant) {
-        let was_confirmed = self.are_keys_confirmed();
         let reports = &mut self.key_reports;
         (reports.received).retain(|_, received| now < received.expires_at);
-        let own_keys = &reports.own_keys;
-        let peers = (reports.received.values()).filter(|peer| peer.report.is_confirmed);
-        let compare_peer = |peer: &ReceivedReport| own_keys.compare_with_peer(&peer.keys);
-        let mut votes = Votes::from_iter(peers.clone().map(compare_peer));
-        // Of two sides of equal size, the one with the oldest gateway stays ready.
-        let mut has_own_vote = was_confirmed
-            && !(peers.clone()).any(|peer| peer.is_older && compare_peer(peer).is_some());
-        if votes.is_empty() {
-            has_own_vote = false;
-            let has_veto = now < reports.endpoint_veto_end
-                && (reports.received.values()).all(|peer| compare_peer(peer).is_some());
-            let is_counted = |conflict: &_| has_veto || matches!(conflict, KeyConflict::Retired(_));
-            // An endpoint that remembers only an older key is no witness for the disputed one.
-            let min_key_id = match reports.conflict {
-                Some(KeyConflict::Different(key_id)) if has_veto => key_id,
-                _ => KeyId(0),
-            };
-            votes = (self.registry.entries.values())
-                .filter(|entry| entry.endpoint.is_leased(now))
-                .filter_map(|entry| entry.report.cluster_keys)
-                .filter(|summary| summary.sealing_key.key_id >= min_key_id)
-                .map(|summary| own_keys.compare_with_summary(summary).filter(is_counted))
-                .collect();
-        } else if votes.find_majority_conflict(has_own_vote).is_some() {
-            reports.endpoint_veto_end = now + ENDPOINT_VETO_DURATION;
-        }
-        // Peers that lacked a key may have got it since, and be waiting for a witness themselves.
-        if !votes.is_empty() || matches!(reports.conflict, Some(KeyConflict::Unshared(_))) {
-            reports.conflict = votes.find_majority_conflict(has_own_vote);
-        }
-        let foreign_keys = reports.received.values().flat_map(|peer| {
-            (peer.keys.fingerprints.iter()).filter(|key| match own_keys.find_key(key.key_id) {
-                Some(own_key) => own_key != **key && peer.report.is_confirmed,
-                None => true,
-            })
-        });
-        let lacks_sealing_key = |peer: &ReceivedReport| {
-            !(peer.keys.fingerprints).contains(&own_keys.summary.sealing_key)
+        let peers = Vec::from_iter(reports.received.values().map(|received| &received.peer));
+        let endpoints = (self.registry.entries.values())
+            .filter(|entry| entry.endpoint.is_leased(now))
+            .filter_map(|entry| entry.report.cluster_keys);
+        (reports.arbiter).update(now, self.catch_up.is_waiting(), &peers, endpoints);
+        let agreement = match reports.arbiter.conflict {
+            Some(_) => KeyAgreement::Conflict,
+            None => KeyAgreement::Shared {
+                sealing_key_id: reports.get_sealing_key_id(),
+                foreign_key_ids: (reports.received.values())
+                    .flat_map(|received| received.iter_foreign_key_ids(&reports.arbiter.keys))
+                    .collect(),
+            },
         };
-        // `Unshared` ends with its witnesses, which does not show that any peer has the key.
-        let needs_confirmation = reports.agreement.is_sealing_key_unconfirmed
-            || matches!(reports.conflict, Some(KeyConflict::Unshared(_)));
-        let agreement = KeyAgreement {
-            has_conflict: reports.conflict.is_some(),
-            is_sealing_key_unshared: reports.received.values().any(lacks_sealing_key),
-            is_sealing_key_unconfirmed: needs_confirmation
-                && (!reports.received.is_empty() || now < reports.confirmation_deadline)
-                && reports.received.values().all(lacks_sealing_key),
-            foreign_key_ids: foreign_keys.map(|key| key.key_id).collect(),
-        };
-        if !agreement.is_sealing_key_unconfirmed {
-            reports.confirmation_deadline = now;
+        if agreement.get_sealing_key_id() != reports.agreement.get_sealing_key_id() {
+            (reports.last_disagreement_at, self.next_status_at) = (now, now);
         }
         self.is_snapshot_stale |= agreement != reports.agreement;
         reports.agreement = agreement;

@@ -76,6 +76,8 @@ pub(super) struct Entry {
     pub report: Report,
     /// The unsolicited challenges since the latest heartbeat.
     pub challenge_count: u8,
+    /// Until then, the latest challenge on behalf of another address may still be answered.
+    pub challenge_deadline: Instant,
     /// What the balancers have of this endpoint.
     offers: Vec<ServiceOffer>,
     /// Whether the gateway saw what came before the next offers, and so knows when they began.
@@ -176,6 +178,7 @@ impl Registry {
             endpoint,
             report,
             challenge_count: 0,
+            challenge_deadline: Instant::ZERO,
             offers: Vec::new(),
             has_offer_history: false,
         };

@@ -3,6 +3,7 @@
 //! Every gateway must pick the same one, or each process is fenced by some gateway. So no rule
 //! depends on which of them a gateway heard first.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
@@ -46,9 +47,25 @@ impl Contender {
     }
 
     /// Whether this process keeps an incarnation that `other` has too, as after the cloning of a VM.
-    /// The one that has had its address for longer is the original.
-    pub fn is_original_of(&self, other: &Self) -> bool {
-        let get_order = |process: &Self| (process.precedence.moved_at_millis, process.address);
+    ///
+    /// A copy raises its counter once it has held the incarnation unopposed for a lease, so the stale
+    /// one that then returns loses. Before that, the one that has had its address for longer wins. Of
+    /// copies that were made before any gateway answered, the one that has been serving wins.
+    pub fn outranks_copy(&self, other: &Self) -> bool {
+        let get_order = |process: &Self| {
+            let Precedence {
+                rank,
+                moved_at_millis,
+                is_leased,
+            } = process.precedence;
+            let seniority = Reverse((rank.is_some(), is_leased));
+            (
+                Reverse(process.counter),
+                moved_at_millis,
+                seniority,
+                process.address,
+            )
+        };
         get_order(self) < get_order(other)
     }
 
@@ -88,7 +105,7 @@ mod tests {
         let contenders = list_contenders();
         for rule in [
             Contender::is_successor_of,
-            Contender::is_original_of,
+            Contender::outranks_copy,
             Contender::keeps_inner_address_from,
         ] {
             for (index, left) in contenders.iter().enumerate() {

@@ -180,13 +180,9 @@ impl<'a> Turn<'a> {
         let Sender::Inside(endpoint) = input.sender else {
             return Err(DropReason::Unauthenticated);
         };
-        let sealer = &self.snapshot.policy.sealer;
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
-        // A gateway that is behind in a rotation must not move a backup to an older key, nor any
-        // gateway to a key that a peer lacks: the holder discards the copy that peers can open.
-        if contents.key_id > sealer.sealing_key_id
-            || self.snapshot.key_agreement.is_sealing_key_unshared
-        {
+        // A gateway that is behind in a rotation must not move a backup to an older key.
+        if Some(contents.key_id) > self.snapshot.key_agreement.get_sealing_key_id() {
             return Err(DropReason::UnknownKey);
         }
         let record = self.snapshot.open_backup(&contents)?;
@@ -199,13 +195,11 @@ impl<'a> Turn<'a> {
     }
 
     fn send_repair(&mut self, holder: &'a Endpoint, record: &Record, event: Event) {
-        if !self.snapshot.can_seal() {
-            return;
-        }
         let mut buffer = [0; MAX_BACKUP_LENGTH];
-        let backup = self.snapshot.policy.sealer.seal(record, &mut buffer);
-        self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
-        self.count_event(event);
+        if let Some(backup) = self.snapshot.seal_backup(record, &mut buffer) {
+            self.send_frame(&self.get_inside_route(holder), &Frame::Repair { backup });
+            self.count_event(event);
+        }
     }
 
     /// Resets the other end of a cached session that `denier` is an end of. Returns whether

@@ -204,13 +204,11 @@ impl<'a> Turn<'a> {
         let mut buffer = [0; MAX_SYN_LENGTH];
         let packet = write_syn(&mut buffer, session.opener_tuple.reverse(), option, &header);
         // No report counts an outside acceptor's backups, so their key may be about to retire.
-        let (sealer, mut backup_buffer) = (&self.snapshot.policy.sealer, [0; MAX_BACKUP_LENGTH]);
-        let backup = match backup.parse() {
-            Ok(contents) if contents.key_id < sealer.sealing_key_id && self.snapshot.can_seal() => {
-                sealer.seal(&record, &mut backup_buffer)
-            }
-            _ => backup,
-        };
+        let (snapshot, mut backup_buffer) = (self.snapshot, [0; MAX_BACKUP_LENGTH]);
+        let backup = (backup.parse().ok())
+            .filter(|old| Some(old.key_id) < snapshot.key_agreement.get_sealing_key_id())
+            .and_then(|_| snapshot.seal_backup(&record, &mut backup_buffer))
+            .unwrap_or(backup);
         self.send_frame(
             &opener_route,
             &Frame::Accept {

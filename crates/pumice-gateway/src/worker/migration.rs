@@ -183,7 +183,8 @@ impl<'a> Turn<'a> {
         let holder_route =
             (self.find_route(session, Side::Acceptor)).ok_or(DropReason::ReceiverUnreachable)?;
         let mut buffer = [0; MAX_BACKUP_LENGTH];
-        let backup = policy.sealer.seal(&record, &mut buffer);
+        let backup =
+            (self.snapshot.seal_backup(&record, &mut buffer)).ok_or(DropReason::UnknownKey)?;
         self.send_frame(&holder_route, &Frame::Repair { backup });
         self.count_event(Event::SessionMigrated);
         Ok(())

@@ -31,9 +31,6 @@ impl Turn<'_> {
     }
 
     pub(super) fn send_offer(&mut self, offer: &Offer) -> Result<(), Failure> {
-        if !self.snapshot.can_seal() {
-            return Err(Failure::Unreachable);
-        }
         let policy = &self.snapshot.policy;
         let session = &offer.record.session;
         let route = self
@@ -51,7 +48,8 @@ impl Turn<'_> {
                 service: session.opener_tuple.destination,
                 underlay: offer.opener_address,
             }),
-            backup: policy.sealer.seal(&offer.record, &mut backup_buffer),
+            backup: (self.snapshot.seal_backup(&offer.record, &mut backup_buffer))
+                .ok_or(Failure::Unreachable)?,
             packet: write_syn(
                 &mut packet_buffer,
                 session.public_tuple,

@@ -2,9 +2,7 @@
 
 use std::net::IpAddr;
 
-use pumice_wire::{
-    EndpointId, GatewayState, InnerAddress, Nonce, RefuseReason, SourceQuota, Tuple,
-};
+use pumice_wire::{EndpointId, InnerAddress, Nonce, RefuseReason, SourceQuota, Tuple};
 
 use super::Turn;
 use crate::balancer::Backend;
@@ -67,8 +65,7 @@ impl<'a> Turn<'a> {
         }
         let balancer = snapshot.balancers.get(&key);
         let Some(balancer) = balancer.filter(|balancer| !balancer.has_only(opener_id)) else {
-            let is_directory_complete =
-                snapshot.state == GatewayState::Ready && self.now >= snapshot.first_lease_end;
+            let is_directory_complete = self.snapshot.is_directory_complete(self.now);
             return Err(match is_directory_complete {
                 true if balancer.is_some() => Failure::Refused(RefuseReason::OwnService),
                 true => Failure::Refused(RefuseReason::NoBackend),

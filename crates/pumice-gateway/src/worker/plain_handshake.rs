@@ -1,8 +1,8 @@
 //! Places the SYNs of plain clients, and grants public ports toward plain servers.
 
 use pumice_wire::{
-    EndpointId, FlowHashKind, Frame, GatewayState, PacketBuilder, PlainOffer, RefuseReason,
-    RejectReason, TcpFlags, Threshold, Tuple, compute_draw,
+    EndpointId, FlowHashKind, Frame, PacketBuilder, PlainOffer, RefuseReason, RejectReason,
+    TcpFlags, Threshold, Tuple, compute_draw,
 };
 
 use super::Turn;
@@ -105,8 +105,7 @@ impl<'a> Turn<'a> {
                 return Err(Failure::Refused(RefuseReason::Overloaded));
             }
             self.check_limits(*tuple, Locator::Outside(tuple.source.into()))?;
-            let is_directory_complete = self.snapshot.state == GatewayState::Ready
-                && self.now >= self.snapshot.first_lease_end;
+            let is_directory_complete = self.snapshot.is_directory_complete(self.now);
             return self.place_plain_flow(tuple, None).ok_or(
                 match self.count_backends(tuple.destination) {
                     0 if is_directory_complete => Failure::Refused(RefuseReason::NoBackend),
@@ -117,7 +116,7 @@ impl<'a> Turn<'a> {
         let (backend, offer) = (self.admit_backend_retry(reason, attempt, tuple.destination))
             .then(|| self.place_plain_flow(tuple, Some(rejecter_id)))
             .flatten()
-            .ok_or(Failure::from(reason))?;
+            .ok_or(self.get_final_failure(reason))?;
         self.count_event(Event::BackendRetried);
         Ok((
             backend,

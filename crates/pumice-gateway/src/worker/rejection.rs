@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Backup, InnerAddress, RefuseReason, RejectReason, TcpFlags};
+use pumice_wire::{Backup, InnerAddress, Instant, Nonce, RefuseReason, RejectReason, TcpFlags};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -21,23 +21,41 @@ const EXTRA_RETRIES_PER_SECOND: u32 = 20_000;
 /// How long a backend's request for cookies holds without being repeated.
 const COOKIE_DURATION: Duration = Duration::from_secs(1);
 
+/// How long a worker remembers the progress of a search. Behind routers it may miss the next one's start.
+const SEARCH_RETENTION: Duration = Duration::from_millis(500);
+const SEARCH_SLOT_COUNT: usize = 256;
+
+/// The nonce, the latest attempt and the expiry of recent searches for an acceptor. Each duplicate of a
+/// `Syn` or `Reject` would otherwise fork its search, and the forks would multiply at every backend.
+pub(super) struct RecentSearches(Box<[(Nonce, u8, Instant); SEARCH_SLOT_COUNT]>);
+
+impl Default for RecentSearches {
+    fn default() -> Self {
+        Self(Box::new([(Nonce(0), 0, Instant::ZERO); SEARCH_SLOT_COUNT]))
+    }
+}
+
+impl RecentSearches {
+    /// Records the rejection of `attempt`, unless a long search has already passed it.
+    fn try_advance(&mut self, now: Instant, nonce: Nonce, attempt: u8) -> bool {
+        let slot = &mut self.0[nonce.0 as usize % SEARCH_SLOT_COUNT];
+        let (last_nonce, last_attempt, expires_at) = *slot;
+        let is_duplicate = last_nonce == nonce
+            && now < expires_at
+            && (MIN_BACKEND_RETRIES..=last_attempt.into()).contains(&attempt.into());
+        if !is_duplicate {
+            *slot = (nonce, attempt, now + SEARCH_RETENTION);
+        }
+        !is_duplicate
+    }
+}
+
 /// The fields of a `Reject` frame.
 pub(super) struct Rejection {
     pub reason: RejectReason,
     pub attempt: u8,
     pub is_validated: bool,
     pub free_port: u16,
-}
-
-impl From<RejectReason> for Failure {
-    /// The refusal of a SYN that no further backend is tried for.
-    fn from(reason: RejectReason) -> Self {
-        Self::Refused(match reason {
-            RejectReason::NotListening => RefuseReason::NotListening,
-            RejectReason::QuotaReached => RefuseReason::LimitReached,
-            _ => RefuseReason::Overloaded,
-        })
-    }
 }
 
 impl<'a> Turn<'a> {
@@ -62,6 +80,9 @@ impl<'a> Turn<'a> {
                 .advance(self.now + COOKIE_DURATION);
             self.send_cookie(&opener_route, record.nonce);
             return Ok(());
+        }
+        if !(self.state.recent_searches).try_advance(self.now, record.nonce, rejection.attempt) {
+            return Err(DropReason::StaleAnswer);
         }
         if rejection.reason == RejectReason::NotListening {
             let acceptor_id = record.session.acceptor.get_endpoint_id();
@@ -111,7 +132,7 @@ impl<'a> Turn<'a> {
             self.count_event(Event::ConflictRetried);
             return Ok(());
         }
-        let refusal = Failure::from(rejection.reason);
+        let refusal = self.get_final_failure(rejection.reason);
         if !self.admit_backend_retry(
             rejection.reason,
             rejection.attempt,
@@ -127,6 +148,19 @@ impl<'a> Turn<'a> {
         session.public_tuple.destination = placement.address;
         self.count_event(Event::BackendRetried);
         Ok(())
+    }
+
+    /// The result for a SYN that was rejected for `reason`, if no further backend is tried.
+    pub(super) fn get_final_failure(&self, reason: RejectReason) -> Failure {
+        Failure::Refused(match reason {
+            // A backend that listens may not have registered yet.
+            RejectReason::NotListening if !self.snapshot.is_directory_complete(self.now) => {
+                return Failure::Unreachable;
+            }
+            RejectReason::NotListening => RefuseReason::NotListening,
+            RejectReason::QuotaReached => RefuseReason::LimitReached,
+            _ => RefuseReason::Overloaded,
+        })
     }
 
     /// An overloaded service gets few retries, since they add to its load. A SYN that found no

@@ -117,13 +117,22 @@ fn full_public_address_moves_the_flow_to_the_next_one() {
 
 #[test]
 fn rejected_syn_goes_to_another_backend_if_there_is_one() {
-    let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
+    let ((mut gateway, mut backend), device) =
+        (Gateway::with_backend(|_| {}), Peer::create_device());
     let offer = Offer::parse(
         gateway
             .send_open(&device, 1, SERVICE)
             .get_only_frame(&backend),
     );
     let rejection = offer.encode_reject(&backend, RejectReason::NotListening, 0);
+    // During the gateway's first lease, a backend that listens may not have registered yet.
+    let output = gateway.send_datagram(&backend, &rejection);
+    assert!(matches!(
+        output.get_only_frame(&device),
+        Frame::Unreachable { .. }
+    ));
+    gateway.advance(SECOND * 3);
+    gateway.register(&mut backend);
     let expected = create_refusal(RefuseReason::NotListening);
     assert_eq!(
         gateway
@@ -352,6 +361,7 @@ fn syn_reaches_the_only_listening_backend_of_forty_and_visits_none_twice() {
             ..Balancing::default()
         };
         gateway.replace_settings(|settings| settings.balancing = [(SERVICE_ID, balancing)].into());
+        gateway.advance(SECOND * 3);
         let mut backends = Vec::from_iter((1..=40).map(Peer::create_inside));
         for backend in &mut backends {
             gateway.register(backend);
@@ -373,6 +383,9 @@ fn syn_reaches_the_only_listening_backend_of_forty_and_visits_none_twice() {
                 let offer = Offer::parse(output.get_only_frame(backend));
                 let rejection = offer.encode_reject(backend, RejectReason::NotListening, 0);
                 output = gateway.send_datagram(backend, &rejection);
+                if visited.len() > 8 {
+                    assert_eq!(gateway.send_datagram(backend, &rejection).0, []);
+                }
             }
             if listener_index < 40 {
                 assert_eq!(visited.last(), Some(&listener_index));

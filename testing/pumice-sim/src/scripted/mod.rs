@@ -335,7 +335,17 @@ impl TestCluster {
             is_emulating_devices: self.is_emulating_devices && is_outside,
             changed_flows: Vec::new(),
         };
-        let id = self.spawn(Program::Endpoint(endpoint.into()), addresses, clock);
+        self.resume_endpoint(endpoint.into(), addresses, clock)
+    }
+
+    /// Runs `endpoint`, which may be a killed process of any cluster, with its clock at `clock`.
+    pub fn resume_endpoint(
+        &mut self,
+        endpoint: Box<ScriptedEndpoint>,
+        addresses: &[SocketAddr],
+        clock: Instant,
+    ) -> ProcessId {
+        let id = self.spawn(Program::Endpoint(endpoint), addresses, clock);
         self.endpoints.push(id);
         id
     }

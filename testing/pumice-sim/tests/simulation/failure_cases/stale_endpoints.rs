@@ -7,7 +7,7 @@ use pumice_gateway::issue_credential;
 use pumice_sim::{
     Connection, Micros, ProcessId, Program, SECOND, SERVICE, ScriptedEndpoint, TestCluster,
 };
-use pumice_wire::{Claims, EndpointId, Instant};
+use pumice_wire::{Claims, EndpointId, Frame, Instant};
 
 use crate::fixtures::*;
 
@@ -27,7 +27,7 @@ impl VmImage {
 
     fn resume(mut self, cluster: &mut TestCluster, address: SocketAddr) -> ProcessId {
         self.0.address = address;
-        cluster.spawn(Program::Endpoint(self.0), &[address], self.1)
+        cluster.resume_endpoint(self.0, &[address], self.1)
     }
 }
 
@@ -119,6 +119,91 @@ fn original_wins_at_a_gateway_that_heard_the_clone_first() {
     cluster.network.remove_rule(cut);
     cluster.run_for(SECOND);
     assert_fenced(&mut cluster, clone, &flows);
+}
+
+#[test]
+fn clone_that_is_being_fenced_accepts_no_flow_from_a_gateway_that_hears_only_it() {
+    let (mut cluster, [gateway, _], original, device) = create_cluster(5 * SECOND);
+    cluster.cut_link(original, gateway);
+    cluster.run_for(5 * SECOND);
+    let address = NEW_ADDRESS.parse().unwrap();
+    let clone = take_snapshot(5 * SECOND).resume(&mut cluster, address);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(lookup_backend(&cluster, gateway), Some(address));
+    for _ in 0..20 {
+        cluster.start_connect(device, 0, SERVICE);
+    }
+    cluster.run_for(SECOND);
+    let syn_count = count_frames(&cluster, |datagram, frame| {
+        datagram.destination == address && matches!(frame, Frame::Syn { .. })
+    });
+    assert!(syn_count > 0);
+    assert_eq!(count_flows(&cluster, clone), 0);
+}
+
+#[test]
+fn heartbeats_that_queue_up_at_a_paused_gateway_do_not_move_an_endpoint_to_its_clone() {
+    for pause in (10..=20).map(|tenths| tenths * SECOND / 10) {
+        let (mut cluster, [gateway, other], original, _) = create_cluster(5 * SECOND);
+        cluster.kill(other);
+        let address = NEW_ADDRESS.parse().unwrap();
+        take_snapshot(5 * SECOND).resume(&mut cluster, address);
+        cluster.wait_until(|cluster| {
+            count_frames(cluster, |datagram, _| datagram.destination == address) > 0
+        });
+        cluster.run_for(SECOND / 100);
+        cluster.set_paused(gateway, true);
+        cluster.run_for(pause);
+        cluster.set_paused(gateway, false);
+        let end = cluster.now() + SECOND;
+        while cluster.run_step(end) {
+            assert_ne!(lookup_backend(&cluster, gateway), Some(address));
+        }
+        assert_eq!(
+            lookup_backend(&cluster, gateway),
+            Some(cluster.get_address(original))
+        );
+    }
+}
+
+#[test]
+fn original_that_resumes_never_fences_the_copy_that_has_replaced_it() {
+    for has_restarted_gateways in [false, true] {
+        let (mut cluster, gateways, original, device) = create_cluster(60 * SECOND);
+        let address = cluster.get_address(original);
+        let image = VmImage::suspend(&mut cluster, original);
+        take_snapshot(5 * SECOND).resume(&mut cluster, NEW_ADDRESS.parse().unwrap());
+        cluster.run_for(10 * SECOND);
+        if has_restarted_gateways {
+            gateways
+                .into_iter()
+                .for_each(|gateway| _ = cluster.restart_gateway(gateway));
+            cluster.run_for(5 * SECOND);
+        }
+        let flows = open_flows(&mut cluster, device, SERVICE, 10);
+        let resumed = image.resume(&mut cluster, address);
+        assert_fenced(&mut cluster, resumed, &flows);
+    }
+}
+
+#[test]
+fn copy_that_registers_first_keeps_its_flows_if_no_gateway_had_answered_either() {
+    let addresses = [NEW_ADDRESS, "10.0.200.2:7000"].map(|text| text.parse().unwrap());
+    for [first_address, second_address] in [addresses, [addresses[1], addresses[0]]] {
+        let [(mut cluster, device, first), (_, _, second)] = [(); 2].map(|()| {
+            let mut cluster = TestCluster::new();
+            cluster.add_gateways::<2>();
+            cluster.wait_until_ready();
+            let (device, backend) = (cluster.add_device(), cluster.add_backend(1));
+            let image = VmImage::suspend(&mut cluster, backend);
+            (cluster, device, image)
+        });
+        first.resume(&mut cluster, first_address);
+        cluster.run_for(SECOND / 2);
+        let flows = open_flows(&mut cluster, device, SERVICE, 10);
+        let second = second.resume(&mut cluster, second_address);
+        assert_fenced(&mut cluster, second, &flows);
+    }
 }
 
 #[test]

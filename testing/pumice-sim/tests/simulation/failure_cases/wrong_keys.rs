@@ -72,6 +72,43 @@ fn gateway_with_another_key_under_the_current_id_resets_and_seals_nothing() {
 }
 
 #[test]
+fn two_gateways_with_the_same_wrong_key_reset_nothing_while_they_are_the_whole_cluster() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10], 1);
+    let gateways = cluster.add_gateways::<2>();
+    let flow = open_inbound_flow(&mut cluster);
+    gateways.into_iter().for_each(|id| drop(cluster.kill(id)));
+    set_keys(&mut cluster, &[11], 1);
+    let gateways = gateways.map(|id| cluster.restart_gateway(id));
+    cluster.wait_until_ready();
+    cluster.send(flow.opener, b"late");
+    cluster.run_for(10 * SECOND);
+    set_keys(&mut cluster, &[10], 1);
+    gateways
+        .into_iter()
+        .for_each(|id| reload_gateway(&mut cluster, id));
+    cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received.ends_with(b"late"));
+    assert_no_reset(&cluster);
+}
+
+#[test]
+fn key_that_is_activated_too_early_costs_no_flow_and_no_readiness() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10], 1);
+    let [peer, early] = cluster.add_gateways();
+    let router = Router::install(&mut cluster, early);
+    let device = open_inbound_flow(&mut cluster).opener.process;
+    set_keys(&mut cluster, &[10, 20], 2);
+    reload_gateway(&mut cluster, early);
+    cluster.run_for(5 * SECOND);
+    let flows = open_flows(&mut cluster, device, SERVICE, FLOW_COUNT);
+    assert_eq!([peer, early].map(|id| get_cause(&cluster, id)), [None; 2]);
+    cluster.kill(early);
+    router.route_all(cluster.get_address(peer));
+    exchange_all(&mut cluster, &flows);
+}
+
+#[test]
 fn gateway_that_dropped_a_key_too_early_resets_nothing() {
     let mut cluster = TestCluster::new();
     set_keys(&mut cluster, &[10, 20], 1);

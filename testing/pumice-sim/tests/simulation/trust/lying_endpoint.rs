@@ -115,6 +115,30 @@ fn flow_whose_copies_are_both_forged_is_reset_at_both_ends() {
 }
 
 #[test]
+fn copy_with_another_tag_and_key_check_is_repaired_or_its_flow_is_reset() {
+    for are_both_damaged in [false, true] {
+        let mut cluster = TestCluster::new();
+        let [gateway] = cluster.add_gateways();
+        let connection = open_inbound_flow(&mut cluster);
+        let ends = [connection.acceptor, connection.opener];
+        for &end in &ends[..1 + usize::from(are_both_damaged)] {
+            let damaged = edit_backup(&copy_backup(&mut cluster, end), |_, record| {
+                record.iter_mut().for_each(|byte| *byte ^= 1)
+            });
+            cluster.update_flow(end, |stack, flow, _| stack.set_backup(flow, &damaged));
+        }
+        clear_caches(&mut cluster, gateway);
+        if are_both_damaged {
+            cluster.send(connection.opener, b"lost");
+            let errors = ends.map(|end| cluster.wait_for_error(end));
+            assert_eq!(errors, [FlowError::Reset(ResetCause::BackupLost); 2]);
+        } else {
+            assert!(exchange_all(&mut cluster, &[connection]) < SECOND);
+        }
+    }
+}
+
+#[test]
 fn device_cannot_deny_the_flow_of_another_device() {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
