@@ -21,6 +21,6 @@ pub use network::{
     Departure, EmulatedLink, IncomingDatagram, OutgoingDatagram, Routes, StrayDetector,
     is_plain_peer_datagram, iter_frames, iter_sessions, unwrap_plain_packets, wrap_plain_packet,
 };
-pub use plan::{GatewayAddresses, HostId, Plan, PlanOptions, SocketId};
+pub use plan::{GatewayAddresses, HostId, LISTEN_PORT, Plan, PlanOptions, SocketId};
 pub use tally::{MemoryTally, Tally, TallyPosition};
 pub use timeline::{Lifetime, Timeline};

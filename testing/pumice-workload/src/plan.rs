@@ -34,7 +34,8 @@ const DEVICE_ADDRESS_BITS: u32 = 22;
 const SERVICE_PREFIX: Ipv4Addr = Ipv4Addr::new(172, 16, 0, 0);
 const PUBLIC_PREFIX: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const IPV6_PREFIX: Ipv6Addr = Ipv6Addr::new(0xfd00, 1, 0, 0, 0, 0, 0, 0);
-const LISTEN_PORT: u16 = 443;
+/// The inner port of every backend and server.
+pub const LISTEN_PORT: u16 = 443;
 
 /// The underlay addresses of one gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

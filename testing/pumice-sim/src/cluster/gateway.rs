@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_gateway::{
     Controller, Counters, DropReason, EndpointState, GatewayConfig, Settings, SettingsError, Worker,
 };
-use pumice_wire::{Instant, Outbox, Packet, SessionId, is_heartbeat_datagram};
+use pumice_wire::{Incarnation, Instant, Outbox, Packet, SessionId, is_heartbeat_datagram};
 use pumice_workload::{unwrap_plain_packets, wrap_plain_packet};
 
 use super::PLAIN_PEER_PORT;
@@ -20,8 +20,9 @@ pub struct Gateway {
     pub workers: Vec<Worker>,
     /// The sessions of each datagram from which a full recovery table dropped a packet.
     pub overflows: Vec<(Instant, SessionId)>,
-    /// Old processes, which the controller hears only while it serves their identity at another address.
-    pub superseded_addresses: Vec<SocketAddr>,
+    /// The addresses of old processes and clones, each with the incarnation of its host's current
+    /// process. The controller hears one only while it serves that incarnation at another address.
+    pub superseded_addresses: Vec<(SocketAddr, Incarnation)>,
     has_plain_peers: bool,
     /// The source of datagrams with the flag ANYCAST.
     pub anycast_address: SocketAddr,
@@ -71,12 +72,14 @@ impl Gateway {
     }
 
     fn is_hidden(&self, now: Instant, source: SocketAddr) -> bool {
-        self.superseded_addresses.contains(&source)
-            && !self.controller.iter_endpoints(now).any(|endpoint| {
+        let mut addresses = self.superseded_addresses.iter();
+        (addresses.find(|(address, _)| *address == source)).is_some_and(|&(_, incarnation)| {
+            !self.controller.iter_endpoints(now).any(|endpoint| {
                 endpoint.state == EndpointState::Leased
-                    && endpoint.address.ip() == source.ip()
-                    && !self.superseded_addresses.contains(&endpoint.address)
+                    && endpoint.incarnation == incarnation
+                    && endpoint.address != source
             })
+        })
     }
 
     /// Counts the cached sessions of all workers.

@@ -6,11 +6,12 @@ use pumice_agent::Stack;
 use pumice_check::{Endpoint, Micros, Outcome, Record, Role, Target};
 use pumice_gateway::issue_credential;
 use pumice_wire::{Instant, SessionId};
-use pumice_workload::{Host, HostId, IncomingDatagram};
+use pumice_workload::{Host, HostId, IncomingDatagram, LISTEN_PORT};
 
 use super::addresses::get_socket_address;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
+use super::stale_nodes::StaleNode;
 use super::windows::WindowMonitor;
 use crate::{Datagram, Gateway, Nat, NatKind, Process, ProcessId, Program};
 
@@ -148,13 +149,17 @@ impl Run<'_> {
                 tcp_config.receive_buffer_bytes,
             ) = (bytes, bytes);
         }
-        let stack = Stack::new(
+        let mut stack = Stack::new(
             config,
             tcp_config,
             start.random_seed,
             start.wall_clock_millis,
             clock,
         );
+        let has_dead_server = tuning.stale_node == Some(StaleNode::DeadServers)
+            && id.endpoint.target.role == Role::Backend
+            && id.endpoint.target.index > 0;
+        stack.set_deferred_port(LISTEN_PORT, has_dead_server);
         let mut host = Host::with_stack((plan, self.tally), id, stack, clock);
         host.start_load(Instant::from_micros(clock.as_micros() - time));
         let mut address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
@@ -172,19 +177,33 @@ impl Run<'_> {
 
     fn start_host(&mut self, id: HostId) -> ProcessId {
         let (plan, time, clock) = (self.plan, self.cluster.now(), self.draw_clock());
+        let lifetime = plan
+            .find_lifetime(id.endpoint)
+            .filter(|lifetime| lifetime.endpoint_id.is_inside());
         let instance = self.instances.entry(id.endpoint.target).or_default();
-        let start = *instance.start.insert(ProcessStart {
+        let mut start = ProcessStart {
             id,
             time,
             clock,
             wall_clock_millis: (WALL_CLOCK_ORIGIN_MILLIS + time / MILLISECOND)
                 .saturating_add_signed(instance.wall_clock_offset_millis),
             random_seed: self.generator.draw_seed(),
-        });
+        };
+        if let Some(snapshot) = instance.start
+            && self.script.tuning.stale_node == Some(StaleNode::RestoredVm)
+            && !self.script.tuning.has_superseded_processes
+            && id.endpoint.target.role == Role::Backend
+            && instance.has_crashed_to_move
+        {
+            start = ProcessStart {
+                id,
+                time,
+                clock,
+                ..snapshot
+            };
+        }
+        instance.start = Some(start);
         let process = self.spawn_host(start, 0);
-        let lifetime = plan
-            .find_lifetime(id.endpoint)
-            .filter(|lifetime| lifetime.endpoint_id.is_inside());
         if let Some(event) = lifetime.and_then(|lifetime| lifetime.start_event) {
             self.schedule_task(time, Task::PollRegistration { id: process, event });
         }

@@ -71,16 +71,15 @@ impl LossLog {
         });
     }
 
-    pub fn record_redirections(&mut self, now: Micros, datagram: &Datagram) {
-        for frame in datagram.iter_frames() {
-            let sessions = match frame {
-                Frame::Unreachable { session_id } => vec![session_id],
-                Frame::Relay { .. } => datagram.list_sessions(),
-                _ => continue,
-            };
-            let gateway = datagram.source.ip();
-            (self.redirections).extend(sessions.into_iter().map(|id| (now, gateway, id)));
-        }
+    /// Notes `frame` of `datagram`, if it redirects flows.
+    pub fn record_redirection(&mut self, now: Micros, datagram: &Datagram, frame: &Frame<'_>) {
+        let sessions = match *frame {
+            Frame::Unreachable { session_id } => vec![session_id],
+            Frame::Relay { .. } => datagram.list_sessions(),
+            _ => return,
+        };
+        let gateway = datagram.source.ip();
+        (self.redirections).extend(sessions.into_iter().map(|id| (now, gateway, id)));
     }
 
     /// Adds the evidence to `history`. `unbound` has the flow traffic that arrived where no process ran.

@@ -14,6 +14,7 @@ use pumice_check::{
 use super::addresses::get_host_address;
 use super::network::{Disturbance, Effect, Scope};
 use super::script::{Generator, MILLISECOND, Script, Step, to_duration};
+use super::stale_nodes::StaleNode;
 
 /// A first action and, optionally, a later one that ends it.
 type Episode = (Action, Option<Action>);
@@ -74,7 +75,8 @@ impl FaultGenerator<'_> {
         self.repeat(0.3, 3, |faults| faults.add_process(Role::Gateway));
         self.repeat(0.15, 1, |faults| faults.add_process(Role::Backend));
         self.add_episodes(0.85, 6, &[Role::Gateway], GATEWAY_EPISODES);
-        if self.script.tuning.has_superseded_processes {
+        let tuning = &self.script.tuning;
+        if tuning.has_superseded_processes || tuning.stale_node == Some(StaleNode::RestoredVm) {
             let roles = [Role::Backend, Role::Client];
             self.add_episodes(1.0, 2, &roles, &[(Action::Move, None)]);
         }

@@ -64,7 +64,7 @@ impl Run<'_> {
             self.cluster
                 .set_processor(id, Processor::new(datagram_time, SOCKET_CAPACITY));
         }
-        self.add_superseded_addresses(id);
+        self.set_superseded_addresses(id);
         id
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use hashbrown::HashMap;
 use pumice_check::Micros;
 use pumice_wire::codec::Field;
-use pumice_wire::{Frame, Heartbeat, HeartbeatAck, Incarnation, Verdict};
+use pumice_wire::{Frame, Heartbeat, HeartbeatAck, Incarnation, RefuseReason, Verdict};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -37,6 +37,8 @@ pub enum Effect {
     Drop,
     /// A second copy arrives, up to this much later.
     Duplicate(Micros),
+    /// A second copy arrives exactly this much later.
+    Replay(Micros),
     /// It arrives up to this much later.
     Delay(Micros),
     /// It arrives exactly this much later.
@@ -102,6 +104,8 @@ pub struct FaultyNetwork {
     pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
     /// For each endpoint address, whether its latest heartbeat had a rank.
     pub ranked_addresses: HashMap<SocketAddr, bool>,
+    /// When gateways refused a SYN because no backend listened.
+    pub not_listening_times: Vec<Micros>,
     /// A hash of every datagram sent, and of its time.
     pub digest: crc32fast::Hasher,
     pub datagram_count: u64,
@@ -117,20 +121,40 @@ impl FaultyNetwork {
             unbound: Vec::new(),
             acceptances: HashMap::new(),
             ranked_addresses: HashMap::new(),
+            not_listening_times: Vec::new(),
             digest: crc32fast::Hasher::new(),
             datagram_count: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
     }
 
-    fn record_acceptance(&mut self, datagram: &Datagram) {
-        if let Ok(parsed) = pumice_wire::Datagram::parse(&datagram.bytes)
-            && let Some(Ok(Frame::HeartbeatAck { mut body })) = parsed.iter_frames().next()
-            && HeartbeatAck::read(&mut body).is_ok_and(|ack| ack.verdict == Verdict::Accepted)
-            && let Some(trailer) = parsed.trailer
-        {
-            let link = (datagram.source.ip(), datagram.destination);
-            self.acceptances.insert(link, trailer.incarnation);
+    /// Notes the frames that the driver or the verdict needs.
+    fn record_frames(&mut self, now: Micros, datagram: &Datagram) {
+        let Ok(parsed) = pumice_wire::Datagram::parse(&datagram.bytes) else {
+            return;
+        };
+        for frame in parsed.iter_frames().flatten() {
+            match frame {
+                Frame::HeartbeatAck { mut body } => {
+                    if HeartbeatAck::read(&mut body)
+                        .is_ok_and(|ack| ack.verdict == Verdict::Accepted)
+                        && let Some(trailer) = parsed.trailer
+                    {
+                        let link = (datagram.source.ip(), datagram.destination);
+                        self.acceptances.insert(link, trailer.incarnation);
+                    }
+                }
+                Frame::Heartbeat { mut body } => {
+                    let has_rank = Heartbeat::read(&mut body)
+                        .is_ok_and(|heartbeat| heartbeat.precedence.rank.is_some());
+                    self.ranked_addresses.insert(datagram.source, has_rank);
+                }
+                Frame::Refuse {
+                    reason: RefuseReason::NotListening,
+                    ..
+                } => self.not_listening_times.push(now),
+                _ => self.loss_log.record_redirection(now, datagram, &frame),
+            }
         }
     }
 }
@@ -149,13 +173,7 @@ impl Network for FaultyNetwork {
         );
         self.digest.update(&now.to_be_bytes());
         self.digest.update(&datagram.bytes);
-        self.loss_log.record_redirections(now, &datagram);
-        self.record_acceptance(&datagram);
-        if let Some(Frame::Heartbeat { mut body }) = datagram.iter_frames().next()
-            && let Ok(heartbeat) = Heartbeat::read(&mut body)
-        {
-            (self.ranked_addresses).insert(datagram.source, heartbeat.precedence.rank.is_some());
-        }
+        self.record_frames(now, &datagram);
         let mut extra_delay = 0;
         for index in 0..self.disturbances.len() {
             let disturbance = &self.disturbances[index];
@@ -169,6 +187,7 @@ impl Network for FaultyNetwork {
                 Effect::Delay(limit) => extra_delay = self.random.random_range(0..=limit),
                 Effect::Latency(latency) => extra_delay = latency,
                 Effect::Unserved => self.loss_log.record_loss(now..now, &datagram),
+                Effect::Replay(delay) => deliver(self.latency + delay, datagram.clone()),
                 Effect::Duplicate(limit) => {
                     let delay = self.random.random_range(0..=limit);
                     deliver(self.latency + delay, datagram.clone());

@@ -58,6 +58,8 @@ pub struct Instance {
     /// The event that is draining it.
     pub drain_event: Option<usize>,
     pub is_isolated: bool,
+    /// Whether its latest process ended by a `move`, and so without a goodbye.
+    pub has_crashed_to_move: bool,
     pub wall_clock_offset_millis: i64,
     /// Of its latest process.
     pub start: Option<ProcessStart>,
@@ -296,6 +298,10 @@ impl<'a> Run<'a> {
             finished_at: now,
         };
         if let Operation::Process { action, target } = *operation {
+            self.instances
+                .entry(target)
+                .or_default()
+                .has_crashed_to_move = action == Action::Move;
             match action {
                 Action::Pause | Action::Resume => {
                     for id in self.iter_processes(target) {
@@ -319,6 +325,9 @@ impl<'a> Run<'a> {
                 .find(|lifetime| lifetime.start_event == Some(index))
             {
                 self.start_lifetime(target, lifetime.endpoint.generation);
+            }
+            if action == Action::Move && self.can_supersede(target) {
+                self.announce_superseded_addresses();
             }
             if target.role == Role::Gateway {
                 self.schedule_membership_updates();

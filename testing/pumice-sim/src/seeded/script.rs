@@ -196,7 +196,7 @@ impl Script {
         script.scenario.duration =
             to_duration(end + generator.draw_scale(MILLISECOND..=4 * SECOND));
         add_faults(&mut script, generator, &windows);
-        if matches!(seed % 47, 1 | 19 | 23) {
+        if matches!(seed % 47, 1 | 19 | 23) || script.tuning.stale_node == Some(StaleNode::Replay) {
             script.add_abort(generator);
         }
         if has_nats {
@@ -244,6 +244,12 @@ impl Script {
         if matches!(seed % 28, 6 | 18) {
             tuning.max_unvalidated_count = Some(generator.draw_item(&[0, 0, 1]));
         }
+        if tuning.stale_node == Some(StaleNode::DeadServers) {
+            (
+                self.scenario.cluster.backends,
+                self.scenario.cluster.services,
+            ) = (5, 1);
+        }
         if seed % 31 == 7 {
             (tuning.has_congestion, tuning.is_cluster_large) = (true, true);
             self.scenario.cluster.backends = 17;
@@ -277,7 +283,10 @@ impl Script {
             .disturbances
             .iter()
             .map(|disturbance| match disturbance.effect {
-                Effect::Delay(limit) | Effect::Duplicate(limit) | Effect::Latency(limit) => limit,
+                Effect::Delay(limit)
+                | Effect::Duplicate(limit)
+                | Effect::Latency(limit)
+                | Effect::Replay(limit) => limit,
                 Effect::Drop | Effect::Unserved => 0,
             });
         delays.max().unwrap_or(0)

@@ -1,4 +1,5 @@
-//! Nodes that return with an old or wrong disk or memory, and a holder that is slower than its lease.
+//! Nodes that return with an old or wrong disk or memory, a holder that is slower than its lease, a
+//! replay of old traffic, and backends whose servers are down.
 
 use std::ops::Range;
 
@@ -25,7 +26,7 @@ pub enum WrongKeyFile {
     OtherCluster,
 }
 
-/// The fault that one seed in ten has beside its others.
+/// The fault that one seed in seven has beside its others.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum StaleNode {
     /// A gateway joins with this file, and gets the right one when the faults end.
@@ -36,6 +37,12 @@ pub enum StaleNode {
     ClonedVm,
     /// A backend's round trip rises to 3.2 s.
     SlowHolder,
+    /// A backend that moves starts from a snapshot, with the incarnation and counter of its predecessor.
+    RestoredVm,
+    /// Every datagram arrives again, in order and seconds later, also those of aborted flows.
+    Replay,
+    /// Every backend but the first offers the service and rejects its SYNs.
+    DeadServers,
 }
 
 impl StaleNode {
@@ -48,6 +55,9 @@ impl StaleNode {
             45 => Some(Self::SuspendedVm),
             47 => Some(Self::ClonedVm),
             51 => Some(Self::SlowHolder),
+            6 => Some(Self::RestoredVm),
+            17 => Some(Self::Replay),
+            22 => Some(Self::DeadServers),
             _ => None,
         }
     }
@@ -68,7 +78,18 @@ impl Script {
         );
         let backend = Target::new(Role::Backend, 0);
         let (target, effect) = match self.tuning.stale_node {
-            None | Some(StaleNode::SuspendedVm) => return,
+            None
+            | Some(StaleNode::SuspendedVm | StaleNode::RestoredVm | StaleNode::DeadServers) => {
+                return;
+            }
+            Some(StaleNode::Replay) => {
+                return self.disturbances.push(Disturbance {
+                    span: window.clone(),
+                    scope: Scope::All,
+                    effect: Effect::Replay(generator.draw_number(SECOND..=10 * SECOND)),
+                    probability: 1.0,
+                });
+            }
             Some(StaleNode::ClonedVm) => {
                 return self.steps.push((span.start, Step::Clone(backend)));
             }
@@ -154,6 +175,25 @@ impl Run<'_> {
         }
         self.reload_settings(index);
         self.schedule_membership_updates();
+    }
+
+    /// The refusals for lack of a listener, unless a fault may have hidden the one that listens.
+    pub fn list_needless_refusals(&self) -> Vec<String> {
+        let is_hiding = |event: &Event| {
+            event.targets.iter().any(|target| match target.role {
+                Role::Gateway => matches!(event.action, Action::Pause | Action::Isolate),
+                role => role == Role::Backend,
+            })
+        };
+        let script = self.script;
+        let is_listener_visible = script.tuning.stale_node == Some(StaleNode::DeadServers)
+            && script.get_max_loss().is_none()
+            && script.get_max_delay() == 0
+            && !script.scenario.events.iter().any(is_hiding);
+        (self.cluster.network.not_listening_times.iter())
+            .filter(|_| is_listener_visible)
+            .map(|at| format!("a connect was refused at {at} µs, although backend:0 listens"))
+            .collect()
     }
 
     /// Whether the gateway with `index` cannot exchange gossip with the others.

@@ -45,7 +45,6 @@ impl Run<'_> {
                 self.schedule_task(self.cluster.now() + pause, Task::Resume(id));
             }
         }
-        self.announce_superseded_addresses();
     }
 
     /// Whether gateways can tell that the process `id` preceded a successor without its uptime: it was
@@ -85,19 +84,24 @@ impl Run<'_> {
         }
     }
 
-    fn announce_superseded_addresses(&mut self) {
+    pub fn announce_superseded_addresses(&mut self) {
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
-            self.add_superseded_addresses(id);
+            self.set_superseded_addresses(id);
         }
     }
 
-    /// Applies the assumption that `gateway` hears an old process only after its successor.
-    pub fn add_superseded_addresses(&mut self, gateway: ProcessId) {
-        let addresses: Vec<_> = (self.iter_superseded_hosts())
-            .filter_map(|(_, id)| Some(self.cluster.get_endpoint(id)?.address))
-            .collect();
-        self.cluster.update_gateway(gateway, |gateway, _| {
-            gateway.superseded_addresses.extend(addresses)
+    /// Applies the assumption that `gateway` hears an old process or a clone only after the current one.
+    pub fn set_superseded_addresses(&mut self, gateway: ProcessId) {
+        let addresses = self.iter_superseded_hosts().filter_map(|(target, id)| {
+            let current = self
+                .cluster
+                .get_endpoint(self.iter_processes(target).next()?)?;
+            let incarnation = current.host.get_stack().get_incarnation();
+            Some((self.cluster.get_endpoint(id)?.address, incarnation))
+        });
+        let addresses = addresses.collect();
+        (self.cluster).update_gateway(gateway, |gateway, _| {
+            gateway.superseded_addresses = addresses
         });
     }
 

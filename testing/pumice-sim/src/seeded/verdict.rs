@@ -209,6 +209,7 @@ impl Run<'_> {
             .failures
             .extend(report.violations.examples.iter().map(ToString::to_string));
         result.failures.extend(self.list_unanswered_connects());
+        result.failures.extend(self.list_needless_refusals());
         result.waivers = report.waivers;
         let flows = report.total.flows;
         result.marks.extend([

@@ -64,6 +64,10 @@ impl Application<'_> {
 
     pub(super) fn handle_event(&mut self, stack: &mut Stack, event: Event, gateway: Option<u16>) {
         let index = match event.kind {
+            // A driver defers a port to emulate a proxy whose server is down.
+            EventKind::Accepted(_) if stack.is_deferred(event.flow) => {
+                return stack.abort(self.now, event.flow);
+            }
             EventKind::Accepted(_) => self.accept_flow(stack, event.flow),
             _ => self.find_index(event.token),
         };
