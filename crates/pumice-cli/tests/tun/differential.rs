@@ -2,16 +2,17 @@
 
 mod script;
 
+use std::io::Read;
 use std::net::SocketAddr;
 
 use pumice::{Endpoint, Listener};
-use pumice_testbed::{Namespace, Process, TIMEOUT, wait_for_value};
+use pumice_testbed::{Namespace, Process, TIMEOUT, wait_for_value, wait_until};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
 use self::script::{Socket, run_script};
-use crate::fixture::{Network, PROGRAM, SERVER_PORT, SERVICE_IPV4};
+use crate::fixture::{Network, PROGRAM, SERVER_PORT, SERVICE_IPV4, accept_stream};
 
 const PROXY_ADDRESS: &str = "127.0.0.1:8080";
 
@@ -138,6 +139,26 @@ fn compare_with_linux(backend_kind: Kind) {
             assert_eq!(actual, expected, "seed {seed}, {client_kind:?} client");
         }
     }
+}
+
+#[test]
+fn proxy_frees_a_connection_that_its_server_has_closed_and_its_client_keeps() {
+    let Some(network) = &Network::start(&["ss"]) else {
+        return;
+    };
+    (network.backend).set_sysctl("net/ipv4/tcp_fin_timeout", "1");
+    let (_client_agent, listener) = (network.start_client_agent(""), network.listen());
+    let credential = network.get_credential_option("backend");
+    let arguments = format!("serve {credential} --service web --to 127.0.0.1:{SERVER_PORT}");
+    let _serve = start_proxy(network, &network.backend, &arguments);
+    let mut client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+    drop(accept_stream(&listener));
+    assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    // The proxy's first keepalive, after 30 s, finds that the server's socket is gone.
+    wait_until("the proxy has closed its socket", || {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        network.backend.run("ss -Htn state close-wait").is_empty()
+    });
 }
 
 #[test]

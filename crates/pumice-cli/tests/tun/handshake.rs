@@ -324,3 +324,25 @@ fn new_socket_on_an_old_tuple_gets_a_new_session() {
     assert_reset(&old_server);
     exchange_messages(&server, &client);
 }
+
+#[test]
+fn client_reuses_its_only_port_while_that_is_in_time_wait() {
+    let Some(network) = Network::start(&["ss"]) else {
+        return;
+    };
+    let _agents = network.start_agents();
+    let listener = network.listen();
+    (network.client).set_sysctl("net/ipv4/tcp_tw_reuse", "1");
+    (network.client).set_sysctl("net/ipv4/ip_local_port_range", "40000 40000");
+    let (client, mut server) = network.open_pair(&listener, SERVICE_IPV4);
+    drop(client);
+    assert_eq!(server.read(&mut [0]).unwrap(), 0);
+    drop(server);
+    let is_in_time_wait = || !network.client.run("ss -Htn state time-wait").is_empty();
+    wait_until("the client's socket is in TIME-WAIT", is_in_time_wait);
+    // TIME-WAIT lasts 60 s. Linux reuses the port after 1 s only if the connection had timestamps.
+    wait_until("the port is reused", || {
+        assert!(is_in_time_wait());
+        network.connect(SERVICE_IPV4).is_ok()
+    });
+}

@@ -3,7 +3,7 @@
 use pumice_agent::FlowError;
 use pumice_sim::{Connection, FilterAction, SECOND, TestCluster};
 
-use crate::fixtures::{count_flows, open_inbound_flow};
+use crate::fixtures::{count_flows, exchange_all, open_inbound_flow};
 
 fn create_flow(configure: impl FnOnce(&mut TestCluster)) -> (TestCluster, Connection) {
     let mut cluster = TestCluster::new();
@@ -99,4 +99,26 @@ fn flow_that_is_closed_behind_a_zero_window_is_freed_after_the_user_timeout() {
         ),
         (0, 1)
     );
+}
+
+#[test]
+fn sender_that_is_paused_past_the_user_timeout_keeps_a_flow_whose_ack_is_still_unread() {
+    let (mut cluster, connection) = create_flow(|_| {});
+    let Connection { opener, acceptor } = connection;
+    // The resumed process runs its timers before it reads this ACK.
+    let address = cluster.get_address(acceptor.process);
+    let rule = (cluster.network).add_filter(FilterAction::Hold, move |datagram| {
+        datagram.destination == address
+    });
+    cluster.send(acceptor, b"download");
+    cluster.wait_until(|cluster| cluster.get_flow(opener).received.ends_with(b"download"));
+    cluster.set_paused(acceptor.process, true);
+    cluster.run_for(125 * SECOND);
+    cluster.set_paused(acceptor.process, false);
+    cluster.run_for(SECOND / 100);
+    cluster.network.remove_rule(rule);
+    for datagram in std::mem::take(&mut cluster.network.held) {
+        cluster.inject(0, datagram);
+    }
+    exchange_all(&mut cluster, &[connection]);
 }
