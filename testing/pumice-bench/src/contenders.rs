@@ -13,7 +13,7 @@ use pumice_testbed::Process;
 use tempfile::TempDir;
 
 pub use self::conntrackd::Replication;
-pub(crate) use self::conntrackd::start_conntrackd;
+pub(crate) use self::conntrackd::{format_standby_command, read_external_count, start_conntrackd};
 use crate::cpu::list_threads;
 use crate::topology::{GATEWAY_ADDRESS, Link, Topology};
 

@@ -20,7 +20,7 @@ pub struct Replication {
     /// The gateway's, then the standby's.
     pub daemons: [Process; 2],
     standby: Namespace,
-    standby_config_path: PathBuf,
+    directory: PathBuf,
 }
 
 impl Replication {
@@ -30,21 +30,31 @@ impl Replication {
         Self {
             daemons,
             standby,
-            standby_config_path: directory.join("conntrackd2.conf"),
+            directory: directory.into(),
         }
     }
 
     /// The number of connections that the standby has received so far.
     pub fn read_replicated_count(&self) -> u64 {
-        let text = self.standby.run(&format!(
-            "conntrackd -C {} -s",
-            self.standby_config_path.display()
-        ));
-        let count = (text.split_once("cache external:"))
-            .and_then(|(_, rest)| rest.split_once("connections created:"))
-            .and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
-        count.unwrap_or_else(|| panic!("no count of external connections in {text}"))
+        read_external_count(&self.standby, &self.directory)
     }
+}
+
+/// The command line that passes `option` to the standby's daemon, whose files are in `directory`.
+pub fn format_standby_command(directory: &Path, option: &str) -> String {
+    format!(
+        "conntrackd -C {}/conntrackd2.conf {option}",
+        directory.display()
+    )
+}
+
+/// The number of connections that the daemon of `standby` has added to its external cache.
+pub fn read_external_count(standby: &Namespace, directory: &Path) -> u64 {
+    let text = standby.run(&format_standby_command(directory, "-s"));
+    let count = (text.split_once("cache external:"))
+        .and_then(|(_, rest)| rest.split_once("connections created:"))
+        .and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
+    count.unwrap_or_else(|| panic!("no count of external connections in {text}"))
 }
 
 /// Links the two gateways and starts their daemons. With `is_injected`, each writes the other's

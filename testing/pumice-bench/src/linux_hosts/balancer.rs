@@ -16,7 +16,7 @@ pub const SERVICE_ADDRESS: SocketAddr = LocalCluster::SERVICE_ADDRESS;
 pub const BACKEND_PORT: u16 = 8000;
 pub const PUBLIC_PREFIX: &str = "203.0.113.0/29";
 
-/// Pumice, with a TUN agent on every client and backend.
+/// Pumice, with a TUN agent on every backend, and on every client unless gateways serve plain peers.
 pub struct PumiceCluster {
     pub cluster: LocalCluster,
     pub agents: Vec<(Process, TunInstance)>,
@@ -76,7 +76,8 @@ impl PumiceCluster {
             );
             pumice.agents.push(start_agent(host, options));
         }
-        for host in &network.clients {
+        let has_plain_clients = pumice.has_plain_clients();
+        for host in network.clients.iter().filter(|_| !has_plain_clients) {
             pumice.agents.push(start_agent(
                 host,
                 format!("--route {}", SERVICE_ADDRESS.ip()),
@@ -92,9 +93,19 @@ impl PumiceCluster {
         if !self.cluster.get_template_mut().xdp.interfaces.is_empty() {
             network.router.enable_napi(&host.router_device);
         }
+        if self.has_plain_clients() {
+            host.namespace.enable_forwarding();
+            // Unlike a card, a veth would pass on the clients' checksums unfinished.
+            let device = &host.router_device;
+            (network.router).run(&format!("ethtool --offload {device} tx off"));
+        }
         host.call(|| self.cluster.add_gateway_at(host.ip.into()))
             .unwrap();
         self.wait_for_agents();
+    }
+
+    pub fn has_plain_clients(&mut self) -> bool {
+        self.cluster.get_template_mut().plain.is_some()
     }
 
     fn wait_for_agents(&self) {
@@ -112,9 +123,9 @@ impl PumiceCluster {
     }
 }
 
-/// Installs the same NAT rules on both gateways, and starts conntrackd, which writes each of the
-/// first one's connections to the second one's kernel as it is established.
-pub fn start_linux_nat(network: &Network, directory: &Path) -> [Process; 2] {
+/// Installs the same NAT rules on both gateways, and starts conntrackd. With `is_injected`, it writes
+/// each of the first one's connections to the second one's kernel as it is established.
+pub fn start_linux_nat(network: &Network, directory: &Path, is_injected: bool) -> [Process; 2] {
     let format_element = |(index, host): (usize, &Host)| format!("{index} : {}", host.ip);
     let elements: Vec<_> = network
         .backends
@@ -154,9 +165,9 @@ pub fn start_linux_nat(network: &Network, directory: &Path) -> [Process; 2] {
             namespace.set_sysctl(&format!("net/{key}"), "0");
         }
     }
-    network.router.run(&format!(
-        "ip route add default via {}",
-        network.gateways[0].ip
-    ));
-    start_conntrackd(active, standby, directory, true)
+    if !is_injected {
+        // A segment that precedes its entry's commit would otherwise get another translation.
+        standby.set_sysctl("net/netfilter/nf_conntrack_tcp_loose", "0");
+    }
+    start_conntrackd(active, standby, directory, is_injected)
 }

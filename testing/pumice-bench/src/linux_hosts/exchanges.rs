@@ -1,5 +1,6 @@
 //! The client and server processes of the failover benchmark, which exchange 100-byte messages.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::Ipv4Addr;
@@ -16,8 +17,10 @@ use super::balancer::{BACKEND_PORT, SERVICE_ADDRESS};
 
 /// Every sender's request is due within this time from the start.
 pub const WINDOW: Duration = Duration::from_millis(200);
-/// A flow without a response for this long counts as broken.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The gateway fails this long before the storm, so that no request can still pass it.
+pub const FAULT_LEAD_TIME: Duration = Duration::from_millis(10);
+/// A flow without a response for this long counts as broken. TCP retransmits six times in 13 s.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client sends at most this many requests before it reads responses.
 const BATCH_LENGTH: usize = 64;
 const LISTENER: Token = Token(usize::MAX);
@@ -92,7 +95,10 @@ pub fn run_server() {
 
 #[derive(clap::Args)]
 pub struct ClientOptions {
-    flow_count: usize,
+    /// The flows opened before the client reports that it is ready.
+    early_count: usize,
+    /// The flows opened afterwards, the last one at the time of the fault.
+    late_count: usize,
     sender_count: usize,
     /// New connections a second.
     connection_rate: u32,
@@ -105,25 +111,31 @@ struct Client {
     events: Events,
     /// Each with its outstanding request and that request's due time.
     flows: Vec<(Flow, Option<(Message, Instant)>)>,
+    /// The indexes of the flows whose handshake is incomplete.
+    connecting_indexes: HashSet<usize>,
+    /// The flows that await a handshake or a response.
+    pending_count: usize,
+    last_response_time: Instant,
     /// From each request's due time to its verified response.
     stalls: Vec<Duration>,
 }
 
 impl Client {
     /// Calls `action` with each index below `count` and its due time, evenly over `duration` and
-    /// whatever has been answered. Returns the stalls of the correct responses.
+    /// whatever has been answered. Returns the stalls of the correct responses within `timeout`.
     fn run_schedule(
         &mut self,
         count: usize,
         (start_time, duration): (Instant, Duration),
+        timeout: Duration,
         mut action: impl FnMut(&mut Self, usize, Instant),
     ) -> Vec<Duration> {
         let get_due_time =
             |index: usize| start_time + duration.mul_f64(index as f64 / count as f64);
-        let (mut next_index, deadline) = (0, start_time + duration + RESPONSE_TIMEOUT);
+        let (mut next_index, deadline) = (0, start_time + duration + timeout);
         while let now = read_clock()
             && now < deadline
-            && self.stalls.len() < count
+            && (next_index < count || self.pending_count > 0)
         {
             for index in (next_index..count)
                 .take(BATCH_LENGTH)
@@ -142,6 +154,17 @@ impl Client {
         std::mem::take(&mut self.stalls)
     }
 
+    fn open_flow(&mut self) {
+        let (stream, index) = (
+            TcpStream::connect(SERVICE_ADDRESS).unwrap(),
+            self.flows.len(),
+        );
+        let flow = Flow::register(stream, &self.poll, index, Interest::WRITABLE);
+        self.flows.push((flow, None));
+        self.connecting_indexes.insert(index);
+        self.pending_count += 1;
+    }
+
     fn handle_events(&mut self, timeout: Duration) {
         if let Err(error) = self.poll.poll(&mut self.events, Some(timeout)) {
             assert_eq!(error.kind(), ErrorKind::Interrupted);
@@ -149,6 +172,7 @@ impl Client {
         for event in &self.events {
             let (flow, request) = &mut self.flows[event.token().0];
             if event.is_writable() {
+                self.connecting_indexes.remove(&event.token().0);
                 self.poll
                     .registry()
                     .reregister(&mut flow.stream, event.token(), Interest::READABLE)
@@ -158,7 +182,9 @@ impl Client {
                 && let Some((message, due_time)) = request.take()
                 && response == message
             {
-                self.stalls.push(read_clock() - due_time);
+                self.last_response_time = read_clock();
+                self.stalls.push(self.last_response_time - due_time);
+                self.pending_count -= 1;
             }
         }
     }
@@ -178,37 +204,51 @@ pub fn run_client(options: &ClientOptions) {
         poll: Poll::new().unwrap(),
         events: Events::with_capacity(BATCH_LENGTH),
         flows: Vec::new(),
+        connecting_indexes: HashSet::new(),
+        pending_count: 0,
+        last_response_time: Instant::ZERO,
         stalls: Vec::new(),
     };
-    let ramp_duration = Duration::from_secs(options.flow_count as u64) / options.connection_rate;
-    let opened = client.run_schedule(
-        options.flow_count,
-        (read_clock(), ramp_duration),
-        |client, index, _| {
-            let stream = TcpStream::connect(SERVICE_ADDRESS).unwrap();
-            client.flows.push((
-                Flow::register(stream, &client.poll, index, Interest::WRITABLE),
-                None,
-            ));
-        },
-    );
+    let get_duration = |count| Duration::from_secs(count as u64) / options.connection_rate;
+    let open_flow = |client: &mut Client, _, _| client.open_flow();
+    let ramp = (read_clock(), get_duration(options.early_count));
+    let opened = client.run_schedule(options.early_count, ramp, RESPONSE_TIMEOUT, open_flow);
     assert_eq!(
         opened.len(),
-        options.flow_count,
+        options.early_count,
         "flows that completed their first exchange"
     );
-    let mut order: Vec<_> = (0..options.flow_count).collect();
+    let mut order: Vec<_> = (0..options.early_count + options.late_count).collect();
     order.shuffle(&mut rand::rng());
     println!("ready");
     let start_micros = pumice_testbed::wait_for_value("the start time is written", || {
         fs::read_to_string(&options.start_path).ok()?.parse().ok()
     });
+    let late_duration = get_duration(options.late_count);
+    let late_micros = start_micros - (late_duration + FAULT_LEAD_TIME).as_micros() as u64;
+    let late_ramp = (Instant::from_micros(late_micros), late_duration);
+    client.run_schedule(options.late_count, late_ramp, FAULT_LEAD_TIME, open_flow);
+    // A flow that is not established takes no part. One that awaits its first response sends nothing more.
+    for &index in &client.connecting_indexes {
+        let stream = &mut client.flows[index].0.stream;
+        client.poll.registry().deregister(stream).unwrap();
+        client.pending_count -= 1;
+    }
+    order.retain(|index| {
+        let flow = client.flows.get(*index);
+        flow.is_some_and(|(_, request)| request.is_none())
+            && !client.connecting_indexes.contains(index)
+    });
+    order.truncate(options.sender_count);
     let window = (Instant::from_micros(start_micros), WINDOW);
-    let stalls = client.run_schedule(options.sender_count, window, |client, index, due_time| {
+    let send = |client: &mut Client, index: usize, due_time| {
         let (flow, request) = &mut client.flows[order[index]];
         *request = Some((send_request(flow), due_time));
-    });
-    println!("end: {}", read_clock().as_micros());
+        client.pending_count += 1;
+    };
+    let stalls = client.run_schedule(order.len(), window, RESPONSE_TIMEOUT, send);
+    println!("broken: {}", client.pending_count);
+    println!("end: {}", client.last_response_time.as_micros());
     let stalls: Vec<_> = stalls
         .iter()
         .map(|stall| stall.as_micros().to_string())

@@ -6,20 +6,22 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand, ValueEnum};
 use pumice_io::{Signal, read_clock};
+use pumice_node::config::PlainConfig;
 use pumice_testbed::cpu::get_affinity;
 use pumice_testbed::{Process, wait_until};
 use pumice_wire::Instant;
 
 use super::balancer::{PumiceCluster, start_linux_nat};
-use super::exchanges::{ClientOptions, run_client, run_server};
+use super::exchanges::{ClientOptions, FAULT_LEAD_TIME, run_client, run_server};
 use super::network::{Host, Network};
 use crate::comparison::{compare_cases, name_cases};
+use crate::contenders::{format_standby_command, read_external_count};
 use crate::memory::{read_numbers, read_process_bytes};
 
-/// How long the router takes to withdraw the failed NAT gateway. Pumice's agents need no router.
+/// How long the router takes to withdraw the failed gateway. Clients with an agent need no router.
 const DETECTION_TIME: Duration = Duration::from_millis(50);
-/// The gateway fails this long before the storm, so that no request can still pass it.
-const FAULT_LEAD_TIME: Duration = Duration::from_millis(10);
+/// With `--late-flows`, the last flows open in this time before the fault.
+const LATE_DURATION: Duration = Duration::from_millis(400);
 /// The time from choosing the storm's start to that start, in which the profiler starts too.
 const START_DELAY: Duration = Duration::from_millis(700);
 const SAMPLES_PER_SECOND: f64 = 499.0;
@@ -51,9 +53,15 @@ struct Arguments {
     /// New connections a second of each client, before the storm
     #[arg(long, default_value_t = 2500)]
     connection_rate: u32,
+    /// Open the last flows right up to the fault
+    #[arg(long)]
+    late_flows: bool,
     /// Let the gateway keep running
     #[arg(long)]
     no_fault: bool,
+    /// Print the functions that took the most time in each storm
+    #[arg(long)]
+    profile: bool,
     /// Runs of each case
     #[arg(long, default_value_t = 3)]
     rounds: u32,
@@ -74,13 +82,25 @@ enum Role {
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Case {
+    /// The standby injects each entry as it arrives.
     Conntrackd,
+    /// The standby commits its entries at the failover.
+    ConntrackdCommit,
     Sockets,
     Xdp,
+    /// The clients have no agent, and the gateways use a TUN device.
+    PlainTun,
+    /// The clients have no agent.
+    PlainXdp,
 }
 
 enum Balancer {
-    LinuxNat([Process; 2]),
+    LinuxNat {
+        /// The two daemons, and then the commit if one has started.
+        processes: Vec<Process>,
+        /// Has the daemons' files. Absent if they inject.
+        commit_directory: Option<PathBuf>,
+    },
     Pumice(Box<PumiceCluster>),
 }
 
@@ -154,15 +174,17 @@ fn measure_storm(
     let _servers = start_role(&network.backends, "server");
     let [flows_per_host, senders_per_host] =
         [arguments.flows, sender_count].map(|count| count / host_count);
-    let start_path = directory.path().join("start");
+    let late_count = (LATE_DURATION * arguments.connection_rate).as_secs() as usize;
+    let late_count = late_count.min(flows_per_host / 2) * usize::from(arguments.late_flows);
+    let (early_count, start_path) = (flows_per_host - late_count, directory.path().join("start"));
     let role = format!(
-        "client {flows_per_host} {senders_per_host} {} {}",
+        "client {early_count} {late_count} {senders_per_host} {} {}",
         arguments.connection_rate,
         start_path.display()
     );
     let clients = start_role(&network.clients, &role);
     if !arguments.no_fault {
-        balancer.prepare_standby(&network, flows_per_host * host_count);
+        balancer.prepare_standby(&network, early_count * host_count);
     }
 
     let count_retransmissions = || -> u64 {
@@ -174,19 +196,20 @@ fn measure_storm(
             .sum()
     };
     let old_retransmission_count = count_retransmissions();
-    let profiler = Profiler::start(&network, directory.path());
+    let profiler = Profiler::start(&network, directory.path(), arguments.profile);
     let start_time = read_clock() + START_DELAY;
     fs::write(&start_path, start_time.as_micros().to_string()).unwrap();
     if !arguments.no_fault {
         balancer.fail_first_gateway(&network, start_time);
     }
-    let (mut stalls, mut end_time) = (Vec::new(), start_time);
+    let (mut stalls, mut end_time, mut broken_count) = (Vec::new(), start_time, 0.0);
     for client in &clients {
         let line = client.wait_for_line("stalls:");
         stalls.extend(
             line.split_whitespace()
                 .map(|micros| micros.parse::<f64>().unwrap() / 1e3),
         );
+        broken_count += client.wait_for_line("broken: ").parse::<f64>().unwrap();
         end_time = end_time.max(Instant::from_micros(
             client.wait_for_line("end: ").parse().unwrap(),
         ));
@@ -210,7 +233,7 @@ fn measure_storm(
     let (agent_bytes, gateway_bytes) =
         balancer.read_memory(&network, usize::from(!arguments.no_fault));
     [
-        (senders_per_host * host_count - stalls.len()) as f64,
+        broken_count,
         get_quantile(0.5),
         get_quantile(0.999),
         retransmission_count as f64,
@@ -224,8 +247,16 @@ fn measure_storm(
 impl Balancer {
     fn start(program: &Path, network: &Network, directory: &Path, case: Case) -> Self {
         let gateway = &network.gateways[0];
-        if case == Case::Conntrackd {
-            return Self::LinuxNat(gateway.call(|| start_linux_nat(network, directory)));
+        if !matches!(case, Case::Sockets | Case::Xdp) {
+            (network.router).run(&format!("ip route add default via {}", gateway.ip));
+        }
+        if let Case::Conntrackd | Case::ConntrackdCommit = case {
+            let is_injected = case == Case::Conntrackd;
+            return Self::LinuxNat {
+                processes: (gateway.call(|| start_linux_nat(network, directory, is_injected)))
+                    .into(),
+                commit_directory: (!is_injected).then(|| directory.into()),
+            };
         }
         // The hosts share their cores, so their agents do not poll.
         let settings = "busy_poll = '0s'\nrefresh_interval = '1s'";
@@ -236,10 +267,10 @@ impl Balancer {
             settings,
             |config| {
                 config.workers = gateway.cores.len();
-                config
-                    .xdp
-                    .interfaces
-                    .extend((case == Case::Xdp).then(|| "eth0".into()));
+                let has_xdp = matches!(case, Case::Xdp | Case::PlainXdp);
+                (config.xdp.interfaces).extend(has_xdp.then(|| "eth0".into()));
+                config.plain =
+                    matches!(case, Case::PlainTun | Case::PlainXdp).then(PlainConfig::default);
             },
         )))
     }
@@ -247,8 +278,17 @@ impl Balancer {
     /// Pumice's second gateway starts only now, so that it has cached no flow.
     fn prepare_standby(&mut self, network: &Network, flow_count: usize) {
         match self {
-            Self::LinuxNat(_) => wait_until("the standby has every flow", || {
-                read_conntrack_count(&network.gateways[1]) >= flow_count
+            Self::LinuxNat {
+                commit_directory, ..
+            } => wait_until("the standby has every flow", || {
+                let standby = &network.gateways[1];
+                flow_count
+                    <= match commit_directory {
+                        Some(directory) => {
+                            read_external_count(&standby.namespace, directory) as usize
+                        }
+                        None => read_conntrack_count(standby),
+                    }
             }),
             Self::Pumice(pumice) => pumice.add_gateway(network),
         }
@@ -258,34 +298,45 @@ impl Balancer {
         let sleep_until = |time: Instant| std::thread::sleep(time - time.min(read_clock()));
         let [failed, standby] = network.gateways.each_ref().map(|host| host.ip);
         std::thread::sleep((start_time - read_clock()).saturating_sub(FAULT_LEAD_TIME));
+        let is_routed = match self {
+            Self::LinuxNat { .. } => true,
+            Self::Pumice(pumice) => pumice.has_plain_clients(),
+        };
+        if is_routed {
+            network.router.run("ip route replace blackhole default");
+        }
+        // An exit would use the survivor's cores.
         match self {
-            Self::LinuxNat(_) => {
-                network.router.run("ip route replace blackhole default");
-                sleep_until(start_time + DETECTION_TIME);
-                network
-                    .router
-                    .run(&format!("ip route replace default via {standby}"));
-            }
+            Self::LinuxNat { processes, .. } => processes[0].send_signal(Signal::STOP),
             Self::Pumice(pumice) => {
-                network
-                    .router
-                    .run(&format!("ip route add blackhole {failed}"));
-                // An exit would use the survivor's cores.
+                (network.router).run(&format!("ip route add blackhole {failed}"));
                 pumice.cluster.signal_gateway(0, Signal::STOP).unwrap();
             }
+        }
+        if is_routed {
+            sleep_until(start_time + DETECTION_TIME);
+            (network.router).run(&format!("ip route replace default via {standby}"));
+        }
+        if let Self::LinuxNat {
+            processes,
+            commit_directory: Some(directory),
+        } = self
+        {
+            let command = format_standby_command(directory, "-c");
+            processes.push(network.gateways[1].start_process(&command));
         }
     }
 
     /// The bytes of all agents, and of gateway `index`.
     fn read_memory(&self, network: &Network, index: usize) -> (f64, f64) {
         match self {
-            Self::LinuxNat(daemons) => {
+            Self::LinuxNat { processes, .. } => {
                 let [_, _, entry_bytes] = read_numbers("/proc/slabinfo", "nf_conntrack");
                 let table_bytes =
                     read_conntrack_count(&network.gateways[index]) as f64 * entry_bytes;
                 (
                     0.0,
-                    table_bytes + read_process_bytes(daemons[index].get_id()),
+                    table_bytes + read_process_bytes(processes[index].get_id()),
                 )
             }
             Self::Pumice(pumice) => (
@@ -309,16 +360,22 @@ fn read_conntrack_count(host: &Host) -> usize {
 struct Profiler {
     process: Process,
     path: String,
+    prints_profile: bool,
 }
 
 impl Profiler {
-    fn start(network: &Network, directory: &Path) -> Self {
+    fn start(network: &Network, directory: &Path, prints_profile: bool) -> Self {
         let path = directory.join("perf.data").display().to_string();
+        let synthesized_events = if prints_profile { "all" } else { "no" };
         let process = network.router.start(&format!(
             "perf record --all-cpus --event cpu-clock --freq {SAMPLES_PER_SECOND} --clockid monotonic \
-             --synth no --no-buildid --no-bpf-event --output {path}"
+             --synth {synthesized_events} --no-buildid --no-bpf-event --output {path}"
         ));
-        Self { process, path }
+        Self {
+            process,
+            path,
+            prints_profile,
+        }
     }
 
     /// The core of each sample between the two times that found its core busy.
@@ -331,6 +388,15 @@ impl Profiler {
         self.process.send_signal(Signal::TERM);
         self.process.wait_for_exit();
         let [start, end] = [start_time, end_time].map(|time| time.as_micros() as f64 / 1e6);
+        for (keys, min_percent) in [("comm", 0.2), ("comm,sym", 0.15)]
+            .into_iter()
+            .filter(|_| self.prints_profile)
+        {
+            eprintln!("{}", network.router.run(&format!(
+                "perf report --quiet --input {} --time {start:.6},{end:.6} --sort {keys} --percent-limit {min_percent}",
+                self.path
+            )));
+        }
         let text = network.router.run(&format!(
             "perf script --input {} --fields cpu,ip,sym --time {start:.6},{end:.6}",
             self.path
