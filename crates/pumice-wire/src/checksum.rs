@@ -11,7 +11,9 @@ pub fn sum_bytes(bytes: &[u8]) -> u64 {
         *target = *byte;
     }
     let widen = |word: &[u8; 4]| u64::from(u32::from_ne_bytes(*word));
-    words.iter().map(widen).sum::<u64>() + widen(&last_word)
+    // A slice iterator subtracts pointers for its length, which the BPF verifier cannot bound.
+    let sum: u64 = (0..words.len()).map(|index| widen(&words[index])).sum();
+    sum + widen(&last_word)
 }
 
 /// Folds `sum` to 16 bits with end-around carry. It has no branch, since BPF has no carry flag.
