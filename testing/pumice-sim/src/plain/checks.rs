@@ -1,14 +1,19 @@
 //! Checks the promises from what the applications of a run with plain peers have seen.
 
-use pumice_check::{Micros, SECOND};
+use std::collections::HashMap;
 
+use pumice_agent::FlowError;
+use pumice_check::{Micros, SECOND};
+use pumice_wire::Tuple;
+
+use super::router::parse_tuple;
 use super::{HOLDER_TIMEOUT, PlainRun, TAG_LENGTH};
 use crate::{End, ProcessId};
 
 /// From a lost flow's next segment to its RST, once no endpoint is silent.
 const MAX_RESET_DELAY: Micros = 5 * SECOND;
-/// Until then, a backend takes one segment in 1,024 for a cookie connection's, and vetoes its RST.
-const MAX_COOKIE_AGE: Micros = 120 * SECOND;
+/// The resolution of the time of a flow's next segment.
+const POLL_INTERVAL: Micros = SECOND / 4;
 const MAX_RETRANSMISSION_TIMEOUT: Micros = 60 * SECOND;
 /// For an exchange through gateways with empty caches.
 const MAX_RECOVERY_DELAY: Micros = 2 * SECOND;
@@ -66,9 +71,6 @@ impl PlainRun {
     /// After the faults: lets every wait end, empties the caches, and makes every live end send.
     pub(super) fn check_streams(&mut self) {
         self.cluster.run_for(HOLDER_TIMEOUT + 20 * SECOND);
-        let has_cookies = self.cluster.agent_config.max_unvalidated_count <= 1;
-        self.cluster
-            .run_for(MAX_COOKIE_AGE * u64::from(has_cookies));
         self.match_acceptors();
         for &gateway in &self.gateways {
             self.cluster
@@ -76,31 +78,27 @@ impl PlainRun {
         }
         self.update_routes();
         self.cluster.trace(format_args!("final exchange"));
-        // A TCP that has backed off sends its next segment only at its next timeout.
-        let (backed_off, idle): (Vec<_>, Vec<_>) = (0..self.streams.len()).partition(|&index| {
-            self.get_live_ends(index).into_iter().flatten().any(|end| {
-                let flow = self.cluster.get_flow(end).flow;
-                self.cluster
-                    .get_endpoint(end.process)
-                    .is_some_and(|endpoint| endpoint.stack.is_awaiting_answer(flow))
-            })
-        });
+        self.router.borrow_mut().history.clear();
+        self.router.borrow_mut().vetoed_tuples.clear();
         for index in 0..self.streams.len() {
             (0..2).for_each(|side| self.write_stream(index, side, 100));
         }
-        self.cluster.run_for(MAX_RECOVERY_DELAY);
-        (0..self.streams.len()).for_each(|index| self.check_live_stream(index));
-        self.cluster.run_for(MAX_RESET_DELAY - MAX_RECOVERY_DELAY);
-        self.match_acceptors();
-        idle.into_iter()
-            .for_each(|index| self.check_lost_stream(index));
-        self.cluster
-            .run_for(MAX_RETRANSMISSION_TIMEOUT * u64::from(!backed_off.is_empty()));
-        // A SYN that had backed off may have been accepted only now.
-        self.match_acceptors();
-        backed_off
-            .into_iter()
-            .for_each(|index| self.check_lost_stream(index));
+        let (start, mut send_times) = (self.cluster.now(), HashMap::new());
+        let mut lost_indexes = Vec::from_iter(0..self.streams.len());
+        // A TCP that has backed off sends its next segment only at its next timeout.
+        while self.cluster.now() - start < MAX_RECOVERY_DELAY || !lost_indexes.is_empty() {
+            let now = self.cluster.now();
+            self.cluster.run_for(POLL_INTERVAL);
+            for datagram in std::mem::take(&mut self.router.borrow_mut().history) {
+                send_times.entry(parse_tuple(&datagram)).or_insert(now);
+            }
+            // A SYN that had backed off may have been accepted only now.
+            self.match_acceptors();
+            if self.cluster.now() - start == MAX_RECOVERY_DELAY {
+                (0..self.streams.len()).for_each(|index| self.check_live_stream(index));
+            }
+            lost_indexes.retain(|&index| !self.check_lost_stream(index, start, &send_times));
+        }
     }
 
     /// P1 and P4: with both ends alive, each has read exactly what the other wrote.
@@ -111,8 +109,11 @@ impl PlainRun {
         let stream = &self.streams[index];
         for (end, expected) in [acceptor, opener].into_iter().zip(&stream.sent) {
             let log = self.cluster.get_flow(end);
+            let is_reset_in_last_ack = stream.is_superseded
+                && stream.is_shut_down
+                && log.error == Some(FlowError::ResetByPeer);
             if log.received != *expected
-                || log.error.is_some() && !(stream.is_superseded && stream.is_shut_down)
+                || log.error.is_some() && !is_reset_in_last_ack
                 || log.has_reached_end != stream.is_shut_down
             {
                 self.failures.push(format!(
@@ -128,29 +129,58 @@ impl PlainRun {
         self.add_mark("live stream");
     }
 
-    /// P5: the surviving end of a stream is reset, and has read only bytes that were written.
-    fn check_lost_stream(&mut self, index: usize) {
+    /// P5: the surviving end of a stream is reset, and has read only bytes that were written. The final
+    /// exchange began at `start`, and `send_times` has each peer's first segment since then. Returns
+    /// whether the stream has its verdict.
+    fn check_lost_stream(
+        &mut self,
+        index: usize,
+        start: Micros,
+        send_times: &HashMap<Option<Tuple>, Micros>,
+    ) -> bool {
         let (end, side) = match self.get_live_ends(index) {
             [Some(end), None] => (end, 0),
             [None, Some(end)] => (end, 1),
-            _ => return,
+            _ => return true,
         };
         let (stream, log) = (&self.streams[index], self.cluster.get_flow(end));
-        let violation = if !stream.sent[1 - side].starts_with(&log.received) {
-            "P1: wrong bytes"
+        let is_peer = self.peers.contains(&end.process);
+        let send_time = send_times.get(&log.tuple).filter(|_| is_peer).copied();
+        let deadline = send_time.unwrap_or(start + MAX_RETRANSMISSION_TIMEOUT) + MAX_RESET_DELAY;
+        let is_waiting = (self.cluster.get_endpoint(end.process))
+            .is_some_and(|endpoint| endpoint.stack.is_awaiting_answer(log.flow));
+        let is_reset = log.error == Some(FlowError::ResetByPeer);
+        let is_unaccepted = stream.acceptor.is_none() && !stream.may_be_orphaned;
+        // One segment in 1,024 passes for a later one of a cookie connection.
+        let is_vetoed_by_cookie = self.cluster.agent_config.max_unvalidated_count <= 1
+            && (log.tuple).is_some_and(|tuple| self.router.borrow().vetoed_tuples.contains(&tuple));
+        let result = if !stream.sent[1 - side].starts_with(&log.received) {
+            Err("P1: wrong bytes")
+        } else if log.error.is_none() && is_waiting && self.cluster.now() < deadline {
+            return false;
         } else if log.session_id.is_none() {
-            return self.add_mark("unestablished stream");
-        } else if stream.acceptor.is_none() && !stream.may_be_orphaned {
-            "P1: established, but never accepted"
-        } else if log.error.is_none() && !stream.is_shut_down && !stream.is_superseded {
-            "P5: no reset"
+            Ok("unestablished stream")
+        } else if is_unaccepted {
+            Err("P1: established, but never accepted")
+        } else if is_reset {
+            Ok("lost stream")
+        } else if log.error.is_none() && stream.is_shut_down && !is_waiting {
+            Ok("lost stream with nothing to send")
+        } else if stream.is_superseded && !is_peer {
+            Ok("lost stream on a reused tuple")
+        } else if is_vetoed_by_cookie {
+            Ok("lost stream with a cookie's veto")
         } else {
-            return self.add_mark("lost stream");
+            Err("P5: no reset")
         };
-        let tuple = log.tuple.map(|tuple| tuple.to_string());
-        self.failures.push(format!(
-            "{violation}: stream {index} at {tuple:?}, error {:?}",
-            log.error
-        ));
+        match result {
+            Ok(label) => self.add_mark(label),
+            Err(violation) => self.failures.push(format!(
+                "{violation}: stream {index} at {:?}, error {:?}",
+                log.tuple.map(|tuple| tuple.to_string()),
+                log.error
+            )),
+        }
+        true
     }
 }
