@@ -330,6 +330,7 @@ local frames = {
         define_hex("process_id", 8), define_hex("digest", 8), define_integer("warm_up_millis", 4),
     } },
     [54] = { "EgressRule", { read_ip, define_integer("public_prefix_length", 1), define_hex("rule_fingerprint", 8) } },
+    [55] = { "PlainRelay", { read_packet } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

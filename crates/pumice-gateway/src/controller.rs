@@ -320,6 +320,7 @@ impl Controller {
             | std::mem::take(&mut self.is_snapshot_stale)
         {
             self.update_unserved_services(now);
+            self.report_census_change(now);
             self.publisher.publish(Snapshot {
                 directory: self.registry.directory.clone(),
                 balancers: Arc::clone(&self.registry.pools.balancers),

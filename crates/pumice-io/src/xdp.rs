@@ -141,8 +141,8 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         FlowTableLayout::new::<Ipv4FlowEntry>(options.ipv4_flow_capacity, worker_count);
     let wide_layout =
         FlowTableLayout::new::<WideFlowEntry>(options.wide_flow_capacity, worker_count);
-    let bucket_length = pumice_wire::HolderEntry::BUCKET_LENGTH as u32;
-    let holder_bucket_count = options.holder_capacity.div_ceil(bucket_length);
+    let holder_bucket_count =
+        (options.holder_capacity).div_ceil(pumice_wire::HOLDER_BUCKET_LENGTH as u32);
     let parameters = Plain(Parameters {
         holder_seed: options.holder_seed.to_ne_bytes(),
         holder_bucket_count,
@@ -209,7 +209,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         fin_reports: FinReports(report_slots),
         holders: HolderTable(MappedArray::from_map(
             &take_map("HOLDERS"),
-            holder_bucket_count.max(1) * bucket_length,
+            holder_bucket_count.max(1),
         )?),
         plain_prefixes: PlainPrefixTable {
             map: convert_map(take_map("PLAIN_PREFIXES"))?,
@@ -238,7 +238,8 @@ fn attach_to_interfaces(object: &mut Ebpf, options: &XdpOptions<'_>) -> io::Resu
     let program: &mut Xdp = program.try_into().map_err(io::Error::other)?;
     program.load().map_err(|error| {
         let message = error.to_string();
-        let lines: Vec<_> = message.lines().collect();
+        // Linux 7 appends statistics for each function, which would hide the cause.
+        let lines = Vec::from_iter(message.lines().filter(|line| !line.starts_with("subprog ")));
         io::Error::other(lines[lines.len().saturating_sub(VERIFIER_LINE_COUNT)..].join("\n"))
     })?;
     let mode = match options.is_generic {

@@ -352,6 +352,8 @@ frames! {
     Census = 53 { process_id: u64, digest: u64, warm_up_millis: u32 }
     /// Between control addresses: the public prefix and a hash of one of the sender's egress rules.
     EgressRule = 54 { public_ip: core::net::IpAddr, prefix_length: u8, fingerprint: u64 }
+    /// Between data addresses: a plain peer's packet, whose holder the sender cannot reach.
+    PlainRelay = 55 { packet: &'a [u8] }
 }
 
 impl<'a> Frame<'a> {

@@ -158,6 +158,14 @@ impl<'a> Packet<'a> {
         SequenceNumber(u32::from_be_bytes(self.tcp_header.as_chunks().0[1]))
     }
 
+    /// The sequence number that follows the segment.
+    #[inline(always)]
+    pub fn get_end_sequence(&self) -> SequenceNumber {
+        let has_flag = |flag| u32::from(self.get_flags().contains(flag));
+        self.get_sequence()
+            + (self.payload.len() as u32 + has_flag(TcpFlags::SYN) + has_flag(TcpFlags::FIN))
+    }
+
     /// The session option, which must be the first one.
     #[inline]
     pub fn get_session_option(&self) -> Result<SessionOption, ParseError> {

@@ -2,7 +2,10 @@
 
 use core::net::IpAddr;
 
-use crate::{EndpointId, SegmentHeader, ServiceId, TcpFlags, Tuple, wire_enum, wire_struct};
+use crate::{
+    EndpointId, Incarnation, SegmentHeader, SequenceNumber, ServiceId, TcpFlags, Tuple, wire_enum,
+    wire_struct,
+};
 
 /// The type of [`Frame::Plain`](crate::Frame::Plain).
 pub const PLAIN_FRAME_TYPE: u8 = 45;
@@ -10,6 +13,8 @@ pub const PLAIN_FRAME_TYPE: u8 = 45;
 pub const PLAIN_PACKET_OFFSET: usize = crate::HEADER_LENGTH + crate::FRAME_HEADER_LENGTH + 12;
 /// One threshold for each service of a credential and each [`FlowHashKind`].
 pub const MAX_THRESHOLDS: usize = 2 * crate::MAX_SERVICES;
+/// The slots of a [`HolderBucket`].
+pub const HOLDER_BUCKET_LENGTH: usize = 5;
 
 wire_struct! {
     /// Names the inside end of a plain packet. It has the role of the session option.
@@ -99,16 +104,23 @@ wire_enum! {
     }
 }
 
-/// One word of the table in which workers and the XDP program find a plain flow's holder: a 31-bit
-/// fingerprint of the peer's tuple, the confirmation bit and the holder's identifier. 0 is empty.
+/// One cache line of the table in which workers and the XDP program find a plain flow's holder. Any
+/// of its slots may hold a tuple. The parameters are atomic integers of 64 and 32 bits.
+#[derive(Default)]
+#[repr(C)]
+pub struct HolderBucket<Word, HalfWord> {
+    /// Each is a [`HolderEntry`].
+    pub entries: [Word; HOLDER_BUCKET_LENGTH],
+    /// The [`SequenceTag`] of each entry.
+    pub tags: [HalfWord; HOLDER_BUCKET_LENGTH],
+}
+
+/// A 32-bit fingerprint of a plain peer's tuple, and the identifier of its holder. 0 is empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HolderEntry(pub u64);
 
 impl HolderEntry {
-    /// The entries of one cache line, of which any may hold a tuple.
-    pub const BUCKET_LENGTH: usize = 8;
-    const CONFIRMED_BIT: u64 = 1 << 32;
-    const KEY_MASK: u64 = u64::MAX << 33;
+    const KEY_MASK: u64 = u64::MAX << 32;
 
     /// The index of the bucket of `tuple`, and its key, which is an entry without a holder.
     #[inline(always)]
@@ -127,12 +139,8 @@ impl HolderEntry {
     /// The entry with this one's key and another holder.
     #[inline(always)]
     #[must_use]
-    pub fn with_holder(self, holder_id: EndpointId, is_confirmed: bool) -> Self {
-        Self(
-            self.0 & Self::KEY_MASK
-                | (Self::CONFIRMED_BIT * u64::from(is_confirmed))
-                | u64::from(holder_id.0),
-        )
+    pub fn with_holder(self, holder_id: EndpointId) -> Self {
+        Self(self.0 & Self::KEY_MASK | u64::from(holder_id.0))
     }
 
     /// The holder.
@@ -140,11 +148,36 @@ impl HolderEntry {
     pub fn get_holder_id(self) -> EndpointId {
         EndpointId(self.0 as u32)
     }
+}
 
-    /// Whether the holder has claimed or sent a segment of the flow, and has not only been offered a SYN.
+/// The `SND.NXT` of a connection's inside end plus that end's incarnation, or 0 if it is unknown.
+/// It tells that connection from any other on the same tuple.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SequenceTag(pub u32);
+
+impl SequenceTag {
+    /// A segment that ends at most this far before `SND.NXT` is a retransmission.
+    const MAX_FLIGHT: u32 = 1 << 24;
+
+    /// The tag after `incarnation` has sent a segment with `flags` that ends at `end`, if it changes.
     #[inline(always)]
-    pub fn is_confirmed(self) -> bool {
-        self.0 & Self::CONFIRMED_BIT != 0
+    pub fn advance(
+        self,
+        incarnation: Incarnation,
+        flags: TcpFlags,
+        end: SequenceNumber,
+    ) -> Option<Self> {
+        let tag = end.0.wrapping_add(incarnation.0);
+        let is_new = self.0 == 0
+            || flags.contains(TcpFlags::SYN)
+            || self.0.wrapping_sub(tag) > Self::MAX_FLIGHT;
+        // An RST takes its sequence number from the segment that it answers.
+        (is_new && !flags.contains(TcpFlags::RST)).then_some(Self(tag))
+    }
+
+    /// The incarnation whose `SND.NXT` is `acknowledgment`. For another connection's, it is random.
+    pub fn derive_incarnation(self, acknowledgment: u32) -> Option<Incarnation> {
+        (self.0 != 0).then_some(Incarnation(self.0.wrapping_sub(acknowledgment)))
     }
 }
 

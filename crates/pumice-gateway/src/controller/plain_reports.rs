@@ -30,13 +30,22 @@ impl Controller {
         }
     }
 
+    /// Reports a changed list before workers can use it, so that no peer resets the flows of an
+    /// endpoint that only this gateway has heard, even if this gateway dies at once.
+    pub(super) fn report_census_change(&mut self, now: Instant) {
+        let (period, members) = (self.config.heartbeat_period, iter_members(&self.registry));
+        if (self.census.as_mut()).is_some_and(|census| census.update_digest(now, period, members)) {
+            self.send_plain_reports(now);
+        }
+    }
+
     pub(super) fn send_plain_reports(&mut self, now: Instant) {
         let Some(census) = &self.census else {
             return;
         };
         let mut frames = vec![Frame::Census {
             process_id: self.seed_hasher.hash(&self.config.data_address),
-            digest: census.compute_digest(now, iter_members(&self.registry)),
+            digest: census.get_digest(),
             warm_up_millis: census
                 .get_warm_up_time(now)
                 .as_millis()
@@ -72,9 +81,8 @@ impl Controller {
                 },
                 Some(census),
             ) => {
-                let is_equal = digest == census.compute_digest(now, iter_members(&self.registry));
-                let warm_up_time = is_equal.then(|| Duration::from_millis(warm_up_millis.into()));
-                census.handle_report(now, period, process_id, warm_up_time);
+                let warm_up_time = Duration::from_millis(warm_up_millis.into());
+                census.handle_report(now, period, process_id, digest, warm_up_time);
             }
             (
                 &Frame::EgressRule {

@@ -27,9 +27,12 @@ pub(crate) struct CensusMember<'a> {
 #[derive(Default)]
 struct PeerAgreement {
     heard_at: Instant,
-    /// The peer had the same list as this gateway at some time after this one.
+    /// The digest of its latest report, until this gateway has had the same one.
+    unmatched_digest: Option<u64>,
+    /// When the peer will be warm.
+    warm_at: Instant,
+    /// This gateway has had the list that the peer had at some time after this one.
     agreed_at: Instant,
-    is_agreeing: bool,
 }
 
 /// One gateway's knowledge of how complete its directory is.
@@ -37,6 +40,8 @@ pub(crate) struct Census {
     holder_timeout: Duration,
     warm_at: Instant,
     updated_at: Instant,
+    /// A hash of the possible holders and of which of them are in lease, in any order.
+    digest: u64,
     /// By a random identifier of each process, so that a restart does not end a disagreement.
     peers: BTreeMap<u64, PeerAgreement>,
 }
@@ -47,16 +52,22 @@ impl Census {
             holder_timeout,
             warm_at: now + holder_timeout,
             updated_at: now,
+            digest: 0,
             peers: BTreeMap::new(),
         }
     }
 
-    /// A hash of the possible holders and of which of them are in lease, in any order.
-    pub fn compute_digest<'a>(
-        &self,
+    pub fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// Call it whenever `members` change. Returns whether the digest has.
+    pub fn update_digest<'a>(
+        &mut self,
         now: Instant,
+        period: Duration,
         members: impl Iterator<Item = CensusMember<'a>>,
-    ) -> u64 {
+    ) -> bool {
         let hashes = members
             .filter(|member| self.is_possible_holder(now, member))
             .map(|member| {
@@ -64,31 +75,46 @@ impl Census {
                     u64::from(member.endpoint_id.0) << 32 | u64::from(member.incarnation.0);
                 mix_bits(mix_bits(identity) ^ u64::from(now < member.lease_end))
             });
-        hashes.fold(0, u64::wrapping_add)
+        let digest = hashes.fold(0, u64::wrapping_add);
+        let is_changed = std::mem::replace(&mut self.digest, digest) != digest;
+        self.match_digests(period);
+        is_changed
     }
 
     /// The time until this gateway's list can be trusted, which a peer with the same list adopts.
     pub fn get_warm_up_time(&self, now: Instant) -> Duration {
-        let disagreements = self.peers.values().filter(|peer| !peer.is_agreeing);
+        let disagreements = self
+            .peers
+            .values()
+            .filter(|peer| peer.unmatched_digest.is_some());
         let times = disagreements.map(|peer| peer.heard_at + self.holder_timeout);
         times.fold(self.warm_at, Instant::max) - now
     }
 
-    /// Records a peer's report. `warm_up_time` is given if its digest equals this gateway's.
+    /// Records a peer's report.
     pub fn handle_report(
         &mut self,
         now: Instant,
         period: Duration,
         process_id: u64,
-        warm_up_time: Option<Duration>,
+        digest: u64,
+        warm_up_time: Duration,
     ) {
-        let agreement = self.peers.entry(process_id).or_default();
-        agreement.heard_at = now;
-        agreement.is_agreeing = warm_up_time.is_some();
-        if let Some(warm_up_time) = warm_up_time {
-            // One period allows for the report's delay.
-            agreement.agreed_at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(period);
-            self.warm_at = self.warm_at.min(now + warm_up_time);
+        let peer = self.peers.entry(process_id).or_default();
+        (peer.heard_at, peer.warm_at) = (now, now + warm_up_time);
+        peer.unmatched_digest = Some(digest);
+        self.match_digests(period);
+    }
+
+    fn match_digests(&mut self, period: Duration) {
+        for peer in self.peers.values_mut() {
+            if peer.unmatched_digest == Some(self.digest) {
+                peer.unmatched_digest = None;
+                // One period allows for the report's delay.
+                peer.agreed_at =
+                    Instant::ZERO + (peer.heard_at - Instant::ZERO).saturating_sub(period);
+                self.warm_at = self.warm_at.min(peer.warm_at);
+            }
         }
     }
 
@@ -107,12 +133,14 @@ impl Census {
             self.warm_at = now + self.holder_timeout;
         }
         // A peer that left in disagreement may have been the only one to hear some endpoint.
-        self.peers.retain(|_, peer| match peer.is_agreeing {
-            true => now - peer.heard_at < contact_timeout,
-            false => now - peer.heard_at < self.holder_timeout.max(contact_timeout),
+        self.peers.retain(|_, peer| match peer.unmatched_digest {
+            None => now - peer.heard_at < contact_timeout,
+            Some(_) => now - peer.heard_at < self.holder_timeout.max(contact_timeout),
         });
         let mut index = HolderIndex::default();
         index.is_warm = now >= self.warm_at;
+        index.has_disagreeing_peer = (self.peers.values())
+            .any(|peer| peer.unmatched_digest.is_some() && now - peer.heard_at < contact_timeout);
         index.complete_at = self
             .peers
             .values()

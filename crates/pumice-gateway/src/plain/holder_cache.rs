@@ -1,18 +1,21 @@
 //! A lossy map from a plain peer's tuple to the endpoint that probably holds its flow.
 //!
 //! An entry is only a hint, because an endpoint returns a segment that is not its own. So an entry
-//! is one atomic word, a [`HolderEntry`], with no tuple, timer or lock. All
-//! workers and the XDP program share the table. A closed flow's entry stays until it is overwritten.
+//! is one atomic word, a [`HolderEntry`], with no tuple, timer or lock. All workers and the XDP
+//! program share the table. A closed flow's entry stays until it is overwritten.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use pumice_wire::{EndpointId, HolderEntry, Tuple};
+use pumice_wire::{
+    EndpointId, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation, Packet,
+    SegmentSummary, SequenceTag, Tuple,
+};
 
-const BUCKET_LENGTH: usize = HolderEntry::BUCKET_LENGTH;
+type Bucket = HolderBucket<AtomicU64, AtomicU32>;
 
-/// The memory of a [`HolderCache`]: zeroed words, a positive multiple of 8 in number.
-pub type HolderSlots = Arc<dyn AsRef<[AtomicU64]> + Send + Sync>;
+/// The memory of a [`HolderCache`]: at least one bucket, all zeroed.
+pub type HolderSlots = Arc<dyn AsRef<[Bucket]> + Send + Sync>;
 
 /// A handle of the table. Clones share its entries.
 #[derive(Clone)]
@@ -26,9 +29,9 @@ pub struct HolderCache {
 impl HolderCache {
     /// A table on the heap with at least `capacity` entries. `seed` is secret.
     pub fn new(capacity: usize, seed: u64) -> Self {
-        let slot_count = capacity.max(1).next_multiple_of(BUCKET_LENGTH);
-        let slots = Vec::from_iter((0..slot_count).map(|_| AtomicU64::new(0)));
-        Self::from_slots(Arc::new(slots), seed)
+        let bucket_count = capacity.max(1).div_ceil(HOLDER_BUCKET_LENGTH);
+        let buckets = Vec::from_iter((0..bucket_count).map(|_| Bucket::default()));
+        Self::from_slots(Arc::new(buckets), seed)
     }
 
     /// A table in `slots`, which another reader may share.
@@ -41,34 +44,72 @@ impl HolderCache {
     }
 
     #[inline]
-    pub(crate) fn find_entry(&self, tuple: &Tuple) -> Option<HolderEntry> {
-        let (bucket, key) = self.locate_bucket(tuple);
-        bucket
-            .iter()
-            .map(|slot| HolderEntry(slot.load(Relaxed)))
-            .find(|entry| entry.has_key(key))
+    pub(crate) fn find_holder(&self, tuple: &Tuple) -> Option<EndpointId> {
+        Some(self.find_slot(tuple)?.0)
     }
 
-    pub(crate) fn insert(&mut self, tuple: &Tuple, holder_id: EndpointId, is_confirmed: bool) {
-        self.next_victim = (self.next_victim + 1) % BUCKET_LENGTH;
+    /// The cached holder of `segment`'s tuple, and the incarnation that has sent exactly what
+    /// `segment` acknowledges. That incarnation is a random number if there is none.
+    pub(crate) fn identify_sender(
+        &self,
+        segment: &SegmentSummary,
+    ) -> Option<(EndpointId, Incarnation)> {
+        let (holder_id, slot) = self.find_slot(&segment.tuple)?;
+        let tag = SequenceTag(slot.load(Relaxed));
+        Some((holder_id, tag.derive_incarnation(segment.acknowledgment?)?))
+    }
+
+    pub(crate) fn insert(&mut self, tuple: &Tuple, holder_id: EndpointId) {
+        self.next_victim = (self.next_victim + 1) % HOLDER_BUCKET_LENGTH;
         let (bucket, key) = self.locate_bucket(tuple);
         // Slots fill in order, so an entry with the key precedes every empty one.
         let is_usable = |bits| bits == 0 || HolderEntry(bits).has_key(key);
-        let slot = bucket.iter().find(|slot| is_usable(slot.load(Relaxed)));
-        (slot.unwrap_or(&bucket[self.next_victim]))
-            .store(key.with_holder(holder_id, is_confirmed).0, Relaxed);
+        let index = (bucket.entries.iter())
+            .position(|slot| is_usable(slot.load(Relaxed)))
+            .unwrap_or(self.next_victim);
+        let entry = key.with_holder(holder_id);
+        if bucket.entries[index].load(Relaxed) != entry.0 {
+            bucket.tags[index].store(0, Relaxed);
+            bucket.entries[index].store(entry.0, Relaxed);
+        }
+    }
+
+    /// Records `packet`, which goes to a plain peer, if its sender is the cached holder.
+    #[inline]
+    pub(crate) fn record_sent(
+        &self,
+        packet: &Packet<'_>,
+        sender_id: EndpointId,
+        incarnation: Incarnation,
+    ) {
+        let (flags, end) = (packet.get_flags(), packet.get_end_sequence());
+        if let Some((holder_id, slot)) = self.find_slot(&packet.tuple.reverse())
+            && holder_id == sender_id
+            && let Some(tag) = SequenceTag(slot.load(Relaxed)).advance(incarnation, flags, end)
+        {
+            slot.store(tag.0, Relaxed);
+        }
     }
 
     pub(crate) fn clear(&self) {
-        (*self.slots)
-            .as_ref()
-            .iter()
-            .for_each(|slot| slot.store(0, Relaxed));
+        let buckets = (*self.slots).as_ref().iter();
+        (buckets.flat_map(|bucket| &bucket.entries)).for_each(|slot| slot.store(0, Relaxed));
+    }
+
+    /// The holder of `tuple`, and the slot of its [`SequenceTag`].
+    #[inline]
+    fn find_slot(&self, tuple: &Tuple) -> Option<(EndpointId, &AtomicU32)> {
+        let (bucket, key) = self.locate_bucket(tuple);
+        let entries = (bucket.entries.iter()).map(|slot| HolderEntry(slot.load(Relaxed)));
+        let (entry, slot) = entries
+            .zip(&bucket.tags)
+            .find(|(entry, _)| entry.has_key(key))?;
+        Some((entry.get_holder_id(), slot))
     }
 
     #[inline]
-    fn locate_bucket(&self, tuple: &Tuple) -> (&[AtomicU64; BUCKET_LENGTH], HolderEntry) {
-        let (buckets, _) = (*self.slots).as_ref().as_chunks();
+    fn locate_bucket(&self, tuple: &Tuple) -> (&Bucket, HolderEntry) {
+        let buckets = (*self.slots).as_ref();
         let (index, key) = HolderEntry::locate(self.seed, buckets.len() as u32, tuple);
         (&buckets[index as usize], key)
     }

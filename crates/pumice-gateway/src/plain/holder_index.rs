@@ -30,6 +30,9 @@ pub(crate) struct HolderIndex {
     /// Whether gateways in contact have listened for `holder_timeout`, so that an endpoint that none
     /// has heard counts as gone.
     pub is_warm: bool,
+    /// Whether a live peer has other endpoints or leases, so that it may reach a holder that this
+    /// gateway cannot.
+    pub has_disagreeing_peer: bool,
 }
 
 impl HolderIndex {

@@ -4,17 +4,24 @@
 //! Searching --all deny--> AwaitingEvidence --index is newer--> Confirming --all deny--> RST
 //! ```
 //!
-//! A claim ends any stage. So does a timeout, or a candidate that is silent or uncertain, and then
-//! the segment is dropped. Each segment has its own lookup, so a stray one cannot block its tuple.
+//! Conclusive evidence needs only the first round. A claim ends any stage. So does a timeout, or a
+//! candidate that is silent or uncertain, and then the segment is dropped. Each segment has its own
+//! lookup, so a stray one cannot block its tuple.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use pumice_wire::{Claim, EndpointId, IcmpError, Instant, SegmentSummary};
+use hashbrown::HashMap;
+use pumice_wire::{Claim, EndpointId, Instant, SegmentSummary};
 use slab::Slab;
 
-/// Every lookup is visited this often. Queries are repeated at visits 1, 2, 4, 8 and 16.
+/// Every lookup is visited this often. Its timeouts are at visits 1, 2, 4, 8 and 16.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A timeout repeats at most one query to a candidate in this time, since a busy one has the others
+/// in its queue. The answer to that probe shows which were lost.
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// A timeout bypasses a candidate that has answered nothing for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A round of queries ends after 3 s. By then the peer has retransmitted.
 const MAX_QUERY_TICKS: u8 = 30;
 /// Evidence takes two heartbeat periods, or a lease after a crash. The wait ends after 10 s.
@@ -23,12 +30,6 @@ const MAX_EVIDENCE_TICKS: u8 = 100;
 /// neither fills the table nor is reflected at its full rate.
 const MAX_AWAITING_COUNT: usize = 16_384;
 
-/// What a lookup delivers to the holder.
-pub(crate) enum HeldInput {
-    Packet(Box<[u8]>),
-    Error(Box<IcmpError>),
-}
-
 /// What the unanimous denial of a segment would prove now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Evidence {
@@ -36,6 +37,8 @@ pub(crate) enum Evidence {
     Pending,
     /// That no endpoint holds its flow.
     Complete,
+    /// That its connection's inside end has ended, whatever silent endpoints hold.
+    Conclusive,
     /// Nothing, however long the lookup waits.
     Unavailable,
 }
@@ -46,8 +49,8 @@ pub(crate) enum Step {
     Wait,
     /// Query this many more candidates.
     Widen(usize),
-    /// Repeat the pending queries, and then widen by their number.
-    Repeat,
+    /// Send the queries of [`LookupTable::select_retries`].
+    Retry,
     Reset,
     Drop,
 }
@@ -61,59 +64,53 @@ enum Stage {
 
 pub(crate) struct Lookup {
     pub segment: SegmentSummary,
-    pub input: HeldInput,
+    /// The segment, or an ICMP error about its connection.
+    pub packet: Box<[u8]>,
     pub arrived_at: Instant,
     /// The endpoint that this gateway took for the holder.
     pub former_holder_id: Option<EndpointId>,
-    /// Whether that endpoint had shown that it held the flow, and has restarted or left.
-    pub has_holder_ended: bool,
+    /// Whether a peer gateway may get the packet if no candidate claims it.
+    pub is_relayable: bool,
     /// The candidate that was asked before the others were listed.
     first_id: Option<EndpointId>,
     /// The candidates whose answers are outstanding.
     pub pending_ids: Vec<EndpointId>,
     /// The candidates not asked yet, best last. Most lookups end before they need it.
     pub remaining_ids: Option<Vec<EndpointId>>,
-    /// Whether a candidate cannot deny the segment.
-    pub is_vetoed: bool,
+    /// Whether a candidate has answered that it cannot deny the segment.
+    is_vetoed: bool,
+    /// Whether a candidate has no lease, and may still hold flows.
+    pub has_silent_candidate: bool,
     stage: Stage,
     tick_count: u8,
-    serial: u32,
+    /// The serial numbers of the lookup itself and of its latest query.
+    first_serial: u32,
+    last_serial: u32,
 }
 
 impl Lookup {
     pub fn new(
         now: Instant,
         segment: SegmentSummary,
-        input: HeldInput,
+        packet: &[u8],
         former_holder_id: Option<EndpointId>,
+        is_relayable: bool,
     ) -> Self {
         Self {
             segment,
-            input,
+            packet: packet.into(),
             arrived_at: now,
             former_holder_id,
-            has_holder_ended: false,
+            is_relayable,
             first_id: None,
             pending_ids: Vec::new(),
             remaining_ids: None,
             is_vetoed: false,
+            has_silent_candidate: false,
             stage: Stage::Searching,
             tick_count: 0,
-            serial: 0,
-        }
-    }
-
-    /// An RST or an ICMP error is never answered.
-    pub fn can_draw_reset(&self) -> bool {
-        self.segment.acknowledgment.is_some() && matches!(self.input, HeldInput::Packet(_))
-    }
-
-    pub fn record_query(&mut self, endpoint_id: EndpointId) {
-        if self.remaining_ids.is_none() {
-            self.first_id = Some(endpoint_id);
-        }
-        if !self.pending_ids.contains(&endpoint_id) {
-            self.pending_ids.push(endpoint_id);
+            first_serial: 0,
+            last_serial: 0,
         }
     }
 
@@ -133,19 +130,25 @@ impl Lookup {
     }
 
     fn get_size(&self) -> usize {
-        size_of::<Self>()
-            + match &self.input {
-                HeldInput::Packet(packet) => packet.len(),
-                HeldInput::Error(_) => size_of::<IcmpError>(),
-            }
+        size_of::<Self>() + self.packet.len()
     }
 }
 
-/// One worker's lookups, by an id that queries and answers carry.
+/// What one candidate has answered. It answers in the order of the queries.
+#[derive(Default)]
+struct AnswerProgress {
+    /// That of the query that it answered last.
+    serial: Option<u32>,
+    answered_at: Instant,
+    probed_at: Instant,
+}
+
+/// One worker's lookups, by an id that queries and answers carry: a serial number and an index.
 pub(crate) struct LookupTable {
     lookups: Slab<Lookup>,
     /// One entry for each lookup, in order of time, and those of recently ended ones.
     ticks: VecDeque<(Instant, u64)>,
+    progress: HashMap<EndpointId, AnswerProgress>,
     next_serial: u32,
     awaiting_count: usize,
     used_bytes: usize,
@@ -157,6 +160,7 @@ impl LookupTable {
         Self {
             lookups: Slab::new(),
             ticks: VecDeque::new(),
+            progress: HashMap::new(),
             // An answer to an earlier process must not match.
             next_serial: seed as u32,
             awaiting_count: 0,
@@ -182,8 +186,8 @@ impl LookupTable {
         let used_bytes = self.used_bytes + lookup.get_size();
         self.used_bytes = Some(used_bytes).filter(|&bytes| bytes <= self.max_bytes)?;
         self.next_serial = self.next_serial.wrapping_add(1);
-        lookup.serial = self.next_serial;
-        let id = u64::from(lookup.serial) << 32 | self.lookups.vacant_key() as u64;
+        (lookup.first_serial, lookup.last_serial) = (self.next_serial, self.next_serial);
+        let id = u64::from(self.next_serial) << 32 | self.lookups.vacant_key() as u64;
         self.ticks
             .push_back((lookup.arrived_at + TICK_INTERVAL, id));
         self.lookups.insert(lookup);
@@ -192,7 +196,60 @@ impl LookupTable {
 
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Lookup> {
         let lookup = self.lookups.get_mut(id as u32 as usize);
-        lookup.filter(|lookup| u64::from(lookup.serial) == id >> 32)
+        lookup.filter(|lookup| {
+            let get_offset = |serial: u32| serial.wrapping_sub(lookup.first_serial);
+            get_offset((id >> 32) as u32) <= get_offset(lookup.last_serial)
+        })
+    }
+
+    /// Records a query of the lookup `id` to `endpoint_id`, and returns the query's id and segment.
+    pub fn add_query(&mut self, id: u64, endpoint_id: EndpointId) -> Option<(u64, SegmentSummary)> {
+        self.next_serial = self.next_serial.wrapping_add(1);
+        let (serial, lookup) = (self.next_serial, self.get_mut(id)?);
+        lookup.last_serial = serial;
+        if lookup.remaining_ids.is_none() {
+            lookup.first_id = Some(endpoint_id);
+        }
+        if !lookup.pending_ids.contains(&endpoint_id) {
+            lookup.pending_ids.push(endpoint_id);
+        }
+        Some((
+            u64::from(serial) << 32 | u64::from(id as u32),
+            lookup.segment,
+        ))
+    }
+
+    /// Records an answer to the query `id`, and returns its lookup if that awaits the answer.
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        id: u64,
+        endpoint_id: EndpointId,
+    ) -> Option<&mut Lookup> {
+        let progress = self.progress.entry(endpoint_id).or_default();
+        (progress.serial, progress.answered_at) = (Some((id >> 32) as u32), now);
+        (self.get_mut(id)).filter(|lookup| lookup.pending_ids.contains(&endpoint_id))
+    }
+
+    /// The pending candidates of the lookup `id` to query again, and the number of further ones to query.
+    pub fn select_retries(&mut self, now: Instant, id: u64) -> (Vec<EndpointId>, usize) {
+        let (mut retry_ids, mut further_count) = (Vec::new(), 0);
+        let Some(lookup) = self.lookups.get(id as u32 as usize) else {
+            return (retry_ids, further_count);
+        };
+        let is_timeout = lookup.tick_count.is_power_of_two();
+        for &endpoint_id in &lookup.pending_ids {
+            let progress = self.progress.entry(endpoint_id).or_default();
+            let is_lost = (progress.serial)
+                .is_some_and(|serial| serial.wrapping_sub(lookup.last_serial) as i32 > 0);
+            if is_lost || is_timeout && now - progress.probed_at >= PROBE_INTERVAL {
+                progress.probed_at = now;
+                retry_ids.push(endpoint_id);
+            }
+            let silence = now - progress.answered_at.max(lookup.arrived_at);
+            further_count += 2 * usize::from(is_timeout && silence >= SILENCE_TIMEOUT);
+        }
+        (retry_ids, further_count)
     }
 
     pub fn remove(&mut self, id: u64) -> Option<Lookup> {
@@ -214,7 +271,7 @@ impl LookupTable {
             self.ticks.push_back((now + TICK_INTERVAL, id));
         } else if self.ticks.is_empty() {
             // Frees the memory of a storm.
-            (self.lookups, self.ticks) = Default::default();
+            (self.lookups, self.ticks, self.progress) = Default::default();
         }
         Some(id)
     }
@@ -225,7 +282,7 @@ impl LookupTable {
         };
         lookup.tick_count += 1;
         match (lookup.stage, evidence) {
-            (Stage::AwaitingEvidence, Evidence::Complete) => {
+            (Stage::AwaitingEvidence, Evidence::Complete | Evidence::Conclusive) => {
                 // Thresholds and incarnations may have changed, so every candidate is asked anew.
                 (lookup.stage, lookup.tick_count, lookup.remaining_ids) =
                     (Stage::Confirming, 0, None);
@@ -239,8 +296,7 @@ impl LookupTable {
             }
             (Stage::AwaitingEvidence, _) => Step::Drop,
             _ if lookup.tick_count >= MAX_QUERY_TICKS => Step::Drop,
-            _ if lookup.tick_count.is_power_of_two() => Step::Repeat,
-            _ => Step::Wait,
+            _ => Step::Retry,
         }
     }
 
@@ -252,6 +308,8 @@ impl LookupTable {
         };
         match lookup.stage {
             _ if lookup.is_vetoed || evidence == Evidence::Unavailable => Step::Drop,
+            _ if evidence == Evidence::Conclusive => Step::Reset,
+            _ if lookup.has_silent_candidate => Step::Drop,
             Stage::Confirming if evidence == Evidence::Complete => Step::Reset,
             Stage::Searching if has_room => {
                 (lookup.stage, lookup.tick_count) = (Stage::AwaitingEvidence, 0);

@@ -130,6 +130,7 @@ impl<'a> Turn<'a> {
             Frame::PlainReturn { token, packet } => {
                 self.handle_plain_return(input.source.address, token, packet)
             }
+            Frame::PlainRelay { packet } => self.handle_plain_relay(input, packet),
             Frame::PlainReject {
                 reason,
                 attempt,

@@ -8,9 +8,10 @@ use pumice_wire::{
     Tuple, get_max_plain_packet_length,
 };
 
+use super::input::{Input, Sender};
 use super::{Turn, Worker};
 use crate::directory::Endpoint;
-use crate::plain::{HeldInput, HolderCache, LookupTable};
+use crate::plain::{HolderCache, LookupTable};
 use crate::record::Side;
 use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
@@ -36,7 +37,7 @@ impl PlainState {
 impl Worker {
     /// Handles one IP packet that was routed to a service or egress address. Any `bytes` are safe.
     pub fn handle_plain_packet(&mut self, now: Instant, bytes: &[u8]) {
-        if let Err(reason) = self.start_turn(now).handle_peer_packet(bytes) {
+        if let Err(reason) = self.start_turn(now).handle_peer_packet(bytes, false) {
             self.state.counters.count_drop(reason);
         }
     }
@@ -63,16 +64,38 @@ impl Worker {
 }
 
 impl<'a> Turn<'a> {
+    /// Handles a packet that another gateway could not deliver.
+    pub(super) fn handle_plain_relay(
+        &mut self,
+        input: &Input<'a>,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        match (input.sender, self.state.config.holder_timeout) {
+            (Sender::Gateway, Some(_)) => self.handle_peer_packet(bytes, true),
+            _ => Err(DropReason::Unauthenticated),
+        }
+    }
+
+    /// Passes `packet` of the plain peer at `source` to another gateway.
+    pub(super) fn relay_plain_packet(&mut self, source: InnerAddress, packet: &[u8]) {
+        if let Some(route) = self.select_peer_route(source.into(), source.port as u8) {
+            self.send_frame(&route, &Frame::PlainRelay { packet });
+            self.count_event(Event::DatagramRelayed);
+        }
+    }
+
     #[inline]
-    fn handle_peer_packet(&mut self, bytes: &[u8]) -> Result<(), DropReason> {
+    fn handle_peer_packet(&mut self, bytes: &[u8], is_relayed: bool) -> Result<(), DropReason> {
         let packet = match Packet::parse(bytes) {
             Err(ParseError::UnsupportedPacket) => {
-                return self.handle_icmp_error(IcmpError::parse(bytes)?);
+                let segment = IcmpError::parse(bytes)?.get_summary();
+                let holder_id = self.find_likely_holder(&segment.tuple)?;
+                return self.start_lookup(segment, bytes, holder_id, is_relayed);
             }
             result => result?,
         };
         match packet.get_flags() & (TcpFlags::SYN | TcpFlags::ACK | TcpFlags::RST) {
-            TcpFlags::SYN => return self.offer_plain_syn(bytes, None),
+            TcpFlags::SYN => return self.offer_plain_syn(bytes, None, is_relayed),
             flags if flags.is_empty() => return Err(DropReason::UnexpectedFlags),
             _ if bytes.len() > get_max_plain_packet_length(self.state.config.path_mtu) => {
                 return Err(DropReason::Oversized);
@@ -81,21 +104,13 @@ impl<'a> Turn<'a> {
         }
         let holder_id = self.find_likely_holder(&packet.tuple)?;
         match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
-            Some(holder) => {
+            // A returned packet could be relayed again, so a relayed one needs a claim first.
+            Some(holder) if !is_relayed => {
                 self.forward_to_holder(holder, &packet);
                 Ok(())
             }
-            None => self.look_up_packet(&packet, holder_id),
+            _ => self.look_up_packet(&packet, holder_id, is_relayed),
         }
-    }
-
-    fn handle_icmp_error(&mut self, error: IcmpError) -> Result<(), DropReason> {
-        let holder_id = self.find_likely_holder(&error.tuple.reverse())?;
-        self.start_lookup(
-            error.get_summary(),
-            HeldInput::Error(Box::new(error)),
-            holder_id,
-        )
     }
 
     /// The cached holder of a client's `tuple`, or the owner of the port that a server's is sent to.
@@ -107,12 +122,7 @@ impl<'a> Turn<'a> {
             .find_service(tuple.destination)
             .is_some()
         {
-            return Ok(self
-                .state
-                .plain
-                .holders
-                .find_entry(tuple)
-                .map(|entry| entry.get_holder_id()));
+            return Ok(self.state.plain.holders.find_holder(tuple));
         }
         (self.snapshot.policy.find_egress_rule(tuple.destination.ip))
             .ok_or(DropReason::UnknownDestination)?;
@@ -134,14 +144,11 @@ impl<'a> Turn<'a> {
         &mut self,
         packet: &Packet<'_>,
         holder_id: Option<EndpointId>,
+        is_relayed: bool,
     ) -> Result<(), DropReason> {
         packet.verify_checksums()?;
         let segment = SegmentSummary::new(packet.tuple, &packet.parse_header()?);
-        self.start_lookup(
-            segment,
-            HeldInput::Packet(packet.as_bytes().into()),
-            holder_id,
-        )
+        self.start_lookup(segment, packet.as_bytes(), holder_id, is_relayed)
     }
 
     #[inline]
@@ -164,7 +171,7 @@ impl<'a> Turn<'a> {
         let packet = Packet::parse(bytes)?;
         self.authorize_sender(source, token, &packet.tuple.reverse())?;
         self.count_event(Event::PacketReturned);
-        self.look_up_packet(&packet, Some(token.endpoint_id))
+        self.look_up_packet(&packet, Some(token.endpoint_id), false)
     }
 
     /// Handles a packet of an inside endpoint for its plain peer.
@@ -178,7 +185,12 @@ impl<'a> Turn<'a> {
         let packet = Packet::parse(bytes)?;
         let (endpoint, side) = self.authorize_sender(source, token, &packet.tuple)?;
         let flags = packet.get_flags();
-        self.confirm_holder(&packet, side, token.endpoint_id);
+        let holders = &mut self.state.plain.holders;
+        // Workers need no entry to forward an outbound flow, but the XDP program knows no rules.
+        if side == Side::Opener {
+            holders.insert(&packet.tuple.reverse(), token.endpoint_id);
+        }
+        holders.record_sent(&packet, token.endpoint_id, endpoint.get_incarnation());
         if flags.contains(TcpFlags::SYN) {
             let expected_flags = match side {
                 Side::Opener => TcpFlags::SYN,
@@ -204,25 +216,6 @@ impl<'a> Turn<'a> {
         self.state.plain.output_lengths.push(bytes.len());
         self.count_event(Event::PacketForwarded);
         Ok(())
-    }
-
-    #[inline]
-    fn confirm_holder(&mut self, packet: &Packet<'_>, side: Side, sender_id: EndpointId) {
-        let (holders, tuple) = (&mut self.state.plain.holders, packet.tuple.reverse());
-        let needs_update = match holders
-            .find_entry(&tuple)
-            .filter(|entry| entry.get_holder_id() == sender_id)
-        {
-            Some(entry) => {
-                !entry.is_confirmed()
-                    && !packet.get_flags().intersects(TcpFlags::SYN | TcpFlags::RST)
-            }
-            // Workers need no entry for an outbound flow, but the XDP program knows no rules.
-            None => side == Side::Opener,
-        };
-        if needs_update {
-            holders.insert(&tuple, sender_id, true);
-        }
     }
 
     /// The endpoint that `token` names and its side of the flow, if it may send packets with `tuple`.

@@ -37,7 +37,7 @@ impl<'a> Turn<'a> {
                     .services
                     .contains(&service.service_id) =>
             {
-                self.offer_plain_syn(bytes, Some((backend.get_id(), reason, attempt)))
+                self.offer_plain_syn(bytes, Some((backend.get_id(), reason, attempt)), false)
             }
             _ => Err(DropReason::Unauthenticated),
         }
@@ -48,6 +48,7 @@ impl<'a> Turn<'a> {
         &mut self,
         bytes: &[u8],
         rejection: Option<Rejection>,
+        is_relayed: bool,
     ) -> Result<(), DropReason> {
         let (packet, mut header) = self.parse_syn(bytes, TcpFlags::SYN)?;
         let tuple = packet.tuple;
@@ -75,15 +76,19 @@ impl<'a> Turn<'a> {
                 }
                 return Ok(());
             }
-            Err(_) => return Err(DropReason::ReceiverUnreachable),
+            Err(Failure::Unreachable) => {
+                if !is_relayed {
+                    self.relay_plain_packet(tuple.source, bytes);
+                }
+                return Err(DropReason::ReceiverUnreachable);
+            }
         };
-        // Anyone can forge a SYN, so it does not displace an entry, but only makes it unconfirmed.
+        // Anyone can forge a SYN, so it displaces only the entry of a backend that has rejected it.
         let holders = &mut self.state.plain.holders;
-        let holder_id = (holders
-            .find_entry(&tuple)
-            .map(|entry| entry.get_holder_id()))
-        .filter(|&id| Some(id) != rejection.map(|(id, ..)| id));
-        holders.insert(&tuple, holder_id.unwrap_or(backend.get_id()), false);
+        let holder_id = holders.find_holder(&tuple);
+        if holder_id.is_none() || holder_id == rejection.map(|(id, ..)| id) {
+            holders.insert(&tuple, backend.get_id());
+        }
         header.flags = TcpFlags::SYN;
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();
         self.send_frame(
@@ -105,6 +110,14 @@ impl<'a> Turn<'a> {
                 return Err(Failure::Refused(RefuseReason::Overloaded));
             }
             self.check_limits(*tuple, Locator::Outside(tuple.source.into()))?;
+            let service = self.snapshot.policy.find_service(tuple.destination);
+            let key = service.map(|service| BalancerKey {
+                service_id: service.service_id,
+                is_ipv4: tuple.source.ip.is_ipv4(),
+            });
+            if key.is_some_and(|key| self.snapshot.remote_services.contains(&key)) {
+                return Err(Failure::Unreachable);
+            }
             let is_directory_complete = self.snapshot.is_directory_complete(self.now);
             return self.place_plain_flow(tuple, None).ok_or(
                 match self.count_backends(tuple.destination) {

@@ -2,33 +2,27 @@
 
 use std::cmp::Reverse;
 
-use pumice_wire::{Claim, EndpointId, Frame, GatewayState, Packet, SegmentSummary, Tuple};
+use pumice_wire::{
+    Claim, EndpointId, Frame, GatewayState, IcmpError, Packet, SegmentSummary, Tuple,
+};
 
 use super::Turn;
 use super::input::{Input, Sender};
 use crate::directory::Endpoint;
-use crate::plain::{Evidence, HeldInput, Lookup, Step};
+use crate::plain::{Evidence, Lookup, Step};
 use crate::{DropReason, Event};
 
 impl<'a> Turn<'a> {
-    /// Holds `input` and queries `holder_id`, or else the best candidate.
+    /// Holds `packet` and queries `holder_id`, or else the best candidate.
     pub(super) fn start_lookup(
         &mut self,
         segment: SegmentSummary,
-        input: HeldInput,
+        packet: &[u8],
         holder_id: Option<EndpointId>,
+        is_relayed: bool,
     ) -> Result<(), DropReason> {
         self.count_event(Event::CacheMiss);
-        let mut lookup = Lookup::new(self.now, segment, input, holder_id);
-        lookup.has_holder_ended = holder_id.is_some_and(|id| {
-            let entry = self.state.plain.holders.find_entry(&segment.tuple);
-            entry.is_some_and(|entry| entry.is_confirmed() && entry.get_holder_id() == id)
-                && !self
-                    .snapshot
-                    .directory
-                    .get_former_incarnations(id)
-                    .is_empty()
-        });
+        let lookup = Lookup::new(self.now, segment, packet, holder_id, !is_relayed);
         let id = self
             .state
             .plain
@@ -54,10 +48,7 @@ impl<'a> Turn<'a> {
         };
         let lookups = &mut self.state.plain.lookups;
         // The other candidates of a finished lookup still answer.
-        let Some(lookup) = lookups
-            .get_mut(id)
-            .filter(|lookup| lookup.pending_ids.contains(&endpoint.get_id()))
-        else {
+        let Some(lookup) = lookups.record_answer(self.now, id, endpoint.get_id()) else {
             return Ok(());
         };
         if claim != Claim::Held {
@@ -69,17 +60,20 @@ impl<'a> Turn<'a> {
         self.state
             .plain
             .holders
-            .insert(&lookup.segment.tuple, endpoint.get_id(), true);
+            .insert(&lookup.segment.tuple, endpoint.get_id());
         self.count_event(Event::SessionRecovered);
         self.state
             .recovery_latency
             .saturating_record((self.now - lookup.arrived_at).as_micros() as u64);
-        match lookup.input {
-            HeldInput::Packet(bytes) => self.forward_to_holder(endpoint, &Packet::parse(&bytes)?),
-            HeldInput::Error(error) => self.send_frame(
-                &self.get_inside_route(endpoint),
-                &Frame::PlainError { error: *error },
-            ),
+        match Packet::parse(&lookup.packet) {
+            Ok(packet) => self.forward_to_holder(endpoint, &packet),
+            Err(_) => {
+                let error = IcmpError::parse(&lookup.packet)?;
+                self.send_frame(
+                    &self.get_inside_route(endpoint),
+                    &Frame::PlainError { error },
+                );
+            }
         }
         Ok(())
     }
@@ -101,36 +95,46 @@ impl<'a> Turn<'a> {
         match (step, lookups.get_mut(id)) {
             (Step::Wait, _) | (_, None) => {}
             (Step::Widen(count), _) => self.widen_lookup(id, count),
-            (Step::Repeat, Some(lookup)) => {
-                let pending_ids = lookup.pending_ids.clone();
-                let now = self.now;
-                for endpoint in pending_ids
-                    .iter()
-                    .filter_map(|&pending_id| directory.get_leased(now, pending_id))
+            (Step::Retry, _) => {
+                let (now, (retry_ids, further_count)) =
+                    (self.now, lookups.select_retries(self.now, id));
+                for endpoint in
+                    (retry_ids.into_iter()).filter_map(|id| directory.get_leased(now, id))
                 {
                     self.count_event(Event::QueryRetried);
                     self.send_plain_query(id, endpoint);
                 }
-                self.widen_lookup(id, pending_ids.len() + 1);
+                if further_count > 0 {
+                    self.widen_lookup(id, further_count);
+                }
             }
             (Step::Reset | Step::Drop, _) => {
                 self.state.counters.count_drop(DropReason::RecoveryFailed);
-                if let Some(Lookup {
-                    input: HeldInput::Packet(bytes),
-                    ..
-                }) = lookups.remove(id)
+                if let Some(lookup) = lookups.remove(id)
                     && step == Step::Reset
-                    && let Ok(packet) = Packet::parse(&bytes)
-                    && let Some(reset) = packet
-                        .parse_header()
-                        .ok()
-                        .and_then(|header| header.build_reset_reply())
+                    && let Ok(packet) = Packet::parse(&lookup.packet)
+                    && let Ok(header) = packet.parse_header()
+                    && let Some(reset) = header.build_reset_reply()
                 {
                     self.count_event(Event::UnclaimedSegmentReset);
                     self.send_to_peer(packet.tuple.reverse(), &reset);
                 }
             }
         }
+    }
+
+    /// Ends a round in which no candidate has claimed the segment.
+    fn finish_round(&mut self, id: u64) {
+        if let Some(lookup) = self.state.plain.lookups.get_mut(id)
+            && self.snapshot.plain.holders.has_disagreeing_peer
+            && std::mem::take(&mut lookup.is_relayable)
+        {
+            let (source, packet) = (lookup.segment.tuple.source, lookup.packet.clone());
+            self.relay_plain_packet(source, &packet);
+        }
+        let evidence = self.assess_evidence(id);
+        let step = self.state.plain.lookups.finish_round(id, evidence);
+        self.take_step(id, step);
     }
 
     /// Queries up to `count` more candidates, and ends the round if no answer is then outstanding.
@@ -150,9 +154,7 @@ impl<'a> Turn<'a> {
         while let Some(lookup) = self.state.plain.lookups.get_mut(id).filter(|_| count > 0) {
             let Some(candidate_id) = lookup.remaining_ids.as_mut().and_then(Vec::pop) else {
                 if lookup.pending_ids.is_empty() {
-                    let evidence = self.assess_evidence(id);
-                    let step = self.state.plain.lookups.finish_round(id, evidence);
-                    self.take_step(id, step);
+                    self.finish_round(id);
                 }
                 return;
             };
@@ -168,20 +170,18 @@ impl<'a> Turn<'a> {
                     count -= 1;
                 }
                 Some(silent) => {
-                    lookup.is_vetoed |= self.now < silent.lease_end.load() + holder_timeout
+                    lookup.has_silent_candidate |=
+                        self.now < silent.lease_end.load() + holder_timeout
                 }
                 None => {}
             }
         }
     }
 
-    fn send_plain_query(&mut self, lookup_id: u64, endpoint: &'a Endpoint) {
-        if let Some(lookup) = self.state.plain.lookups.get_mut(lookup_id) {
-            lookup.record_query(endpoint.get_id());
-            let query = Frame::PlainQuery {
-                lookup_id,
-                segment: lookup.segment,
-            };
+    fn send_plain_query(&mut self, id: u64, endpoint: &'a Endpoint) {
+        let lookups = &mut self.state.plain.lookups;
+        if let Some((lookup_id, segment)) = lookups.add_query(id, endpoint.get_id()) {
+            let query = Frame::PlainQuery { lookup_id, segment };
             self.send_frame(&self.get_inside_route(endpoint), &query);
             self.count_event(Event::QuerySent);
         }
@@ -219,17 +219,17 @@ impl<'a> Turn<'a> {
         ids
     }
 
-    /// An endpoint that is silent, or that a cold gateway has not heard, may hold any flow. That is
-    /// ruled out only if this gateway has carried the flow for a holder that has since ended.
+    /// An endpoint that is silent, or that a cold gateway has not heard, may hold any flow, on any
+    /// tuple. That is ruled out only by the sequence numbers of a connection whose holder has ended.
     fn assess_evidence(&mut self, id: u64) -> Evidence {
         let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
-        let Some(lookup) = self
-            .state
-            .plain
-            .lookups
-            .get_mut(id)
-            .filter(|lookup| lookup.can_draw_reset())
-        else {
+        let state = &mut self.state.plain;
+        // Evidence counts only after every answer. An RST or an ICMP error never draws an RST.
+        let Some(lookup) = state.lookups.get_mut(id).filter(|lookup| {
+            lookup.pending_ids.is_empty()
+                && lookup.segment.acknowledgment.is_some()
+                && Packet::parse(&lookup.packet).is_ok()
+        }) else {
             return Evidence::Unavailable;
         };
         let destination = lookup.segment.tuple.destination;
@@ -237,8 +237,13 @@ impl<'a> Turn<'a> {
             .is_some_and(|rule| snapshot.plain.conflicts.contains(self.now, rule));
         let has_silent_backend = (snapshot.policy.find_service(destination))
             .is_some_and(|service| index.silent_services.contains(&service.service_id));
-        let knows_all_holders = index.is_warm && !has_silent_backend || lookup.has_holder_ended;
-        if has_conflict || snapshot.state == GatewayState::Starting || !knows_all_holders {
+        let has_holder_ended = (state.holders.identify_sender(&lookup.segment))
+            .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
+        if has_conflict || snapshot.state == GatewayState::Starting {
+            Evidence::Unavailable
+        } else if has_holder_ended {
+            Evidence::Conclusive
+        } else if !index.is_warm || has_silent_backend {
             Evidence::Unavailable
         } else if lookup.arrived_at <= index.complete_at {
             Evidence::Complete

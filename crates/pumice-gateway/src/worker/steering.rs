@@ -96,26 +96,31 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    /// The route to a ready peer, if `source` cannot choose another gateway itself. The choice
-    /// changes with time, so that a retransmission may avoid a peer that cannot help either.
+    /// The route to a ready peer, if `source` cannot choose another gateway itself.
     pub(super) fn find_relay(&self, source: &Source) -> Option<Route<'a>> {
         // Under congestion the holder's lease has lapsed at the peers too.
         if !source.is_relayable || self.is_congested() {
             return None;
         }
+        self.select_peer_route(source.address, source.lane)
+    }
+
+    /// The route to a ready peer for the packets of `source`. The choice changes with time, so that
+    /// a retransmission may avoid a peer that cannot help either.
+    pub(super) fn select_peer_route(&self, source: SocketAddr, lane: u8) -> Option<Route<'a>> {
         let (snapshot, own_address) = (self.snapshot, self.state.config.data_address);
         let mut peers = (snapshot.gateway_list.gateways.iter())
             .filter(|peer| peer.state == GatewayState::Ready && peer.data_address != own_address);
         let hash = snapshot
             .policy
             .placement_hasher
-            .hash(&(source.address, self.now.as_millis() / 64));
+            .hash(&(source, self.now.as_millis() / 64));
         let index = (hash as usize).checked_rem(peers.clone().count())?;
         Some(Route {
             address: peers.nth(index)?.data_address,
             header: DatagramHeader {
                 flags: DatagramFlags::PRIORITY,
-                lane: source.lane,
+                lane,
                 lane_count: 0,
             },
             is_bundled: true,

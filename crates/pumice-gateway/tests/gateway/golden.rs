@@ -220,6 +220,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlainGrant { nonce, public_ip: tuple.source.ip, port_range: (1024, 2047) },
         Frame::Census { process_id: 9, digest: token, warm_up_millis: 120_000 },
         Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
+        Frame::PlainRelay { packet },
     ];
     let mut text = String::new();
     for frame in &frames {

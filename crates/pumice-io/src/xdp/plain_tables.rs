@@ -1,20 +1,26 @@
 //! The maps by which the program forwards the packets of plain TCP peers.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use aya::maps::MapData;
 use aya::maps::lpm_trie::{Key, LpmTrie};
 use ipnet::IpNet;
+use pumice_wire::HolderBucket;
 use pumice_xdp::PrefixKey;
 
-use super::mapped_array::MappedArray;
+use super::mapped_array::{MappedArray, SharedElement};
 
-/// The words of the table of holders.
-pub struct HolderTable(pub(super) MappedArray<AtomicU64>);
+type Bucket = HolderBucket<AtomicU64, AtomicU32>;
 
-impl AsRef<[AtomicU64]> for HolderTable {
-    fn as_ref(&self) -> &[AtomicU64] {
+// SAFETY: it has only atomic integers.
+unsafe impl SharedElement for Bucket {}
+
+/// The buckets of the table of holders.
+pub struct HolderTable(pub(super) MappedArray<Bucket>);
+
+impl AsRef<[Bucket]> for HolderTable {
+    fn as_ref(&self) -> &[Bucket] {
         &self.0
     }
 }

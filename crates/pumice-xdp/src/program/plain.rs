@@ -10,11 +10,12 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::sum_bytes;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, HolderEntry, LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET,
-    Packet, TcpFlags, Tuple, sum_valid_packet,
+    DatagramFlags, DatagramHeader, HolderBucket, HolderEntry, Incarnation, LinkToken,
+    PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet, SequenceNumber, SequenceTag, TcpFlags, Tuple,
+    sum_valid_packet,
 };
 
-use super::atomic::AtomicU64;
+use super::atomic::{AtomicU32, AtomicU64};
 use super::maps::{self, get_parameters};
 use super::underlay::{Underlay, select_output};
 use super::{PACKET_OFFSET, erase_bounds, get_worker_lane, hide_value, rings};
@@ -24,7 +25,7 @@ use crate::{
 };
 
 #[map]
-static HOLDERS: Array<[AtomicU64; HolderEntry::BUCKET_LENGTH]> =
+static HOLDERS: Array<HolderBucket<AtomicU64, AtomicU32>> =
     Array::with_max_entries(1, BPF_F_MMAPABLE);
 /// The service addresses and egress prefixes.
 #[map]
@@ -42,6 +43,7 @@ struct Segment {
     destination: PrefixKey,
     /// What the driver does with the frame.
     action: u32,
+    end: SequenceNumber,
     length: u16,
     sum: u16,
     flags: TcpFlags,
@@ -57,6 +59,7 @@ impl Segment {
             is_ipv4: 0,
             ip: PackedIp([0; 4]),
         },
+        end: SequenceNumber(0),
         length: 0,
         sum: 0,
         flags: TcpFlags::empty(),
@@ -157,6 +160,7 @@ fn parse_packet<const IS_INNER_IPV4: bool>(
     }
     segment.sum = sum_valid_packet(bytes, IS_INNER_IPV4);
     segment.flags = packet.get_flags();
+    segment.end = packet.get_end_sequence();
     Some(())
 }
 
@@ -235,7 +239,7 @@ fn try_decapsulate<const IS_IPV4: bool>(
     if segment.needs_worker(false) {
         return Err(Outcome::ControlFlag);
     }
-    let slot = find_holder(segment).ok_or(Outcome::FlowMiss)?;
+    let tag_slot = find_holder(segment).ok_or(Outcome::FlowMiss)?;
     let (holder, link_secret) = find_leased_holder(segment)?;
     if segment.entry.get_holder_id() != token.endpoint_id
         || link_secret != token.secret
@@ -251,11 +255,12 @@ fn try_decapsulate<const IS_IPV4: bool>(
                 && u32::from(segment.length) <= hop.mtu
         })
         .ok_or(Outcome::NoNextHop)?;
-    if !segment.entry.is_confirmed() && !segment.flags.contains(TcpFlags::RST) {
-        slot.store(
-            segment.entry.with_holder(token.endpoint_id, true).0,
-            Relaxed,
-        );
+    let (tag, incarnation) = (
+        SequenceTag(tag_slot.load(Relaxed)),
+        Incarnation(holder.incarnation),
+    );
+    if let Some(tag) = tag.advance(incarnation, segment.flags, segment.end) {
+        tag_slot.store(tag.0, Relaxed);
     }
     // SAFETY: no pointer into the frame is held.
     if unsafe { bpf_xdp_adjust_head(context.ctx, (offset - ETHERNET_HEADER_LENGTH) as i32) } != 0 {
@@ -298,17 +303,16 @@ fn parse_datagram<const IS_IPV4: bool>(
     (usize::from(segment.length) == packet_length).then_some(token)
 }
 
-/// Replaces the key in `segment` with its entry.
+/// Replaces the key in `segment` with its entry, and returns that entry's [`SequenceTag`].
 #[inline(always)]
-fn find_holder(segment: &mut Segment) -> Option<&'static AtomicU64> {
+fn find_holder(segment: &mut Segment) -> Option<&'static AtomicU32> {
     let bucket = HOLDERS.get(segment.bucket_index)?;
-    let index = bucket
-        .iter()
-        .position(|slot| HolderEntry(slot.load(Relaxed)).has_key(segment.entry))?;
-    let slot = &bucket[erase_bounds(index) % HolderEntry::BUCKET_LENGTH];
-    segment.entry =
-        Some(HolderEntry(slot.load(Relaxed))).filter(|entry| entry.has_key(segment.entry))?;
-    Some(slot)
+    let index = (0..bucket.entries.len())
+        .find(|&index| HolderEntry(bucket.entries[index].load(Relaxed)).has_key(segment.entry))?;
+    let index = erase_bounds(index);
+    let entry = HolderEntry(bucket.entries.get(index)?.load(Relaxed));
+    segment.entry = Some(entry).filter(|entry| entry.has_key(segment.entry))?;
+    bucket.tags.get(index)
 }
 
 /// The entry and the link secret of the holder in `segment`.

@@ -19,6 +19,15 @@ enum Rule {
     GatewayIsWarm,
     SilentBackendVetoes,
     DisagreementOutlivesPeer,
+    /// An entry whose holder has ended replaces the other rules only for its own connection.
+    SequenceTagMatches,
+}
+
+/// One of two successive connections on the tuple. The earlier one's holder is another, ended backend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Connection {
+    Earlier,
+    Current,
 }
 
 /// A gateway's entry for the backend.
@@ -42,6 +51,8 @@ enum Backend {
 /// What the deciding gateway loses at a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Knowledge {
+    /// The connection of the tuple's cache entry.
+    cached_connection: Option<Connection>,
     is_candidate: bool,
     is_warm: bool,
     is_peer_disagreeing: bool,
@@ -70,6 +81,7 @@ enum Action {
     ReceiveCensus,
     KillPeer,
     RestartGateway,
+    ForwardReply(Connection),
     ReceiveSegment,
     SendReset,
 }
@@ -109,11 +121,14 @@ impl PlainResets {
                 !state.is_peer_dead || !own.is_peer_disagreeing,
             ),
         ];
-        own.has_segment
-            && !is_claimed
-            && rules
-                .iter()
-                .all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule)
+        let has_holder_ended = match own.cached_connection {
+            Some(Connection::Current) => state.backend == Backend::LostFlow,
+            Some(Connection::Earlier) => self.omitted_rule == Some(Rule::SequenceTagMatches),
+            None => false,
+        };
+        let is_directory_complete =
+            (rules.iter()).all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule);
+        own.has_segment && !is_claimed && (has_holder_ended || is_directory_complete)
     }
 }
 
@@ -162,6 +177,12 @@ impl Model for PlainResets {
             leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.is_warm,
         );
         add_action(Action::RestartGateway, true);
+        // The earlier connection's holder may outlive its client's end of it.
+        add_action(Action::ForwardReply(Connection::Earlier), true);
+        add_action(
+            Action::ForwardReply(Connection::Current),
+            backend == Backend::HoldsFlow && leases[OWN] == Lease::Valid,
+        );
         add_action(
             Action::ReceiveSegment,
             matches!(backend, Backend::HoldsFlow | Backend::LostFlow),
@@ -199,6 +220,7 @@ impl Model for PlainResets {
                 state.is_peer_warm &= state.leases[OWN] == state.leases[PEER];
                 (*own, state.leases[OWN]) = Default::default();
             }
+            Action::ForwardReply(connection) => own.cached_connection = Some(connection),
             Action::ReceiveSegment => own.has_segment = true,
             Action::SendReset => state.reset_state = Some(state.backend),
         }
@@ -213,6 +235,10 @@ impl Model for PlainResets {
             Property::sometimes("a lost flow is reset", |_, state: &State| {
                 state.reset_state == Some(Backend::LostFlow)
             }),
+            Property::sometimes(
+                "a cold gateway resets a lost flow",
+                |model: &Self, state: &State| !state.own.is_warm && model.may_reset(state),
+            ),
         ]
     }
 }
@@ -231,6 +257,7 @@ fn each_rule_for_a_plain_reset_is_needed() {
         GatewayIsWarm,
         SilentBackendVetoes,
         DisagreementOutlivesPeer,
+        SequenceTagMatches,
     ] {
         assert_counterexample(
             PlainResets {

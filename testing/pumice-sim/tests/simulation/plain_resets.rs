@@ -1,47 +1,195 @@
-//! Orders of faults that must not reset a plain client, and that seeds rarely reach.
+//! Orders of faults that must not reset or stall a plain peer, and that seeds rarely reach.
 
 use std::cell::Cell;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use pumice_agent::FlowError;
 use pumice_check::SECOND;
-use pumice_sim::{ANYCAST, End, FilterAction, SERVICE, TestCluster};
+use pumice_gateway::{EgressRule, Event};
+use pumice_sim::{ANYCAST, End, FilterAction, ProcessId, RuleId, SERVER, SERVICE, TestCluster};
+use pumice_wire::InnerAddress;
+
+const CLIENT_PORT: u16 = 5000;
+
+/// Two gateways with a `holder_timeout` of 60 s, and a plain peer whose router starts with the first.
+struct Site {
+    cluster: TestCluster,
+    gateways: [ProcessId; 2],
+    peer: ProcessId,
+    next_hop: Rc<Cell<SocketAddr>>,
+}
+
+impl Site {
+    fn new() -> Self {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.holder_timeout = Some(Duration::from_secs(60));
+        cluster.settings.egress_rules = vec![EgressRule {
+            inner: "172.16.0.0/25".parse().unwrap(),
+            public: "192.0.2.128/31".parse().unwrap(),
+            ports: 1024..=2047,
+            destinations: None,
+            is_draining: false,
+        }];
+        let gateways = cluster.add_gateways();
+        let next_hop = Rc::new(Cell::new(cluster.get_address(gateways[0])));
+        let route = next_hop.clone();
+        cluster
+            .network
+            .add_rule(move |datagram| match datagram.destination {
+                ANYCAST => FilterAction::Redirect(route.get()),
+                _ => FilterAction::Pass,
+            });
+        Self {
+            peer: cluster.add_plain_peer(0),
+            cluster,
+            gateways,
+            next_hop,
+        }
+    }
+
+    fn route_through(&self, gateway_index: usize) {
+        (self.next_hop).set(self.cluster.get_address(self.gateways[gateway_index]));
+    }
+
+    /// Returns the peer's end, and that of `backend`, which must be its first.
+    fn open_flow(&mut self, backend: ProcessId) -> (End, End) {
+        let opener = self.cluster.start_connect(self.peer, CLIENT_PORT, SERVICE);
+        self.cluster.run_for(SECOND / 100);
+        assert!(self.cluster.get_flow(opener).session_id.is_some());
+        (
+            opener,
+            End {
+                process: backend,
+                index: 0,
+            },
+        )
+    }
+
+    /// Sends on a flow whose backend no gateway reaches until the rule `cut` is removed.
+    #[track_caller]
+    fn assert_flow_outlasts_cut(&mut self, (opener, acceptor): (End, End), cut: RuleId) {
+        self.cluster.send(opener, b"request");
+        self.cluster.run_for(10 * SECOND);
+        assert_eq!(self.cluster.get_flow(opener).error, None);
+        self.cluster.network.remove_rule(cut);
+        self.cluster.run_for(30 * SECOND);
+        assert_eq!(self.cluster.get_flow(acceptor).received, b"request");
+    }
+}
 
 #[test]
 fn silent_backend_keeps_a_flow_that_its_last_threshold_does_not_cover() {
-    let mut cluster = TestCluster::new();
-    cluster.gateway_config.holder_timeout = Some(Duration::from_secs(60));
-    let [first, second] = cluster.add_gateways();
-    let (backend, client) = (cluster.add_backend(1), cluster.add_plain_peer(0));
-    let next_hop = Rc::new(Cell::new(cluster.get_address(first)));
-    let route = next_hop.clone();
-    cluster.network.add_rule(move |datagram| {
-        if datagram.destination == ANYCAST {
-            FilterAction::Redirect(route.get())
-        } else {
-            FilterAction::Pass
-        }
-    });
-    cluster.update_membership();
-    cluster.run_for(70 * SECOND);
+    let mut site = Site::new();
+    let ([first, second], backend) = (site.gateways, site.cluster.add_backend(1));
+    site.cluster.run_for(70 * SECOND);
 
     // The second gateway never hears of the flow, and then both agree that the backend is silent.
-    let cut = cluster.cut_link(backend, second);
-    cluster.run_for(SECOND);
-    let opener = cluster.start_connect(client, 0, SERVICE);
-    cluster.run_for(SECOND);
-    let acceptor = End {
-        process: backend,
-        index: 0,
-    };
-    cluster.cut_link(backend, first);
-    cluster.run_for(10 * SECOND);
-    next_hop.set(cluster.get_address(second));
-    cluster.send(opener, b"request");
-    cluster.run_for(10 * SECOND);
-    assert_eq!(cluster.get_flow(opener).error, None);
+    let cut = site.cluster.cut_link(backend, second);
+    site.cluster.run_for(SECOND);
+    let ends = site.open_flow(backend);
+    site.cluster.cut_link(backend, first);
+    site.cluster.run_for(10 * SECOND);
+    site.route_through(1);
+    site.assert_flow_outlasts_cut(ends, cut);
+}
 
-    cluster.network.remove_rule(cut);
-    cluster.run_for(30 * SECOND);
-    assert_eq!(cluster.get_flow(acceptor).received, b"request");
+#[test]
+fn entry_of_an_ended_holder_does_not_reset_the_next_flow_on_its_tuple() {
+    let mut site = Site::new();
+    let ([first, second], old_backend) = (site.gateways, site.cluster.add_backend(1));
+    site.cluster.wait_until_ready();
+    let (opener, acceptor) = site.open_flow(old_backend);
+    site.cluster.exchange(opener, acceptor);
+    site.cluster
+        .update_stack(old_backend, |stack, now| stack.leave(now));
+    site.cluster.run_for(SECOND);
+    site.cluster.kill(site.peer);
+    site.peer = site.cluster.add_plain_peer(0);
+    let backend = site.cluster.add_backend(2);
+    site.cluster.run_for(70 * SECOND);
+
+    // The first gateway keeps the old entry, and never hears of the new flow.
+    let cut = site.cluster.cut_link(backend, first);
+    site.route_through(1);
+    let ends = site.open_flow(backend);
+    site.cluster.cut_link(backend, second);
+    site.cluster.run_for(10 * SECOND);
+    site.route_through(0);
+    site.assert_flow_outlasts_cut(ends, cut);
+}
+
+#[test]
+fn gateway_that_dies_at_once_has_reported_the_backend_that_only_it_heard() {
+    let mut site = Site::new();
+    let [first, second] = site.gateways;
+    site.cluster.run_for(70 * SECOND + SECOND / 4);
+    let backend = site.cluster.add_backend(1);
+    let cut = site.cluster.cut_link(backend, second);
+    site.cluster.run_for(SECOND / 4);
+    let ends = site.open_flow(backend);
+    site.cluster.kill(first);
+    site.route_through(1);
+    site.assert_flow_outlasts_cut(ends, cut);
+}
+
+#[test]
+fn cold_gateway_resets_the_flow_of_a_restarted_backend_while_another_is_silent() {
+    let mut site = Site::new();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let (opener, acceptor) = site.open_flow(backend);
+    site.cluster.exchange(opener, acceptor);
+    let other_backend = site.cluster.add_backend(2);
+    site.cluster.run_for(SECOND);
+    site.cluster.kill(other_backend);
+    site.cluster.run_for(5 * SECOND);
+    let address = site.cluster.get_address(backend);
+    site.cluster.kill(backend);
+    site.cluster.add_backend_at(1, address);
+    site.cluster.run_for(SECOND);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(SECOND / 10);
+    assert_eq!(
+        site.cluster.get_flow(opener).error,
+        Some(FlowError::ResetByPeer)
+    );
+}
+
+#[test]
+fn gateway_relays_the_flows_of_an_endpoint_that_it_cannot_reach() {
+    let mut site = Site::new();
+    let host = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let old_flow = site.open_flow(host);
+    site.cluster.cut_link(host, site.gateways[0]);
+    site.cluster.cut_link(site.gateways[0], host);
+    site.cluster.run_for(10 * SECOND);
+
+    let peer = site.cluster.get_endpoint(site.peer).unwrap();
+    let ip = peer.claims.get_address_for(SERVICE.ip).unwrap();
+    let inbound_opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    let outbound_opener = site
+        .cluster
+        .start_connect(host, 0, InnerAddress { ip, ..SERVER });
+    site.cluster.run_for(SECOND);
+    let find_acceptor = |process| End { process, index: 2 };
+    let flows = [
+        old_flow,
+        (inbound_opener, find_acceptor(host)),
+        (outbound_opener, find_acceptor(site.peer)),
+    ];
+    let start = site.cluster.now();
+    for (opener, acceptor) in flows {
+        site.cluster.exchange(opener, acceptor);
+        site.cluster.exchange(acceptor, opener);
+    }
+    assert!(site.cluster.now() - start < SECOND);
+    assert!(
+        site.cluster
+            .sum_counters()
+            .get_event(Event::DatagramRelayed)
+            > 0
+    );
 }
