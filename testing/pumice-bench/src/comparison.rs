@@ -122,6 +122,7 @@ impl CommonArguments {
             window,
             is_uniform: false,
             bundling: Bundling::None,
+            has_plain_devices: false,
             seed: rand::random(),
             cores: cores.into(),
             flows: None,

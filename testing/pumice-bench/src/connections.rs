@@ -37,6 +37,7 @@ struct Arguments {
 enum Case {
     Conntrackd,
     Xdp,
+    PlainXdp,
     Haproxy,
     Sockets,
     Nftables,
@@ -61,14 +62,14 @@ pub fn run(program: &Path) {
     let medians = (arguments.common).compare_cases(&cases, columns, |&case| {
         measure_case(program, &arguments, case)
     });
-    let iter_cases = |selection: [Case; 2]| {
+    let iter_cases = |selection: &'static [Case]| {
         cases
             .iter()
             .zip(&medians)
             .filter(move |((_, case), _)| selection.contains(case))
     };
-    for ((name, _), median) in iter_cases([Case::Xdp, Case::Sockets]) {
-        for ((peer_name, _), peer_median) in iter_cases([Case::Conntrackd, Case::Haproxy]) {
+    for ((name, _), median) in iter_cases(&[Case::Xdp, Case::PlainXdp, Case::Sockets]) {
+        for ((peer_name, _), peer_median) in iter_cases(&[Case::Conntrackd, Case::Haproxy]) {
             println!("{name} over {peer_name}: {:.2}", median[0] / peer_median[0]);
         }
     }
@@ -78,6 +79,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     let kind = match case {
         Case::Conntrackd => ContenderKind::Conntrackd,
         Case::Xdp | Case::XdpUdpSend | Case::XdpUdpReceive => ContenderKind::Xdp,
+        Case::PlainXdp => ContenderKind::PlainXdp,
         Case::Haproxy => ContenderKind::Haproxy,
         Case::Nftables => ContenderKind::Nftables,
         Case::Sockets | Case::SocketsAllBundled => ContenderKind::Sockets,
@@ -101,6 +103,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     let generator_cores = pin_contender(&topology, &contender, common.first_core);
     let mut options =
         common.create_load_options(Workload::ShortConnections, WINDOW, &generator_cores);
+    options.has_plain_devices = case == Case::PlainXdp;
     if case == Case::SocketsAllBundled {
         options.bundling = Bundling::All;
     }

@@ -7,7 +7,7 @@ mod nginx;
 
 use std::path::Path;
 
-use pumice_node::config::NodeConfig;
+use pumice_node::config::{NodeConfig, PlainConfig};
 use pumice_node::local_cluster::LocalCluster;
 use pumice_testbed::Process;
 use tempfile::TempDir;
@@ -26,6 +26,8 @@ pub enum ContenderKind {
     Xdp,
     /// Pumice with the program in the kernel's stack.
     GenericXdp,
+    /// Pumice with the program in the driver, for devices without an agent.
+    PlainXdp,
     /// Destination and source NAT.
     Nftables,
     /// The stream module's UDP proxy.
@@ -96,6 +98,9 @@ impl Contender {
                     nginx::start(&topology.gateway, &path, flow_count, backend_count);
             }
             _ => {
+                if kind == ContenderKind::PlainXdp {
+                    topology.gateway.enable_forwarding();
+                }
                 contender.cluster = Some(
                     topology
                         .gateway
@@ -145,6 +150,7 @@ fn start_pumice(
         template.xdp.interfaces = Link::ALL.map(Link::get_gateway_interface).into();
         template.xdp.generic = kind == ContenderKind::GenericXdp;
     }
+    template.plain = (kind == ContenderKind::PlainXdp).then(PlainConfig::default);
     configure(&mut template);
     LocalCluster::start(program, directory, template, 1).unwrap()
 }

@@ -35,6 +35,8 @@ enum Case {
     Sockets,
     SocketsInsideBundled,
     SocketsAllBundled,
+    PlainNftables,
+    PlainXdp,
 }
 
 impl Case {
@@ -50,6 +52,8 @@ impl Case {
             Self::Sockets => (Kind::Sockets, Bundling::None, Self::Nginx),
             Self::SocketsInsideBundled => (Kind::Sockets, Bundling::Inside, Self::Nginx),
             Self::SocketsAllBundled => (Kind::Sockets, Bundling::All, Self::Nginx),
+            Self::PlainNftables => (Kind::Nftables, Bundling::None, Self::PlainNftables),
+            Self::PlainXdp => (Kind::PlainXdp, Bundling::None, Self::PlainNftables),
         }
     }
 }
@@ -97,6 +101,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 5] {
     let cores = pin_threads(&topology, &contender, common.first_core);
     let mut options = exchanges.create_load_options(&cores);
     options.bundling = bundling;
+    options.has_plain_devices = matches!(case, Case::PlainNftables | Case::PlainXdp);
     let cost = Load::run(&topology, &contender, options, |load| {
         exchanges.measure_exchanges(&topology, &contender, load)
     });

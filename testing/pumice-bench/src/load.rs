@@ -6,6 +6,7 @@
 mod connections;
 mod frames;
 mod generator;
+mod plain;
 mod storm;
 
 use std::net::SocketAddrV4;
@@ -23,7 +24,7 @@ use self::frames::convert_to_v4;
 use self::generator::Generator;
 pub use self::storm::Flows;
 use crate::cpu::pin_thread;
-use crate::topology::GATEWAY_ADDRESS;
+use crate::topology::{GATEWAY_ADDRESS, get_backend_number};
 use crate::{Contender, ContenderKind, Link, Topology};
 
 /// The requests in flight count as lost after this long without any reply.
@@ -81,6 +82,8 @@ pub struct LoadOptions {
     pub is_uniform: bool,
     /// Who bundles.
     pub bundling: Bundling,
+    /// Whether devices send TCP in IP, with no agent.
+    pub has_plain_devices: bool,
     /// Determines the order of flows and the payloads.
     pub seed: u64,
     /// One generator thread runs on each.
@@ -213,6 +216,7 @@ impl Load {
 
     fn new(contender: &Contender, mut options: LoadOptions) -> Self {
         let config = (contender.cluster.as_ref()).map(|cluster| &cluster.gateways()[0].config);
+        options.has_plain_devices |= config.is_none() && options.workload.opens_connections();
         let create_backends = |cluster: &LocalCluster| {
             let keys = cluster.get_keys();
             (1..=options.backend_count)
@@ -241,6 +245,10 @@ impl Load {
             is_stopped: AtomicBool::new(false),
             options,
         }
+    }
+
+    fn get_backend(&self, address: SocketAddrV4) -> &ScriptedBackend {
+        &self.backends[usize::from(get_backend_number(address).unwrap()) - 1].0
     }
 
     /// The flows that the load has opened.

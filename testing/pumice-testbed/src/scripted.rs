@@ -7,8 +7,8 @@ use pumice_gateway::{ClusterKeys, issue_credential};
 use pumice_wire::codec::{Field, Padding, encode};
 use pumice_wire::{
     Claims, Credential, DatagramFlags, DatagramHeader, EndpointId, Frame, Heartbeat, HeartbeatAck,
-    Incarnation, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce, Outbox,
-    Packet, PacketBuilder, Route, SegmentHeader, SequenceNumber, ServiceId, ServiceOffer,
+    Incarnation, LeaseNonce, LinkToken, MAX_HEARTBEAT_ACK_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce,
+    Outbox, Packet, PacketBuilder, Route, SegmentHeader, SequenceNumber, ServiceId, ServiceOffer,
     SessionId, SessionOption, Signer, TcpFlags, Tuple, Verdict,
 };
 
@@ -129,6 +129,8 @@ pub struct ScriptedBackend {
     pub signer: Signer,
     /// Its claims and keys.
     pub credential: Credential,
+    /// Names it in its packets for plain peers.
+    pub link_token: LinkToken,
     start: Instant,
 }
 
@@ -138,6 +140,7 @@ impl ScriptedBackend {
         let credential = create_credential(keys, ServiceId::from_name(service_name), number);
         Self {
             signer: create_signer(&credential, Incarnation(incarnation)),
+            link_token: credential.compute_link_token(Incarnation(incarnation)),
             credential,
             start: Instant::now(),
         }

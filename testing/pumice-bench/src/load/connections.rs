@@ -16,14 +16,14 @@ use pumice_wire::{
 };
 
 use super::Workload;
-use super::frames::{Arrival, ETHERNET_HEADER_LENGTH};
+use super::frames::Arrival;
 use super::generator::{Endpoints, PAYLOAD_LENGTH, create_route};
 use crate::Link;
-use crate::topology::{GATEWAY_ADDRESS, get_backend_number, get_device_address};
+use crate::topology::get_device_address;
 
 /// The sequence numbers that each end has used before its FIN.
 const STREAM_LENGTH: u32 = 1 + PAYLOAD_LENGTH as u32;
-const WINDOW_BYTES: u16 = 60_000;
+pub(super) const WINDOW_BYTES: u16 = 60_000;
 
 /// How a segment is encapsulated for Pumice: its underlay source and its datagram's header.
 type Underlay = Option<(SocketAddrV4, DatagramHeader)>;
@@ -63,22 +63,11 @@ impl Endpoints<'_> {
             1024 + (number % 64_000) as u16,
         ));
         tuple.source = source.into();
-        if self.load.control_address.is_none() {
-            tuple.destination = SocketAddr::from(GATEWAY_ADDRESS).into();
+        if self.load.options.has_plain_devices {
+            tuple.destination = self.get_plain_destination().into();
+            return (None, tuple);
         }
-        (self.load.control_address.map(|_| (address, header)), tuple)
-    }
-
-    pub(super) fn handle_tcp_frame(&mut self, link: Link, frame: &[u8]) {
-        let packet = Packet::parse(&frame[ETHERNET_HEADER_LENGTH..])
-            .unwrap_or_else(|error| panic!("{error} in frame {frame:02x?}"));
-        if !self.load.is_proxied {
-            packet.verify_checksums().unwrap();
-        }
-        match link {
-            Link::Outside => self.answer_as_device(None, &packet),
-            Link::Inside => self.answer_as_backend(None, &packet),
-        }
+        (Some((address, header)), tuple)
     }
 
     pub(super) fn handle_connection_frame(
@@ -103,8 +92,7 @@ impl Endpoints<'_> {
                 &packet,
             );
         };
-        let backend_number = get_backend_number(arrival.destination).unwrap();
-        let (backend, _) = &self.load.backends[usize::from(backend_number) - 1];
+        let backend = self.load.get_backend(arrival.destination);
         let option = SessionOption {
             endpoint_id: backend.signer.endpoint_id,
             ..packet.get_session_option().unwrap()
@@ -123,7 +111,11 @@ impl Endpoints<'_> {
         self.queues[link as usize].push(arrival.destination, arrival.source, &accept);
     }
 
-    fn answer_as_device(&mut self, underlay_address: Option<SocketAddrV4>, packet: &Packet<'_>) {
+    pub(super) fn answer_as_device(
+        &mut self,
+        underlay_address: Option<SocketAddrV4>,
+        packet: &Packet<'_>,
+    ) {
         let header = packet.parse_header().unwrap();
         let offset = match (
             header.flags - TcpFlags::ACK - TcpFlags::PSH,
@@ -177,15 +169,15 @@ impl Endpoints<'_> {
         self.count_reply(number);
     }
 
-    fn answer_as_backend(&mut self, underlay: Underlay, packet: &Packet<'_>) {
+    pub(super) fn answer_as_backend(&mut self, underlay: Underlay, packet: &Packet<'_>) {
         let header = packet.parse_header().unwrap();
         let underlay_address = underlay.map(|(address, _)| address);
         if header.flags == TcpFlags::SYN {
             return self.push_answer(
                 Link::Inside,
-                None,
+                underlay,
                 packet,
-                &create_syn_ack(None, packet),
+                &create_syn_ack(underlay_address, packet),
                 &[],
             );
         }
@@ -220,7 +212,7 @@ impl Endpoints<'_> {
         );
     }
 
-    fn push_answer(
+    pub(super) fn push_answer(
         &mut self,
         link: Link,
         underlay: Underlay,
@@ -235,6 +227,9 @@ impl Endpoints<'_> {
             payload: [payload, &[]],
         };
         match underlay {
+            Some((source, _)) if self.load.options.has_plain_devices => {
+                self.push_plain_frame(source, &packet)
+            }
             Some((source, header)) => {
                 self.push_packet(link, (source, self.load.data_address), header, &packet)
             }
@@ -244,7 +239,11 @@ impl Endpoints<'_> {
 }
 
 /// The header of a segment with `flags` that acknowledges all of `packet`, which has `header`.
-fn create_answer(header: &SegmentHeader, packet: &Packet<'_>, flags: TcpFlags) -> SegmentHeader {
+pub(super) fn create_answer(
+    header: &SegmentHeader,
+    packet: &Packet<'_>,
+    flags: TcpFlags,
+) -> SegmentHeader {
     SegmentHeader {
         acknowledgment: header.get_end_sequence(packet.payload.len()),
         window: WINDOW_BYTES,

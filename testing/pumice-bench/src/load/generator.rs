@@ -52,7 +52,7 @@ pub(super) struct Endpoints<'a> {
     pub outboxes: [Outbox; 2],
     packet_buffer: Vec<u8>,
     /// The sum of the indexes of the replies, the datagrams and the replies, not yet added to the lane's.
-    counts: [u64; 3],
+    pub counts: [u64; 3],
 }
 
 impl<'a> Generator<'a> {
@@ -76,12 +76,11 @@ impl<'a> Generator<'a> {
         let load = self.endpoints.load;
         let (lane_index, lane_count) = (self.endpoints.lane_index, load.lanes.len() as u64);
         let lane = &load.lanes[lane_index];
-        let is_plain_tcp =
-            load.options.workload.opens_connections() && load.control_address.is_none();
+        let is_plain = load.options.has_plain_devices;
         while !load.is_stopped.load(Relaxed) {
             for link in Link::ALL {
                 for frame in self.sockets[link as usize].receive().unwrap() {
-                    if is_plain_tcp {
+                    if is_plain && (link == Link::Outside || load.control_address.is_none()) {
                         self.endpoints.handle_tcp_frame(link, frame);
                         continue;
                     }
@@ -108,6 +107,7 @@ impl<'a> Generator<'a> {
                 for index in claim_requests(lane, load.options.window) {
                     let number = index * lane_count + lane_index as u64;
                     match load.options.workload.opens_connections() {
+                        false if is_plain => self.endpoints.push_plain_request(number),
                         false => self.endpoints.push_request(number),
                         true => self.endpoints.open_connection(number),
                     }
@@ -289,11 +289,15 @@ impl Endpoints<'_> {
                 !matches!(frame, Frame::Unreachable { .. }),
                 "received {frame:?}: a backend's lease ends if the load's heartbeats are 1 s late"
             );
-            if self.load.options.workload.opens_connections()
+            let options = &self.load.options;
+            if (options.has_plain_devices || options.workload.opens_connections())
                 && !matches!(frame, Frame::HeartbeatAck { .. })
             {
                 packet_count += 1;
-                self.handle_connection_frame(link, arrival, &frame);
+                match options.has_plain_devices {
+                    true => self.handle_plain_frame(arrival, &frame),
+                    false => self.handle_connection_frame(link, arrival, &frame),
+                }
                 continue;
             }
             match (link, frame) {
