@@ -302,6 +302,7 @@ local frames = {
     } },
     [33] = { "NatRefresh", {} },
     [34] = { "NatKeepalive", { define_hex("keepalive_token", 4), read_address_hash } },
+    [35] = { "PathFailure", { define_address("data address"), read_backup } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
         define_list(read_key), define_list(read_secret), define_integer("is_confirmed", 1),

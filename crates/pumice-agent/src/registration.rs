@@ -3,6 +3,7 @@
 mod lease;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::codec::encode;
@@ -146,6 +147,11 @@ impl Registration {
             .filter(|lease| lease.accepted_until.is_some())
             .map(|lease| Gateway::from_info(&lease.info))
             .collect()
+    }
+
+    /// The data address of a known gateway, whether or not it has accepted this endpoint.
+    pub fn find_gateway_address(&self, key: GatewayKey) -> Option<SocketAddr> {
+        Some(self.leases.get(&key)?.info.data_address)
     }
 
     /// Starts heartbeats to a gateway that may not know this incarnation.

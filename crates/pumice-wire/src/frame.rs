@@ -324,6 +324,9 @@ frames! {
     NatRefresh = 33 {}
     /// Device to gateway, and back with the hash of the device's address as the gateway sees it.
     NatKeepalive = 34 { token: u32, address_hash: u32 }
+    /// Holder to any gateway, and on to `gateway`, which alone passes the device's NAT but which the
+    /// holder cannot reach: send the device of `backup` an `Unreachable`.
+    PathFailure = 35 { gateway: SocketAddr, backup: Backup<'a> }
     /// To a configured peer's control address: answer if this datagram's tag does not verify.
     SecretCheck = 36 { token: u64 }
     /// That answer, which has no tag.

@@ -42,7 +42,7 @@ pub struct EndpointConfig {
     /// The time between DNS lookups of the names in `gateways`.
     pub resolve_interval: ConfigDuration,
     /// How often an outside endpoint asks one gateway whether the list of gateways has changed, while it is idle.
-    /// The default is 3 min, or 15 min behind a NAT.
+    /// The default is 3 min, or 1 h behind a NAT.
     pub refresh_interval: Option<ConfigDuration>,
     /// The largest underlay IP packet that reaches every gateway unfragmented.
     pub path_mtu: u16,

@@ -201,7 +201,11 @@ impl Agent {
             Frame::Reset { session_id, cause } => {
                 self.handle_reset(arrival.now, session_id, cause, deliver)
             }
-            Frame::Unreachable { session_id } => self.handle_unreachable(arrival, session_id),
+            Frame::Unreachable { session_id } => {
+                self.handle_unreachable(arrival, session_id)?;
+                self.probe_after_unreachable(arrival.now, session_id);
+                Ok(())
+            }
             Frame::Queued {
                 session_id,
                 wait_millis,

@@ -1,12 +1,13 @@
-//! Moves a flow to its device's new underlay address: the device's side, and the holder's.
+//! Moves a flow to its device's new underlay address, and reaches the device there.
 
 use std::net::SocketAddr;
 
-use pumice_wire::{AddressClaim, AddressCounter, Frame, SessionId};
+use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SessionId};
 
 use super::input::DropReason;
 use super::{Agent, Arrival};
 use crate::failover::Evidence;
+use crate::flow::Phase;
 use crate::link::Target;
 
 impl Agent {
@@ -90,6 +91,50 @@ impl Agent {
         };
         self.io.link.push_frame(arrival.sender, &frame);
         Ok(())
+    }
+
+    /// Chooses where the holder of the flow at `index` copies a segment that goes to `target`.
+    ///
+    /// A device's NAT may admit only the gateway through which it was heard. So that one gets a copy of
+    /// each resend that takes another, and of each segment that is not in the middle of a window.
+    #[inline]
+    pub(super) fn route_copy(
+        &mut self,
+        index: u32,
+        target: Target,
+        is_ack_or_first: bool,
+    ) -> Option<Target> {
+        let flow = &self.flows[index];
+        let key = flow.return_path.get_peer_gateway()?;
+        let is_resend = flow.resend_timer.timeout_count > 0;
+        if key == flow.gateway
+            || self.config.anycast.is_some()
+            || !(is_ack_or_first || is_resend)
+            || matches!(flow.phase, Phase::Accepting { .. })
+        {
+            return None;
+        }
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        if !gateways.is_failed(key) {
+            return gateways.get_target(key, flow.flow_key);
+        }
+        // If only the path from here has failed, that gateway keeps answering the device's keepalives.
+        let gateway =
+            (self.registration.as_ref()?.find_gateway_address(key)).filter(|_| is_resend)?;
+        let backup = flow.backup.get_intact(flow.session_id)?;
+        (self.io.link).push_frame(target, &Frame::PathFailure { gateway, backup });
+        None
+    }
+
+    /// Makes an idle device try the gateway that the flow has after an `Unreachable`, since its peer
+    /// may have no other way to it.
+    pub(super) fn probe_after_unreachable(&mut self, now: Instant, session_id: SessionId) {
+        if let Some(index) = self.flows.find_by_session(session_id)
+            && self.may_have_nat(index)
+            && !self.flows[index].sequences.is_waiting()
+        {
+            self.probe_path(now, self.flows[index].get_id(index));
+        }
     }
 
     /// Moves the flow at `index` to the gateway of `arrival`, which may be the only one that passes

@@ -80,6 +80,7 @@ impl Agent {
                 .link
                 .add_trace(self.flows[index].token, expects_reply);
         }
+        let copy_target = self.route_copy(index, target, length == 0 || !was_waiting);
         let flow = &self.flows[index];
         let packet = PacketBuilder {
             tuple: flow.tuple,
@@ -97,17 +98,7 @@ impl Agent {
             && (flow.resend_timer.timeout_count > 0
                 || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
         let backup = is_attached.then(|| flow.backup.get_intact(flow.session_id));
-        // A device's NAT may admit only the gateway through which it was heard. So that one gets a copy of
-        // each ACK, resend and first segment that takes another.
         let may_have_nat = self.may_have_nat(index);
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
-        let copy_target = (flow.return_path.get_peer_gateway())
-            .filter(|&key| key != flow.gateway && self.config.anycast.is_none())
-            .filter(|_| length == 0 || !was_waiting || flow.resend_timer.timeout_count > 0)
-            .filter(|&key| {
-                !matches!(flow.phase, Phase::Accepting { .. }) && !gateways.is_failed(key)
-            })
-            .and_then(|key| gateways.get_target(key, flow.flow_key));
         for target in copy_target.into_iter().chain([target]) {
             let (link, length) = (&mut self.io.link, packet.get_length());
             let bytes = match backup.flatten() {

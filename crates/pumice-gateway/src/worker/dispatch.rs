@@ -152,6 +152,9 @@ impl<'a> Turn<'a> {
                 address,
                 backup,
             } => self.handle_address_proof(input, (claim, tag), address, backup),
+            Frame::PathFailure { gateway, backup } => {
+                self.handle_path_failure(input, gateway, backup)
+            }
             Frame::NatRefresh {} => Ok(()),
             Frame::NatKeepalive { token, .. } => self.handle_nat_keepalive(input, token),
             Frame::Enroll { token, claims, .. } => self.handle_enroll(input, token, claims),

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{AddressClaim, Backup, Frame, MAX_BACKUP_LENGTH, SessionId};
+use pumice_wire::{AddressClaim, Backup, Frame, KeyId, MAX_BACKUP_LENGTH, SessionId};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -131,7 +131,7 @@ impl<'a> Turn<'a> {
         let Some(holder) = snapshot
             .directory
             .get_leased(self.now, claim.holder_id)
-            .filter(|_| snapshot.can_seal())
+            .filter(|_| snapshot.can_seal() || self.find_relay(&input.source).is_none())
         else {
             input.needs_relay = true;
             if echoed_address.is_none() && self.find_relay(&input.source).is_none() {
@@ -140,11 +140,16 @@ impl<'a> Turn<'a> {
             }
             return Err(DropReason::ReceiverUnreachable);
         };
-        let record = (backup.parse().ok())
-            .filter(|contents| contents.session_id == claim.session_id)
-            .and_then(|contents| snapshot.open_backup(&contents).ok());
-        match (record, echoed_address) {
-            (Some(record), _) => self.move_session(record, (claim, tag), address),
+        let contents =
+            (backup.parse().ok()).filter(|contents| contents.session_id == claim.session_id);
+        // The key of the holder's own copy is safe even for a gateway that may seal nothing else.
+        let key_id = match echoed_address {
+            Some(_) => contents.as_ref().map(|contents| contents.key_id),
+            None => snapshot.key_agreement.get_sealing_key_id(),
+        };
+        let record = contents.and_then(|contents| snapshot.open_backup(&contents).ok());
+        match (record.zip(key_id), echoed_address) {
+            (Some((record, key_id)), _) => self.move_session(record, key_id, (claim, tag), address),
             (None, Some(_)) => Err(DropReason::InvalidBackup),
             // A device keeps the copy of its handshake, so that may be under a retired key, if it is not damaged.
             (None, None) => {
@@ -164,6 +169,7 @@ impl<'a> Turn<'a> {
     fn move_session(
         &mut self,
         mut record: Record,
+        key_id: KeyId,
         (claim, tag): (AddressClaim, u64),
         address: SocketAddr,
     ) -> Result<(), DropReason> {
@@ -184,9 +190,36 @@ impl<'a> Turn<'a> {
             (self.find_route(session, Side::Acceptor)).ok_or(DropReason::ReceiverUnreachable)?;
         let mut buffer = [0; MAX_BACKUP_LENGTH];
         let backup =
-            (self.snapshot.seal_backup(&record, &mut buffer)).ok_or(DropReason::UnknownKey)?;
+            (policy.sealer.seal(key_id, &record, &mut buffer)).ok_or(DropReason::UnknownKey)?;
         self.send_frame(&holder_route, &Frame::Repair { backup });
         self.count_event(Event::SessionMigrated);
+        Ok(())
+    }
+
+    /// Passes a holder's report on to `gateway`, or, if that is this one, to the device.
+    pub(super) fn handle_path_failure(
+        &mut self,
+        input: &Input<'a>,
+        gateway: SocketAddr,
+        backup: Backup<'_>,
+    ) -> Result<(), DropReason> {
+        let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
+        let session = self.snapshot.open_backup(&contents)?.session;
+        match input.sender {
+            Sender::Inside(holder) if holder.get_locator() == session.acceptor => {}
+            Sender::Gateway if gateway == self.state.config.data_address => {}
+            _ => return Err(DropReason::Unauthenticated),
+        }
+        let peers = &self.snapshot.gateway_list.gateways;
+        if gateway == self.state.config.data_address {
+            let route =
+                (self.find_route(&session, Side::Opener)).ok_or(DropReason::ReceiverUnreachable)?;
+            let session_id = session.session_id;
+            self.send_frame(&route, &Frame::Unreachable { session_id });
+        } else if peers.iter().any(|peer| peer.data_address == gateway) {
+            let route = self.get_peer_route(gateway, input.source.lane);
+            self.send_frame(&route, &Frame::PathFailure { gateway, backup });
+        }
         Ok(())
     }
 

@@ -116,16 +116,20 @@ impl<'a> Turn<'a> {
             .placement_hasher
             .hash(&(source, self.now.as_millis() / 64));
         let index = (hash as usize).checked_rem(peers.clone().count())?;
-        Some(Route {
-            address: peers.nth(index)?.data_address,
+        Some(self.get_peer_route(peers.nth(index)?.data_address, lane))
+    }
+
+    pub(super) fn get_peer_route(&self, address: SocketAddr, lane: u8) -> Route<'a> {
+        Route {
+            address,
             header: DatagramHeader {
                 flags: DatagramFlags::PRIORITY,
                 lane,
                 lane_count: 0,
             },
             is_bundled: true,
-            signer: Some(&snapshot.policy.peer_signer),
-        })
+            signer: Some(&self.snapshot.policy.peer_signer),
+        }
     }
 
     /// Passes on a heartbeat that receive offload has merged with a flow's datagrams. The kernel

@@ -206,6 +206,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: Some(address), backup },
         Frame::NatRefresh {},
         Frame::NatKeepalive { token: 5, address_hash: hash_underlay_address(address) },
+        Frame::PathFailure { gateway: address, backup },
         Frame::SecretCheck { token },
         Frame::SecretMismatch { token, has_endpoints: true },
         Frame::Enroll { token, padding, claims: group },

@@ -179,6 +179,7 @@ impl Script {
         script.tuning.is_cluster_large = is_cluster_large;
         if is_storm {
             add_storm(&mut script, generator);
+            script.nat_kind = has_nats.then_some(NatKind::Symmetric);
             return script;
         }
         script.select_variants(seed, generator);

@@ -78,6 +78,24 @@ fn push_returns_to_the_only_gateway_that_passes_the_nat() {
 }
 
 #[test]
+fn push_arrives_while_the_devices_gateway_is_cut_off_from_the_backend() {
+    for kind in NatKind::ALL {
+        for idle_time in [0, 600 * SECOND] {
+            let (mut cluster, _) = create_cluster::<4>();
+            let connections = open_translated_flows(&mut cluster, kind, 3);
+            cluster.run_for(60 * SECOND);
+            let gateway = cluster.find_gateway(connections[0].opener).unwrap();
+            cluster.cut_link(gateway, connections[0].acceptor.process);
+            for _ in 0..3 {
+                cluster.run_for(idle_time);
+                let delay = measure_push(&mut cluster, &connections[..2]);
+                assert!(delay < 2 * SECOND, "{kind:?}, {idle_time}: {delay}");
+            }
+        }
+    }
+}
+
+#[test]
 fn unchanged_mapping_causes_no_probe() {
     let (mut cluster, _) = create_cluster::<4>();
     let connections = open_translated_flows(&mut cluster, NatKind::Symmetric, 1);

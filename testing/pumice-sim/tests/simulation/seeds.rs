@@ -37,6 +37,14 @@ fn seeds_keep_every_promise_behind_nats() {
 }
 
 #[test]
+fn seeds_with_storms_keep_every_promise_behind_nats() {
+    let first_seed = NAT_OFFSET + STORM_SEEDS.start;
+    let result = run_seeds(first_seed..first_seed + 100, |_, _| {});
+    assert!(result.failures.is_empty(), "{:#?}", result.failures);
+    assert!(result.marks[&("event", Event::SessionMigrated.get_name())] > 1000);
+}
+
+#[test]
 fn regression_seeds_keep_every_promise() {
     let lines = include_str!("regression_seeds.txt").lines();
     let words = lines
