@@ -122,6 +122,9 @@ pub struct Agent {
     /// Present once the agent is fenced, revoked or departed.
     final_state: Option<AgentState>,
     rng: ChaCha8Rng,
+    /// The latest challenge's nonce, which masks sequence numbers and nonces. A VM that is restored or
+    /// cloned repeats `rng`, and so would accept a replay of its original's flows.
+    pub(crate) random_mask: u64,
     counters: Counters,
     statistics: Statistics,
 
@@ -252,6 +255,7 @@ impl Agent {
             }),
 
             rng,
+            random_mask: 0,
             config,
         };
         agent.start_discovery(now, LOCAL_HOST);
@@ -261,6 +265,11 @@ impl Agent {
     /// An independent generator for the transport.
     pub(crate) fn fork_rng(&mut self) -> ChaCha8Rng {
         ChaCha8Rng::from_rng(&mut self.rng)
+    }
+
+    /// A random initial sequence number, which a copy of this process does not repeat.
+    pub fn draw_initial_sequence(&mut self) -> u32 {
+        self.rng.random::<u32>() ^ self.random_mask as u32
     }
 
     /// The settings in force.

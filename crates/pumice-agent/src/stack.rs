@@ -112,6 +112,7 @@ impl Stack {
             .handle_datagram(now, source, bytes, &mut |delivery| {
                 sockets.handle_delivery(now, &delivery);
             });
+        self.sockets.sequence_mask = self.agent.random_mask as u32;
         // Ends first: a flow that has closed must not fail on a later frame of the same datagram.
         self.end_flows(now);
         self.handle_notices(now);

@@ -397,8 +397,7 @@ impl Controller {
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {
             self.configured_peers.clear_rejections();
-            (self.key_reports).replace_keys(now, &self.policy.settings.keys);
-            self.check_keys(now);
+            self.check_reloaded_keys(now);
             self.rebuild_gateway_list();
         }
         self.next_status_at = now;

@@ -103,6 +103,9 @@ impl Agent {
     ) -> Result<(), DropReason> {
         let now = arrival.now;
         let ack = HeartbeatAck::read(&mut body)?;
+        if ack.verdict == Verdict::Challenge {
+            self.random_mask = ack.nonce.tag;
+        }
         let is_silenced = self.is_silenced();
         let registration = self
             .registration

@@ -87,7 +87,7 @@ impl Agent {
             // The session id keeps the old flow's segments out of the new one.
             self.flows.free_tuple(index);
         }
-        let nonce = SessionId(self.rng.random());
+        let nonce = SessionId(self.rng.random::<u64>() ^ self.random_mask);
         let limiter = &mut self.hosts[host_index as usize].connect_limiter;
         if !limiter.is_admitting(now) {
             self.counters.shed_count += 1;

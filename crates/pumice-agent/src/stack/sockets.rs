@@ -75,6 +75,8 @@ pub(super) struct Sockets {
     /// For inner IPv4 and IPv6, which differ in their MSS.
     configs: [Config; 2],
     rng: ChaCha8Rng,
+    /// From the agent's `random_mask`.
+    pub sequence_mask: u32,
     pub timers: TimerQueue,
     pub budget: BufferBudget,
     /// The sockets that may have a segment to send.
@@ -103,6 +105,7 @@ impl Sockets {
                 ..config.clone()
             }),
             rng,
+            sequence_mask: 0,
             timers: TimerQueue::default(),
             budget: BufferBudget::new(agent_config.max_buffer_bytes),
             dirty_ids: Vec::new(),
@@ -143,7 +146,7 @@ impl Sockets {
         origin: Option<&Origin>,
     ) {
         let config = &self.configs[usize::from(is_ipv6)];
-        let initial_sequence = SequenceNumber(self.rng.random());
+        let initial_sequence = SequenceNumber(self.rng.random::<u32>() ^ self.sequence_mask);
         let socket = Socket {
             connection: match syn {
                 Some(syn) => Connection::accept(config, initial_sequence, syn),

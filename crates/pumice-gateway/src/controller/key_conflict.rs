@@ -131,11 +131,11 @@ impl KeyArbiter {
     }
 
     /// Selects the sealing key and then takes a vote on it. `peers` are all that the gateway hears,
-    /// and `endpoints` are what those in lease remember.
+    /// and `endpoints` are what those in lease remember. The gateway has a vote if it `was_confirmed`.
     pub fn update(
         &mut self,
         now: Instant,
-        is_starting: bool,
+        was_confirmed: bool,
         peers: &[&PeerKeys],
         endpoints: impl Iterator<Item = KeySummary> + Clone,
     ) {
@@ -146,7 +146,6 @@ impl KeyArbiter {
         let peers = Vec::from_iter(peers.iter().copied().chain(remembered_peer));
         let witnesses = Vec::from_iter(peers.iter().copied().filter(|peer| peer.is_confirmed));
         let endpoints = endpoints.take(if witnesses.is_empty() { usize::MAX } else { 0 });
-        let was_confirmed = !is_starting && self.conflict.is_none();
 
         // A key may be about to retire once all seal with its successor, so only a lost vote reverts.
         let kept_key = (was_confirmed && self.find_peer_conflict(true, &witnesses).is_none())

@@ -66,10 +66,6 @@ impl KeyReports {
         }
     }
 
-    pub fn replace_keys(&mut self, now: Instant, keys: &ClusterKeys) {
-        self.arbiter.replace_keys(now, create_key_set(keys));
-    }
-
     fn get_sealing_key_id(&self) -> KeyId {
         self.arbiter.keys.summary.sealing_key.key_id
     }
@@ -145,6 +141,10 @@ impl Controller {
             })
     }
 
+    fn are_keys_confirmed(&self) -> bool {
+        self.get_key_conflict().is_none() && !self.catch_up.is_waiting()
+    }
+
     fn build_key_report(&self, now: Instant) -> KeyReport {
         let keys = &self.policy.settings.keys;
         let sealing_key_id = self.key_reports.get_sealing_key_id();
@@ -156,7 +156,7 @@ impl Controller {
             sealing_key_id,
             keys: (keys.iter_fingerprints().rev().take(MAX_REPORTED_KEYS)).collect(),
             secrets: (self.policy.secrets.iter().map(|secret| secret.fingerprint)).collect(),
-            is_confirmed: self.get_key_conflict().is_none() && !self.catch_up.is_waiting(),
+            is_confirmed: self.are_keys_confirmed(),
             is_settled: settled_at <= now,
             old_backup_count: 0,
             reported_count: 0,
@@ -250,13 +250,24 @@ impl Controller {
 
     /// Compares this gateway's keys with those of its witnesses, and updates its state.
     pub(super) fn check_keys(&mut self, now: Instant) {
+        self.judge_keys(now, self.are_keys_confirmed());
+    }
+
+    /// Like [`Self::check_keys`], for changed keys. A gateway that was in conflict has no vote on them.
+    pub(super) fn check_reloaded_keys(&mut self, now: Instant) {
+        let was_confirmed = self.are_keys_confirmed();
+        (self.key_reports.arbiter).replace_keys(now, create_key_set(&self.policy.settings.keys));
+        self.judge_keys(now, was_confirmed);
+    }
+
+    fn judge_keys(&mut self, now: Instant, was_confirmed: bool) {
         let reports = &mut self.key_reports;
         (reports.received).retain(|_, received| now < received.expires_at);
         let peers = Vec::from_iter(reports.received.values().map(|received| &received.peer));
         let endpoints = (self.registry.entries.values())
             .filter(|entry| entry.endpoint.is_leased(now))
             .filter_map(|entry| entry.report.cluster_keys);
-        (reports.arbiter).update(now, self.catch_up.is_waiting(), &peers, endpoints);
+        (reports.arbiter).update(now, was_confirmed, &peers, endpoints);
         let agreement = match reports.arbiter.conflict {
             Some(_) => KeyAgreement::Conflict,
             None => KeyAgreement::Shared {

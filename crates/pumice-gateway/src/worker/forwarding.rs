@@ -24,7 +24,8 @@ pub(super) struct Translation<'a> {
 pub(super) enum TranslationError {
     /// The underlay source is not the sending end's.
     WrongSource,
-    /// The directory lacks the sending end's incarnation, so the source cannot be checked.
+    /// The directory lacks the sending end's incarnation, or has it out of lease at another address,
+    /// from which it may have moved. So the source cannot be checked.
     UnknownSender,
     /// The directory lacks the receiving end's incarnation, or its lease has ended.
     UnreachableReceiver,
@@ -117,6 +118,7 @@ impl<'a> Turn<'a> {
             } => {
                 (self.snapshot.directory.get(endpoint_id))
                     .filter(|endpoint| endpoint.get_incarnation() == incarnation)
+                    .filter(|endpoint| endpoint.address == source || endpoint.is_leased(self.now))
                     .ok_or(TranslationError::UnknownSender)?
                     .address
             }

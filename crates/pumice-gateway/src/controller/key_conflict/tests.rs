@@ -31,7 +31,12 @@ fn select_key(
     peers: &[&PeerKeys],
 ) -> Result<u64, KeyConflict> {
     let endpoint = create_set(&[10], 1).summary;
-    arbiter.update(now, false, peers, [endpoint].into_iter());
+    arbiter.update(
+        now,
+        arbiter.conflict.is_none(),
+        peers,
+        [endpoint].into_iter(),
+    );
     (arbiter.conflict).map_or(Ok(arbiter.keys.summary.sealing_key.fingerprint), Err)
 }
 

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use pumice_agent::{AgentState, Stack};
 use pumice_gateway::issue_credential;
 use pumice_sim::{
-    Connection, Micros, ProcessId, Program, SECOND, SERVICE, ScriptedEndpoint, TestCluster,
+    Connection, FilterAction, Micros, ProcessId, Program, SECOND, SERVICE, ScriptedEndpoint,
+    TestCluster,
 };
 use pumice_wire::{Claims, EndpointId, Frame, Instant};
 
@@ -218,6 +219,62 @@ fn snapshot_that_is_restored_elsewhere_replaces_the_dead_address_within_a_lease(
     cluster.start_connect(device, 0, SERVICE);
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_endpoint(restored).unwrap().flows.len(), 1);
+}
+
+#[test]
+fn restored_snapshot_accepts_no_replay_of_its_originals_flow() {
+    let (mut cluster, _, original, device) = create_cluster(5 * SECOND);
+    let (image, start_index) = (take_snapshot(5 * SECOND), cluster.network.sent.len());
+    let flow = cluster.connect(device, SERVICE);
+    exchange_all(&mut cluster, &[flow]);
+    let (address, device_address) = (cluster.get_address(original), cluster.get_address(device));
+    let mut capture = cluster.network.sent[start_index..].to_vec();
+    capture.retain(|(_, datagram)| datagram.source == device_address);
+    cluster.kill(original);
+    cluster.run_for(5 * SECOND);
+    let restored = image.resume(&mut cluster, address);
+    cluster.run_for(2 * SECOND);
+    let start_time = capture[0].0;
+    for (time, datagram) in capture {
+        cluster.inject(time - start_time, datagram);
+    }
+    cluster.run_for(2 * SECOND);
+    let syn_count = count_frames(&cluster, |_, frame| matches!(frame, Frame::Syn { .. }));
+    assert_eq!(
+        (
+            syn_count,
+            cluster.get_endpoint(restored).unwrap().flows.len()
+        ),
+        (2, 0)
+    );
+}
+
+#[test]
+fn gateway_that_cannot_reach_a_moved_endpoint_relays_its_segments() {
+    let mut cluster = TestCluster::new();
+    let [near, far] = cluster.add_gateways();
+    let router = Router::install(&mut cluster, near);
+    let (backend, client) = (cluster.add_backend(1), cluster.add_client(2));
+    cluster.run_for(5 * SECOND);
+    let address = NEW_ADDRESS.parse().unwrap();
+    let backend = VmImage::suspend(&mut cluster, backend).resume(&mut cluster, address);
+    let [near, far] = [near, far].map(|gateway| cluster.get_address(gateway));
+    cluster
+        .network
+        .add_filter(FilterAction::Drop, move |datagram| {
+            (datagram.source, datagram.destination) == (far, address)
+        });
+    router.set_routing(move |datagram| {
+        if datagram.source == address {
+            far
+        } else {
+            near
+        }
+    });
+    cluster.run_for(5 * SECOND);
+    let flow = cluster.connect(client, SERVICE);
+    assert_eq!(flow.acceptor.process, backend);
+    exchange_all(&mut cluster, &[flow]);
 }
 
 /// Starts endpoint 2 with the inner addresses of endpoint 1.

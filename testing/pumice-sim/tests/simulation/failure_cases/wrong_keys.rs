@@ -109,6 +109,29 @@ fn key_that_is_activated_too_early_costs_no_flow_and_no_readiness() {
 }
 
 #[test]
+fn gateway_in_conflict_has_no_vote_on_the_file_that_it_reloads() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10, 20], 1);
+    let [peer] = cluster.add_gateways();
+    open_inbound_flow(&mut cluster);
+    set_keys(&mut cluster, &[11], 1);
+    let [wrong] = cluster.add_gateways();
+    cluster.run_for(10 * SECOND);
+    // The restart makes the wrong gateway the older one, which would win a tie.
+    set_keys(&mut cluster, &[10, 20], 1);
+    let peer = cluster.restart_gateway(peer);
+    cluster.run_for(5 * SECOND);
+    set_keys(&mut cluster, &[10, 21], 2);
+    reload_gateway(&mut cluster, wrong);
+    cluster.run_for(5 * SECOND);
+    let conflict = UnreadyCause::KeyConflict(KeyConflict::Different(KeyId(2)));
+    assert_eq!(
+        [peer, wrong].map(|id| get_cause(&cluster, id)),
+        [None, Some(conflict)]
+    );
+}
+
+#[test]
 fn gateway_that_dropped_a_key_too_early_resets_nothing() {
     let mut cluster = TestCluster::new();
     set_keys(&mut cluster, &[10, 20], 1);
