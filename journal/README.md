@@ -109,7 +109,9 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Under ECMP, a reset could not pass a lapsed lease](bugs/reset-lost-at-a-lapsed-lease.md)
 - [Under ECMP, a gateway kept querying a sender that it could not reach](bugs/query-to-a-lapsed-sender.md)
 - [Late duplicates renewed a lease through a one-way partition](bugs/duplicates-renew-a-lease.md)
-- [Known failure: a clone registers before its original](bugs/clone-registers-before-the-original.md)
+- [A clone was served before its original](bugs/clone-registers-before-the-original.md)
+- [A replay reopened a flow](bugs/replay-reopens-a-flow.md)
+- [A pause timed out flows whose answers had arrived](bugs/pause-times-out-flows.md)
 - [A gateway that was upgraded quickly got no more flows](bugs/restarted-gateway-stays-unused.md)
 - [Six ways in which steering missed its bound](bugs/slow-failover.md)
 - [A lost SACK stalled a failover](bugs/lost-sack-after-failover.md)

@@ -40,6 +40,14 @@ they see their constant lengths. `pumice-wire/src/seal.rs` is the only implement
 A gateway with the wrong key of the right id must not take its failure as evidence about a flow. So the last two bytes are a hash of the key.
 Read as a plain field, it would turn one damaged byte into "not known yet" for ever, and the flow would hang instead of being reset. So it is outside the tag, and only a backup that fails both counts as another key's.
 
-The limit: a backup with a changed key check, a second changed byte and a matching CRC cannot be told from another key's, so its flow times out and is not reset.
-Seeds 240995, 8085785 and 8151187 build one by damaging a backup twice and recomputing the CRC, and are known to fail P5. Accidental damage fails the CRC and is reset in time.
-A gateway could call such a backup damaged once witnesses confirm its key, but two gateways with the same wrong file confirm each other, and would then reset intact flows.
+A gateway cannot tell a backup with a changed key check, a second changed byte and a matching CRC from another key's. Such a flow timed out, even if the other end's copy was intact.
+Seeds 240995, 8085785 and 8151187 build one by damaging a backup twice, and it was the cause of every reset that came over 8 s late among those that I traced.
+
+| option | verdict |
+|---|---|
+| A gateway calls it damaged once its peers confirm its key | Rejected. Two gateways with the same wrong file confirm each other, and would reset intact flows: P1 would pay for P5. `two_gateways_with_the_same_wrong_key_reset_nothing_while_they_are_the_whole_cluster` holds this. |
+| The holder's key summary must agree too | Rejected. Those two gateways become ready and overwrite it, and a restarted TUN agent has none. |
+| Heartbeats list the key checks in use | Not built. It is the next row's evidence, a period late and with a change of format. |
+| **The holder keeps the key check as it arrived** | Chosen. It denies a copy whose check has changed as *damaged*, and the usual repair follows. It fits the padding of the key id, so a flow stays within 512 bytes. |
+
+An endpoint that lies about its own copy can still make its own flow time out. So can a state file that is edited twice under valid checksums.

@@ -183,13 +183,20 @@ scripts, the checker and the faults, except reordering. It covers XDP, the TUN a
 
 ### Rules that changed
 
-The author of these changes also judged them, so they still need a second reader.
+A second reader, who wrote neither the check nor these changes, gives a verdict on each below the table.
 
 | old rule | why it was wrong | now |
 |---|---|---|
 | A server connection that is reset before its first byte is a broken flow. | `serve` now connects before it answers a SYN. | The *client* is judged instead: a reset needs a refusal in its proxy's log, or an endpoint fault. Before, any such client counted as refused. |
 | A flow is live and sealed from the server's accept. | The same. | From the server's first read. |
 | Another key under the same id must reset flows. | A gateway's own wrong key is no evidence. | For 1 s with that key, no flow may be reset. Then the key is retired, and the old limit for resets applies. |
+
+| change | second reader's verdict |
+|---|---|
+| the client is judged, not the unnamed server connection | Accepted. It is stricter for clients, all of which counted as refused before. Two gaps remain: any earlier fault of *any* endpoint excuses such a reset, as it did for the server's end, and a suppressed log line of any kind explains one client. Both concern only flows whose first byte never arrived. |
+| live and sealed from the first read | Accepted. The accept now precedes the arbitration of the tuple, so the old rule was wrong. P3 loses only the time until the first read, and a second flow on a tuple still overlaps the first one's later writes. |
+| another key under the same id resets nothing | Accepted, and stricter: `key_loss_time` is set only after that second, so a reset within it is `Broken`. One second is short, so few flows write in it. The scripted module `wrong_keys` holds 10 s. |
+| a plain flow's delay counts from TCP's first retransmission after a stale route (`4d4316c`) | Accepted for P4, which excludes packets lost at a failed gateway. It is wider than its reason: a stale route excuses every plain message that overlaps it, also one that the router sent to a live gateway. That adds at most about 1 s and twice the router's delay, and touches no rule but `SlowRecovery`. |
 
 ### Faults found
 

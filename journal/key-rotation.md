@@ -56,6 +56,27 @@ The simulator rotates keys in one seed of five, and retires by this same rule: 3
 A file may mix reloadable keys with ones that need a restart. Refusing it whole was the first plan, but then a pending change of `workers` would block an urgent revocation. The reload applies
 the reloadable keys and names the others. The code lists the reloadable keys, so a new key needs a restart until someone decides otherwise.
 
+## Which key seals
+
+Whether a gateway may seal or reseal had become three flags (*conflict*, *unshared*, *unconfirmed*), two timers and [a rule for each failing seed](bugs/gateway-with-wrong-key-file.md). They all answered one question with "stop":
+what if the activated key is not known to be the cluster's? Stopping has a price. In seeds 20018864, 20020115 and 4000005011 the last report of a *dead* peer lacked the new key, so its only survivor
+neither reset nor migrated flows for a lease, and missed P4 or P5.
+
+| option | verdict |
+|---|---|
+| One enum for the three flags | Not built. The same rules under one name, and the same stop. |
+| Trust failures and migrate under the keys that nobody disputes | Not built. It fixes those seeds, and adds a fourth rule. |
+| **Keep sealing with the newest key that the peers have** | Chosen. An unconfirmed key is simply not used yet, so the only states are *conflict* and *shared, with this key*. Resealing needs no guard of its own. |
+
+`KeyArbiter` has two further rules. It remembers one peer from the winning side of its last vote, for 120 s after a start or a lost vote. That replaces four special cases about verdicts that outlast their witnesses.
+And it returns to an older key only after losing a vote, since that key may be about to retire.
+
+| 60,000 seeds with a stale node, three eighths of them a wrong key file | failures from keys |
+|---|---|
+| first version | 1: a reload cleared the conflict *before* the vote, so the wrong gateway had a vote again, and won the tie as the older one (32242289) |
+
+A gateway that has retired a key also waited for any peer that still had it, even a dead one (30008920). A peer's old key now counts only while its report shows backups under it, or cannot tell yet.
+
 ## A dead backend
 
 A backend that was killed blocked `retire` until it was revoked on every gateway, which an autoscaled fleet cannot do. It now counts as dead after `--max-silence`, or when *exactly* the stated number of

@@ -1,12 +1,28 @@
-# Known failure: a clone registers before its original
+# A clone was served before its original
 
-**Found by** the simulator. `pumice sim --seed 20632260` still fails P1.
+**Found by** the simulator: five seeds lost a flow (P1) to a cloned backend. They had been read as one wrong filter in the simulator. They were three faults of the product and that filter.
 
-**Cause.** A backend is replaced under a new identifier, and a partition keeps it from registering. It is cloned at 1.17 s. The clone registers at both gateways and accepts a flow.
-The original registers at 1.35 s. Neither has ever seen its address change, so the lower address decides for the original, which denies the clone's flow.
+| seeds | cause | fix |
+|---|---|---|
+| 30869951 | A gateway resumed with the clone's heartbeats in its socket. Each one counted as a challenge to the original, so four were "unanswered" before any had left. | A challenge waits 40 ms. |
+| 30760029, 30760090 | The clone accepted a flow at one gateway after another had told it *fenced*. | A contested process rejects SYNs. |
+| 20632260, 30299174 | The copy was made before any gateway had answered, so the lower address won, against the process with the flows. | A rank, and then a lease, decide before the address. |
 
-**Why it is not fixed.** A gateway cannot tell a clone from an original that it has never heard. [The guarantees](../../docs/guarantees.md) allow a reset when a gateway hears one process of an identity without the other.
-Letting the process in lease win the tie would save this flow, but would fence the original, against the guarantee that a clone loses.
+**A fourth, found by reading.** A VM is suspended, a snapshot of it is restored elsewhere and serves for an hour, and the original resumes. It had kept its address for longer, so it fenced the live copy.
 
-The simulator means to keep within that assumption: `Gateway::is_hidden` hides a clone until the gateway serves its identity at another address. But it compares IP addresses, not identifiers, and
-here the dead predecessor at the same address was still in lease. Comparing identifiers would change the fault, so it needs an independent review.
+| rule for two copies of one incarnation | fails when |
+|---|---|
+| The longer-held address, as before | the original is the stale one |
+| The higher uptime | the snapshot is older than the suspension |
+| The one in lease | a resumed VM believes in its old leases, and any one gateway's acceptance makes that true |
+| **A copy raises its counter once every listed gateway has accepted it for a lease** | Chosen. It is monotonic and self-reported, so all gateways agree. A clone beside a running original is opposed, and never raises it. |
+
+**The filter.** With the three fixes and the old filter, 20632260 and 30299174 still failed. In both, two identical processes start within a lease, and each is accepted by a gateway that has not heard the other.
+One of them must be fenced with its flows, whatever the rule. [The guarantees](../../docs/guarantees.md#assumptions) say so, and the simulator's documented assumption is that a gateway hears a clone only after its original.
+`Gateway::is_hidden` implemented that by IP address, so the lease of a dead *predecessor* at that address let the clone in. It now asks for the original's incarnation. No verdict changed, and
+`copy_that_registers_first_keeps_its_flows_if_no_gateway_had_answered_either` scripts the order that the filter excludes.
+
+**Restored VMs as a seeded fault** found two more in their first 7,500 seeds. One is [a replay](replay-reopens-a-flow.md). In the other (32092899), routers sent a moved backend's segments to a gateway that could not send to it.
+That gateway still had the old address, out of lease, and dropped them as forged. It now relays them, as for an unknown sender.
+
+Tests: the module `failure_cases::stale_endpoints`.

@@ -37,6 +37,8 @@ Flows that such a gateway opens with no witness at all are still lost, so the si
 
 Tests: the module `failure_cases::wrong_keys`, and `gateway_with_another_cluster_secret_is_not_a_member` on real processes.
 
+The rules that follow have since been [replaced by one mechanism](../key-rotation.md#which-key-seals). Their seeds remain in the tests.
+
 Seed 7152380 found a feedback loop in a cluster split between two key files. A gateway in conflict is no witness, so its report ended the other side's conflict, whose report began a new one,
 and duplicated datagrams multiplied the exchange: 98,904 reports in 4 s. A report now only begins a conflict, and the timer ends it: 539 in the whole run.
 

@@ -31,3 +31,10 @@ connections were refused while a backend listened. The other algorithms drew ane
 | **the first pick, then the others in weighted rendezvous order** | chosen: the rejecter's own score is the cursor, so the gateway stays stateless |
 
 A walk through 3,000 stopped servers would multiply each SYN's cost by 255, so retries beyond the eighth share a token bucket.
+
+The seeded fault `DeadServers` then found two more, in its first 1,300 seeds.
+
+| seed | cause | fix |
+|---|---|---|
+| 31037371 | A restarted gateway had heard only backends whose servers were down, and refused. | During its first lease it answers `Unreachable`, as it does without any backend. |
+| 31056830 | Each duplicate of a `Syn` or `Reject` forked the walk. With half of all datagrams duplicated and 17 backends, a few SYNs became 100,000 datagrams. | A worker remembers the latest attempt of recent walks, and drops a rejection that a long one has passed. My first version remembered each rejection for 500 ms, which also stopped the walk of a repeated SYN. |

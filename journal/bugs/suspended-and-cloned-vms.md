@@ -23,7 +23,7 @@ Each rule therefore compares only values that the processes report, and a unit t
 The rank is the counter, frozen one lease after the first acceptance. A process that really starts beside a rival in lease has been told to raise its counter by then. A VM that is suspended in
 its first lease has no rank, and gets one from any gateway that lists it as former.
 
-For one incarnation at two addresses, each answer tells the process its observed address, and it reports the uptime at which that last changed. The lower value is the original. A move
+For one incarnation at two addresses, each answer tells the process its observed address, and it reports the uptime at which that last changed. The lower value is the original, unless [a copy has replaced it](clone-registers-before-the-original.md). A move
 needs four unanswered challenges to the old address, so a real change of address now takes about 0.75 s instead of a round trip. Moving first and moving back was rejected: the clone would deny flows meanwhile.
 A clone's goodbye would also have ended the original, so a goodbye without a nonce now counts only from the registered address.
 
