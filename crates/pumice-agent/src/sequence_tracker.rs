@@ -174,9 +174,13 @@ impl SequenceTracker {
         }
     }
 
+    pub fn is_probe_optional(&self) -> bool {
+        self.flags.contains(Flags::PROBE_OPTIONAL)
+    }
+
     /// Ends the wait for an optional probe. Returns whether that began the current wait.
     pub fn try_cancel_optional_probe(&mut self) -> bool {
-        let is_optional = self.flags.contains(Flags::PROBE_OPTIONAL);
+        let is_optional = self.is_probe_optional();
         if is_optional {
             self.cancel_confirmation();
         }

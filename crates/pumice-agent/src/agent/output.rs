@@ -113,7 +113,8 @@ impl Agent {
                 (flow.address_counter).write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
             }
         }
-        self.io.link.add_trace(flow.token, expects_reply);
+        let is_reply_required = expects_reply && !flow.sequences.is_probe_optional();
+        self.io.link.add_trace(flow.token, is_reply_required);
     }
 
     /// Sends a SYN or a SYN-ACK, with its MSS clamped to the path.
