@@ -57,8 +57,9 @@ impl Agent {
         // The gateway holds the segment. If that needs no answer, only a probe reveals a lost proof.
         if !self.follow_migration(arrival, index) {
             self.probe_path(now, self.flows[index].get_id(index));
-        } else if self.config.anycast.is_some() {
-            // Routers may give the proof to another gateway than the one that holds the segment.
+        } else if self.config.anycast.is_some() && !segment_counter.is_after(record_counter) {
+            // Routers may give the proof to another gateway than the one that holds the segment. If the
+            // last proof has failed, this one may too, and only the timer may repeat the segment.
             self.repeat_segment(now, index);
         }
         Ok(())
