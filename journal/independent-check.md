@@ -234,5 +234,10 @@ In the last row no flow broke, stalled, was rerouted or saw a wrong byte. The me
 | loopback 5 | one message, 3.0 s | Unknown. Its backend was cut off for 4 s, and then all gateways were replaced. It took 3.2 s on `7bda1fa` and 1.5 s on `46501ff`. |
 | loopback 24 | two resets after 4.6 and 4.7 s, against 4 | Unknown. The sealing key was retired, and two of three gateways were paused. It also failed on `f126b17`. |
 
+The causes, found later:
+
+- **Routed 18 and 22.** The restarted agent now ends Linux's backoff with ICMP "no route" errors, which RFC 6069 defines for this. No ACK can do it: Linux restarts its timer only for one that advances.
+  Making the device drop with an error while no agent runs would prevent the backoff, but a detached TUN device reports success. Test: `restarted_agent_ends_the_backoff_of_its_sockets`.
+
 Of 43 scripted reproductions of faults of `a584a08`, 42 pass on `47540fe`. The other needs connections to open while the only gateway has a retired key. With a healthy gateway back after 5 s,
 none of its 50 flows is reset, but the last one opens only after 12.5, 13.2 and 21.8 s in three runs, which exceeds that script's 10 s.

@@ -37,4 +37,4 @@ The seeded fault `DeadServers` then found two more, in its first 1,300 seeds.
 | seed | cause | fix |
 |---|---|---|
 | 31037371 | A restarted gateway had heard only backends whose servers were down, and refused. | During its first lease it answers `Unreachable`, as it does without any backend. |
-| 31056830 | Each duplicate of a `Syn` or `Reject` forked the walk. With half of all datagrams duplicated and 17 backends, a few SYNs became 100,000 datagrams. | A worker remembers the latest attempt of recent walks, and drops a rejection that a long one has passed. My first version remembered each rejection for 500 ms, which also stopped the walk of a repeated SYN. |
+| 31056830 | Each duplicate of a `Syn` or `Reject` forked the walk. With half of all datagrams duplicated and 17 backends, a few SYNs became 100,000 datagrams. | A worker remembers the latest attempt of recent walks, and drops a rejection that its walk has passed. My first version remembered each rejection for 500 ms, which also stopped the walk of a repeated SYN. My second spared the first eight attempts, which alone multiply a SYN by 650 (33375196). |

@@ -4,6 +4,7 @@
 //! killing and restarting it breaks no flow. `docs/agent.md` is the user's guide.
 
 mod agent;
+mod backoff;
 mod bridge;
 mod cleanup;
 mod coalescer;

@@ -75,6 +75,37 @@ fn sockets_see_no_error_while_no_agent_runs() {
 }
 
 #[test]
+fn restarted_agent_ends_the_backoff_of_its_sockets() {
+    let Some(network) = Network::start(&["ss"]) else {
+        return;
+    };
+    let mut agents = network.start_agents();
+    let listener = network.listen();
+    let pairs = [SERVICE_IPV4, SERVICE_IPV6].map(|address| network.open_pair(&listener, address));
+    agents.iter_mut().for_each(|agent| agent.process.kill());
+    for (_, server) in &pairs {
+        (&*server).write_all(b"queued").unwrap();
+    }
+    let count_backoffs = || {
+        let sockets = network.backend.run("ss -Htni");
+        let exponents =
+            (sockets.split_whitespace()).filter_map(|field| field.strip_prefix("backoff:"));
+        exponents
+            .filter(|text| text.parse::<u8>().unwrap() >= 5)
+            .count()
+    };
+    wait_until("both sockets have backed off", || count_backoffs() == 2);
+    // Nothing acknowledges the data, so only the agent can lower the exponent.
+    agents[1].restart(&network.backend);
+    assert_eq!(count_backoffs(), 0);
+    agents[0].restart(&network.client);
+    for (client, server) in &pairs {
+        std::io::Read::read_exact(&mut &*client, &mut [0; 6]).unwrap();
+        exchange_messages(client, server);
+    }
+}
+
+#[test]
 fn torn_slot_resets_only_its_own_flow() {
     let Some(network) = Network::start(&[]) else {
         return;

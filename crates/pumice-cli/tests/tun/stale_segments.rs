@@ -1,12 +1,13 @@
 //! Segments of a live session that its socket must not take: late copies and inexact resets.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use pumice_testbed::{FilterAction, LinkFilter};
+use pumice_testbed::{FilterAction, LinkFilter, wait_for_value, wait_until};
 use pumice_wire::{Datagram, Frame, Packet, PacketBuilder, SegmentHeader, TcpFlags};
+use socket2::SockRef;
 
 use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4};
 use crate::streams::assert_reset;
@@ -125,4 +126,55 @@ fn only_a_reset_with_the_exact_sequence_number_ends_a_flow() {
         );
     }
     assert_reset(&flow.client);
+}
+
+#[test]
+fn replay_does_not_reopen_a_reset_flow_whose_syn_got_a_cookie() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    network.backend.set_sysctl("net/ipv4/tcp_syncookies", "2");
+    let mut client_agent = network.start_client_agent(&format!("--bind {CLIENT_IP}:{CLIENT_PORT}"));
+    let backend_agent = network.start_backend_agent("");
+    let (sender, datagrams) = mpsc::channel();
+    let _filter = LinkFilter::start(&network.router, CLIENT_IP, move |bytes| {
+        let _ = sender.send(bytes.to_vec());
+        FilterAction::Pass
+    });
+    let listener = network.listen();
+    let (mut client, mut server) = network.open_pair(&listener, SERVICE_IPV4);
+    client.write_all(b"request").unwrap();
+    server.read_exact(&mut [0; 7]).unwrap();
+    let capture = Vec::from_iter(datagrams.try_iter());
+    SockRef::from(&client)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    drop(client);
+    assert_reset(&server);
+    drop(server);
+    wait_until("the flow is gone", || backend_agent.get_status().flows == 0);
+
+    client_agent.process.kill();
+    let bind = || {
+        network
+            .client
+            .call(|| UdpSocket::bind((CLIENT_IP, CLIENT_PORT)))
+            .ok()
+    };
+    let socket = wait_for_value("the agent's port is free", bind);
+    let replay_capture = || {
+        for datagram in &capture {
+            socket
+                .send_to(datagram, network.cluster.get_data_addresses()[0])
+                .unwrap();
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    wait_until("the replayed SYN is offered", || {
+        replay_capture();
+        backend_agent.get_status().flows == 1
+    });
+    (0..3).for_each(|_| replay_capture());
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -36,13 +36,13 @@ impl Default for RecentSearches {
 }
 
 impl RecentSearches {
-    /// Records the rejection of `attempt`, unless a long search has already passed it.
+    /// Records the rejection of `attempt`, unless the search has already passed it. The first rejection
+    /// starts a new search.
     fn try_advance(&mut self, now: Instant, nonce: Nonce, attempt: u8) -> bool {
         let slot = &mut self.0[nonce.0 as usize % SEARCH_SLOT_COUNT];
         let (last_nonce, last_attempt, expires_at) = *slot;
-        let is_duplicate = last_nonce == nonce
-            && now < expires_at
-            && (MIN_BACKEND_RETRIES..=last_attempt.into()).contains(&attempt.into());
+        let is_duplicate =
+            last_nonce == nonce && now < expires_at && (1..=last_attempt).contains(&attempt);
         if !is_duplicate {
             *slot = (nonce, attempt, now + SEARCH_RETENTION);
         }
@@ -81,7 +81,9 @@ impl<'a> Turn<'a> {
             self.send_cookie(&opener_route, record.nonce);
             return Ok(());
         }
-        if !(self.state.recent_searches).try_advance(self.now, record.nonce, rejection.attempt) {
+        // The SYN with a cookie repeats the search of the one without.
+        let search_id = Nonce(record.nonce.0 ^ u64::from(rejection.is_validated));
+        if !(self.state.recent_searches).try_advance(self.now, search_id, rejection.attempt) {
             return Err(DropReason::StaleAnswer);
         }
         if rejection.reason == RejectReason::NotListening {

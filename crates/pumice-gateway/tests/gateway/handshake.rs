@@ -383,7 +383,7 @@ fn syn_reaches_the_only_listening_backend_of_forty_and_visits_none_twice() {
                 let offer = Offer::parse(output.get_only_frame(backend));
                 let rejection = offer.encode_reject(backend, RejectReason::NotListening, 0);
                 output = gateway.send_datagram(backend, &rejection);
-                if visited.len() > 8 {
+                if visited.len() > 1 {
                     assert_eq!(gateway.send_datagram(backend, &rejection).0, []);
                 }
             }

@@ -19,6 +19,8 @@ use super::netlink::Netlink;
 const NO_COOKIE: [u8; 8] = [u8::MAX; 8];
 /// The offsets of `tcpi_bytes_acked` and `tcpi_bytes_received` in `struct tcp_info`.
 const BYTE_COUNT_OFFSETS: [usize; 2] = [120, 128];
+/// The offset of `tcpi_backoff`.
+const BACKOFF_OFFSET: usize = 4;
 /// Each answer takes about 1 KiB of a receive buffer whose default size is 208 KiB.
 const BATCH_LENGTH: usize = 64;
 
@@ -41,6 +43,8 @@ pub struct SocketInfo {
     /// The sequence numbers that the peer has acknowledged, of which only an opener counts its SYN,
     /// and those received after the peer's SYN. A socket in TIME_WAIT or SYN-RECEIVED has none.
     pub byte_counts: Option<(u64, u64)>,
+    /// How often its retransmission timeout has doubled.
+    pub backoff: u8,
 }
 
 /// Queries the TCP sockets of one network namespace. A tuple's source is its local end.
@@ -140,6 +144,10 @@ fn build_request(
 /// IPv4-mapped addresses become IPv4.
 fn convert_response(socket: &InetResponse) -> SocketInfo {
     let id = &socket.header.socket_id;
+    let tcp_info = socket.nlas.iter().find_map(|attribute| match attribute {
+        Nla::TcpInfo(bytes) => Some(bytes),
+        _ => None,
+    });
     SocketInfo {
         tuple: Tuple {
             source: InnerAddress {
@@ -151,10 +159,8 @@ fn convert_response(socket: &InetResponse) -> SocketInfo {
                 port: id.destination_port,
             },
         },
-        byte_counts: socket.nlas.iter().find_map(|attribute| {
-            let Nla::TcpInfo(bytes) = attribute else {
-                return None;
-            };
+        backoff: (tcp_info.and_then(|bytes| bytes.get(BACKOFF_OFFSET).copied())).unwrap_or(0),
+        byte_counts: tcp_info.and_then(|bytes| {
             let [acknowledged, received] = BYTE_COUNT_OFFSETS
                 .map(|offset| Some(u64::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?)));
             acknowledged.zip(received)

@@ -9,6 +9,7 @@ use pumice_io::tun::{SocketDiagnostics, SocketInfo, SocketState};
 use pumice_wire::{Instant, Tuple};
 
 use super::Bridge;
+use crate::backoff::Backoff;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
 use crate::records::Handshake;
@@ -81,15 +82,21 @@ impl Bridge {
     }
 
     /// Takes the restored flows' sequence numbers from their sockets. Resets each socket on an inner
-    /// address that has no flow, unless its connection stays within the host.
+    /// address that has no flow, unless its connection stays within the host. Returns the flows' sockets
+    /// that have backed off.
     pub fn reconcile_sockets(
         &mut self,
         now: Instant,
         diagnostics: &mut SocketDiagnostics,
-    ) -> io::Result<()> {
-        let sockets = diagnostics.list_sockets()?;
+    ) -> io::Result<Vec<Backoff>> {
+        let (sockets, mut backoffs) = (diagnostics.list_sockets()?, Vec::new());
         let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
-        for SocketInfo { tuple, byte_counts } in sockets {
+        for SocketInfo {
+            tuple,
+            byte_counts,
+            backoff,
+        } in sockets
+        {
             if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
                 let Some(connection) = self.connections.get_mut(id) else {
                     continue;
@@ -100,6 +107,11 @@ impl Bridge {
                         connection.handshake.get_sequences(byte_counts);
                     self.agent
                         .restore_sequences(id, send_unacknowledged, receive_next);
+                    backoffs.extend((backoff > 0).then_some(Backoff {
+                        tuple,
+                        sequence: send_unacknowledged - connection.handshake.sequence_offset,
+                        doubling_count: backoff,
+                    }));
                 }
             } else if self.inner_addresses.contains(&tuple.source.ip)
                 && !self.inner_addresses.contains(&tuple.destination.ip)
@@ -114,7 +126,7 @@ impl Bridge {
                 self.counters.orphaned_sockets += 1;
             }
         }
-        Ok(())
+        Ok(backoffs)
     }
 
     pub fn handle_notices(&mut self, now: Instant, output: &mut Coalescer) {
