@@ -9,7 +9,7 @@ so the first failover ended every such flow. So did a rebinding, or a move to an
 |---|---|---|
 | What proves a new address? | A challenge with a stateless cookie, answered under the handshake's nonce. | Following any segment's source: one observed datagram would redirect a flow. |
 | How do other gateways learn it? | A counter in each segment makes older cache entries miss. It is in the inner IP header, so it costs no byte. | Telling every gateway: 40 messages a migration, and a lost one leaves a stale entry. |
-| Who stores it first? | The holder. The device's next segment then fetches it like any miss. | Caching at the proof: it saves a query, but a lost `Repair` goes unnoticed until that gateway dies. |
+| Who stores it first? | The holder, whose answer releases the held segment. | Caching at the proof: it saves a query, but a lost `Repair` goes unnoticed until that gateway dies. |
 | How does a reply pass a filtering NAT? | The holder copies ACKs, resends and first segments to the device's gateway, if the device marks its packets. | Alternating resends between the two gateways. Copies without the mark: they failed the test of a saturated host link. |
 | What keeps an idle mapping? | One keepalive for the host, with all idle flows on that gateway. | One for each flow or each gateway. |
 
@@ -36,11 +36,85 @@ With devices behind NATs, 29 of the first 10,000 seeds failed.
 | Keepalives tried dead gateways one by one. | An unanswered keepalive starts a search. |
 | A gateway that could not seal ignored proofs. | It answers `Unreachable`. |
 
+## The collapse of `storm-nat`
+
+The first design dropped a challenged segment, and the device resent it after its proof. `storm-nat` never passed: one run stalled 93 s, and three used 2.6 times the CPU of `storm` before they were stopped.
+The suspects were proofs that bypass the deep queue, a million first keepalives, the lab's NAT and the cost of a migration. **None of them was the cause.**
+
+A quarter-size copy on 8 cores (`cc45dc8`) failed P4 for 137,523 flows, and its gateways counted **1,290,065 migrations for 79,000 flows that had lost a gateway**. It was a livelock:
+
+1. A slow gateway makes the device try a second one, so both owe it a challenge.
+2. The first challenge draws proof 1 and a resend, the second proof 2 and a resend.
+3. By the time the first gateway has fetched the backup, it names the second address. So it challenges the resend, and so does the second gateway after proof 3.
+
+No timer takes part, so no backoff ends it, and its own load keeps the gateways slow. One flow and a holder that answers after 400 ms reproduce it: that flow timed out, against P1
+(`slow_gateways_do_not_take_a_flow_from_each_other`). The table of recent proofs could not help, since it told challenges apart by cookie and age.
+Now a challenge names the counter of its segment, and the device ignores any but its current one. That needs no state, and the table is gone.
+
+## The frames of one flow
+
+| frames at the survivor, for request, response and ACK | no NAT | first design | now |
+|---|---|---|---|
+| from the device | request, ACK | and proof, request again | and proof |
+| to the device | response | and challenge, `AddressUpdate` | and challenge |
+| to the backend | query, request, ACK | and `Repair`, second query | and `Repair` |
+| from the backend | backup, response | and two backups | and one backup |
+| all; of them in a datagram of their own | 8; 3 | 16; 7 | 12; 5 |
+
+- **The gateway holds the segment** in its recovery until the holder's backup has the new address. So a flow queues once, and an upload loses no window.
+- **`AddressUpdate` is gone.** The device's copy serves only to open the record, for which any address will do. The price is a round trip to the holder once the handshake's key has retired, and a restarted TUN agent that counts from 0 until a challenge corrects it.
+
+| considered, not built | frames | why not |
+|---|---|---|
+| Cache at the proof | 11 | It saves one bundled frame. The holder would have to drop segments until a lost `Repair` is repeated. |
+| Challenge before the query, and use the device's copy | 8 | The device cannot know that this gateway sees another port, so every other NAT would pay an outside round trip. It also bypasses the holder's window. |
+
+| quarter size, 8 cores, one run each | gateway µs a flow | packets a flow | stall max, ms | migrations | P4 |
+|---|---|---|---|---|---|
+| no NAT, `cc45dc8` | 14.7 | 3.9 | 456 | 0 | held |
+| long flows behind NATs, `cc45dc8` | 51.4 | 10.2 | 10,595 | 1,290,065 | violated |
+| all devices behind NATs, `df4bde3` | 18.1 | 3.8 | 592 | 79,975 | held |
+
+The last row has both changes, and the lab's NAT no longer polls again after every batch. Their shares were not measured apart.
+
+## The last ACK
+
+A device in TIME-WAIT sent nothing. If its last ACK died with its gateway or mapping, the backend's FIN could not pass the NAT, and the backend timed out: 1 of 1,600 short connections in a small run.
+
+| option | cost of a close | verdict |
+|---|---|---|
+| The backend takes a timeout in LAST-ACK for a close | none | Wrong if data is unacknowledged too, and 120 s late. |
+| A keepalive after the close | 2 datagrams | It shows that the gateway lives, not that the ACK arrived. |
+| Treat the ACK like an RST: probe until denied | 3 datagrams, a query and a reset in the metrics | Too costly. |
+| The backend sends `Deny` (closed) unasked | 1 datagram | It leaves the XDP path, and every close would count as a reset. |
+| **The backend sends an empty segment with PSH** | 1 datagram | Chosen (`16f2ed4`). Gateways forward it like any other. |
+
+Only a device behind a NAT that closes first pays. It used to learn of its NAT from its first keepalive, so every short-lived device would have paid. `Accept` now carries the hash of the observed address.
+That also removed the first keepalive of a device without a NAT, and the probe of every flow after the first keepalive of one behind a NAT.
+
+## A month over IPv6
+
+A keepalive and its reply every 28 s are 11.7 MB over IPv6, and 8.9 MB even with empty payloads. A longer interval fails on Linux's 30 s, so the reply had to go.
+
+| 12 flows, MB in 30 days | IPv4 | IPv6 |
+|---|---|---|
+| before, over a window with one TCP keepalive and one list fetch | 9.95 | 14.22 |
+| every second keepalive has no reply, over IPv6 | 9.95 | 10.97 |
+| the backend's TCP keepalive waits one pass, so that both ends do not probe at once | 9.36 | 10.15 |
+| the list is checked hourly instead of every 15 min, measured over 13 h | 8.74 | 9.39 |
+
+The earlier 9.37 MB came from a window of 3 h, which held one TCP keepalive where a month has one in about 2.2 h. Over IPv6 a dead gateway is now noticed after 64 s instead of 36, so IPv4 keeps every reply.
+
+## What 60,000 more seeds found
+
+| cause | seeds | fix |
+|---|---|---|
+| The device's gateway is cut off from its backend for good, and keeps answering keepalives. A push times out (P1). This was a documented limit. | 4 of 30,000 | `PathFailure`, through another gateway (`bacf14c`). Naming holders in keepalives would take one interval for each flow. |
+| Every gateway that the device reaches is starting and may not seal (P4). | 3 | It seals under the key of the holder's own copy, which it has just opened. |
+| Behind routers, the proof reaches another gateway than the held segment (P4). | 1 | The device resends there. Resending after every proof looped while proofs failed, so it does so only after the first. |
+| The checker took an optional probe for a segment that must end in a reset. | 1 | Its trace no longer says so. |
+
 ## Open
 
-- **A lost last ACK.** A device in TIME-WAIT sends nothing, so the backend's repeated FIN cannot pass its NAT through another gateway. A small lab run lost 1 of 1,600 short connections so.
-  Confirming the last ACK would cost every connection two more datagrams. The seeds excuse the case, and `storm-nat` has no NAT in front of its short connections.
-- **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without.
-- **Seed 4000005011 fails P4 by 0.24 s.** Routers keep its device on a starting gateway that knows no peer, and so may neither seal nor relay. The other 10,999 of the first 11,000 seeds pass.
-- **`storm-nat` has not passed.** At a thirtieth of its size it does, with twice the gateway CPU for each flow of the storm. Its one complete run had 12 cores of a busy machine: P1 held, but 1,045,189
-  flows missed P4, and the longest stall was 93 s. The cause is not isolated. Besides the lack of CPU, proofs pass no queue or window at a gateway, and 1.26 million devices send their first keepalive during the sweep.
+- **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without. This was not measured again.
+- **The XDP program migrates nothing.** A challenged flow goes to a worker.

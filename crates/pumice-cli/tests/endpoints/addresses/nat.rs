@@ -93,6 +93,37 @@ fn flows_survive_a_rebinding_and_a_failover_behind_a_masquerade() {
 }
 
 #[test]
+fn backend_closes_although_the_last_ack_is_lost_with_the_mapping() {
+    let Some(mut network) = Network::start(Family::Ipv4, |_, _| {}) else {
+        return;
+    };
+    network.set_nat(1, "", RANDOM_PORTS);
+    let device = network.start_device(|_| {});
+    let (backend, mut pairs) = network.open_pairs(&device);
+    run(&network.host.runtime, async {
+        for [device_end, backend_end] in &mut pairs {
+            device_end.shutdown().await.unwrap();
+            assert_eq!(backend_end.read(&mut [0]).await.unwrap(), 0);
+        }
+    });
+    // The FINs still reach the device, but its ACKs stop at the router.
+    network.router.run(
+        "nft table inet filter { chain outbound { type filter hook forward priority filter ; iifname host drop ; } ; }",
+    );
+    run(&network.host.runtime, async {
+        for [mut device_end, backend_end] in pairs {
+            drop(backend_end);
+            assert_eq!(device_end.read(&mut [0]).await.unwrap(), 0);
+        }
+    });
+    assert_eq!(backend.get_status().active_flow_count, 8);
+    network.set_nat(2, "", RANDOM_PORTS);
+    wait_until("the backend has closed every flow", || {
+        backend.get_status().active_flow_count == 0
+    });
+}
+
+#[test]
 fn anycast_address_works_behind_a_masquerade() {
     let anycast: SocketAddr = "10.9.3.9:7400".parse().unwrap();
     let Some(mut network) = Network::start(Family::Ipv4, |_, _| {}) else {
@@ -143,8 +174,12 @@ fn device_learns_the_advertised_addresses_of_gateways_behind_a_nat() {
 
 #[test]
 fn idle_device_receives_pushes_behind_a_nat_or_a_firewall() {
-    for is_firewall in [false, true] {
-        let Some(mut network) = Network::start(Family::Ipv4, |_, _| {}) else {
+    for (family, is_firewall) in [
+        (Family::Ipv4, false),
+        (Family::Ipv4, true),
+        (Family::Ipv6, false),
+    ] {
+        let Some(mut network) = Network::start(family, |_, _| {}) else {
             return;
         };
         // A NAT chain sees only the first datagram of each exchange.

@@ -151,6 +151,32 @@ fn device_undoes_a_forwarded_proof_by_itself() {
 }
 
 #[test]
+fn only_the_holder_can_report_a_path_failure() {
+    let (mut cluster, gateway, connection, _) = draw_challenge();
+    let (gateway, backup) = (
+        cluster.get_address(gateway),
+        copy_backup(&mut cluster, connection.acceptor),
+    );
+    let frame = Frame::PathFailure {
+        gateway,
+        backup: Backup(&backup),
+    };
+    cluster.inject(0, Datagram::from_frame(STRANGER, gateway, frame));
+    cluster.run_for(SECOND);
+    assert_eq!(
+        cluster.sum_counters().get_drop(DropReason::Unauthenticated),
+        1
+    );
+    assert_eq!(
+        count_frames(&cluster, |_, frame| matches!(
+            frame,
+            Frame::Unreachable { .. }
+        )),
+        0
+    );
+}
+
+#[test]
 fn flow_cannot_migrate_to_a_source_that_its_service_excludes() {
     let mut cluster = TestCluster::new();
     cluster.settings.services[0].allowed_sources = Some(vec!["10.2.0.0/16".parse().unwrap()]);
