@@ -16,12 +16,7 @@ fn main() {
     if env::var_os("CARGO_FEATURE_XDP").is_none() {
         return;
     }
-    build_program("xdp");
-    build_program("tc");
-}
-
-fn build_program(name: &str) {
-    println!("cargo::rerun-if-changed=../pumice-{name}");
+    println!("cargo::rerun-if-changed=../pumice-xdp");
     println!("cargo::rerun-if-changed=../pumice-wire/src");
     let get_variable = |name| env::var_os(name).expect("cargo sets the variable");
     let target = match get_variable("CARGO_CFG_TARGET_ENDIAN").to_str() {
@@ -31,12 +26,7 @@ fn build_program(name: &str) {
     // The outer cargo holds the lock of its own target directory.
     let target_directory = PathBuf::from(get_variable("OUT_DIR"));
     let status = Command::new(get_variable("CARGO"))
-        .args([
-            "rustc",
-            "--locked",
-            &format!("--package=pumice-{name}"),
-            "--lib",
-        ])
+        .args(["rustc", "--locked", "--package=pumice-xdp", "--lib"])
         .args(["--crate-type=cdylib", "--profile=bpf", "-Zbuild-std=core"])
         .args(["--target", target, "--target-dir"])
         .arg(&target_directory)
@@ -48,14 +38,8 @@ fn build_program(name: &str) {
         .status();
     assert!(
         status.is_ok_and(|status| status.success()),
-        "cannot build pumice-{name}; docs/xdp.md lists the tools that it needs"
+        "cannot build pumice-xdp; docs/xdp.md lists the tools that it needs"
     );
-    let object = target_directory
-        .join(target)
-        .join(format!("bpf/libpumice_{name}.so"));
-    println!(
-        "cargo::rustc-env=PUMICE_{}_OBJECT={}",
-        name.to_uppercase(),
-        object.display()
-    );
+    let object = target_directory.join(target).join("bpf/libpumice_xdp.so");
+    println!("cargo::rustc-env=PUMICE_XDP_OBJECT={}", object.display());
 }

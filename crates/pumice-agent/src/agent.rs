@@ -8,7 +8,6 @@ mod discovery;
 mod input;
 mod migration;
 mod nat;
-mod offload;
 mod opener;
 mod output;
 mod plain_handshake;
@@ -32,7 +31,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slab::Slab;
 
-pub use self::offload::Encapsulation;
 pub use self::restore::{Identity, SavedFlow, SavedPhase};
 use crate::backup_store::KeyUsages;
 use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, RefreshTimer, TokenCodec};

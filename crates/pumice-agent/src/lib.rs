@@ -26,9 +26,7 @@ mod status;
 mod timer_queue;
 mod tombstones;
 
-pub use agent::{
-    Agent, Delivery, Encapsulation, Identity, Notice, NoticeKind, SavedFlow, SavedPhase,
-};
+pub use agent::{Agent, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedPhase};
 pub use config::AgentConfig;
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};

@@ -61,8 +61,6 @@ pub(crate) struct Link {
     pub is_unbundled_requested: bool,
     /// Whether that request is ignored.
     pub is_bundling_forced: bool,
-    /// Whether segments make no datagram, because the transport has sent them.
-    pub is_muted: bool,
     is_tracing: bool,
     /// Each trace with the index of its datagram.
     indexed_traces: Vec<(usize, Trace)>,
@@ -81,7 +79,6 @@ impl Link {
             flags,
             is_unbundled_requested: false,
             is_bundling_forced: false,
-            is_muted: false,
             is_tracing: config.is_tracing,
             indexed_traces: Vec::new(),
             sorted_traces: Vec::new(),
@@ -94,7 +91,7 @@ impl Link {
     }
 
     #[inline]
-    pub fn get_route(&self, target: Target) -> Route<'static> {
+    fn get_route(&self, target: Target) -> Route<'static> {
         let mut flags = self.flags;
         flags.set(DatagramFlags::ANYCAST, self.anycast == Some(target.address));
         Route {

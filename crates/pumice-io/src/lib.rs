@@ -38,8 +38,6 @@ mod send;
 mod send_queue;
 mod socket;
 mod socket_group;
-#[cfg(feature = "xdp")]
-pub mod tc;
 pub mod tun;
 #[cfg(feature = "xdp")]
 pub mod xdp;

@@ -99,12 +99,6 @@ impl TunAgent {
             config.max_batch_delay,
         )
         .map_err(TunError::describe("create an eventfd"))?;
-        #[cfg(feature = "tc")]
-        if config.offload != crate::OffloadMode::Off
-            && let Err(error) = path.start_offload(diagnostics.device_index, config.offload)
-        {
-            tracing::warn!(%error, "cannot load the tc program; forwarding in user space");
-        }
         let local_addresses = (config.listeners.iter()).flat_map(|listener| {
             addresses
                 .iter()

@@ -40,8 +40,6 @@ pub struct TunCounters {
     pub unsupported_packets: u64,
     /// Datagrams and packets that the kernel did not take.
     pub write_errors: u64,
-    /// Segments that the tc program has forwarded.
-    pub offloaded_packets: u64,
 }
 
 /// The connections, by the index of their flow. `max_flows` bounds them.
@@ -111,10 +109,6 @@ pub(super) struct Bridge {
     pub host_addresses: HashSet<IpAddr>,
     /// Why the last repair of the device and its routing has failed.
     pub host_error: Option<String>,
-    /// The flows that have had a segment, a notice or an ending in this turn.
-    pub changed_ids: Vec<FlowId>,
-    /// Whether packets come from the tc program, which has added their sequence offset.
-    pub is_replaying: bool,
     inner_addresses: Vec<IpAddr>,
     segment_limits: SegmentLimits,
     held_segments: accept::HeldSegments,
@@ -134,8 +128,6 @@ impl Bridge {
             agent,
             host_addresses: HashSet::new(),
             host_error: None,
-            changed_ids: Vec::new(),
-            is_replaying: false,
             moderator: Moderator::default(),
             segment_limits: SegmentLimits { ipv4, ipv6 },
             held_segments: accept::HeldSegments::default(),
@@ -153,17 +145,6 @@ impl Bridge {
     pub fn find_origin(&mut self, tuple: &Tuple) -> Option<Origin> {
         let id = self.agent.find_flow_by_tuple(tuple)?;
         self.connections.get_mut(id)?.origin.as_deref().copied()
-    }
-
-    /// The tuple, both ends' next sequence numbers and the local offset, if the flow is open.
-    #[cfg(feature = "tc")]
-    pub fn get_offload_state(&mut self, id: FlowId) -> Option<(Tuple, ([u32; 2], u32))> {
-        let connection = self.connections.get_mut(id)?;
-        let sequences = connection.get_offload_sequences()?;
-        Some((
-            connection.tuple,
-            (sequences, connection.handshake.sequence_offset),
-        ))
     }
 
     /// Marks the handshake as complete, and saves that. Returns `false` if the flow has failed.

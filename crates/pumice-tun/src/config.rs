@@ -56,17 +56,6 @@ pub struct TunListener {
     pub offer: OfferSource,
 }
 
-/// When a tc program carries established flows. Only a build with the feature `tc` has one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OffloadMode {
-    /// Never.
-    Off,
-    /// While there are too few packets to bundle.
-    Auto,
-    /// At any load.
-    Always,
-}
-
 /// The settings of [`TunAgent`](super::TunAgent). `docs/agent.md` describes them.
 #[derive(Clone, Debug)]
 pub struct TunConfig {
@@ -83,8 +72,6 @@ pub struct TunConfig {
     pub queue_count: u8,
     /// The longest that a packet waits for its batch, while thousands of idle flows resume each second.
     pub max_batch_delay: Duration,
-    /// When a tc program carries established flows.
-    pub offload: OffloadMode,
     /// How long flows may continue after a request to stop.
     pub drain_timeout: Duration,
 }

@@ -168,14 +168,6 @@ impl Connection {
         self.local_fin != Fin::Absent
     }
 
-    #[cfg(feature = "tc")]
-    pub fn get_offload_sequences(&self) -> Option<[u32; 2]> {
-        let (own, peer) = (self.position?, self.peer_position?);
-        (self.stage == Stage::Established
-            && (self.local_fin, self.remote_fin) == (Fin::Absent, Fin::Absent))
-            .then_some([own.send_next.0, peer.send_next.0])
-    }
-
     pub fn is_closed(&self) -> bool {
         (self.local_fin, self.remote_fin) == (Fin::Acknowledged, Fin::Acknowledged)
     }

@@ -30,9 +30,6 @@ const READ_BATCH_BYTES: usize = 1 << 16;
 const MAX_DRAIN_BATCH_COUNT: usize = 8;
 const MIN_DRAIN_PACKET_COUNT: usize = 32;
 
-/// The longest that the segments which the tc program has forwarded wait for their replay.
-const REPLAY_INTERVAL: Duration = Duration::from_millis(5);
-
 /// A deleted device is always readable, so its reader sleeps this long between attempts.
 const DETACHED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -53,11 +50,6 @@ pub(super) struct DataPath {
     busy_poll: BusyPoll,
     /// The least duration of a turn while the bridge's moderator is active.
     max_batch_delay: Duration,
-    /// The tc program, which is locked after `bridge`.
-    #[cfg(feature = "tc")]
-    offload: std::sync::OnceLock<Mutex<crate::offload::Offload>>,
-    /// The ring of the segments that it has forwarded.
-    ring: std::sync::OnceLock<std::os::fd::OwnedFd>,
 }
 
 /// The running threads of a [`DataPath`], which stop on drop.
@@ -125,21 +117,7 @@ impl DataPath {
             is_stopping: AtomicBool::new(false),
             busy_poll,
             max_batch_delay,
-            #[cfg(feature = "tc")]
-            offload: Default::default(),
-            ring: Default::default(),
         }))
-    }
-
-    /// Attaches the tc program to the device `device_index`.
-    #[cfg(feature = "tc")]
-    pub fn start_offload(&self, device_index: u32, mode: crate::OffloadMode) -> io::Result<()> {
-        let port = self.socket.local_address().port();
-        let program = pumice_io::tc::TcProgram::attach(device_index, port)?;
-        let ring = program.clone_ring_descriptor()?;
-        self.ring.get_or_init(|| ring);
-        (self.offload).get_or_init(|| Mutex::new(crate::offload::Offload::new(program, mode)));
-        Ok(())
     }
 
     /// Starts the receiver thread, which also reads a sole queue, and one for each of several.
@@ -171,21 +149,12 @@ impl DataPath {
         action: impl FnOnce(&mut Bridge, Instant, &mut Coalescer) -> T,
     ) -> T {
         let mut bridge = self.bridge.lock();
-        #[cfg(feature = "tc")]
-        if let Some(offload) = self.offload.get() {
-            offload.lock().replay_records(&mut bridge);
-        }
         let now = read_clock();
         // A datagram for each packet of a large batch costs the hosts more than XDP saves the gateway.
         let is_batching = bridge.moderator.is_active(now);
         bridge.agent.set_bundling_forced(is_batching);
         let result = action(&mut bridge, now, &mut output.packets);
         bridge.handle_notices(now, &mut output.packets);
-        #[cfg(feature = "tc")]
-        if let Some(offload) = self.offload.get() {
-            offload.lock().update_flows(now, &mut bridge);
-        }
-        bridge.changed_ids.clear();
         bridge.agent.flush(|transmits| {
             for transmit in transmits {
                 let start = output.datagram_bytes.len();
@@ -235,29 +204,19 @@ impl DataPath {
             [queue] => queue.as_fd(),
             _ => self.stop_waker.as_fd(),
         };
-        let mut next_replay_time = Instant::ZERO;
+        let sources = [
+            self.socket.as_fd(),
+            other_source,
+            self.timer_waker.as_fd(),
+            self.stop_waker.as_fd(),
+        ];
         let mut busy_poll = self.busy_poll.clone();
         while !self.is_stopping.load(Ordering::Acquire) {
             let planned_timeout = self.planned_timeout.load(Ordering::Relaxed);
             let timeout =
                 Duration::from_micros(planned_timeout.saturating_sub(read_clock().as_micros()));
-            // Waking for each forwarded segment would cost as much as forwarding it.
-            let replay_delay =
-                Some(next_replay_time - read_clock()).filter(|delay| !delay.is_zero());
-            let sources = [
-                self.socket.as_fd(),
-                other_source,
-                self.timer_waker.as_fd(),
-                self.stop_waker.as_fd(),
-                (self.ring.get().filter(|_| replay_delay.is_none()))
-                    .map_or(self.stop_waker.as_fd(), AsFd::as_fd),
-            ];
-            let wait_time = timeout.min(replay_delay.unwrap_or(Duration::MAX));
-            let [has_datagrams, has_packets, is_woken, _, has_records] =
-                wait_for_input(sources, Some(wait_time), &mut busy_poll)?;
-            if has_records {
-                next_replay_time = read_clock() + REPLAY_INTERVAL;
-            }
+            let [has_datagrams, has_packets, is_woken, _] =
+                wait_for_input(sources, Some(timeout), &mut busy_poll)?;
             if is_woken {
                 self.timer_waker.reset();
             }
@@ -280,8 +239,7 @@ impl DataPath {
             } else {
                 0
             };
-            if message_count == 0 && reader.packets.is_empty() && !timeout.is_zero() && !has_records
-            {
+            if message_count == 0 && reader.packets.is_empty() && !timeout.is_zero() {
                 continue;
             }
             let is_moderated = self.update_bridge(&mut output, |bridge, now, packets| {

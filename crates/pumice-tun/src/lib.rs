@@ -16,8 +16,6 @@ mod dry_run;
 mod error;
 mod host;
 mod moderation;
-#[cfg(feature = "tc")]
-mod offload;
 mod queries;
 mod records;
 mod setup;
@@ -27,7 +25,7 @@ mod state_file;
 pub use agent::TunAgent;
 pub use bridge::TunCounters;
 pub use cleanup::remove_instance;
-pub use config::{OffloadMode, TunConfig, TunInstance, TunListener};
+pub use config::{TunConfig, TunInstance, TunListener};
 #[cfg(feature = "fuzzing")]
 pub use dry_run::restore_without_device;
 pub use error::TunError;

@@ -73,9 +73,6 @@ impl Agent {
         let Some(target) = self.route_segment(now, index, expects_reply) else {
             return;
         };
-        if self.io.link.is_muted {
-            return;
-        }
         if self.plain.get(index).is_some() {
             self.push_plain_segment(index, target, header, payload);
             return self

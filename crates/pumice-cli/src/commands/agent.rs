@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use pumice_config::ConfigDuration;
 use pumice_node::config::Prefix;
-use pumice_tun::{OffloadMode, TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
+use pumice_tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
@@ -52,9 +52,6 @@ pub struct Arguments {
     /// The longest that a packet waits for its batch, while over 5,000 idle connections resume each second
     #[arg(long, value_name = "DURATION", default_value = "1ms", value_parser = parse_batch_delay)]
     max_batch_delay: ConfigDuration,
-    /// When a tc program carries established flows: off, auto or always
-    #[arg(long, value_name = "MODE", default_value = "off", env = "PUMICE_OFFLOAD", value_parser = parse_offload_mode)]
-    offload: OffloadMode,
     /// How long connections may continue after SIGTERM
     #[arg(long, value_name = "DURATION", default_value = "30s")]
     drain_timeout: ConfigDuration,
@@ -116,15 +113,6 @@ fn parse_batch_delay(text: &str) -> Result<ConfigDuration, &'static str> {
         .ok_or("expected a duration from 0s to 5ms")
 }
 
-fn parse_offload_mode(text: &str) -> Result<OffloadMode, &'static str> {
-    match text {
-        "off" => Ok(OffloadMode::Off),
-        "auto" => Ok(OffloadMode::Auto),
-        "always" => Ok(OffloadMode::Always),
-        _ => Err("expected off, auto or always"),
-    }
-}
-
 fn parse_service(text: &str) -> Result<(String, NonZeroU16), &'static str> {
     text.split_once('=')
         .and_then(|(name, port)| Some((name.trim().to_owned(), port.trim().parse().ok()?)))
@@ -172,7 +160,6 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
         listeners: Vec::new(),
         queue_count: arguments.queues,
         max_batch_delay: arguments.max_batch_delay.0,
-        offload: arguments.offload,
         drain_timeout: arguments.drain_timeout.0,
     };
     let addresses = config.get_inner_addresses()?;

@@ -44,7 +44,6 @@ impl Bridge {
         let (connections, deferred) = (&mut self.connections, &mut self.deferred_segments);
         self.agent
             .handle_datagram(now, source, bytes, &mut |delivery| {
-                self.changed_ids.push(delivery.flow);
                 let is_plain =
                     delivery.header.flags - TcpFlags::PSH == TcpFlags::ACK && deferred.is_empty();
                 match connections.get_mut(delivery.flow) {

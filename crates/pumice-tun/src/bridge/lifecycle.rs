@@ -132,7 +132,6 @@ impl Bridge {
     pub fn handle_notices(&mut self, now: Instant, output: &mut Coalescer) {
         while let Some(notice) = self.agent.poll_notice() {
             let id = notice.flow;
-            self.changed_ids.push(id);
             let Some(connection) = self.connections.get_mut(id) else {
                 continue;
             };
@@ -300,7 +299,6 @@ impl Bridge {
     }
 
     fn hold_connection(&mut self, now: Instant, id: FlowId, stage: Stage, ending: Ending) {
-        self.changed_ids.push(id);
         if let Some(connection) = self.connections.get_mut(id) {
             if std::mem::replace(&mut connection.stage, stage).is_accepting() {
                 connection.check_count = 0;
@@ -314,7 +312,6 @@ impl Bridge {
     /// Ends a flow whose socket is gone. Its slot is cleared first, so that a restarted agent
     /// cannot give its session to the next socket on the tuple.
     pub(super) fn release_connection(&mut self, now: Instant, id: FlowId) {
-        self.changed_ids.push(id);
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };

@@ -57,7 +57,6 @@ impl Bridge {
         let id = self.agent.find_flow_by_tuple(&packet.tuple);
         let mut connection = id.and_then(|id| self.connections.get_mut(id));
         if let Some(connection) = &mut connection {
-            self.changed_ids.push(connection.id);
             connection.queue_index = queue_index;
             let previous_time = std::mem::replace(&mut connection.last_send_time, now);
             self.moderator
@@ -108,9 +107,7 @@ impl Bridge {
             return;
         };
         let limit = self.segment_limits.get(&connection.tuple);
-        if !self.is_replaying {
-            header.sequence += connection.handshake.sequence_offset;
-        }
+        header.sequence += connection.handshake.sequence_offset;
         connection.hide_repeated_byte(&mut header);
         if header.flags.contains(TcpFlags::RST) {
             if connection.stage == Stage::Closed {
