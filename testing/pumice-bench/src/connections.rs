@@ -29,6 +29,9 @@ struct Arguments {
     /// Set Pumice's `max_batch_delay` to 0
     #[arg(long)]
     no_batch_delay: bool,
+    /// Moderate the interrupts of every contender's devices, with this interval in microseconds
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    moderation: Option<u32>,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -86,6 +89,9 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     };
     let common = &arguments.common;
     let topology = Topology::create(true);
+    if let Some(micros) = arguments.moderation {
+        topology.moderate_interrupts(micros);
+    }
     let contender = Contender::start_with(
         kind,
         &topology,

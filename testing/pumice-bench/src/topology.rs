@@ -152,6 +152,15 @@ impl Topology {
         }
     }
 
+    /// Moderates the interrupts of the gateway's devices as a card does: after its last frame, a
+    /// queue is polled twice more, `micros` apart, and no frame wakes its thread meanwhile.
+    pub fn moderate_interrupts(&self, micros: u32) {
+        for device in Link::ALL.map(Link::get_gateway_interface) {
+            set_device_attribute(&self.gateway, &device, "gro_flush_timeout", 1000 * micros);
+            set_device_attribute(&self.gateway, &device, "napi_defer_hard_irqs", 2);
+        }
+    }
+
     /// The interface of the load namespace through which frames are sent on `link`.
     pub fn get_sending_interface(&self, link: Link) -> String {
         link.get_load_interface() + if self.redirects.is_empty() { "" } else { "s" }
