@@ -6,8 +6,8 @@ use pumice_wire::{Incarnation, Instant, SessionId};
 
 /// The FINs that the forwarder has handled, of which a worker must learn to shorten their timeout.
 pub trait FinSource: Send {
-    /// Passes the session of each FIN since the last call to `handle_session`.
-    fn drain_sessions(&mut self, handle_session: &mut dyn FnMut(SessionId));
+    /// The session of each FIN since the last call.
+    fn take_sessions(&mut self) -> Vec<SessionId>;
 }
 
 /// Where an inside endpoint's packets may be sent, and until when.

@@ -10,6 +10,7 @@ mod tests;
 
 use std::time::Duration;
 
+use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, SessionId};
 
 use self::heap_store::HeapStore;
@@ -225,11 +226,17 @@ impl SessionCache {
         let Some((mut source, _)) = self.fin_source.take_if(|(_, poll_at)| *poll_at <= now) else {
             return;
         };
-        let mut interval = IDLE_POLL_INTERVAL;
-        source.drain_sessions(&mut |session_id| {
-            interval = BUSY_POLL_INTERVAL;
-            self.touch(now, session_id, Usage::Closing, |_| Some(()));
-        });
+        let session_ids = source.take_sessions();
+        for batch in session_ids.chunks(BATCH_LENGTH) {
+            self.prefetch_entries(batch);
+            for &session_id in batch {
+                self.touch(now, session_id, Usage::Closing, |_| Some(()));
+            }
+        }
+        let interval = match session_ids.is_empty() {
+            true => IDLE_POLL_INTERVAL,
+            false => BUSY_POLL_INTERVAL,
+        };
         self.fin_source = Some((source, now + interval));
     }
 

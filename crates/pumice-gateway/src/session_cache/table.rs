@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
+use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{Instant, SessionId};
 
 use super::store::{Position, Region, SessionStore};
@@ -161,13 +163,28 @@ impl<S: SessionStore + ?Sized> Table<S> {
         let sweep = &mut self.sweeps[region as usize];
         sweep.last_step_at = now;
         let timeout_millis = sweep.timeout.as_millis() as u32;
-        for _ in 0..self.store.get_length(region).min(SWEEP_STEP_LENGTH) {
+        for index in 0..self.store.get_length(region).min(SWEEP_STEP_LENGTH) {
+            if index % BATCH_LENGTH == 0 {
+                self.prefetch_expired(now, region, timeout_millis);
+            }
             if let Some(position) = self.advance_cursor(region)
                 && self.get_age_millis(now, position) >= timeout_millis
             {
                 self.store.remove(position);
             }
         }
+    }
+
+    /// Starts to load the index entries of the expired sessions among the next ones under the cursor.
+    fn prefetch_expired(&self, now: Instant, region: Region, timeout_millis: u32) {
+        let end_index = (self.sweeps[region as usize].cursor).min(self.store.get_length(region));
+        let session_ids: ArrayVec<_, BATCH_LENGTH> = (end_index.saturating_sub(BATCH_LENGTH)
+            ..end_index)
+            .map(|index| Position::new(region, index))
+            .filter(|&position| self.get_age_millis(now, position) >= timeout_millis)
+            .map(|position| self.store.get_session(position).session_id)
+            .collect();
+        self.store.prefetch_entries(&session_ids);
     }
 
     fn get_step_deadline(&self, region: Region) -> Option<Instant> {

@@ -163,7 +163,7 @@ pub(super) struct LaneFinReports {
 }
 
 impl FinSource for LaneFinReports {
-    fn drain_sessions(&mut self, handle_session: &mut dyn FnMut(SessionId)) {
-        self.reports.drain(self.lane).for_each(handle_session);
+    fn take_sessions(&mut self) -> Vec<SessionId> {
+        self.reports.drain(self.lane).collect()
     }
 }
