@@ -9,6 +9,7 @@ mod input;
 mod inspection;
 mod migration;
 mod offer;
+mod offload;
 mod outcomes;
 mod output;
 mod placement;

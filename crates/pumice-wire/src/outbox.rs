@@ -145,6 +145,18 @@ impl Outbox {
         ));
     }
 
+    /// Gives `frame` a datagram of its own, which on a bundled route may still use segmentation offload.
+    pub fn push_single_frame(&mut self, route: &Route<'_>, frame: &Frame<'_>) {
+        self.push_frame(
+            &Route {
+                is_bundled: false,
+                ..*route
+            },
+            frame,
+        );
+        self.slots[self.last_slot_index].is_bundled = route.is_bundled;
+    }
+
     /// Appends a [`Frame::Packet`], and returns its `packet_length` bytes for the caller to fill.
     #[inline]
     pub fn allocate_packet(&mut self, route: &Route<'_>, packet_length: usize) -> &mut [u8] {

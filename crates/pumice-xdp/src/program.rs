@@ -82,7 +82,8 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
     }
     maps::count_outcome(outcome);
     if !matches!(outcome, Outcome::Forwarded | Outcome::Queried)
-        && let Some(ring_outcome) = rings::push_datagram::<IS_IPV4>(context)
+        && let Some(ring_outcome) =
+            rings::push_datagram::<IS_IPV4>(context, dispatch.is_recoverable)
     {
         maps::count_outcome(ring_outcome);
         return xdp_action::XDP_DROP;

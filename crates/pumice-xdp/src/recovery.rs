@@ -12,15 +12,15 @@
 //! Each arrow passes through [`Phase::Locked`], which one compare-and-swap acquires. Nobody waits for a lock.
 
 use core::cell::UnsafeCell;
-use core::sync::atomic::Ordering::{AcqRel, Relaxed};
+use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 use crate::slot::AtomicU64;
 use crate::{Ipv4FlowEntry, RingHeader, Slot, WideFlowEntry, get_first_index};
 
-/// 16 ms of recoveries at one core's rate. A miss whose bucket is full goes to the worker.
+/// 16 ms of recoveries at one core's rate. A miss whose bucket is full waits in the worker's queue.
 pub const RECOVERY_SLOT_COUNT: usize = BUCKET_COUNT * WAY_COUNT;
 /// A longer datagram goes to the worker.
-pub(crate) const MAX_PARKED_LENGTH: usize = 544;
+pub const MAX_PARKED_LENGTH: usize = 544;
 const BUCKET_COUNT: usize = 512;
 /// The states of a bucket are one cache line.
 const WAY_COUNT: usize = 8;
@@ -60,6 +60,8 @@ pub struct ParkedDatagram {
     pub holder_id: u32,
     /// Its length.
     pub length: u32,
+    /// How long it was in the worker's queue of misses.
+    pub queue_micros: u32,
     /// The datagram, and then stale bytes.
     pub bytes: [u8; MAX_PARKED_LENGTH],
 }
@@ -69,7 +71,7 @@ pub struct ParkedDatagram {
 pub struct RecoverySlot {
     /// The entry, if all addresses of the flow are IPv4.
     pub ipv4_entry: Slot<Ipv4FlowEntry>,
-    /// While parked, the time of the miss. Once recovered, how long that took. In nanoseconds.
+    /// While parked, the time of the query. Once recovered, the time since the miss. In nanoseconds.
     pub time_nanos: AtomicU64,
     datagram: UnsafeCell<ParkedDatagram>,
     /// The entry of any other flow.
@@ -86,7 +88,7 @@ pub struct RecoveryTable {
     /// worker extends it only while it polls the table and has no deep queue of its own.
     pub permit_end_nanos: AtomicU64,
     _padding: [u64; 7],
-    slots: [RecoverySlot; RECOVERY_SLOT_COUNT],
+    slots: [[RecoverySlot; BUCKET_COUNT]; WAY_COUNT],
 }
 
 // SAFETY: only the owner of a slot's lock accesses its datagram, and the rest is atomic.
@@ -105,10 +107,10 @@ impl RecoveryTable {
         Some(bucket * WAY_COUNT + way)
     }
 
-    /// The slot at `index`.
+    /// The slot at `index`. The slots of one way are adjacent, so a light load touches few pages.
     #[inline(always)]
     pub fn get_slot(&self, index: usize) -> &RecoverySlot {
-        &self.slots[index % RECOVERY_SLOT_COUNT]
+        &self.slots[index % WAY_COUNT][index / WAY_COUNT % BUCKET_COUNT]
     }
 
     /// The number of parked datagrams in the window of `holder_id`.
@@ -123,8 +125,9 @@ impl RecoveryTable {
         self.lock_index(self.find_index(session_id, phase)?, session_id, phase)
     }
 
+    /// Locks the slot at `index`, if it has `phase` for `session_id`.
     #[inline(always)]
-    fn lock_index(&self, index: usize, session_id: u64, phase: Phase) -> Option<SlotLock<'_>> {
+    pub fn lock_index(&self, index: usize, session_id: u64, phase: Phase) -> Option<SlotLock<'_>> {
         let state = &self.states[index % RECOVERY_SLOT_COUNT];
         let (old, new) = (
             phase.to_state(session_id),
@@ -137,34 +140,21 @@ impl RecoveryTable {
         })
     }
 
-    /// Locks each slot that is recovered, or was parked before `min_time_nanos`, and passes it with
-    /// that phase to `handle_slot`. Returns whether other slots are in use.
-    pub fn lock_due_slots(
-        &self,
-        min_time_nanos: u64,
-        mut handle_slot: impl FnMut(SlotLock<'_>, Phase),
-    ) -> bool {
-        let mut has_others = false;
-        for (index, (state, slot)) in self.states.iter().zip(&self.slots).enumerate() {
-            let state = state.load(Relaxed);
-            let phase = if state == 0 {
-                continue;
-            } else if state == Phase::Recovered.to_state(state) {
-                Phase::Recovered
-            } else {
-                Phase::Parked
-            };
-            let is_due =
-                phase == Phase::Recovered || slot.time_nanos.load(Relaxed) < min_time_nanos;
-            match is_due
-                .then(|| self.lock_index(index, state, phase))
-                .flatten()
-            {
-                Some(lock) => handle_slot(lock, phase),
-                None => has_others = true,
-            }
-        }
-        has_others
+    /// The index and the phase of each slot that is not vacant, and its session id but for two bits.
+    pub fn iter_used_slots(&self) -> impl Iterator<Item = (usize, Phase, u64)> {
+        const PHASES: [Phase; 4] = [
+            Phase::Vacant,
+            Phase::Locked,
+            Phase::Parked,
+            Phase::Recovered,
+        ];
+        (self
+            .states
+            .iter()
+            .map(|state| state.load(Acquire))
+            .enumerate())
+        .filter(|&(_, state)| state != 0)
+        .map(|(index, state)| (index, PHASES[(state & PHASE_MASK) as usize], state))
     }
 }
 
@@ -187,6 +177,11 @@ impl SlotLock<'_> {
     /// Gives the slot `phase`.
     #[inline(always)]
     pub fn unlock(self, phase: Phase) {
-        (self.state).swap(phase.to_state(self.state.load(Relaxed)), AcqRel);
+        let state = phase.to_state(self.state.load(Relaxed));
+        // A plain store does not wait for the slot's cache lines, but BPF has no ordered one.
+        match cfg!(target_arch = "bpf") {
+            true => _ = self.state.swap(state, AcqRel),
+            false => self.state.store(state, Release),
+        }
     }
 }

@@ -21,11 +21,12 @@ impl RingClass {
     /// Every class, in the order of service.
     pub const ALL: [Self; 3] = [Self::Priority, Self::Outside, Self::Opening];
 
-    /// The size of a ring: 10,000 small packets, or 3,300 SYNs. Further SYNs are dropped, and
+    /// The size of a ring: 10,000 or 20,000 small packets, or 3,300 SYNs. Further SYNs are dropped, and
     /// other datagrams take the sockets.
     pub const fn get_capacity_bytes(self) -> u32 {
         match self {
-            Self::Priority | Self::Outside => 2 << 20,
+            Self::Priority => 2 << 20,
+            Self::Outside => 4 << 20,
             Self::Opening => 1 << 20,
         }
     }
@@ -44,14 +45,16 @@ pub struct RingHeader {
     /// The words of the underlay source's [`PackedIp`].
     pub ip: [u32; IPV6_WORD_COUNT],
     /// Its port, or 0 if the record holds a plain peer's IP packet.
-    pub port: u32,
+    pub port: u16,
+    /// 1 if the datagram is one packet whose session id is plausible and has no entry, and otherwise 0.
+    pub is_miss: u16,
 }
 
 impl RingHeader {
     /// The source, which has the version that `is_ipv4` names.
     #[inline]
     pub fn get_source(&self, is_ipv4: bool) -> SocketAddr {
-        SocketAddr::new(PackedIp(self.ip).unpack(is_ipv4), self.port as u16)
+        SocketAddr::new(PackedIp(self.ip).unpack(is_ipv4), self.port)
     }
 }
 
@@ -60,7 +63,8 @@ impl From<UnderlayAddress> for RingHeader {
     fn from(source: UnderlayAddress) -> Self {
         Self {
             ip: source.ip.0,
-            port: source.port.into(),
+            port: source.port,
+            is_miss: 0,
         }
     }
 }

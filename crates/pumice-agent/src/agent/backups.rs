@@ -59,9 +59,7 @@ impl Agent {
                 let flow = &self.flows[index];
                 if let Some(backup) = flow.backup.get_intact(session_id) {
                     self.counters.answer_count += 1;
-                    self.io
-                        .link
-                        .push_frame(arrival.sender, &Frame::Backup { backup });
+                    self.io.link.push_answer(arrival.sender, backup);
                     self.io.link.add_trace(flow.token, false);
                     // The backup lets an aborted flow's RST pass. A denial of the peer's segment would
                     // come a round trip later, when the gateway may have evicted the session.

@@ -219,6 +219,43 @@ fn worker_completes_what_the_program_has_started() {
 }
 
 #[test]
+fn program_opens_the_answers_for_misses_that_the_worker_has_queued() {
+    let Some(mut fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    let mut ports = 10_000..;
+    // On a busy machine, a parked packet can time out first.
+    wait_until("the program has recovered a whole burst", || {
+        fixture.renew_lease(0);
+        let flows = Vec::from_iter(ports.by_ref().take(20).map(|port| fixture.send_syn(port)));
+        let read_counts = |fixture: &Fixture| {
+            ["xdp.queried", "xdp.recovered"].map(|name| fixture.get_metric(name))
+        };
+        let [old_query_count, old_recovery_count] = read_counts(&fixture);
+        // The permit ends during the pause, so every miss takes the ring.
+        fixture.cluster.signal_gateway(0, Signal::STOP).unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+        for flow in &flows {
+            fixture.flow = flow.clone();
+            fixture.send(
+                End::Device,
+                0,
+                &fixture.encode(End::Device, TcpFlags::ACK, &flow.backup),
+            );
+        }
+        fixture.cluster.signal_gateway(0, Signal::CONT).unwrap();
+        fixture.flow = flows[0].clone();
+        receive_query(&fixture);
+        for flow in flows {
+            fixture.flow = flow;
+            send_answer(&fixture);
+            assert_delivery(&fixture, End::Backend, &fixture.flow.backup);
+        }
+        read_counts(&fixture) == [old_query_count, old_recovery_count + 20]
+    });
+}
+
+#[test]
 fn changed_or_misaddressed_backup_releases_no_packet() {
     let Some(mut fixture) = Fixture::start(Options::default(), |_| {}) else {
         return;

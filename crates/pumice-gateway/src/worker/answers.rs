@@ -1,15 +1,11 @@
 //! Handles what endpoints say about a session: `Backup`, `Deny` and `Reseal`.
 
-use std::time::Duration;
-
-use arrayvec::ArrayVec;
-use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{
     Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
 };
 
+use super::Turn;
 use super::input::{Input, Sender};
-use super::{Turn, Worker};
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
 use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
@@ -27,31 +23,6 @@ enum Answer<'r> {
     KeyNotKnownYet,
     Unknown,
     Closed,
-}
-
-impl Worker {
-    /// Caches `sessions`, which a forwarder outside the worker has recovered, each in its duration.
-    pub fn adopt_sessions(&mut self, now: pumice_wire::Instant, sessions: &[(Session, Duration)]) {
-        let mut turn = self.start_turn(now);
-        for batch in sessions.chunks(BATCH_LENGTH) {
-            let session_ids: ArrayVec<_, BATCH_LENGTH> = batch
-                .iter()
-                .map(|(session, _)| session.session_id)
-                .collect();
-            turn.state.cache.prefetch_entries(&session_ids);
-            for (session, latency) in batch {
-                turn.cache_session(session, FlowEventKind::Recovered);
-                turn.count_event(Event::CacheMiss);
-                turn.count_event(Event::SessionRecovered);
-                (turn.state.recovery_latency).saturating_record(latency.as_micros() as u64);
-            }
-        }
-    }
-
-    /// The recoveries that are queued or in progress.
-    pub fn get_recovery_count(&self) -> usize {
-        self.state.recoveries.len()
-    }
 }
 
 impl<'a> Turn<'a> {

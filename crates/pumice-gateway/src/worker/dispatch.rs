@@ -176,7 +176,7 @@ impl<'a> Turn<'a> {
 
 /// An inside endpoint tells gateways apart by their data addresses, so it is never answered from the anycast address.
 #[inline]
-fn get_session_flags(flags: DatagramFlags) -> SessionFlags {
+pub(super) fn get_session_flags(flags: DatagramFlags) -> SessionFlags {
     let mut session_flags = SessionFlags::empty();
     session_flags.set(
         SessionFlags::UNBUNDLED,

@@ -148,6 +148,11 @@ impl NodeConfig {
             );
         }
         check_range(
+            "xdp.endpoint_capacity",
+            self.xdp.endpoint_capacity,
+            1..=1_000_000,
+        )?;
+        check_range(
             "xdp.ipv4_capacity",
             self.xdp.ipv4_capacity,
             1..=MAX_XDP_CAPACITY,

@@ -16,6 +16,9 @@ pub struct XdpConfig {
     pub ipv4_capacity: u32,
     /// The same, for all other flows.
     pub ipv6_capacity: u32,
+    /// The inside endpoints that the program's directory is sized for, at 352 bytes each. Beyond
+    /// twice as many, the workers forward a growing share of them.
+    pub endpoint_capacity: u32,
     /// Whether endpoints are asked not to bundle packets, since a bundle goes to a worker.
     pub request_unbundled: bool,
     /// Whether workers send whole frames, as the program does, instead of using their UDP sockets.
@@ -31,6 +34,7 @@ impl Default for XdpConfig {
             generic: false,
             ipv4_capacity: 1_000_000,
             ipv6_capacity: 250_000,
+            endpoint_capacity: 8_000,
             request_unbundled: true,
             raw_send: true,
             raw_receive: true,

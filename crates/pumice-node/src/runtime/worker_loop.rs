@@ -30,6 +30,10 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 /// budget they fit that of the next turns.
 const OPENING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 4;
 
+/// A ring gets this fraction of its class's budget. A worker may have only a quarter of its core beside the
+/// receive threads, and in a long turn its output would wait and its rings would overflow.
+const RING_BUDGET_DIVISOR: usize = 8;
+
 /// Those of the data address and of the anycast address.
 const SOCKET_COUNT: usize = 8;
 /// The classes of input in the order of service: the indexes of their sockets, and their work budgets.
@@ -107,6 +111,15 @@ impl WorkerLoop {
         self.io.get_counters(self.sockets.iter())
     }
 
+    /// The misses that the XDP program has passed on, and whose recoveries have not started.
+    pub(crate) fn get_queued_miss_count(&self) -> usize {
+        self.rings
+            .iter()
+            .flatten()
+            .map(ReceiveRing::get_miss_count)
+            .sum()
+    }
+
     pub(crate) fn is_overloaded(&self) -> bool {
         self.worker.is_overloaded(read_clock())
     }
@@ -167,6 +180,7 @@ impl WorkerLoop {
                 work_budget = 1;
             }
             if let Some(rings) = &mut self.rings {
+                work_budget = work_budget.div_ceil(RING_BUDGET_DIVISOR);
                 has_input |= self
                     .io
                     .receive(&mut rings[class], work_budget, |now, batch| {
@@ -218,10 +232,11 @@ impl EventLoop for WorkerLoop {
         if let Some(queue) = &mut self.plain_queue {
             has_input |= queue.receive_packets(&mut self.worker)?;
         }
-        self.worker.set_unread_input(has_input);
         let now = read_clock();
-        if let Some(recoveries) = &mut self.recoveries {
-            recoveries.poll_table(&mut self.worker, now);
+        let is_behind = self.rings.iter().flatten().any(|ring| ring.is_behind(now));
+        self.worker.set_unread_input(has_input || is_behind);
+        if let (Some(recoveries), Some(rings)) = (&mut self.recoveries, &mut self.rings) {
+            recoveries.poll_table(&mut self.worker, rings, now);
         }
         if readable.contains(&true) {
             self.busy_poll.record_activity(now);

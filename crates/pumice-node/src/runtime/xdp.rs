@@ -1,6 +1,7 @@
 //! Connects the controller and the workers to the XDP program's maps.
 
 mod flow_store;
+mod miss_queue;
 mod recoveries;
 
 use std::io;
@@ -11,24 +12,27 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_gateway::{ClusterKeys, Controller, HolderCache, Worker};
+pub(super) use pumice_io::xdp::RawSender;
 use pumice_io::xdp::{
     EndpointTable, FlowTableRoot, NextHopReader, NextHopTable, PlainPrefixTable, SealingKeyTable,
     XdpOptions, XdpProgram, attach_program, disable_vlan_stripping,
 };
-pub(super) use pumice_io::xdp::{RawSender, ReceiveRing};
 use pumice_io::{Waker, read_clock, wait_readable};
 use pumice_wire::{DatagramFlags, Instant};
 use pumice_xdp::{EndpointEntry, EndpointKeys, Outcome, PackedIp};
 
 use self::flow_store::{FlowStore, LaneFinReports};
+pub(super) use self::miss_queue::ReceiveRing;
 pub(super) use self::recoveries::ProgramRecoveries;
 use super::event_loop::{EventLoop, LoopHandle};
 use super::{ExitSender, RawPaths, XdpSamples};
 use crate::NodeError;
 use crate::config::NodeConfig;
 
-/// Four slots for each of 30,000 endpoints. The flows of one that finds no slot go to the workers.
-const ENDPOINT_CAPACITY: u32 = 1 << 17;
+/// The flows of an endpoint that finds no slot go to the workers. At this load, under 0.01% do.
+const SLOTS_PER_ENDPOINT: u32 = 4;
+/// For the rings of one class together: 500,000 short requests. Further misses go to the workers' own queues.
+const MAX_MISS_QUEUE_BYTES: usize = 128 << 20;
 /// The bounds of the time between two readings of the kernel's routes and neighbours.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -84,7 +88,7 @@ impl XdpPath {
                 SocketAddr::V6(_) => 1,
             },
             wide_flow_capacity: config.xdp.ipv6_capacity,
-            endpoint_capacity: ENDPOINT_CAPACITY,
+            endpoint_capacity: SLOTS_PER_ENDPOINT * config.xdp.endpoint_capacity,
             holder_capacity: config
                 .plain
                 .as_ref()
@@ -92,6 +96,8 @@ impl XdpPath {
             holder_seed: rand::random(),
         };
         let (program, maps) = attach_program(&options).map_err(NodeError::Xdp)?;
+        // The loader has parsed the kernel's type information, which takes 9 MB.
+        pumice_io::release_free_memory();
         tracing::info!(interfaces = ?options.interfaces, "XDP program attached");
         let (next_hops, raw_sent_count) =
             (maps.next_hops.get_reader(), Arc::<AtomicU64>::default());
@@ -127,6 +133,9 @@ impl XdpPath {
         let recoveries: Vec<_> = (0..maps.rings.len() as u8)
             .map(|lane| ProgramRecoveries::new(recovery_tables.clone(), lane, is_underlay_ipv4))
             .collect();
+        let rings = (maps.rings.into_iter()).map(|rings| {
+            rings.map(|ring| ReceiveRing::new(ring, MAX_MISS_QUEUE_BYTES / config.workers))
+        });
         let chunk_loop = ChunkLoop(maps.flow_roots.clone());
         Ok(Self {
             program,
@@ -139,7 +148,7 @@ impl XdpPath {
             flags: None,
             next_hops,
             raw_senders,
-            rings: maps.rings.into_iter(),
+            rings: Vec::from_iter(rings).into_iter(),
             recoveries: recoveries.into_iter(),
             raw_sent_count,
             _next_hop_thread: LoopHandle::spawn("next-hops".into(), next_hop_loop, exit_sender)?,

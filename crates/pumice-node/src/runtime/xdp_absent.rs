@@ -59,6 +59,14 @@ impl RawSender {
 pub(super) enum ReceiveRing {}
 
 impl ReceiveRing {
+    pub(super) fn get_miss_count(&self) -> usize {
+        match *self {}
+    }
+
+    pub(super) fn is_behind(&self, _: Instant) -> bool {
+        match *self {}
+    }
+
     pub(super) fn receive(&mut self, _: &mut ReceiveBatch) -> usize {
         match *self {}
     }
@@ -81,7 +89,7 @@ impl ProgramRecoveries {
         match *self {}
     }
 
-    pub(super) fn poll_table(&mut self, _: &mut Worker, _: Instant) {
+    pub(super) fn poll_table(&mut self, _: &mut Worker, _: &mut [ReceiveRing], _: Instant) {
         match *self {}
     }
 }

@@ -121,10 +121,9 @@ fn handle_answer<const IS_IPV4: bool>(
     if let Some(table) = maps::get_recovery_table(dispatch.lane) {
         (table.get_query_count(parked.holder_id)).fetch_add(u64::MAX, Relaxed);
     }
-    finish_recovery(
-        lock,
-        (dispatch.now_nanos).saturating_sub(slot.time_nanos.load(Relaxed)),
-    );
+    let latency_nanos = (dispatch.now_nanos).saturating_sub(slot.time_nanos.load(Relaxed))
+        + 1000 * u64::from(parked.queue_micros);
+    finish_recovery(lock, latency_nanos);
     Some(())
 }
 

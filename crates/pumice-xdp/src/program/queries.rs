@@ -25,10 +25,13 @@ pub(super) fn query_holder<const IS_IPV4: bool>(
     dispatch: &mut Dispatch,
 ) -> Option<()> {
     let (session_id, now_nanos) = (dispatch.session_id, dispatch.now_nanos);
+    if session_id.attach_check(&get_parameters().session_check_key) != session_id {
+        dispatch.is_recoverable = false;
+        return None;
+    }
     let table = maps::get_recovery_table(dispatch.lane)?;
     if now_nanos >= table.permit_end_nanos.load(Relaxed)
         || table.find_index(session_id.0, Phase::Parked).is_some()
-        || session_id.attach_check(&get_parameters().session_check_key) != session_id
     {
         return None;
     }
@@ -63,6 +66,7 @@ pub(super) fn query_holder<const IS_IPV4: bool>(
     };
     (parked.source, parked.holder_id, parked.length) =
         (RingHeader::from(source), holder_id, length as u32);
+    parked.queue_micros = 0;
     lock.slot.time_nanos.store(now_nanos, Relaxed);
     query_count.fetch_add(1, Relaxed);
     lock.unlock(Phase::Parked);

@@ -18,7 +18,10 @@ static RINGS: ArrayOfMaps<RingBuf<RingHeader, 65_536>, 1> = ArrayOfMaps::new();
 
 /// `None` if the datagram must take a socket.
 #[inline(never)]
-pub(super) fn push_datagram<const IS_IPV4: bool>(context: &XdpContext) -> Option<Outcome> {
+pub(super) fn push_datagram<const IS_IPV4: bool>(
+    context: &XdpContext,
+    is_miss: bool,
+) -> Option<Outcome> {
     let mut underlay = Underlay::<IS_IPV4>::load(context)?;
     let mut datagram: &[u8] = underlay.get_payload(PACKET_OFFSET)?;
     if get_parameters().has_rings == 0 || is_heartbeat_datagram(datagram) {
@@ -35,6 +38,7 @@ pub(super) fn push_datagram<const IS_IPV4: bool>(context: &XdpContext) -> Option
     };
     let record = get_record_buffer()?;
     record.header = underlay.read_source().into();
+    record.header.is_miss = is_miss.into();
     if record.header.port == 0 {
         return None;
     }
@@ -51,7 +55,7 @@ pub(super) fn push_plain_packet(
     length: usize,
 ) -> Option<Outcome> {
     let record = get_record_buffer().filter(|_| get_parameters().has_rings != 0)?;
-    record.header.port = 0;
+    (record.header.port, record.header.is_miss) = (0, 0);
     let length = copy_frame_bytes(
         context,
         ETHERNET_HEADER_LENGTH,

@@ -157,7 +157,7 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         };
         let source = UnderlayAddress {
             ip: PackedIp(source.ip),
-            port: source.port as u16,
+            port: source.port,
         };
         underlay.write_headers(&NextHop::default(), [&source, &get_data_address()], 0);
         Some(())

@@ -5,7 +5,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pumice_testbed::scripted::create_segment_header;
-use pumice_wire::{Backup, Frame, Packet, PacketBuilder, Route, SessionId, TcpFlags};
+use pumice_wire::{
+    Backup, Datagram, DatagramFlags, Frame, Packet, PacketBuilder, Route, SessionId, TcpFlags,
+};
 
 use super::Binding;
 use super::frames::Arrival;
@@ -45,7 +47,7 @@ impl Flows {
 }
 
 impl Endpoints<'_> {
-    /// As an agent does, a backend bundles the answers that it has at one time.
+    /// As an agent does, a backend bundles its answers unless the query has the flag UNBUNDLED.
     pub(super) fn answer_query(
         &mut self,
         arrival: &Arrival<'_>,
@@ -59,7 +61,11 @@ impl Endpoints<'_> {
             backend_number
         );
         let route = Route {
-            is_bundled: true,
+            is_bundled: !Datagram::parse(arrival.payload)
+                .unwrap()
+                .header
+                .flags
+                .contains(DatagramFlags::UNBUNDLED),
             signer: Some(&self.load.backends[usize::from(backend_number) - 1].0.signer),
             ..create_route(arrival.destination, self.create_backend_header())
         };
