@@ -36,6 +36,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [group-credentials](group-credentials.md) | How do hosts that an autoscaler starts get an identity? |
 | [key-rotation](key-rotation.md) | When is it safe to retire a key, and what may a reload change? |
 | [hostile-input](hostile-input.md) | What can forged datagrams and floods do? |
+| [priority-token](priority-token.md) | How does the kernel tell an inside endpoint from a flood? |
 | [batched-io](batched-io.md) | How are datagrams batched, and spread over workers on one port? |
 | [bundling](bundling.md) | What do bundles and batching gain, and cost? |
 | [xdp](xdp.md) | How are cache hits forwarded in the driver? |

@@ -36,3 +36,5 @@ The derivations are separated, edited claims give another key, and a host's keys
 - A host's keys travel under the **group's** key. A member that can read another's packets learns them, which an individual credential never allows.
 - They depend only on the group and the address. A former holder of an address keeps its keys until the cluster secret is rotated.
 - A rotation keeps `hash_secret`, the first cluster secret. Its thief can still pass the check of session ids, which bounds floods, and predict placement.
+
+The first two were [closed since](group-credentials.md#where-a-host-gets-its-keys), by a design that no second reader has seen. The third [stays](key-rotation.md#why-hash_secret-stays).

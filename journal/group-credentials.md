@@ -17,8 +17,18 @@ Each of 3,000 backends needed its own identifier, inner address and credential, 
 The first design put the host's key in the heartbeat's challenge. The agent would then run without an identifier or an inner address until a gateway answers, and the TUN agent needs that address
 to create its device. So enrollment is one exchange *before* the agent starts, and its result is an ordinary credential. The agent knows nothing of groups but one field to repeat.
 
-The request has no tag. The answer goes to the request's source and is sealed under the group's key, so reading it proves both the address and the possession of the file. The host's keys also derive from its
-address, so a host that has left cannot use them from elsewhere.
+The answer goes to the request's source, so reading it proves the address. The host's keys also derive from that address, so a host that has left cannot use them from elsewhere.
+
+At first the answer was sealed under the group's key alone, and the [review](design-review.md) found two holes. Any member that saw the answer had the keys, and so had every former holder of the address.
+
+| change | closes |
+|---|---|
+| An X25519 exchange, mixed with the group's key | a member that reads the answer |
+| A salt in the keys, which is a keyed hash of the host's public key. Heartbeats repeat it. | a former holder. It cannot ask for the victim's salt, because the answer is then encrypted to the victim. |
+| A MAC on the request, and 1,000 exchanges a second for each worker | the exchange as a flood. A refusal needs no exchange, so a revoked file uses none of the rate. |
+
+A member that can both send from another's address and receive at it is that address's next host: it has the same file and the same proof. Refusing it while the first host is in lease would
+delay every real successor by a lease, and such a member can inject into the flows anyway.
 
 ## Result
 

@@ -92,3 +92,22 @@ It rotates in the same three phases, since a leak is of the whole file. Gateways
 | the peer key, cookies | They follow the secret. A cookie that crosses the change costs one more round trip. |
 | credentials | The operator renews each file. Sending new keys over the old ones would give them to the thief too. An endpoint polls its file, because a restart would end a proxy's flows, and first tries the new keys from another socket, so a wrong file harms nothing. |
 | session ids, placement, the cluster's identifier | They stay with the first secret. A flow keeps its id for months, so rotating would mean a list of check keys that never shrinks and a hash for each on every miss. An id remains unguessable, since it hashes the opener's random nonce. The thief keeps only the ability to pass the cheap check, which any client has with ended sessions. |
+
+### Why `hash_secret` stays
+
+The thief of the first key file keeps two abilities. Neither could be removed at a price worth paying.
+
+| ability | what a client has without the secret | what rotating would cost |
+|---|---|---|
+| Predict placement | The same. The backend depends on the inner address and port, which a device chooses, and the SYN-ACK names the backend. One connection shows where a tuple goes for good. Public ports also hash the opener's nonce, so they stay unpredictable. | Every source with affinity changes its backend, and every host its public address. The holders of plain flows, which are found by that hash, are lost. |
+| Make ids that pass the check | One valid id for each SYN to a public service, and they never expire. The thief saves the time to collect them. In a cluster without a public service a stranger needs 65,536 datagrams for each. | see below |
+
+An id is in every segment of its flow, and a device's copy cannot be changed. So the old check must be accepted until the last old flow has ended.
+
+| design | why not |
+|---|---|
+| Drop the old check at `retire` | It breaks every older flow at its next recovery (P1). |
+| Drop it once no old flow is left | Endpoints would have to count flows by a check that they cannot compute. One device that stays connected keeps the old key for ever. |
+| Accept it, but queue those recoveries last | Just after a rotation every real flow is in that class, with the flood. Later the thief opens connections like anyone else. |
+
+Such ids authenticate nothing. Each costs one query, and [the same bounds](hostile-input.md) hold as for ended sessions.

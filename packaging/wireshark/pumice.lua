@@ -1,10 +1,10 @@
--- A Wireshark dissector for version 2 of the Pumice protocol, which docs/protocol.md specifies.
+-- A Wireshark dissector for version 3 of the Pumice protocol, which docs/protocol.md specifies.
 
 local protocol = Proto("pumice", "Pumice")
 protocol.prefs.ports = Pref.range("UDP ports", "7400-7401", "The data and control ports", 65535)
 
-local VERSION = 2
-local HEADER_LENGTH = 4
+local VERSION = 3
+local HEADER_LENGTH = 8
 local FRAME_HEADER_LENGTH = 3
 local TRAILER_LENGTH = 24
 local FLAG_AUTHENTICATED = 0x01
@@ -149,7 +149,8 @@ local read_tcp_sequence = define_integer("tcp_sequence", 4)
 local read_threshold = define_group("threshold", {
     read_service_id, define_enum("flow_hash_kind", { "tuple", "source" }), define_hex("max_draw", 4),
 })
-local read_group_id = define_list(define_integer("group_id", 4))
+local read_member = define_list(define_group("member", { define_integer("group_id", 4), define_hex("salt", 8) }))
+local read_public_key = define_fixed("public_key", 32, "bytes")
 local read_secret = define_hex("secret_fingerprint", 8)
 local read_key_usage = define_group("key usage", { read_key_id, define_integer("backup_count", 4) })
 local read_key = define_group("key", { read_key_id, define_hex("fingerprint", 8) })
@@ -256,7 +257,7 @@ local frames = {
         read_token, read_list_version, define_integer("total_count", 2), read_offset, define_repetition(read_gateway),
     } },
     [19] = { "Heartbeat", {
-        read_claims, read_group_id, define_integer("counter", 8), define_integer("uptime_millis", 8),
+        read_claims, read_member, define_integer("counter", 8), define_integer("uptime_millis", 8),
         define_integer("sequence", 1), read_lease_nonce, define_integer("nonce_credit_millis", 4),
         define_list(define_integer("rank", 8)), define_integer("moved_at_millis", 8), define_integer("is_leased", 1),
         define_list(read_key_summary),
@@ -286,7 +287,7 @@ local frames = {
         define_repetition(define_group("entry", {
             read_endpoint_id,
             define_list(define_group("hint", {
-                read_claims, read_group_id, read_secret, read_incarnation, define_address("underlay"),
+                read_claims, read_member, read_secret, read_incarnation, define_address("underlay"),
             })),
             define_list(read_incarnation),
         })),
@@ -301,7 +302,7 @@ local frames = {
         define_list(define_address("device address")), read_backup,
     } },
     [33] = { "NatRefresh", {} },
-    [34] = { "NatKeepalive", { define_hex("keepalive_token", 4), read_address_hash } },
+    [34] = { "NatKeepalive", { read_address_hash } },
     [35] = { "PathFailure", { define_address("data address"), read_backup } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
@@ -312,9 +313,12 @@ local frames = {
     } },
     [36] = { "SecretCheck", { read_token } },
     [37] = { "SecretMismatch", { read_token, define_integer("has_endpoints", 1) } },
-    [38] = { "Enroll", { read_token, read_padding, read_claims, read_ip, define_integer("prefix_length", 1) } },
-    [39] = { "Enrolled", { read_token, define_rest("sealed_enrollments", "bytes") } },
-[45] = { "Plain", { read_link_token, read_packet } },
+    [38] = { "Enroll", {
+        read_public_key, define_fixed("request_tag", 16, "bytes"), read_padding, read_claims, read_ip,
+        define_integer("prefix_length", 1),
+    } },
+    [39] = { "Enrolled", { read_public_key, define_rest("sealed_enrollment", "bytes") } },
+    [45] = { "Plain", { read_link_token, read_packet } },
     [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_quota, read_packet } },
     [47] = { "PlainReject", { define_integer("plain_reject_reason", 1), read_attempt, read_packet } },
     [48] = { "PlainQuery", {
@@ -341,6 +345,7 @@ end
 local read_version = define_integer("version", 1)
 local read_flags = define_hex("flags", 1)
 local read_lane = define_integer("lane", 1)
+local read_header_token = define_hex("header_token", 4)
 local read_frame_type = define_fixed("frame.type", 1, "uint8", base.DEC, frame_names)
 local read_frame_length = define_integer("frame.length", 2)
 local read_extension = define_rest("frame.extension", "bytes")
@@ -385,7 +390,7 @@ function read_datagram(buffer, info, tree, is_relayed)
     for _, field in ipairs(flag_fields) do
         flags_item:add(field, flags)
     end
-    read_all({ read_lane, read_lane_count }, cursor, tree)
+    read_all({ read_lane, read_lane_count, read_header_token }, cursor, tree)
     local trailer_length = bit.band(flags:uint(), FLAG_AUTHENTICATED) * TRAILER_LENGTH
     cursor.limit = math.max(buffer:len() - trailer_length, HEADER_LENGTH)
     local names = {}

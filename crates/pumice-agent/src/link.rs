@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, Frame, LinkToken, MacKey, Outbox, PACKET_FRAME_TYPE,
-    PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer,
+    Backup, DatagramFlags, DatagramHeader, DatagramToken, Frame, LinkToken, MacKey, Outbox,
+    PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer,
 };
 
 /// A flow that has a segment in a datagram.
@@ -56,6 +56,8 @@ pub(crate) struct Link {
     signer: Option<Signer>,
     anycast: Option<SocketAddr>,
     flags: DatagramFlags,
+    /// From the latest answer to a heartbeat.
+    pub priority_token: DatagramToken,
     /// Whether the gateway heard last asked for one packet a datagram. Gateways that disagree each
     /// prevail for their share of the traffic, which costs only speed.
     pub is_unbundled_requested: bool,
@@ -77,6 +79,7 @@ impl Link {
             signer,
             anycast: config.anycast,
             flags,
+            priority_token: DatagramToken::NONE,
             is_unbundled_requested: false,
             is_bundling_forced: false,
             is_tracing: config.is_tracing,
@@ -100,6 +103,7 @@ impl Link {
                 flags,
                 lane: target.lane,
                 lane_count: 0,
+                token: self.priority_token,
             },
             is_bundled: !flags.contains(DatagramFlags::UNBUNDLED),
             signer: None,
@@ -126,6 +130,12 @@ impl Link {
             true => self.outbox.push_single_frame(&route, &frame),
             false => self.outbox.push_frame(&route, &frame),
         }
+    }
+
+    pub fn push_nat_keepalive(&mut self, target: Target, token: DatagramToken) {
+        let mut route = self.get_route(target);
+        route.header.token = token;
+        (self.outbox).push_frame(&route, &Frame::NatKeepalive { address_hash: 0 });
     }
 
     pub fn set_signing_key(&mut self, key: MacKey) {

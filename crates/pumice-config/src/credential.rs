@@ -84,7 +84,7 @@ impl CredentialFile {
             ((Some(endpoint_key), Some(gateway_key)), (None, None)) => {
                 CredentialKind::Endpoint(Credential {
                     claims,
-                    group_id: None,
+                    member: None,
                     endpoint_key: MacKey(endpoint_key.0),
                     gateway_key: MacKey(gateway_key.0),
                 })

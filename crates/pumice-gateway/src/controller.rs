@@ -364,6 +364,11 @@ impl Controller {
         flags | self.horizon.to_flags()
     }
 
+    /// The tokens that admit a datagram to the priority queues. They differ during a rotation.
+    pub fn get_priority_tokens(&self) -> [pumice_wire::DatagramToken; 2] {
+        self.policy.priority_tokens
+    }
+
     /// Takes an authenticated membership message, with the control address that sent it.
     pub fn poll_gossip(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
         self.gossip.pop_front()

@@ -191,6 +191,8 @@ labelled_enum! {
         DirectoryFull = "directory_full",
         /// The runtime has not taken the earlier gossip.
         GossipFull = "gossip_full",
+        /// Hosts of groups asked for their credentials faster than a worker answers.
+        EnrollmentRate = "enrollment_rate",
         /// It is a SYN-ACK, and the flow log cannot be written.
         FlowLogBlocked = "flow_log_blocked",
         /// It is a plain peer's, for no service address and no egress prefix.

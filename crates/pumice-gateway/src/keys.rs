@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    Claims, Credential, EndpointId, GroupClaims, GroupCredential, KeyFingerprint, KeyId,
-    MAX_BACKUP_LENGTH, MacKey,
+    Claims, Credential, DatagramToken, GroupClaims, GroupCredential, GroupMember, KeyFingerprint,
+    KeyId, MAX_BACKUP_LENGTH, MacKey,
 };
 use siphasher::sip::SipHasher24;
 
@@ -49,7 +49,7 @@ pub fn issue_credential(cluster_secret: &Secret, claims: Claims) -> Credential {
     let [endpoint_key, gateway_key] = root.derive_mac_keys(&encode(&claims));
     Credential {
         claims,
-        group_id: None,
+        member: None,
         endpoint_key,
         gateway_key,
     }
@@ -66,18 +66,18 @@ pub fn issue_group_credential(cluster_secret: &Secret, claims: GroupClaims) -> G
 pub(crate) fn derive_credential(
     cluster_secret: &Secret,
     claims: Claims,
-    group_id: Option<EndpointId>,
+    member: Option<GroupMember>,
     host: IpAddr,
 ) -> Credential {
-    if group_id.is_none() {
+    if member.is_none() {
         return issue_credential(cluster_secret, claims);
     }
     let root = cluster_secret.derive_secret("pumice v2 host credential");
-    let input = [encode(&(group_id, host.to_canonical())), encode(&claims)].concat();
+    let input = [encode(&(member, host.to_canonical())), encode(&claims)].concat();
     let [endpoint_key, gateway_key] = root.derive_mac_keys(&input);
     Credential {
         claims,
-        group_id,
+        member,
         endpoint_key,
         gateway_key,
     }
@@ -133,6 +133,12 @@ impl Secret {
     pub fn get_fingerprint(&self) -> u64 {
         self.derive_hasher("pumice v2 secret fingerprint")
             .hash(&0u8)
+    }
+
+    /// The priority token of this cluster secret.
+    pub fn derive_priority_token(&self) -> DatagramToken {
+        let hash = self.derive_hasher("pumice v2 priority token").hash(&0u8);
+        DatagramToken((hash as u32).max(1))
     }
 
     fn derive_mac_keys(&self, input: &[u8]) -> [MacKey; 2] {

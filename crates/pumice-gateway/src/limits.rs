@@ -1,7 +1,7 @@
-//! A service address's limits on connections and on their rate, in all and for each source.
+//! Limits on connections and on their rate, in all and for each source.
 //!
 //! A gateway counts the SYNs that it sees. It cannot count connections, so it takes a service's
-//! total from heartbeats, and leaves the count for each source to the backend.
+//! total from heartbeats, and leaves the count for each source to the acceptor.
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
@@ -16,14 +16,15 @@ use crate::token_bucket::TokenBucket;
 /// of 100,000 SYNs a second takes 0.4 a second from each source's rate.
 const SOURCE_BUCKET_COUNT: usize = 1 << 18;
 
-/// The limits of one service address. A source is an IPv4 address or an IPv6 /64.
+/// The limits of one service address, or of all outbound flows. A source is an IPv4 address, an
+/// IPv6 /64 or an inside endpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 #[cfg_attr(feature = "serde", serde(default, deny_unknown_fields))]
 pub struct Limits {
     /// The connections of the service, over all its backends and addresses.
     pub connections: Option<NonZeroU32>,
-    /// The connections of one source at one backend.
+    /// The connections of one source at one backend or outside server.
     pub connections_per_source: Option<NonZeroU32>,
     /// New connections a second, at each gateway.
     pub rate: Option<NonZeroU32>,
@@ -72,7 +73,7 @@ impl Limiter {
             && rate.is_none_or(|rate| self.bucket.try_acquire(now, rate.get()))
     }
 
-    /// What the backend must enforce for `source`.
+    /// What the acceptor must enforce for `source`.
     pub fn find_quota(&self, source: Client) -> Option<SourceQuota> {
         let max_count = self.limits.connections_per_source?.get();
         Some(SourceQuota {

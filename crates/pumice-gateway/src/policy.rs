@@ -4,7 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashbrown::HashMap;
 use pumice_wire::{
-    Credential, Datagram, EndpointId, Incarnation, InnerAddress, MacKey, ServiceId, Signer,
+    Credential, Datagram, DatagramToken, EndpointId, Incarnation, InnerAddress, MacKey, ServiceId,
+    Signer,
 };
 
 use crate::keys::KeyedHasher;
@@ -24,6 +25,10 @@ pub(crate) struct Policy {
     pub peer_signer: Signer,
     /// The accepted cluster secrets, first the one in use.
     pub secrets: Vec<AcceptedSecret>,
+    /// The tokens of the first and the last of `secrets`. Endpoints are given the first.
+    pub priority_tokens: [DatagramToken; 2],
+    /// The limits on flows to outside servers.
+    outbound_limiter: Limiter,
     services: HashMap<InnerAddress, ServicePolicy>,
     routes: PrefixMap<SocketAddr>,
     egress_rules: PrefixMap<EgressRule>,
@@ -77,7 +82,11 @@ impl Policy {
             fingerprint: secret.get_fingerprint(),
             peer_key: MacKey(secret.derive_key("pumice v1 peer")),
         }));
+        let source_hasher = secret.derive_hasher("pumice v2 source");
         Ok(Self {
+            priority_tokens: [&secrets[0], &secrets[secrets.len() - 1]]
+                .map(|accepted| accepted.secret.derive_priority_token()),
+            outbound_limiter: Limiter::new(settings.outbound_limits, source_hasher, 0),
             sealer: Sealer::new(&settings.keys),
             placement_hasher: settings
                 .keys
@@ -91,12 +100,7 @@ impl Policy {
             },
             secrets,
             services: services
-                .map(|service| {
-                    (
-                        service.address,
-                        ServicePolicy::new(service, secret.derive_hasher("pumice v2 source")),
-                    )
-                })
+                .map(|service| (service.address, ServicePolicy::new(service, source_hasher)))
                 .collect(),
             routes: routes.map(|route| (route.prefix, route.underlay)).collect(),
             egress_rules: (settings.egress_rules.iter())
@@ -124,13 +128,16 @@ impl Policy {
     /// Whether the holder of `credential` or its group is revoked.
     pub fn is_credential_revoked(&self, credential: &Credential) -> bool {
         self.is_revoked(credential.claims.endpoint_id)
-            || credential
-                .group_id
-                .is_some_and(|group_id| self.is_revoked(group_id))
+            || (credential.member).is_some_and(|member| self.is_revoked(member.group_id))
     }
 
     pub fn find_service(&self, address: InnerAddress) -> Option<&ServicePolicy> {
         self.services.get(&address)
+    }
+
+    /// The limiter of the service at `destination`, or else that of outbound flows.
+    pub fn get_limiter(&self, destination: InnerAddress) -> &Limiter {
+        (self.find_service(destination)).map_or(&self.outbound_limiter, |service| &service.limiter)
     }
 
     /// The underlay address of the longest prefix that contains `ip`.

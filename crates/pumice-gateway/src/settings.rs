@@ -28,6 +28,8 @@ pub struct Settings {
     pub routes: Vec<OutsideRoute>,
     /// The public ports of flows to plain servers, which no route matches.
     pub egress_rules: Vec<EgressRule>,
+    /// The limits on each host's flows to outside servers. `connections` must be unset.
+    pub outbound_limits: Limits,
     /// The identifiers whose credentials are no longer valid.
     pub revoked_endpoints: BTreeSet<EndpointId>,
     /// The backends that get no new flows.
@@ -130,6 +132,8 @@ pub enum SettingsError {
         "the cluster secret cannot change while a gateway runs, except by the phases of `pumice key`"
     )]
     ChangedClusterSecret,
+    #[error("no gateway counts outbound connections; use `connections_per_source`")]
+    OutboundConnectionLimit,
     #[error(transparent)]
     Egress(#[from] EgressError),
     #[error("{0} must be at least {1}")]
@@ -146,6 +150,7 @@ impl Settings {
             public_ports: 1024..=u16::MAX,
             routes: Vec::new(),
             egress_rules: Vec::new(),
+            outbound_limits: Limits::default(),
             revoked_endpoints: BTreeSet::new(),
             drained_endpoints: BTreeSet::new(),
             balancing: BTreeMap::new(),
@@ -185,6 +190,9 @@ impl Settings {
         }
         if self.public_ports.is_empty() || self.public_ports.contains(&0) {
             return Err(SettingsError::InvalidPorts);
+        }
+        if self.outbound_limits.connections.is_some() {
+            return Err(SettingsError::OutboundConnectionLimit);
         }
         validate_egress_rules(&self.egress_rules, &self.services)?;
         let services = self.services.iter().map(|service| service.address);

@@ -93,6 +93,8 @@ struct WorkerState {
     /// Limits the retries of SYNs that many backends have rejected.
     backend_retry_budget: TokenBucket,
     recent_searches: rejection::RecentSearches,
+    /// Limits the key exchanges with the hosts of groups.
+    enrollment_budget: TokenBucket,
     is_refusing: bool,
 }
 
@@ -139,6 +141,7 @@ impl Worker {
             statistics: TrafficStatistics::default(),
             backend_retry_budget: TokenBucket::default(),
             recent_searches: Default::default(),
+            enrollment_budget: TokenBucket::default(),
             is_refusing: false,
         };
         Self { subscriber, state }

@@ -59,5 +59,5 @@ pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use send::{SendBatch, SendReport, Transmit};
 pub use send_queue::get_send_queue_length;
 pub use socket::{ReceiveQueueStatus, SocketOptions, SourceTable, UdpSocket};
-pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, WorkerSockets, bind_socket_group};
+pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, Steering, WorkerSockets, bind_socket_group};
 pub use xsk::FrameReceiver;

@@ -23,7 +23,7 @@ use aya::maps::{Array, Map, MapData, PerCpuArray};
 use aya::programs::links::FdLink;
 use aya::programs::{Xdp, XdpMode};
 use aya::{Ebpf, EbpfLoader};
-use pumice_wire::{DatagramFlags, MacKey};
+use pumice_wire::{DatagramFlags, DatagramToken, MacKey};
 use pumice_xdp::{
     ENDPOINT_HINT_COUNT, FIN_REPORT_SLOT_COUNT, FlowTableLayout, Ipv4FlowEntry, Outcome,
     PROBE_COUNT, PackedIp, Parameters, RecoveryTable, RingClass, WideFlowEntry,
@@ -83,6 +83,7 @@ pub struct XdpOptions<'a> {
 pub struct XdpProgram {
     _links: Vec<FdLink>,
     flags: Array<MapData, u8>,
+    priority_tokens: Array<MapData, [u32; 2]>,
     counters: PerCpuArray<MapData, u64>,
 }
 
@@ -224,6 +225,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
     let program = XdpProgram {
         _links: links,
         flags: convert_map(take_map("FLAGS"))?,
+        priority_tokens: convert_map(take_map("PRIORITY_TOKENS"))?,
         counters: convert_map(take_map("COUNTERS"))?,
     };
     Ok((program, maps))
@@ -269,6 +271,11 @@ impl XdpProgram {
     /// Sets the flags of the datagrams that the program sends.
     pub fn set_flags(&mut self, flags: DatagramFlags) -> io::Result<()> {
         (self.flags.set(0, flags.bits(), 0)).map_err(io::Error::other)
+    }
+
+    /// Sets the tokens that admit a datagram to the priority rings.
+    pub fn set_priority_tokens(&mut self, tokens: [DatagramToken; 2]) -> io::Result<()> {
+        (self.priority_tokens.set(0, tokens.map(|token| token.0), 0)).map_err(io::Error::other)
     }
 
     /// The datagrams with `outcome` since the program was loaded.

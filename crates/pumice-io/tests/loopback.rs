@@ -8,6 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use pumice_io::*;
+use pumice_wire::{DatagramToken, HEARTBEAT_FRAME_TYPE, OPEN_FRAME_TYPE, PACKET_FRAME_TYPE};
 
 const TIMEOUT: Option<Duration> = Some(Duration::from_secs(20));
 const LOOPBACK: &str = "127.0.0.1:0";
@@ -51,7 +52,13 @@ fn coalesced_datagrams_keep_their_boundaries() {
     let payloads: Vec<Vec<u8>> = (lengths.iter().zip(0u8..))
         .map(|(&length, index)| {
             (0..length)
-                .map(|offset| if offset < 5 { 1 } else { index })
+                .map(|offset| {
+                    if offset <= pumice_wire::HEADER_LENGTH {
+                        1
+                    } else {
+                        index
+                    }
+                })
                 .collect()
         })
         .collect();
@@ -128,71 +135,93 @@ fn full_receive_queue_is_reported() {
     );
 }
 
-#[test]
-fn group_gives_heartbeats_their_own_socket() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20).unwrap();
-    let sender = bind_socket(LOOPBACK, false).unwrap();
-    let payloads = [0x01, 0x03].map(|flags| vec![2, flags, 1, 0, 19, 0, 0]);
-    send_all(&sender, group.heartbeats.local_address(), &payloads);
-    let sockets = [&group.workers[1].outside, &group.heartbeats];
-    for (index, (socket, payload)) in sockets.into_iter().zip(payloads).enumerate() {
-        assert_eq!(pumice_wire::is_heartbeat_datagram(&payload), index == 1);
-        assert_eq!(receive_all(socket, &sender, 1).0, [payload]);
-    }
+const TOKENS: [u32; 2] = [0x1234_5678, 0xfedc_ba98];
+
+fn bind_group(worker_count: usize) -> SocketGroup {
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), worker_count, 1 << 20).unwrap();
+    (group
+        .steering
+        .set_priority_tokens(TOKENS.map(DatagramToken)))
+    .unwrap();
+    group
+}
+
+fn create_payload(flags: u8, lane: u8, token: u32, frames: &[u8]) -> Vec<u8> {
+    [&[3, flags, lane, 0], &token.to_be_bytes(), frames].concat()
 }
 
 #[test]
-fn group_steers_by_lane_and_flags() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 3, 1 << 20)
-        .unwrap()
-        .workers;
-    let sender = bind_socket(LOOPBACK, false).unwrap();
-    let mut payloads = vec![vec![1]];
-    for lane in [0, 1, 2, 3, 4, 254] {
-        payloads.extend(
-            [0x00, 0x02, 0x04, 0xf9, 0xfb, 0xfd, 0xff].map(|flags| vec![1, flags, lane, 0]),
-        );
-    }
-    send_all(&sender, group[0].outside.local_address(), &payloads);
-    for (sockets, worker_index) in group.iter().zip(0..) {
-        for (socket, flag_values) in [
-            (&sockets.outside, [0, 6]),
-            (&sockets.priority, [2; 2]),
-            (&sockets.unbundled, [4; 2]),
-        ] {
-            let mut expected = payloads.clone();
-            expected.retain(|payload| match payload[..] {
-                [_, flags, lane, _] => {
-                    flag_values.contains(&(flags & 6)) && lane % 3 == worker_index
-                }
-                _ => (flag_values[0], worker_index) == (0, 0),
-            });
-            assert_eq!(receive_all(socket, &sender, expected.len()).0, expected);
+fn group_gives_priority_only_to_its_current_tokens() {
+    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20).unwrap();
+    let (sender, sockets) = (bind_socket(LOOPBACK, false).unwrap(), &group.workers[1]);
+    for accepted_tokens in [None, Some(TOKENS), Some([TOKENS[1]; 2])] {
+        if let Some(tokens) = accepted_tokens {
+            (group
+                .steering
+                .set_priority_tokens(tokens.map(DatagramToken)))
+            .unwrap();
+        }
+        for token in [0, TOKENS[0], TOKENS[1], TOKENS[1] ^ 1] {
+            let has_priority = accepted_tokens.is_some_and(|tokens| tokens.contains(&token));
+            for (frame_type, priority_socket) in [
+                (PACKET_FRAME_TYPE, &sockets.priority),
+                (HEARTBEAT_FRAME_TYPE, &group.heartbeats),
+            ] {
+                let payloads = vec![create_payload(0x03, 1, token, &[frame_type, 0, 0])];
+                let socket = if has_priority {
+                    priority_socket
+                } else {
+                    &sockets.outside
+                };
+                send_all(&sender, socket.local_address(), &payloads);
+                assert_eq!(receive_all(socket, &sender, 1).0, payloads);
+            }
         }
     }
 }
 
 #[test]
+fn group_steers_by_lane_and_flags() {
+    let (group, sender) = (bind_group(3).workers, bind_socket(LOOPBACK, false).unwrap());
+    let mut cases = vec![(vec![1], &group[0].outside)];
+    for lane in [0, 1, 2, 3, 4, 254] {
+        let sockets = &group[usize::from(lane % 3)];
+        for flags in [0x00, 0x02, 0x04, 0xf9, 0xfb, 0xfd, 0xff] {
+            let socket = [&sockets.outside, &sockets.unbundled][usize::from(flags & 4 != 0)];
+            cases.push((create_payload(flags, lane, 0, &[1]), socket));
+            cases.push((
+                create_payload(flags, lane, TOKENS[0], &[1]),
+                &sockets.priority,
+            ));
+        }
+    }
+    for (payload, socket) in cases {
+        let payloads = vec![payload];
+        send_all(&sender, socket.local_address(), &payloads);
+        assert_eq!(receive_all(socket, &sender, 1).0, payloads);
+    }
+}
+
+#[test]
 fn group_separates_the_datagrams_that_hold_only_a_syn() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 2, 1 << 20)
-        .unwrap()
-        .workers;
+    let group = bind_group(2).workers;
     let (sender, sockets) = (bind_socket(LOOPBACK, false).unwrap(), &group[1]);
-    let (open, packet) = (pumice_wire::OPEN_FRAME_TYPE, pumice_wire::PACKET_FRAME_TYPE);
-    for (flags, frames, socket) in [
-        (0, &[open, 0, 2, 7, 7][..], &sockets.opening),
-        (0, &[open, 0, 1, 7, packet, 0, 1, 7], &sockets.outside),
-        (0, &[packet, 0, 2, 7, 7], &sockets.outside),
-        (0, &[open, 0], &sockets.outside),
-        (2, &[open, 0, 1, 7, 9, 9], &sockets.priority),
-        (4, &[open, 0, 2, 7, 7], &sockets.opening),
+    let (open, packet) = (OPEN_FRAME_TYPE, PACKET_FRAME_TYPE);
+    for (flags, token, frames, socket) in [
+        (0, 0, &[open, 0, 2, 7, 7][..], &sockets.opening),
+        (0, 0, &[open, 0, 1, 7, packet, 0, 1, 7], &sockets.outside),
+        (0, 0, &[packet, 0, 2, 7, 7], &sockets.outside),
+        (0, 0, &[open, 0], &group[0].outside),
+        (2, TOKENS[0], &[open, 0, 1, 7, 9, 9], &sockets.priority),
+        (4, 0, &[open, 0, 2, 7, 7], &sockets.opening),
     ] {
-        let payloads = vec![[&[1, flags, 1, 0], frames].concat()];
+        let payloads = vec![create_payload(flags, 1, token, frames)];
         send_all(&sender, socket.local_address(), &payloads);
         assert_eq!(receive_all(socket, &sender, 1).0, payloads);
     }
     // A run is steered as one datagram, so the sender must not mix the two kinds.
-    let payloads = [open, open, packet].map(|frame_type| vec![1, 4, 1, 0, frame_type, 0, 1, 7]);
+    let payloads =
+        [open, open, packet].map(|frame_type| create_payload(4, 1, 0, &[frame_type, 0, 1, 7]));
     send_all(&sender, sockets.opening.local_address(), &payloads);
     assert_eq!(receive_all(&sockets.opening, &sender, 2).0, payloads[..2]);
     assert_eq!(receive_all(&sockets.unbundled, &sender, 1).0, payloads[2..]);
@@ -200,16 +229,13 @@ fn group_separates_the_datagrams_that_hold_only_a_syn() {
 
 #[test]
 fn group_merges_a_run_unless_it_is_unbundled() {
-    let group = bind_socket_group(LOOPBACK.parse().unwrap(), 1, 1 << 20)
-        .unwrap()
-        .workers;
-    let sender = bind_socket(LOOPBACK, false).unwrap();
-    for (socket, flags, expected_message_count) in [
-        (&group[0].outside, 0, 1),
-        (&group[0].priority, 2, 1),
-        (&group[0].unbundled, 4, 8),
+    let (group, sender) = (bind_group(1).workers, bind_socket(LOOPBACK, false).unwrap());
+    for (socket, flags, token, expected_message_count) in [
+        (&group[0].outside, 0, 0, 1),
+        (&group[0].priority, 2, TOKENS[0], 1),
+        (&group[0].unbundled, 4, 0, 8),
     ] {
-        let payloads = vec![vec![1, flags, 0, 0]; 8];
+        let payloads = vec![create_payload(flags, 0, token, &[1]); 8];
         send_all(&sender, socket.local_address(), &payloads);
         assert_eq!(
             receive_all(socket, &sender, 8),

@@ -136,6 +136,7 @@ fn merge_reloadable_keys(old: &NodeConfig, new: NodeConfig) -> NodeConfig {
         services: new.services,
         routes: new.routes,
         egress: new.egress,
+        outbound_limits: new.outbound_limits,
         ..old.clone()
     }
 }

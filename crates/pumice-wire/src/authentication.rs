@@ -83,13 +83,35 @@ impl Signer {
     }
 }
 
+crate::wire_struct! {
+    /// What the keys of a group's host derive from, beside its claims and its address.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct GroupMember {
+        /// The group's identifier.
+        pub group_id: EndpointId,
+        /// A keyed hash of the host's public key, so that two holders of one address have different keys.
+        pub salt: u64,
+    }
+}
+
+crate::wire_struct! {
+    /// A host's proof that it has its group's key, and the key to which the answer is encrypted.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct EnrollmentRequest {
+        /// An X25519 key that is used for one enrollment.
+        pub public_key: [u8; 32],
+        /// The MAC of `public_key` under the group's key.
+        pub tag: [u8; TAG_LENGTH],
+    }
+}
+
 /// The identity and the secrets of an inside endpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credential {
     /// What the holder is entitled to.
     pub claims: Claims,
     /// The group that the holder is a host of. The keys then count only from that host's address.
-    pub group_id: Option<EndpointId>,
+    pub member: Option<GroupMember>,
     /// Authenticates datagrams from the endpoint to gateways.
     pub endpoint_key: MacKey,
     /// Authenticates datagrams from gateways to the endpoint.

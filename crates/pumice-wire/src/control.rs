@@ -5,7 +5,7 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use arrayvec::ArrayVec;
 
 use crate::{
-    DatagramFlags, EndpointId, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary,
+    EndpointId, GroupMember, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary,
     MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_struct,
 };
 
@@ -22,8 +22,7 @@ pub const MAX_NONCE_CREDIT_MILLIS: u32 = 60_000;
 /// Whether `datagram`, which has reached a data address, is for the gateway's controller.
 #[inline]
 pub fn is_heartbeat_datagram(datagram: &[u8]) -> bool {
-    matches!(*datagram, [_, flags, _, _, HEARTBEAT_FRAME_TYPE, _, _, ..]
-        if flags & DatagramFlags::PRIORITY.bits() != 0)
+    datagram.get(HEADER_LENGTH) == Some(&HEARTBEAT_FRAME_TYPE)
 }
 
 wire_struct! {
@@ -116,7 +115,7 @@ wire_struct! {
         /// The credential's claims, from which the gateway derives the key.
         pub claims: Claims,
         /// The credential's group.
-        pub group_id: Option<EndpointId>,
+        pub member: Option<GroupMember>,
         /// Orders the incarnations of one identifier.
         pub counter: u64,
         /// The time since the process started.
@@ -150,7 +149,7 @@ impl Heartbeat {
     pub fn new(claims: Claims, counter: u64, uptime_millis: u64) -> Self {
         Self {
             claims,
-            group_id: None,
+            member: None,
             counter,
             uptime_millis,
             sequence: 0,
@@ -247,7 +246,7 @@ wire_struct! {
         /// The endpoint's claims, from which the key derives.
         pub claims: Claims,
         /// Its group.
-        pub group_id: Option<EndpointId>,
+        pub member: Option<GroupMember>,
         /// The fingerprint of the cluster secret that issued its credential.
         pub secret_fingerprint: u64,
         /// The endpoint's incarnation.

@@ -5,9 +5,9 @@ use crate::packet::get_base_header_length;
 use crate::{EndpointId, Frame, Incarnation, ParseError, wire_struct};
 
 /// The first byte of every datagram.
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 /// The length of a [`DatagramHeader`].
-pub const HEADER_LENGTH: usize = 4;
+pub const HEADER_LENGTH: usize = 8;
 /// A frame's type byte and its 16-bit body length.
 pub const FRAME_HEADER_LENGTH: usize = 3;
 /// The length of a [`Trailer`].
@@ -34,7 +34,7 @@ bitflags::bitflags! {
     pub struct DatagramFlags: u8 {
         /// The datagram ends with a [`Trailer`].
         const AUTHENTICATED = 0x01;
-        /// From an inside endpoint or a gateway: it goes to a worker's priority socket.
+        /// From an inside endpoint. It selects no queue: only the [`DatagramToken`] does.
         const PRIORITY = 0x02;
         /// From an outside opener: send this flow's packets one a datagram. From a gateway: send
         /// it each packet in a datagram of its own, if that is convenient.
@@ -49,6 +49,17 @@ bitflags::bitflags! {
     }
 }
 
+/// An inside endpoint sends the cluster's priority token, a secret that admits a datagram to a
+/// gateway's priority queues. The kernel can compare it before it queues the datagram, unlike a tag.
+/// A device sends a value of its own with a [`Frame::NatKeepalive`], and recognizes the reply by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DatagramToken(pub u32);
+
+impl DatagramToken {
+    /// Never a priority token.
+    pub const NONE: Self = Self(0);
+}
+
 /// The start of every datagram, after the version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct DatagramHeader {
@@ -58,17 +69,25 @@ pub struct DatagramHeader {
     pub lane: u8,
     /// From a gateway's worker: the worker count. Otherwise 0.
     pub lane_count: u8,
+    /// Toward a gateway: the sender's token. With a heartbeat's answer: the priority token. With
+    /// another answer: the request's token.
+    pub token: DatagramToken,
 }
 
 impl DatagramHeader {
     /// The encoded header.
     #[inline]
     pub const fn to_bytes(self) -> [u8; HEADER_LENGTH] {
+        let (flags, [a, b, c, d]) = (self.flags.bits(), self.token.0.to_be_bytes());
         [
             PROTOCOL_VERSION,
-            self.flags.bits(),
+            flags,
             self.lane,
             self.lane_count,
+            a,
+            b,
+            c,
+            d,
         ]
     }
 
@@ -76,10 +95,11 @@ impl DatagramHeader {
     #[inline]
     pub const fn from_bytes(bytes: [u8; HEADER_LENGTH]) -> Result<Self, ParseError> {
         match bytes {
-            [PROTOCOL_VERSION, flags, lane, lane_count] => Ok(Self {
+            [PROTOCOL_VERSION, flags, lane, lane_count, token @ ..] => Ok(Self {
                 flags: DatagramFlags::from_bits_truncate(flags),
                 lane,
                 lane_count,
+                token: DatagramToken(u32::from_be_bytes(token)),
             }),
             _ => Err(ParseError::UnsupportedVersion),
         }

@@ -4,9 +4,9 @@ use core::net::SocketAddr;
 
 use crate::codec::{Field, Padding};
 use crate::{
-    AddressClaim, AddressCounter, Backup, Claim, EndpointId, GatewayInfo, IcmpError, InnerAddress,
-    LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer, SegmentSummary, SessionId,
-    wire_enum, wire_struct,
+    AddressClaim, AddressCounter, Backup, Claim, EndpointId, EnrollmentRequest, GatewayInfo,
+    IcmpError, InnerAddress, LinkToken, Nonce, PLAIN_FRAME_TYPE, Packet, ParseError, PlainOffer,
+    SegmentSummary, SessionId, wire_enum, wire_struct,
 };
 
 /// The type byte of [`Frame::Packet`], whose body is just the inner packet.
@@ -323,7 +323,7 @@ frames! {
     /// Device to gateway: keeps a NAT mapping open, and has no reply.
     NatRefresh = 33 {}
     /// Device to gateway, and back with the hash of the device's address as the gateway sees it.
-    NatKeepalive = 34 { token: u32, address_hash: u32 }
+    NatKeepalive = 34 { address_hash: u32 }
     /// Holder to any gateway, and on to `gateway`, which alone passes the device's NAT but which the
     /// holder cannot reach: send the device of `backup` an `Unreachable`.
     PathFailure = 35 { gateway: SocketAddr, backup: Backup<'a> }
@@ -332,9 +332,9 @@ frames! {
     /// That answer, which has no tag.
     SecretMismatch = 37 { token: u64, has_endpoints: bool }
     /// A host of a group to a gateway: send my credential. `claims` is an encoded `GroupClaims`.
-    Enroll = 38 { token: u64, padding: Padding, claims: &'a [u8] }
-    /// The answer to a [`Frame::Enroll`]: a sealed `Enrollment` for each cluster secret.
-    Enrolled = 39 { token: u64, answers: &'a [u8] }
+    Enroll = 38 { request: EnrollmentRequest, padding: Padding, claims: &'a [u8] }
+    /// The answer to a [`Frame::Enroll`]: the gateway's X25519 key, and a sealed `Enrollment`.
+    Enrolled = 39 { answer: &'a [u8] }
     /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
     Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
     /// Gateway to backend: a plain client's SYN.

@@ -2,17 +2,20 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use aes_gcm_siv::{AeadInPlace, Aes128GcmSiv, KeyInit};
+use aes_gcm_siv::{AeadInPlace, Aes128GcmSiv, KeyInit, Nonce};
+use x25519_dalek::{PublicKey, StaticSecret, x25519};
 
 use crate::codec::{Field, Padding};
-use crate::{Claims, Credential, EndpointId, Frame, MacKey, wire_struct};
+use crate::{
+    Claims, Credential, EndpointId, EnrollmentRequest, Frame, GroupMember, MacKey, wire_struct,
+};
 
 /// A group has at most 2^24 hosts, which leaves identifiers for 255 such groups.
 pub const MAX_GROUP_HOST_BITS: u32 = 24;
-/// An IPv6 or IPv4-mapped address, whether the host is revoked, and two keys.
-const PLAINTEXT_LENGTH: usize = 16 + 1 + 2 * 16;
-/// The length of an [`Enrollment`] with its tag.
-pub const SEALED_ENROLLMENT_LENGTH: usize = PLAINTEXT_LENGTH + 16;
+/// An IPv6 or IPv4-mapped address, whether the host is revoked, the salt and two keys.
+const PLAINTEXT_LENGTH: usize = 16 + 1 + 8 + 2 * 16;
+/// The length of the gateway's public key, an [`Enrollment`] and its tag.
+const SEALED_ENROLLMENT_LENGTH: usize = 32 + PLAINTEXT_LENGTH + 16;
 
 wire_struct! {
     /// What a group credential entitles the hosts of a prefix to. Its key derives from the encoding.
@@ -73,6 +76,8 @@ pub struct Enrollment {
     pub host: IpAddr,
     /// Whether the group or the host is revoked.
     pub is_revoked: bool,
+    /// See [`GroupMember::salt`].
+    pub salt: u64,
     /// See [`Credential::endpoint_key`].
     pub endpoint_key: MacKey,
     /// See [`Credential::gateway_key`].
@@ -94,75 +99,103 @@ pub enum EnrollmentError {
 pub struct GroupCredential {
     /// What the hosts are entitled to.
     pub claims: GroupClaims,
-    /// Seals each [`Enrollment`], with AES-GCM-SIV.
+    /// Authenticates each request and its answer.
     pub key: MacKey,
+}
+
+/// One side's X25519 private key for one enrollment. It is made from 32 secret random bytes.
+pub struct EnrollmentSecret(pub [u8; 32]);
+
+impl EnrollmentSecret {
+    fn compute_public_key(&self) -> [u8; 32] {
+        PublicKey::from(&StaticSecret::from(self.0)).to_bytes()
+    }
 }
 
 impl GroupCredential {
     /// The request for this host's credential. `encoded_claims` is the encoding of [`Self::claims`].
-    pub fn create_request(token: u64, encoded_claims: &[u8]) -> Frame<'_> {
+    pub fn create_request<'a>(
+        &self,
+        secret: &EnrollmentSecret,
+        encoded_claims: &'a [u8],
+    ) -> Frame<'a> {
+        let public_key = secret.compute_public_key();
         Frame::Enroll {
-            token,
-            // A gateway answers once for each of its cluster secrets, of which a rotation has two.
-            padding: Padding(2 * SEALED_ENROLLMENT_LENGTH as u16),
+            request: EnrollmentRequest {
+                public_key,
+                tag: self.key.compute_tag(&public_key),
+            },
+            padding: Padding(PLAINTEXT_LENGTH as u16),
             claims: encoded_claims,
         }
     }
 
-    /// Encrypts the answer to the request with `token`.
+    /// Encrypts the answer to `request`, so that only the host that made the request can read it.
+    ///
+    /// Without a `secret` it costs no key exchange, and every holder of the group's key can read it:
+    /// the public key is then 0, whose product with any private key is 0 (RFC 7748 section 6.1).
     pub fn seal_enrollment(
         &self,
-        token: u64,
+        request: &EnrollmentRequest,
+        secret: Option<&EnrollmentSecret>,
         enrollment: Enrollment,
     ) -> [u8; SEALED_ENROLLMENT_LENGTH] {
+        let (public_key, shared_secret) = secret.map_or(([0; 32], [0; 32]), |secret| {
+            (
+                secret.compute_public_key(),
+                x25519(secret.0, request.public_key),
+            )
+        });
         let host = match enrollment.host {
             IpAddr::V4(address) => address.to_ipv6_mapped(),
             IpAddr::V6(address) => address,
         };
         let keys = (enrollment.endpoint_key.0, enrollment.gateway_key.0);
         let mut sealed = [0; SEALED_ENROLLMENT_LENGTH];
-        let (text, tag) = sealed.split_at_mut(PLAINTEXT_LENGTH);
-        ((host, enrollment.is_revoked), keys).write(&mut &mut *text);
+        let fields = ((host, enrollment.is_revoked), (enrollment.salt, keys));
+        (public_key, fields).write(&mut sealed.as_mut_slice());
+        let (text, tag) = sealed[public_key.len()..].split_at_mut(PLAINTEXT_LENGTH);
         tag.copy_from_slice(
-            &Aes128GcmSiv::new(&self.key.0.into())
-                .encrypt_in_place_detached(&create_nonce(token).into(), &[], text)
+            &self
+                .create_cipher([request.public_key, public_key, shared_secret])
+                .encrypt_in_place_detached(&Nonce::default(), &[], text)
                 .expect("an enrollment is shorter than the cipher's limit of 2^36 bytes"),
         );
         sealed
     }
 
-    /// The result of the request with `token`, if this group's key has sealed one of `answers`.
+    /// The result of the request that was made with `secret`, if `answer` is sealed for it.
     pub fn open_enrollment(
         &self,
-        token: u64,
-        answers: &[u8],
+        secret: &EnrollmentSecret,
+        mut answer: &[u8],
     ) -> Option<Result<Credential, EnrollmentError>> {
-        let cipher = Aes128GcmSiv::new(&self.key.0.into());
-        let text = answers
-            .chunks_exact(SEALED_ENROLLMENT_LENGTH)
-            .find_map(|sealed| {
-                let (&(mut text), tag) = sealed.split_first_chunk::<PLAINTEXT_LENGTH>()?;
-                let nonce = create_nonce(token).into();
-                (cipher.decrypt_in_place_detached(&nonce, &[], &mut text, tag.into())).ok()?;
-                Some(text)
-            })?;
-        let ((host, is_revoked), (endpoint_key, gateway_key)): ((Ipv6Addr, bool), _) =
+        let (public_key, (mut text, tag)) =
+            <([u8; 32], ([u8; PLAINTEXT_LENGTH], [u8; 16]))>::read(&mut answer).ok()?;
+        let shared_secret = x25519(secret.0, public_key);
+        self.create_cipher([secret.compute_public_key(), public_key, shared_secret])
+            .decrypt_in_place_detached(&Nonce::default(), &[], &mut text, &tag.into())
+            .ok()?;
+        let ((host, is_revoked), (salt, (endpoint_key, gateway_key))): ((Ipv6Addr, bool), _) =
             Field::read(&mut text.as_slice()).ok()?;
+        let group_id = self.claims.base.endpoint_id;
         Some(match self.claims.find_host_claims(host.into()) {
             None => Err(EnrollmentError::OutsidePrefix(host.to_canonical())),
             Some(_) if is_revoked => Err(EnrollmentError::Revoked),
             Some(claims) => Ok(Credential {
                 claims,
-                group_id: Some(self.claims.base.endpoint_id),
+                member: Some(GroupMember { group_id, salt }),
                 endpoint_key: MacKey(endpoint_key),
                 gateway_key: MacKey(gateway_key),
             }),
         })
     }
-}
 
-fn create_nonce(token: u64) -> [u8; 12] {
-    let mut nonce = [0; 12];
-    token.write(&mut nonce.as_mut_slice());
-    nonce
+    /// `exchange` is the host's public key, the gateway's, and their shared secret. The cipher's key
+    /// belongs to one request, so the nonce is constant.
+    fn create_cipher(&self, exchange: [[u8; 32]; 3]) -> Aes128GcmSiv {
+        let material = [&self.key.0, exchange.as_flattened()].concat();
+        let key = blake3::derive_key("pumice v2 enrollment", &material);
+        Aes128GcmSiv::new(&key.as_chunks::<16>().0[0].into())
+    }
 }

@@ -33,7 +33,7 @@ pub use address_claim::AddressClaim;
 #[cfg(feature = "std")]
 pub use address_claim::hash_underlay_address;
 pub use address_counter::{AddressCounter, has_nat_mark, set_nat_mark};
-pub use authentication::{Credential, MacKey, Signer};
+pub use authentication::{Credential, EnrollmentRequest, GroupMember, MacKey, Signer};
 pub use backup::{
     BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,
 };
@@ -44,8 +44,8 @@ pub use control::{
     is_heartbeat_datagram,
 };
 pub use datagram::{
-    DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frames,
-    HEADER_LENGTH, PROTOCOL_VERSION, TRAILER_LENGTH, Trailer, get_datagram_limit,
+    DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,
+    Frames, HEADER_LENGTH, PROTOCOL_VERSION, TRAILER_LENGTH, Trailer, get_datagram_limit,
     get_max_segment_size,
 };
 pub use error::ParseError;
@@ -56,8 +56,8 @@ pub use frame::{
 };
 #[cfg(feature = "std")]
 pub use group::{
-    Enrollment, EnrollmentError, GroupClaims, GroupCredential, MAX_GROUP_HOST_BITS,
-    SEALED_ENROLLMENT_LENGTH,
+    Enrollment, EnrollmentError, EnrollmentSecret, GroupClaims, GroupCredential,
+    MAX_GROUP_HOST_BITS,
 };
 pub use horizon::Horizon;
 pub use icmp::IcmpError;

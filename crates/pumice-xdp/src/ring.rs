@@ -9,7 +9,7 @@ use crate::{IPV6_WORD_COUNT, PackedIp, UnderlayAddress};
 /// A worker has one ring of each class, and reads them in this order, as it does its sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RingClass {
-    /// Datagrams with the priority flag.
+    /// Datagrams with a priority token.
     Priority,
     /// Those of no other class.
     Outside,

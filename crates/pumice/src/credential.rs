@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use pumice_config::{CredentialFile, CredentialKind};
 use pumice_wire::codec::encode;
 use pumice_wire::{
-    Credential, DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, Frame, GroupCredential,
-    Heartbeat, Incarnation, MAX_HEARTBEAT_ACK_LENGTH, Outbox, Route, Signer,
+    Credential, DEFAULT_PATH_MTU, Datagram, DatagramHeader, EnrollmentSecret, Frame,
+    GroupCredential, Heartbeat, Incarnation, MAX_HEARTBEAT_ACK_LENGTH, Outbox, Route, Signer,
 };
 use rand::seq::SliceRandom;
 
@@ -38,11 +38,11 @@ impl EndpointConfig {
         group: &GroupCredential,
         timeout: Duration,
     ) -> Result<Credential, StartError> {
-        let (token, claims) = (rand::random(), encode(&group.claims));
-        let request = encode_request(&GroupCredential::create_request(token, &claims), None);
+        let (secret, claims) = (EnrollmentSecret(rand::random()), encode(&group.claims));
+        let request = encode_request(&group.create_request(&secret, &claims), None);
         let result = self.query_gateways(&request, timeout, |datagram| {
             datagram.iter_frames().find_map(|frame| match frame {
-                Ok(Frame::Enrolled { answers, .. }) => group.open_enrollment(token, answers),
+                Ok(Frame::Enrolled { answer }) => group.open_enrollment(&secret, answer),
                 _ => None,
             })
         });
@@ -115,10 +115,7 @@ impl EndpointConfig {
 fn encode_request(frame: &Frame<'_>, signer: Option<&Signer>) -> Vec<u8> {
     let route = Route {
         address: (Ipv4Addr::UNSPECIFIED, 0).into(),
-        header: DatagramHeader {
-            flags: DatagramFlags::PRIORITY,
-            ..DatagramHeader::default()
-        },
+        header: DatagramHeader::default(),
         is_bundled: false,
         signer,
     };

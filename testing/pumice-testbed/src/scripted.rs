@@ -6,10 +6,11 @@ use std::time::Instant;
 use pumice_gateway::{ClusterKeys, issue_credential};
 use pumice_wire::codec::{Field, Padding, encode};
 use pumice_wire::{
-    Claims, Credential, DatagramFlags, DatagramHeader, EndpointId, Frame, Heartbeat, HeartbeatAck,
-    Incarnation, LeaseNonce, LinkToken, MAX_HEARTBEAT_ACK_LENGTH, MIN_OUTSIDE_OPEN_LENGTH, Nonce,
-    Outbox, Packet, PacketBuilder, Route, SegmentHeader, SequenceNumber, ServiceId, ServiceOffer,
-    SessionId, SessionOption, Signer, TcpFlags, Tuple, Verdict,
+    Claims, Credential, DatagramFlags, DatagramHeader, DatagramToken, EndpointId, Frame, Heartbeat,
+    HeartbeatAck, Incarnation, LeaseNonce, LinkToken, MAX_HEARTBEAT_ACK_LENGTH,
+    MIN_OUTSIDE_OPEN_LENGTH, Nonce, Outbox, Packet, PacketBuilder, Route, SegmentHeader,
+    SequenceNumber, ServiceId, ServiceOffer, SessionId, SessionOption, Signer, TcpFlags, Tuple,
+    Verdict,
 };
 
 /// The header of a datagram from an outside device.
@@ -17,11 +18,11 @@ pub fn create_device_header(lane: u8) -> DatagramHeader {
     DatagramHeader {
         flags: DatagramFlags::UNBUNDLED,
         lane,
-        lane_count: 0,
+        ..DatagramHeader::default()
     }
 }
 
-/// The header of a datagram from an inside endpoint.
+/// The header of a datagram from an inside endpoint that has no priority token.
 pub fn create_inside_header(lane: u8) -> DatagramHeader {
     DatagramHeader {
         flags: DatagramFlags::PRIORITY,
@@ -131,6 +132,7 @@ pub struct ScriptedBackend {
     pub credential: Credential,
     /// Names it in its packets for plain peers.
     pub link_token: LinkToken,
+    priority_token: DatagramToken,
     start: Instant,
 }
 
@@ -142,6 +144,7 @@ impl ScriptedBackend {
             signer: create_signer(&credential, Incarnation(incarnation)),
             link_token: credential.compute_link_token(Incarnation(incarnation)),
             credential,
+            priority_token: keys.cluster_secret.derive_priority_token(),
             start: Instant::now(),
         }
     }
@@ -172,9 +175,17 @@ impl ScriptedBackend {
         self.encode_signed(0, Frame::Heartbeat { body: &body })
     }
 
+    /// The header of this backend's datagrams, with the priority token.
+    pub fn create_header(&self, lane: u8) -> DatagramHeader {
+        DatagramHeader {
+            token: self.priority_token,
+            ..create_inside_header(lane)
+        }
+    }
+
     /// A datagram of `frame` with this backend's trailer.
     pub fn encode_signed(&self, lane: u8, frame: Frame<'_>) -> Vec<u8> {
-        encode_datagram(create_inside_header(lane), Some(&self.signer), &[frame])
+        encode_datagram(self.create_header(lane), Some(&self.signer), &[frame])
     }
 
     /// The answer to `frame`, which came from `lane`, if it is a challenge or a SYN.

@@ -112,6 +112,7 @@ impl Agent {
             .as_mut()
             .filter(|_| !is_silenced)
             .ok_or(DropReason::Unexpected)?;
+        self.io.link.priority_token = arrival.header.token;
         if let Some(round_trip) = registration.get_round_trip_time(now, &ack) {
             self.hosts[LOCAL_HOST as usize].add_round_trip_sample(now, round_trip);
             self.hosts[LOCAL_HOST as usize]
@@ -138,7 +139,7 @@ impl Agent {
             return;
         };
         let heartbeat = Heartbeat {
-            group_id: self.config.credential.as_ref().and_then(|own| own.group_id),
+            member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
             offers: (self.listeners).get_offers(|port| self.flows.count_accepted_flows(port)),
             key_usages: self.key_usages.get_report(),

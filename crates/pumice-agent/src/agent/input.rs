@@ -194,10 +194,9 @@ impl Agent {
                 address,
                 ..
             } => self.echo_address_proof(arrival, (claim, tag), address),
-            Frame::NatKeepalive {
-                token,
-                address_hash,
-            } => self.handle_nat_keepalive(arrival, token, address_hash),
+            Frame::NatKeepalive { address_hash } => {
+                self.handle_nat_keepalive(arrival, address_hash)
+            }
             Frame::Reset { session_id, cause } => {
                 self.handle_reset(arrival.now, session_id, cause, deliver)
             }

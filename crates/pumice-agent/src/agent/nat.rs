@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{Frame, Instant, hash_underlay_address};
+use pumice_wire::{DatagramToken, Frame, Instant, hash_underlay_address};
 use rand::Rng;
 
 use super::input::DropReason;
@@ -173,14 +173,8 @@ impl Agent {
         let first_flow_index = host.flow_indexes.start;
         if let Some(target) = self.get_keepalive_target(host_index, selector) {
             // An outside endpoint's incarnation is random, and is sent nowhere else.
-            let token = self.incarnation.0 ^ host_index;
-            (self.io.link).push_frame(
-                target,
-                &Frame::NatKeepalive {
-                    token,
-                    address_hash: 0,
-                },
-            );
+            let token = DatagramToken(self.incarnation.0 ^ host_index);
+            self.io.link.push_nat_keepalive(target, token);
             // The trace tells a load generator which device's address the keepalive has.
             if host_index != LOCAL_HOST {
                 (self.io.link).add_trace(self.flows[first_flow_index].token, false);
@@ -268,10 +262,12 @@ impl Agent {
     pub(super) fn handle_nat_keepalive(
         &mut self,
         arrival: &Arrival,
-        token: u32,
         address_hash: u32,
     ) -> Result<(), DropReason> {
-        let (host_index, presence) = (self.incarnation.0 ^ token, self.detect_nat(address_hash));
+        let (host_index, presence) = (
+            self.incarnation.0 ^ arrival.header.token.0,
+            self.detect_nat(address_hash),
+        );
         let nat = &mut (self.hosts.get_mut(host_index as usize))
             .ok_or(DropReason::Unexpected)?
             .nat;

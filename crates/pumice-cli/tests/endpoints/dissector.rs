@@ -148,7 +148,9 @@ fn tshark_finds_frames_inner_packets_and_checksums_valid() {
         1, 2, 3, 4, 5, 6, 8, 9, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26, 27,
     ]);
     assert_eq!(&expected_types - &found_types, [].into());
-    assert_eq!(versions, vec!["2"; datagrams.len()]);
+    // A worker relays each endpoint's first heartbeat, as a datagram within a datagram.
+    let relay_count = types.iter().filter(|name| *name == "22").count();
+    assert_eq!(versions, vec!["3"; datagrams.len() + relay_count]);
     assert_eq!(tcp_checksums, vec![CHECKSUM_GOOD; packet_count]);
     assert_eq!(
         ip_checksums,

@@ -10,6 +10,7 @@ mod failure_cases;
 mod fixture;
 mod flood;
 mod flow_log;
+mod greedy_senders;
 mod https;
 mod incidents;
 mod library;

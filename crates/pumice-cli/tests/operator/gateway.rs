@@ -82,7 +82,7 @@ fn send_probe(address: SocketAddr, flags: DatagramFlags, lane: u8) -> (SocketAdd
     let header = DatagramHeader {
         flags,
         lane,
-        lane_count: 0,
+        ..DatagramHeader::default()
     };
     let route = Route {
         address,

@@ -193,9 +193,9 @@ fn worker_completes_what_the_program_has_started() {
     });
     // A packet for which a veth's frame of the answer is too small.
     repeat_until_counted(&mut fixture, "xdp.queried", |fixture| {
-        send_miss(fixture, End::Device, &[7; 480]);
+        send_miss(fixture, End::Device, &[7; 476]);
         send_answer(fixture);
-        assert_delivery(fixture, End::Backend, &[7; 480]);
+        assert_delivery(fixture, End::Backend, &[7; 476]);
     });
     // A denial.
     repeat_until_counted(&mut fixture, "xdp.queried", |fixture| {

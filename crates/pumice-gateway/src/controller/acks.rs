@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Claims, DatagramHeader, Frame, Heartbeat, HeartbeatAck, Instant, LeaseNonce,
+    Claims, DatagramHeader, DatagramToken, Frame, Heartbeat, HeartbeatAck, Instant, LeaseNonce,
     MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
 };
 
@@ -83,6 +83,10 @@ impl Controller {
                 flags: self.get_datagram_flags(),
                 lane: 0,
                 lane_count: self.config.worker_count,
+                token: match verdict {
+                    Verdict::Revoked => DatagramToken::NONE,
+                    _ => self.policy.priority_tokens[0],
+                },
             },
             is_bundled: false,
             signer: Some(&receiver.signer),

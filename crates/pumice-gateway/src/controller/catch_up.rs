@@ -222,7 +222,7 @@ impl Controller {
                      endpoint, report, ..
                  }| EndpointHint {
                     claims: endpoint.credential.claims.clone(),
-                    group_id: endpoint.credential.group_id,
+                    member: endpoint.credential.member,
                     secret_fingerprint: report.secret_fingerprint,
                     incarnation: endpoint.get_incarnation(),
                     address: endpoint.address,
@@ -302,7 +302,7 @@ impl Controller {
         let Some(secret) = self.policy.find_secret(hint.secret_fingerprint) else {
             return;
         };
-        let credential = derive_credential(secret, hint.claims, hint.group_id, hint.address.ip());
+        let credential = derive_credential(secret, hint.claims, hint.member, hint.address.ip());
         let receiver = Receiver {
             address: hint.address,
             signer: create_signer(&credential, hint.incarnation),

@@ -114,21 +114,21 @@ impl Controller {
         source: SocketAddr,
         datagram: &Datagram<'_>,
     ) -> Option<(Credential, u64)> {
-        let (claims, group_id) = (&heartbeat.claims, heartbeat.group_id);
+        let (claims, member) = (&heartbeat.claims, heartbeat.member);
         let entry = self
             .registry
             .entries
             .get(&claims.endpoint_id)
             .filter(|entry| {
                 let (known, known_ip) = (&entry.endpoint.credential, entry.endpoint.address.ip());
-                (&known.claims, known.group_id, known_ip) == (claims, group_id, source.ip())
+                (&known.claims, known.member, known_ip) == (claims, member, source.ip())
             });
         self.policy.secrets.iter().find_map(|accepted| {
             let credential = match entry {
                 Some(entry) if entry.report.secret_fingerprint == accepted.fingerprint => {
                     entry.endpoint.credential.clone()
                 }
-                _ => derive_credential(&accepted.secret, claims.clone(), group_id, source.ip()),
+                _ => derive_credential(&accepted.secret, claims.clone(), member, source.ip()),
             };
             (credential.endpoint_key.verify(datagram)).then_some((credential, accepted.fingerprint))
         })

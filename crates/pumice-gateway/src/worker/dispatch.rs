@@ -20,7 +20,10 @@ impl<'a> Turn<'a> {
             Err(error) => return self.state.counters.count_drop(error.into()),
         };
         if is_heartbeat_datagram(bytes) && !is_relayed {
-            return self.pass_to_controller(address, bytes);
+            if let Err(reason) = self.pass_to_controller(address, &datagram) {
+                self.state.counters.count_drop(reason);
+            }
+            return;
         }
         let flags = datagram.header.flags;
         let mut input = Input {
@@ -33,6 +36,7 @@ impl<'a> Turn<'a> {
                 requires_tag: flags.contains(DatagramFlags::PRIORITY),
             },
             sender: self.authenticate(address, &datagram),
+            token: datagram.header.token,
             reply_budget: 0,
             needs_relay: false,
         };
@@ -156,8 +160,10 @@ impl<'a> Turn<'a> {
                 self.handle_path_failure(input, gateway, backup)
             }
             Frame::NatRefresh {} => Ok(()),
-            Frame::NatKeepalive { token, .. } => self.handle_nat_keepalive(input, token),
-            Frame::Enroll { token, claims, .. } => self.handle_enroll(input, token, claims),
+            Frame::NatKeepalive { .. } => self.handle_nat_keepalive(input),
+            Frame::Enroll {
+                request, claims, ..
+            } => self.handle_enroll(input, &request, claims),
             Frame::Probe { token, .. } => self.handle_probe(input, token),
             Frame::ListRequest { token, offset, .. } => {
                 self.handle_list_request(input, token, offset)

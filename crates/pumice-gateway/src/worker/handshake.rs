@@ -63,6 +63,7 @@ impl<'a> Turn<'a> {
             .admit_opener(input, packet.tuple, option)
             .and_then(|opener| {
                 if is_inside && let Some(block) = self.find_port_block(&packet.tuple)? {
+                    self.check_limits(packet.tuple, opener)?;
                     let (public_ip, port_range) = (block.ip, block.ports.into_inner());
                     self.send_frame(
                         &opener_route,

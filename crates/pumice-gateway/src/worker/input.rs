@@ -20,6 +20,7 @@ pub(super) enum Sender<'a> {
 pub(super) struct Input<'a> {
     pub source: Source,
     pub sender: Sender<'a>,
+    pub token: pumice_wire::DatagramToken,
     /// The bytes of the probes and list requests so far, less those of their answers.
     pub reply_budget: isize,
     /// Set by a handler that another gateway could serve better, if the source is relayable.

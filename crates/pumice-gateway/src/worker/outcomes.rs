@@ -294,7 +294,7 @@ impl<'a> Turn<'a> {
             let header = DatagramHeader {
                 flags,
                 lane: source.lane,
-                lane_count: 0,
+                ..DatagramHeader::default()
             };
             let frame_header = (PACKET_FRAME_TYPE, (datagram.len() - prefix_length) as u16);
             (header.to_bytes(), frame_header).write(&mut &mut *datagram);

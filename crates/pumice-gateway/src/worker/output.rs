@@ -32,6 +32,7 @@ impl<'a> Turn<'a> {
                 flags,
                 lane: self.state.lane,
                 lane_count: self.state.config.worker_count,
+                ..DatagramHeader::default()
             },
             is_bundled: !session_flags.contains(SessionFlags::UNBUNDLED),
             signer: None,

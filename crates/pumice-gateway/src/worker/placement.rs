@@ -129,25 +129,17 @@ impl<'a> Turn<'a> {
             .unwrap_or(first))
     }
 
-    /// Counts a new SYN against the limits of its service, if it has one.
+    /// Counts a new SYN against the limits of its service, or against the outbound limits.
     pub(super) fn check_limits(&self, tuple: Tuple, opener: Locator) -> Result<(), Failure> {
-        match self.snapshot.policy.find_service(tuple.destination) {
-            Some(service)
-                if !service
-                    .limiter
-                    .try_admit(self.now, Client::new(opener, tuple.source.ip)) =>
-            {
-                Err(Failure::Refused(RefuseReason::LimitReached))
-            }
-            _ => Ok(()),
-        }
+        let limiter = self.snapshot.policy.get_limiter(tuple.destination);
+        (limiter.try_admit(self.now, Client::new(opener, tuple.source.ip)))
+            .then_some(())
+            .ok_or(Failure::Refused(RefuseReason::LimitReached))
     }
 
     pub(super) fn find_quota(&self, tuple: Tuple, opener: Locator) -> Option<SourceQuota> {
-        let service = self.snapshot.policy.find_service(tuple.destination)?;
-        service
-            .limiter
-            .find_quota(Client::new(opener, tuple.source.ip))
+        let limiter = self.snapshot.policy.get_limiter(tuple.destination);
+        limiter.find_quota(Client::new(opener, tuple.source.ip))
     }
 
     /// The number of backends that take flows for the service at `address`.

@@ -61,8 +61,10 @@ impl<'a> Turn<'a> {
         let mut result = Ok(());
         if let (Some(packet), Some(recovery)) = (packet, recoveries.get_mut(id)) {
             let frame_length = (FRAME_HEADER_LENGTH + packet.as_bytes().len()) as u32;
-            // A relayed packet pays at two gateways. The shortest one pays for a query and an answer.
-            let credit = frame_length.div_ceil(2) + 1;
+            // A relayed packet pays at two gateways, of which only one sends a final answer. The
+            // shortest packet pays for a query and an answer.
+            let credit =
+                (frame_length + FINAL_ANSWER_LENGTH * u32::from(existing_id.is_none())) / 2;
             recovery.reply_budget = recovery.reply_budget.saturating_add(credit);
             recovery.expects_answer |= !packet.get_flags().contains(TcpFlags::RST);
             result = recoveries.hold_packet(id, packet);

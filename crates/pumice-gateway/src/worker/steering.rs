@@ -2,14 +2,16 @@
 
 use std::net::SocketAddr;
 
+use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, GatewayState, HEADER_LENGTH, Route,
-    SessionFlags, get_datagram_limit, hash_underlay_address,
+    Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, GatewayState,
+    HEADER_LENGTH, Heartbeat, Route, SessionFlags, get_datagram_limit, hash_underlay_address,
 };
 
 use super::Turn;
 use super::input::Input;
 use crate::gateway_list::GatewayList;
+use crate::keys::derive_credential;
 use crate::recovery::Source;
 use crate::{DropReason, Event};
 
@@ -34,19 +36,9 @@ impl<'a> Turn<'a> {
         )
     }
 
-    pub(super) fn handle_nat_keepalive(
-        &mut self,
-        input: &mut Input<'_>,
-        token: u32,
-    ) -> Result<(), DropReason> {
+    pub(super) fn handle_nat_keepalive(&mut self, input: &mut Input<'_>) -> Result<(), DropReason> {
         let address_hash = hash_underlay_address(input.source.address);
-        self.send_bounded_reply(
-            input,
-            &Frame::NatKeepalive {
-                token,
-                address_hash,
-            },
-        )
+        self.send_bounded_reply(input, &Frame::NatKeepalive { address_hash })
     }
 
     /// The list with the addresses at which the sender of `input` reaches the gateways.
@@ -89,7 +81,8 @@ impl<'a> Turn<'a> {
         if remainder < 0 {
             return Err(DropReason::InsufficientPadding);
         }
-        let route = self.get_outside_route(input.source.address, input.source.flags);
+        let mut route = self.get_outside_route(input.source.address, input.source.flags);
+        route.header.token = input.token;
         // A further reply may need a datagram header of its own.
         input.reply_budget = remainder - HEADER_LENGTH as isize;
         self.send_frame(&route, frame);
@@ -123,37 +116,59 @@ impl<'a> Turn<'a> {
         Route {
             address,
             header: DatagramHeader {
-                flags: DatagramFlags::PRIORITY,
                 lane,
-                lane_count: 0,
+                ..DatagramHeader::default()
             },
             is_bundled: true,
             signer: Some(&self.snapshot.policy.peer_signer),
         }
     }
 
-    /// Passes on a heartbeat that receive offload has merged with a flow's datagrams. The kernel
-    /// gives any other one to the controller's socket.
+    /// Passes on a heartbeat that lacks the priority token, as an endpoint's first one does, or that
+    /// receive offload has merged with a flow's datagrams. The tag is verified here, so that no
+    /// unauthenticated sender reaches the controller's queue.
     #[cold]
-    pub(super) fn pass_to_controller(&mut self, source: SocketAddr, datagram: &[u8]) {
-        if datagram.len() > get_datagram_limit(self.state.config.path_mtu) {
-            return self.state.counters.count_drop(DropReason::Malformed);
+    pub(super) fn pass_to_controller(
+        &mut self,
+        source: SocketAddr,
+        datagram: &Datagram<'_>,
+    ) -> Result<(), DropReason> {
+        let (Some(Ok(Frame::Heartbeat { mut body })), true) = (
+            datagram.iter_frames().next(),
+            datagram.as_bytes().len() <= get_datagram_limit(self.state.config.path_mtu),
+        ) else {
+            return Err(DropReason::Malformed);
+        };
+        let Heartbeat { claims, member, .. } = Heartbeat::read(&mut body)?;
+        let is_signed = |secret| {
+            let credential = derive_credential(secret, claims.clone(), member, source.ip());
+            credential.endpoint_key.verify(datagram)
+        };
+        if !(self.snapshot.policy.settings.keys.iter_secrets()).any(is_signed) {
+            return Err(DropReason::Unauthenticated);
         }
+        let datagram = datagram.as_bytes();
         let route = Route {
             signer: Some(&self.snapshot.policy.peer_signer),
             ..self.get_outside_route(self.state.config.control_address, SessionFlags::empty())
         };
         self.send_frame(&route, &Frame::Relay { source, datagram });
+        Ok(())
     }
 
     /// Passes `datagram` to a peer if [`Self::find_relay`] finds one. Returns whether it did.
     pub(super) fn relay_datagram(&mut self, source: &Source, datagram: &[u8]) -> bool {
-        let Some(route) = self
+        let Some(mut route) = self
             .find_relay(source)
             .filter(|_| datagram.len() <= MAX_RELAYED_LENGTH)
         else {
             return false;
         };
+        // A relay has the priority of the datagram in it, so it promotes no outside sender.
+        if let Ok(Datagram { header, .. }) = Datagram::parse(datagram) {
+            route.header.flags = header.flags & DatagramFlags::PRIORITY;
+            route.header.token = header.token;
+        }
         self.send_frame(
             &route,
             &Frame::Relay {

@@ -289,3 +289,16 @@ fn datagram_at_the_wrong_socket_of_the_data_address_is_passed_on() {
         expected
     );
 }
+
+#[test]
+fn worker_passes_no_forged_heartbeat_to_the_controller() {
+    let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
+    backend.flags = DatagramFlags::PRIORITY;
+    backend.credential.as_mut().unwrap().endpoint_key.0[0] ^= 1;
+    let heartbeat = backend.encode_heartbeat(gateway.now);
+    assert_eq!(
+        gateway.send_datagram(&backend, &heartbeat),
+        Output::default()
+    );
+    assert_eq!(gateway.get_drop(DropReason::Unauthenticated), 1);
+}

@@ -8,9 +8,12 @@ use pumice_wire::*;
 
 use crate::fixture::*;
 
-const FRAMES: &str = include_str!("../../../../golden/v2/frames.txt");
-const VERSION_1_FRAMES: &str = include_str!("../../../../golden/v1/frames.txt");
-const PEER_DATAGRAM: &str = include_str!("../../../../golden/v2/peer-datagram.txt");
+const FRAMES: &str = include_str!("../../../../golden/v3/frames.txt");
+const OLD_FRAMES: &str = concat!(
+    include_str!("../../../../golden/v1/frames.txt"),
+    include_str!("../../../../golden/v2/frames.txt")
+);
+const PEER_DATAGRAM: &str = include_str!("../../../../golden/v3/peer-datagram.txt");
 const VERSION_1_BACKUPS: &str = include_str!("../../../../golden/v1/backups.txt");
 const BACKUPS: &str = include_str!("../../../../golden/v2/backups.txt");
 
@@ -87,7 +90,10 @@ fn every_frame_type_has_its_bytes() {
             prefix_length: 31,
         }),
         encode_body(Heartbeat {
-            group_id: Some(EndpointId(6)),
+            member: Some(GroupMember {
+                group_id: EndpointId(6),
+                salt: 7,
+            }),
             thresholds: [threshold].into_iter().collect(),
             claims: claims.clone(),
             counter: 1,
@@ -135,7 +141,7 @@ fn every_frame_type_has_its_bytes() {
         encode_body(DirectoryEntry {
             endpoint_id,
             hint: Some(EndpointHint {
-                group_id: None,
+                member: None,
                 secret_fingerprint: 9,
                 claims,
                 incarnation: Incarnation(8),
@@ -205,12 +211,12 @@ fn every_frame_type_has_its_bytes() {
         Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token },
         Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: Some(address), backup },
         Frame::NatRefresh {},
-        Frame::NatKeepalive { token: 5, address_hash: hash_underlay_address(address) },
+        Frame::NatKeepalive { address_hash: hash_underlay_address(address) },
         Frame::PathFailure { gateway: address, backup },
         Frame::SecretCheck { token },
         Frame::SecretMismatch { token, has_endpoints: true },
-        Frame::Enroll { token, padding, claims: group },
-        Frame::Enrolled { token, answers: b"sealed" },
+        Frame::Enroll { request: EnrollmentRequest { public_key: [1; 32], tag: [2; 16] }, padding, claims: group },
+        Frame::Enrolled { answer: &[3; 105] },
         Frame::Plain { token: link_token, packet },
         Frame::PlainSyn { offer: PlainOffer { attempt: 1, port: 8080, threshold, quota: None }, packet },
         Frame::PlainReject { reason: RejectReason::NotListening, attempt: 1, packet },
@@ -244,16 +250,16 @@ fn every_frame_type_has_its_bytes() {
 }
 
 #[test]
-fn version_1_datagrams_are_counted_and_not_answered() {
+fn older_datagrams_are_counted_and_not_answered() {
     let (mut gateway, _) = Gateway::with_backend(|_| {});
-    for line in VERSION_1_FRAMES.lines() {
+    for line in OLD_FRAMES.lines() {
         let datagram = hex::decode(line.split_once(' ').unwrap().1).unwrap();
         (gateway.worker).handle_datagram(gateway.now, get_underlay(7), &datagram);
     }
     assert!(Output::take(gateway.worker.flush(gateway.now)).0.is_empty());
     assert_eq!(
         gateway.get_drop(pumice_gateway::DropReason::UnsupportedVersion),
-        VERSION_1_FRAMES.lines().count() as u64
+        OLD_FRAMES.lines().count() as u64
     );
 }
 

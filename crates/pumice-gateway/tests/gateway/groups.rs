@@ -9,7 +9,7 @@ use pumice_wire::*;
 use crate::fixture::*;
 
 const GROUP_ID: EndpointId = EndpointId(1000);
-const TOKEN: u64 = 7;
+const SECRET: EnrollmentSecret = EnrollmentSecret([7; 32]);
 
 fn create_group() -> GroupCredential {
     let claims = GroupClaims {
@@ -23,29 +23,40 @@ fn create_group() -> GroupCredential {
     issue_group_credential(&create_settings().keys.cluster_secret, claims)
 }
 
+fn create_host(ip: [u8; 4]) -> Peer {
+    Peer {
+        address: SocketAddr::from((ip, 7000)),
+        ..Peer::create_device()
+    }
+}
+
+/// Returns the sealed answer to a request from `ip`, if there is one.
+fn request_enrollment(
+    gateway: &mut Gateway,
+    group: &GroupCredential,
+    secret: &EnrollmentSecret,
+    ip: [u8; 4],
+) -> Option<Vec<u8>> {
+    let (host, claims) = (create_host(ip), encode(&group.claims));
+    let output = gateway.send_frame(&host, group.create_request(secret, &claims));
+    match output.get_frames(&host)[..] {
+        [] => None,
+        [Frame::Enrolled { answer }] => Some(answer.to_vec()),
+        ref frames => panic!("{frames:?}"),
+    }
+}
+
 fn enroll_host(
     gateway: &mut Gateway,
     group: &GroupCredential,
     ip: [u8; 4],
 ) -> Option<Result<Peer, EnrollmentError>> {
-    let host = Peer {
-        address: SocketAddr::from((ip, 7000)),
-        ..Peer::create_device()
-    };
-    let request = host.encode(&[GroupCredential::create_request(
-        TOKEN,
-        &encode(&group.claims),
-    )]);
-    let output = gateway.send_datagram(&host, &request);
-    let Frame::Enrolled { answers, .. } = output.get_only_frame(&host) else {
-        panic!("{output:?}");
-    };
-    let result = group.open_enrollment(TOKEN, answers)?;
-    Some(
-        result
-            .map(Some)
-            .map(|credential| Peer { credential, ..host }),
-    )
+    let answer = request_enrollment(gateway, group, &SECRET, ip)?;
+    let result = group.open_enrollment(&SECRET, &answer).unwrap();
+    Some(result.map(|credential| Peer {
+        credential: Some(credential),
+        ..create_host(ip)
+    }))
 }
 
 #[test]
@@ -77,7 +88,16 @@ fn host_speaks_neither_from_another_address_nor_for_another_host() {
             host.credential.as_mut().unwrap().claims =
                 create_group().claims.get_claims_at(6).unwrap()
         },
-        |host| host.credential.as_mut().unwrap().group_id = None,
+        |host| host.credential.as_mut().unwrap().member = None,
+        |host| {
+            host.credential
+                .as_mut()
+                .unwrap()
+                .member
+                .as_mut()
+                .unwrap()
+                .salt ^= 1
+        },
     ];
     for edit in edits {
         let mut gateway = Gateway::new(10, |_| {});
@@ -92,19 +112,59 @@ fn host_speaks_neither_from_another_address_nor_for_another_host() {
 }
 
 #[test]
-fn edited_group_cannot_read_its_answer_and_a_short_request_gets_none() {
+fn edited_group_and_a_short_request_get_no_answer() {
     let (mut gateway, mut group) = (Gateway::new(10, |_| {}), create_group());
-    group.claims.prefix_length = 16;
-    assert!(enroll_host(&mut gateway, &group, [10, 1, 0, 5]).is_none());
-    let request = Frame::Enroll {
-        token: TOKEN,
-        padding: Padding(0),
-        claims: &encode(&group.claims),
-    };
+    let claims = encode(&group.claims);
+    let mut request = group.create_request(&SECRET, &claims);
+    if let Frame::Enroll { padding, .. } = &mut request {
+        *padding = Padding(0);
+    }
     assert_eq!(
-        gateway.send_frame(&Peer::create_device(), request),
+        gateway.send_frame(&create_host([10, 1, 0, 5]), request),
         Output::default()
     );
+    group.claims.prefix_length = 16;
+    assert!(enroll_host(&mut gateway, &group, [10, 1, 0, 5]).is_none());
+    let reasons = [DropReason::InsufficientPadding, DropReason::Unauthenticated];
+    assert_eq!(reasons.map(|reason| gateway.get_drop(reason)), [1, 1]);
+}
+
+#[test]
+fn member_cannot_read_the_answer_of_another_or_of_a_later_holder_of_its_address() {
+    let (mut gateway, group) = (Gateway::new(10, |_| {}), create_group());
+    let secrets = [SECRET, EnrollmentSecret([8; 32])];
+    let answers = (secrets.each_ref())
+        .map(|secret| request_enrollment(&mut gateway, &group, secret, [10, 1, 0, 5]).unwrap());
+    let [first, second] = [0, 1].map(|index| {
+        assert_eq!(
+            group.open_enrollment(&secrets[1 - index], &answers[index]),
+            None
+        );
+        // A zero public key would make the shared secret known to every member.
+        assert_ne!(answers[index][..32], [0; 32]);
+        (group
+            .open_enrollment(&secrets[index], &answers[index])
+            .unwrap())
+        .unwrap()
+    });
+    assert_eq!(first.claims, second.claims);
+    assert_ne!(first.endpoint_key, second.endpoint_key);
+    assert_ne!(first.gateway_key, second.gateway_key);
+}
+
+#[test]
+fn key_exchanges_are_limited_and_refusals_take_none() {
+    let (mut gateway, group) = (Gateway::new(10, |_| {}), create_group());
+    let claims = encode(&group.claims);
+    let request = group.create_request(&SECRET, &claims);
+    let answer_counts = [[10, 2, 0, 5], [10, 1, 0, 5]].map(create_host).map(|host| {
+        let outputs = (0..1100).map(|_| gateway.send_frame(&host, request.clone()));
+        outputs
+            .filter(|output| *output != Output::default())
+            .count()
+    });
+    assert_eq!(answer_counts, [1100, 1000]);
+    assert_eq!(gateway.get_drop(DropReason::EnrollmentRate), 100);
 }
 
 #[test]

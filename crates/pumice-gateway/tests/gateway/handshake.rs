@@ -66,7 +66,7 @@ fn any_gateway_makes_the_same_offer_with_a_clamped_mss_and_stores_nothing() {
         .unwrap()
         .parse_header()
         .unwrap();
-    assert_eq!(header.max_segment_size, Some(1169));
+    assert_eq!(header.max_segment_size, Some(1165));
 }
 
 #[test]

@@ -212,7 +212,7 @@ fn only_authenticated_gossip_reaches_the_runtime() {
         second.controller.poll_gossip(),
         Some((get_underlay(11), b"ping".to_vec()))
     );
-    datagram[8] ^= 1;
+    datagram[HEADER_LENGTH + FRAME_HEADER_LENGTH + 1] ^= 1;
     second.send_control(get_underlay(11), &datagram);
     assert_eq!(
         (

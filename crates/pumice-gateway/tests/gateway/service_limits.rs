@@ -65,3 +65,23 @@ fn service_is_full_while_its_backends_report_the_limit() {
         assert_eq!(count_offers(&mut gateway, "127.0.0.2:1"), expected_count);
     }
 }
+
+#[test]
+fn outbound_rate_is_limited_for_each_host() {
+    let mut gateway = Gateway::new(10, |_| {});
+    gateway.replace_settings(|settings| {
+        settings.outbound_limits.rate_per_source = NonZeroU32::new(4);
+    });
+    for mut host in [1, 2].map(Peer::create_inside) {
+        gateway.register(&mut host);
+        let refusals = (1..=20).filter(|&port| {
+            let reason = RefuseReason::LimitReached;
+            let refusal = Frame::Refuse {
+                nonce: Nonce(port.into()),
+                reason,
+            };
+            gateway.send_open(&host, port, SERVER).get_frames(&host) == [refusal]
+        });
+        assert!(refusals.eq(5..=20));
+    }
+}

@@ -87,6 +87,8 @@ pub struct NodeConfig {
     pub routes: Vec<RouteConfig>,
     /// The public addresses of flows to plain servers.
     pub egress: Vec<EgressConfig>,
+    /// Limits on the flows of `routes` and `egress`.
+    pub outbound_limits: Limits,
 }
 
 /// The `[cache]` table.
@@ -229,6 +231,7 @@ impl Default for NodeConfig {
             routes: Vec::new(),
             plain: None,
             egress: Vec::new(),
+            outbound_limits: Limits::default(),
         }
     }
 }

@@ -40,6 +40,7 @@ impl NodeConfig {
             public_ports: self.public.ports.0.clone(),
             routes: routes.collect(),
             egress_rules: self.egress.iter().map(EgressConfig::build_rule).collect(),
+            outbound_limits: self.outbound_limits,
             revoked_endpoints: convert_ids(&self.revoked_endpoints),
             drained_endpoints: convert_ids(&self.drained_endpoints),
             balancing: self.build_balancing(path)?,
@@ -121,6 +122,7 @@ fn merge_value<T: Copy + PartialEq>(merged: &mut Option<T>, value: Option<T>) ->
 fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {
     let key = match error {
         SettingsError::DuplicateService(_) => "services",
+        SettingsError::OutboundConnectionLimit => "outbound_limits.connections",
         SettingsError::Egress(_) => "egress",
         SettingsError::DuplicateRoute(_) => "routes",
         SettingsError::DuplicatePublicAddress(_) | SettingsError::MissingPublicAddress(_) => {

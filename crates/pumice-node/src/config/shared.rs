@@ -28,6 +28,7 @@ impl SharedSettings {
             routes,
             plain,
             egress,
+            outbound_limits,
             listen: _,
             advertise: _,
             control: _,
@@ -51,6 +52,7 @@ impl SharedSettings {
             ("drained_endpoints", json!(drained_endpoints)),
             ("flow_log", json!(flow_log.is_some())),
             ("public", json!(public)),
+            ("outbound_limits", json!(outbound_limits)),
             (
                 "plain.holder_timeout",
                 json!(plain.as_ref().map(|plain| plain.holder_timeout)),

@@ -43,6 +43,7 @@ fn template_comments_are_valid_and_state_the_defaults() {
         routes: uncommented.routes.clone(),
         plain: Some(PlainConfig::default()),
         egress: uncommented.egress.clone(),
+        outbound_limits: uncommented.outbound_limits,
         ..template
     };
     assert_eq!(uncommented, expected);
@@ -76,6 +77,11 @@ fn each_invalid_value_names_its_key_and_cause() {
         ("admin = '192.0.2.1:80'", "admin", "loopback"),
         ("peers = ['127.0.0.1:7400']", "peers[0]", "control address"),
         ("peers = ['127.0.0.1:0']", "peers[0]", "port"),
+        (
+            "outbound_limits.connections = 9",
+            "outbound_limits.connections",
+            "connections_per_source",
+        ),
         ("workers = 0", "workers", "1 to 255"),
         ("worker = 2", "worker", "unknown field"),
         ("path_mtu = 576", "path_mtu", "1280 to 9000"),

@@ -6,8 +6,8 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use pumice_gateway::Controller;
-use pumice_io::{UdpSocket, Waker, read_clock, wait_readable};
-use pumice_wire::Instant;
+use pumice_io::{Steering, UdpSocket, Waker, read_clock, wait_readable};
+use pumice_wire::{DatagramToken, Instant};
 
 use super::XdpSamples;
 use super::event_log::EventLogger;
@@ -43,6 +43,10 @@ pub(crate) struct ControlLoop {
     socket: UdpSocket,
     /// On the data address, so that a lease proves the path that flows take, and keeps it open.
     heartbeat_socket: UdpSocket,
+    /// Those of the data address and of the anycast address.
+    steerings: Vec<Steering>,
+    /// The tokens that `steerings` have.
+    priority_tokens: Option<[DatagramToken; 2]>,
     io: SocketIo,
     event_logger: EventLogger,
     xdp: Option<XdpPath>,
@@ -53,6 +57,7 @@ impl ControlLoop {
         mut controller: Controller,
         socket: UdpSocket,
         heartbeat_socket: UdpSocket,
+        steerings: Vec<Steering>,
         xdp: Option<XdpPath>,
         peers: &[SocketAddr],
         now: Instant,
@@ -71,6 +76,8 @@ impl ControlLoop {
             reload_counts: ReloadCounts::default(),
             socket,
             heartbeat_socket,
+            steerings,
+            priority_tokens: None,
             io: SocketIo::new(None),
             event_logger: EventLogger::default(),
             xdp,
@@ -110,6 +117,14 @@ impl ControlLoop {
         }
     }
 
+    fn publish_priority_tokens(&mut self) -> io::Result<()> {
+        let tokens = self.controller.get_priority_tokens();
+        if self.priority_tokens.replace(tokens) == Some(tokens) {
+            return Ok(());
+        }
+        (self.steerings.iter()).try_for_each(|steering| steering.set_priority_tokens(tokens))
+    }
+
     fn run_membership(&mut self, now: Instant) {
         while let Some((_, message)) = self.controller.poll_gossip() {
             if let Some(membership) = &mut self.membership {
@@ -137,6 +152,7 @@ fn forward_gossip(membership: &mut Membership, controller: &mut Controller) {
 
 impl EventLoop for ControlLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
+        self.publish_priority_tokens()?;
         let swim_deadline = self
             .membership
             .as_ref()

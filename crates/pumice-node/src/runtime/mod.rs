@@ -115,7 +115,9 @@ impl Node {
             .map(|flow_log| Retention::start(flow_log, config.workers))
             .transpose()
             .map_err(|error| ConfigError::for_key(config_path, "flow_log.directory", error))?;
-        let mut anycast_sockets = anycast_group.into_iter().flat_map(|group| group.workers);
+        let (anycast_sockets, anycast_steering) =
+            (anycast_group.map(|group| (group.workers, group.steering))).unzip();
+        let mut anycast_sockets = anycast_sockets.into_iter().flatten();
         let mut plain_queues = plain_device::open_plain_queues(config)
             .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
         let mut workers = Vec::new();
@@ -148,6 +150,7 @@ impl Node {
             controller,
             control_socket,
             data_group.heartbeats,
+            Vec::from_iter([data_group.steering].into_iter().chain(anycast_steering)),
             xdp,
             &config.peers,
             now,

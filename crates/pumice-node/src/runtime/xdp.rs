@@ -181,6 +181,7 @@ impl XdpPath {
             let newest_keys = keys.sealing_keys.iter().rev();
             (self.sealing_keys)
                 .set_keys(newest_keys.map(|(&id, key)| (id, key.derive_sealing_key())))?;
+            (self.program).set_priority_tokens(controller.get_priority_tokens())?;
             self.keys = Some(keys.clone());
         }
         if let Some(table) = &mut self.plain_prefixes {

@@ -47,7 +47,7 @@ fn only_a_bundled_route_shares_datagrams() {
 #[test]
 fn datagram_of_packets_has_no_trailer() {
     let datagrams = build_datagrams(true, &[Frame::Packet { packet: b"abc" }]);
-    assert_eq!(datagrams, [b"\x02\0\0\0\x01\0\x03abc"]);
+    assert_eq!(datagrams, [b"\x03\0\0\0\0\0\0\0\x01\0\x03abc"]);
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn any_changed_bit_fails_authentication() {
 
 #[test]
 fn unknown_frame_does_not_hide_the_next_one() {
-    let bytes = b"\x02\0\0\0\xf0\0\x02??\x08\0\x09\x01\x02\x03\x04\x05\x06\x07\x08+\x08\0";
+    let bytes = b"\x03\0\0\0\0\0\0\0\xf0\0\x02??\x08\0\x09\x01\x02\x03\x04\x05\x06\x07\x08+\x08\0";
     let frames: Vec<_> = Datagram::parse(bytes).unwrap().iter_frames().collect();
     assert_eq!(
         frames,
@@ -82,7 +82,7 @@ fn unknown_frame_does_not_hide_the_next_one() {
 #[test]
 fn another_protocol_version_is_an_error() {
     assert_eq!(
-        Datagram::parse(b"\x01\0\0\0").err(),
+        Datagram::parse(b"\x01\0\0\0\0\0\0\0").err(),
         Some(ParseError::UnsupportedVersion)
     );
 }

@@ -6,7 +6,7 @@ use aya_ebpf::bindings::{BPF_F_MMAPABLE, BPF_F_NO_PREALLOC};
 use aya_ebpf::btf_maps::{self, ArrayOfMaps};
 use aya_ebpf::macros::{btf_map, map};
 use aya_ebpf::maps::{Array, HashMap, LpmTrie, PerCpuArray, lpm_trie::Key};
-use pumice_wire::{DatagramFlags, DatagramHeader, KeyId, SealingKey};
+use pumice_wire::{DatagramFlags, DatagramHeader, DatagramToken, KeyId, SealingKey};
 
 use super::atomic::{AtomicU32, AtomicU64};
 use crate::{
@@ -62,6 +62,8 @@ static FIN_REPORTS: Array<AtomicU64> = Array::with_max_entries(1, BPF_F_MMAPABLE
 /// The flags of the datagrams that the gateway sends.
 #[map]
 static FLAGS: Array<u8> = Array::with_max_entries(1, 0);
+#[map]
+static PRIORITY_TOKENS: Array<[u32; 2]> = Array::with_max_entries(1, 0);
 #[map]
 static COUNTERS: PerCpuArray<u64> = PerCpuArray::with_max_entries(Outcome::ALL.len() as u32, 0);
 
@@ -213,7 +215,15 @@ pub(super) fn get_datagram_header(lane: u8) -> Option<DatagramHeader> {
         flags: DatagramFlags::from_bits_retain(*FLAGS.get(0)?),
         lane,
         lane_count: get_parameters().worker_count as u8,
+        token: DatagramToken::NONE,
     })
+}
+
+#[inline(always)]
+pub(super) fn is_priority_token(token: DatagramToken) -> bool {
+    token != DatagramToken::NONE
+        && (PRIORITY_TOKENS.get(0))
+            .is_some_and(|&[first, second]| token.0 == first || token.0 == second)
 }
 
 #[inline(always)]

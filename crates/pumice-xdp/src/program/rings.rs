@@ -4,9 +4,9 @@ use aya_ebpf::btf_maps::{ArrayOfMaps, RingBuf};
 use aya_ebpf::macros::btf_map;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
-use pumice_wire::{DatagramFlags, DatagramHeader, OPEN_FRAME_TYPE, is_heartbeat_datagram};
+use pumice_wire::{DatagramHeader, OPEN_FRAME_TYPE, is_heartbeat_datagram};
 
-use super::maps::{RingRecord, get_parameters, get_record_buffer};
+use super::maps::{RingRecord, get_parameters, get_record_buffer, is_priority_token};
 use super::underlay::{Underlay, copy_frame_bytes};
 use super::{PACKET_OFFSET, get_worker_lane};
 use crate::headers::ETHERNET_HEADER_LENGTH;
@@ -29,7 +29,7 @@ pub(super) fn push_datagram<const IS_IPV4: bool>(
     }
     let header = DatagramHeader::from_bytes(Field::read(&mut datagram).ok()?).ok()?;
     let (frame_type, body_length) = <(u8, u16)>::read(&mut datagram).ok()?;
-    let class = if header.flags.contains(DatagramFlags::PRIORITY) {
+    let class = if is_priority_token(header.token) {
         RingClass::Priority
     } else if frame_type == OPEN_FRAME_TYPE && usize::from(body_length) == datagram.len() {
         RingClass::Opening

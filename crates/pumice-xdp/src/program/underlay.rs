@@ -279,7 +279,8 @@ pub(super) fn copy_frame_bytes<const N: usize>(
 pub(super) fn sum_datagram(datagram: &[u8], is_inner_ipv4: bool) -> u64 {
     let (headers, packet) = datagram.split_at(PACKET_OFFSET);
     // With whole words, the compiler leaves no loop that the verifier cannot bound.
-    let headers: [u8; 8] = core::array::from_fn(|index| headers.get(index).copied().unwrap_or(0));
+    let headers: [u8; PACKET_OFFSET + 1] =
+        core::array::from_fn(|index| headers.get(index).copied().unwrap_or(0));
     // The packet starts at an odd offset, which swaps the bytes of its sum (RFC 1071 section 2).
     const { assert!(PACKET_OFFSET % 2 == 1) };
     sum_bytes(&headers) + u64::from(sum_valid_packet(packet, is_inner_ipv4).swap_bytes())

@@ -403,7 +403,12 @@ impl Endpoints<'_> {
     }
 
     pub fn create_backend_header(&self) -> DatagramHeader {
-        let mut header = create_inside_header(self.lane_index as u8);
+        let lane = self.lane_index as u8;
+        // Only Pumice has registered backends.
+        let mut header = (self.load.backends.first())
+            .map_or(create_inside_header(lane), |(backend, _)| {
+                backend.create_header(lane)
+            });
         (header.flags).set(
             DatagramFlags::UNBUNDLED,
             self.load.options.bundling == Bundling::None,

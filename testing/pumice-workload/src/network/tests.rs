@@ -214,7 +214,7 @@ fn host_records_the_identifier_that_it_signs_with_and_each_segment_of_an_unknown
     let mut claims = plan.get_claims(BACKEND.endpoint).unwrap();
     claims.endpoint_id = EndpointId(99);
     let credential = Credential {
-        group_id: None,
+        member: None,
         claims,
         endpoint_key: MacKey([1; 16]),
         gateway_key: MacKey([2; 16]),
