@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use pumice_testbed::cpu::get_affinity;
@@ -12,8 +12,11 @@ use pumice_testbed::{Process, wait_until};
 use super::balancer::{BACKEND_PORT, PumiceCluster, SERVICE_ADDRESS};
 use super::network::{Host, Network};
 use crate::comparison::{compare_cases, name_cases};
+use crate::memory::read_numbers;
 
 const PATH_MTU: u16 = 1500;
+/// The unit of `/proc/stat`.
+const TICKS_PER_SECOND: f64 = 100.0;
 
 /// Compares the rates of unmodified programs. It needs about eight cores.
 #[derive(Parser)]
@@ -62,6 +65,7 @@ pub fn run(program: &Path) {
         "requests/s, 50 clients",
         "connections/s, 50 clients",
         "Gbit/s",
+        "CPU µs a request, 1 client",
     ];
     compare_cases(
         arguments.rounds,
@@ -71,7 +75,7 @@ pub fn run(program: &Path) {
     );
 }
 
-fn measure_programs(program: &Path, case: Case) -> [f64; 4] {
+fn measure_programs(program: &Path, case: Case) -> [f64; 5] {
     let (cores, directory) = (get_affinity().unwrap(), tempfile::tempdir().unwrap());
     let network = Network::create(1, &cores, &cores);
     let (client, backend) = (&network.clients[0], &network.backends[0]);
@@ -113,8 +117,13 @@ fn measure_programs(program: &Path, case: Case) -> [f64; 4] {
         directory.path().display()
     );
     let _redis = start_server(backend, &format!("redis-server {options}"));
-    let runs = [("-c 1", 5000), ("-c 50", 60_000), ("-c 50 -k 0", 10_000)];
-    let [single_rate, parallel_rate, connection_rate] = runs.map(|(options, count)| {
+    let runs = [("-c 1", 10_000), ("-c 50", 60_000), ("-c 50 -k 0", 10_000)];
+    let [
+        (single_rate, cpu_micros),
+        (parallel_rate, _),
+        (connection_rate, _),
+    ] = runs.map(|(options, count)| {
+        let (start_time, old_idle_time) = (Instant::now(), read_idle_time(&cores));
         let output = client.namespace.run(&format!(
             "redis-benchmark -h {ip} -p {port} -t incr --csv -n {count} {options}"
         ));
@@ -122,7 +131,10 @@ fn measure_programs(program: &Path, case: Case) -> [f64; 4] {
             .lines()
             .find(|line| line.starts_with("\"INCR\""))
             .unwrap();
-        row.split('"').nth(3).unwrap().parse().unwrap()
+        let busy_time = (start_time.elapsed() * cores.len() as u32)
+            .saturating_sub(read_idle_time(&cores) - old_idle_time);
+        let rate = row.split('"').nth(3).unwrap().parse().unwrap();
+        (rate, busy_time.as_micros() as f64 / count as f64)
     });
     // With several clients, redis-benchmark can send a few requests more than it counts.
     let counter = client.namespace.run(&format!(
@@ -133,7 +145,22 @@ fn measure_programs(program: &Path, case: Case) -> [f64; 4] {
         (expected_count..=expected_count + 100).contains(&counter.trim().parse().unwrap()),
         "counter: {counter}"
     );
-    [single_rate, parallel_rate, connection_rate, bit_rate / 1e9]
+    [
+        single_rate,
+        parallel_rate,
+        connection_rate,
+        bit_rate / 1e9,
+        cpu_micros,
+    ]
+}
+
+/// The sum over `cores`, since the boot.
+fn read_idle_time(cores: &[usize]) -> Duration {
+    let tick_counts = cores.iter().map(|core| {
+        let [_, _, _, idle, io_wait] = read_numbers("/proc/stat", &format!("cpu{core}"));
+        idle + io_wait
+    });
+    Duration::from_secs_f64(tick_counts.sum::<f64>() / TICKS_PER_SECOND)
 }
 
 fn start_server(host: &Host, command_line: &str) -> Process {
