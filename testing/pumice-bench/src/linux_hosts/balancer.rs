@@ -91,7 +91,12 @@ impl PumiceCluster {
     pub fn add_gateway(&mut self, network: &Network) {
         let host = &network.gateways[self.cluster.gateways().len()];
         if !self.cluster.get_template_mut().xdp.interfaces.is_empty() {
-            network.router.enable_napi(&host.router_device);
+            let (router, device) = (&network.router, &host.router_device);
+            router.enable_napi(device);
+            // With XDP a veth drops what exceeds its ring of 256 frames, where a card has thousands.
+            // Since Linux 6.16 it leaves them in its peer's qdisc instead.
+            router.run(&format!("ip link set {device} txqueuelen 4096"));
+            router.run(&format!("tc qdisc add dev {device} root mq"));
         }
         if self.has_plain_clients() {
             host.namespace.enable_forwarding();
