@@ -12,6 +12,8 @@ use crate::records::{Handshake, SynFields};
 
 /// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
 const MIN_SEGMENT_SIZE: usize = 16;
+/// A batch of this many packets shows a backlog, which single datagrams would prolong.
+const MIN_BACKLOG_COUNT: usize = 32;
 const EMPTY: [&[u8]; 2] = [&[], &[]];
 
 impl Bridge {
@@ -23,6 +25,9 @@ impl Bridge {
         mut packets: impl ExactSizeIterator<Item = &'a [u8]>,
         output: &mut Coalescer,
     ) {
+        if packets.len() >= MIN_BACKLOG_COUNT {
+            self.agent.set_bundling_forced(true);
+        }
         while let count @ 1.. = packets.len().min(BATCH_LENGTH) {
             let parsed: Vec<_> = packets
                 .by_ref()
