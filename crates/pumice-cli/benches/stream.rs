@@ -44,7 +44,7 @@ struct Arguments {
     #[arg(long)]
     busy_poll: Option<pumice_config::ConfigDuration>,
     /// The `busy_poll` of the gateway
-    #[arg(long, default_value = "0s")]
+    #[arg(long, default_value = "500us")]
     gateway_busy_poll: pumice_config::ConfigDuration,
     /// Skip the download
     #[arg(long)]

@@ -45,7 +45,7 @@ struct Arguments {
     #[arg(long)]
     busy_poll: Option<ConfigDuration>,
     /// The `busy_poll` of the gateways
-    #[arg(long, default_value = "0s")]
+    #[arg(long, default_value = "500us")]
     gateway_busy_poll: ConfigDuration,
     /// A program that runs `PROGRAM -f DEVICE`, such as wireguard-go. Repeatable
     #[arg(long)]

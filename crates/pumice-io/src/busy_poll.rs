@@ -26,6 +26,9 @@ pub struct BusyPoll {
 }
 
 impl BusyPoll {
+    /// Above the gaps of a local exchange in which every process still sleeps, or polling would not start.
+    pub const DEFAULT_TIMEOUT: Duration = Duration::from_micros(500);
+
     /// A `timeout` of 0 never polls.
     pub fn new(timeout: Duration) -> Self {
         Self {

@@ -2,12 +2,8 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use pumice::{EndpointConfig, HostAddress};
-
-/// Above the gaps of a local exchange in which every process still sleeps, or polling would not start.
-const DEFAULT_BUSY_POLL: Duration = Duration::from_micros(500);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Endpoint")]
@@ -44,7 +40,9 @@ impl EndpointArguments {
         }
         config.credential = self.credential.or(config.credential);
         config.bind = self.bind.or(config.bind);
-        config.busy_poll.get_or_insert(DEFAULT_BUSY_POLL.into());
+        config
+            .busy_poll
+            .get_or_insert(pumice_io::BusyPoll::DEFAULT_TIMEOUT.into());
         Ok(config)
     }
 }

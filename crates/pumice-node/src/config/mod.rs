@@ -56,9 +56,8 @@ pub struct NodeConfig {
     /// The largest underlay IP packet that reaches every endpoint unfragmented.
     pub path_mtu: u16,
     /// The longest time that a worker polls for the next datagram instead of sleeping, while nearly
-    /// all gaps are shorter. It takes two wake-ups out of a round trip. It is 0 because a loaded
-    /// worker then always uses a whole core, which hides its spare capacity. Set it to 500 µs where
-    /// latency matters and each worker has its own core. See `journal/adaptive-polling.md`.
+    /// all gaps are shorter. It takes two wake-ups out of a round trip. A worker with many active
+    /// peers never polls, so that its CPU time shows its load. See `journal/adaptive-polling.md`.
     pub busy_poll: ConfigDuration,
     /// The longest that a worker with many active peers lets datagrams collect.
     pub max_batch_delay: ConfigDuration,
@@ -217,7 +216,7 @@ impl Default for NodeConfig {
             workers: 1,
             key_file: "keys.toml".into(),
             path_mtu: 1280,
-            busy_poll: ConfigDuration::default(),
+            busy_poll: pumice_io::BusyPoll::DEFAULT_TIMEOUT.into(),
             max_batch_delay: Duration::from_millis(3).into(),
             drain_timeout: Duration::from_secs(30).into(),
             drain_quiet_period: Duration::from_millis(1500).into(),

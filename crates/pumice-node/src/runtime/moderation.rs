@@ -21,7 +21,8 @@ pub(super) struct Moderator {
     /// One bit for a hash of each peer of the current window.
     peer_bits: [u64; 4],
     window_end: Instant,
-    min_turn_time: Duration,
+    /// The peers of the previous window.
+    peer_count: u32,
 }
 
 impl Moderator {
@@ -30,7 +31,7 @@ impl Moderator {
             max_batch_delay,
             peer_bits: [0; 4],
             window_end: Instant::ZERO,
-            min_turn_time: Duration::ZERO,
+            peer_count: 0,
         }
     }
 
@@ -43,13 +44,18 @@ impl Moderator {
     pub(super) fn finish_turn(&mut self, now: Instant) -> Duration {
         if now >= self.window_end {
             let peer_bits = std::mem::take(&mut self.peer_bits);
-            self.min_turn_time = match peer_bits.into_iter().map(u64::count_ones).sum() {
-                ..MIN_PEER_COUNT => Duration::ZERO,
-                peer_count => self.max_batch_delay.min(TIME_PER_PEER * peer_count),
-            };
+            self.peer_count = peer_bits.into_iter().map(u64::count_ones).sum();
             self.window_end = now + WINDOW;
         }
-        self.min_turn_time
+        match self.has_few_peers() {
+            true => Duration::ZERO,
+            false => self.max_batch_delay.min(TIME_PER_PEER * self.peer_count),
+        }
+    }
+
+    /// Whether the worker may be carrying single exchanges, whose rate depends on its latency.
+    pub(super) fn has_few_peers(&self) -> bool {
+        self.peer_count < MIN_PEER_COUNT
     }
 }
 
@@ -74,6 +80,7 @@ mod tests {
                 .take(5000)
                 .for_each(|peer| moderator.record_bundle(peer));
             let micros = moderator.finish_turn(now).as_micros();
+            assert_eq!(moderator.has_few_peers(), peer_count == 2);
             assert!(
                 expected_micros.contains(&micros),
                 "{peer_count} peers: {micros} µs"

@@ -238,7 +238,7 @@ impl EventLoop for WorkerLoop {
         if let (Some(recoveries), Some(rings)) = (&mut self.recoveries, &mut self.rings) {
             recoveries.poll_table(&mut self.worker, rings, now);
         }
-        if readable.contains(&true) {
+        if readable.contains(&true) && self.moderator.has_few_peers() {
             self.busy_poll.record_activity(now);
         }
         if self

@@ -42,9 +42,9 @@ enum Case {
     Haproxy,
     /// One worker with default settings
     Sockets,
-    /// The same with the gateway's `busy_poll`
-    Polling,
-    /// The same with XDP instead
+    /// The same without the gateway's `busy_poll`
+    Sleeping,
+    /// Default settings with XDP
     Xdp,
 }
 
@@ -86,13 +86,13 @@ fn measure_programs(program: &Path, case: Case) -> [f64; 5] {
             _haproxy = start_haproxy(&network, directory.path());
             (network.gateways[0].ip, BACKEND_PORT).into()
         }
-        Case::Sockets | Case::Polling | Case::Xdp => {
+        Case::Sockets | Case::Sleeping | Case::Xdp => {
             let settings = format!("path_mtu = {PATH_MTU}");
             _pumice =
                 PumiceCluster::start(program, &network, directory.path(), &settings, |config| {
                     (config.path_mtu, config.workers) = (PATH_MTU, 1);
                     match case {
-                        Case::Polling => config.busy_poll = Duration::from_micros(500).into(),
+                        Case::Sleeping => config.busy_poll = Duration::ZERO.into(),
                         Case::Xdp => config.xdp.interfaces = vec!["eth0".into()],
                         _ => {}
                     }
