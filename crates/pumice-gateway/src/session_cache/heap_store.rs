@@ -2,10 +2,9 @@
 
 use std::hash::BuildHasher;
 
-use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
-use hashbrown::HashTable;
-use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
+use pumice_memory::hash_index::HashIndex;
+use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::SessionId;
 
 use super::chunked_vec::ChunkedVec;
@@ -14,7 +13,7 @@ use super::store::{Position, Region, SessionStore};
 use crate::Session;
 
 /// The most entries of an index shard at full capacity. It bounds the time of one rehash.
-const SHARD_LENGTH: usize = 2048;
+const SHARD_LENGTH: usize = 1 << 15;
 
 #[derive(Clone, Copy)]
 struct Entry<L> {
@@ -27,9 +26,7 @@ type Regions<L> = [ChunkedVec<Entry<L>>; 2];
 
 pub(super) struct HeapStore<L> {
     regions: Regions<L>,
-    /// Empty while the store is, and otherwise `shard_count` long.
-    shards: Vec<HashTable<Position>>,
-    shard_count: usize,
+    index: HashIndex,
     hasher: FixedState,
 }
 
@@ -37,17 +34,9 @@ impl<L: Layout> HeapStore<L> {
     pub fn new(capacity: usize, seed: u64) -> Self {
         Self {
             regions: Region::ALL.map(|_| ChunkedVec::new()),
-            shards: Vec::new(),
-            shard_count: capacity.div_ceil(SHARD_LENGTH).next_power_of_two(),
+            index: HashIndex::new(capacity.div_ceil(SHARD_LENGTH)),
             hasher: FixedState::with_seed(seed),
         }
-    }
-
-    /// The hash of `session_id` and the index of its shard.
-    #[inline]
-    fn locate(&self, session_id: SessionId) -> (u64, usize) {
-        let hash = self.hasher.hash_one(session_id);
-        (hash, (hash >> 32) as usize & (self.shard_count - 1))
     }
 
     fn push_entry(&mut self, region: Region, entry: Entry<L>) -> Position {
@@ -70,10 +59,7 @@ impl<L: Layout> HeapStore<L> {
     }
 
     fn update_index(&mut self, session_id: SessionId, old: Position, new: Position) {
-        let (hash, shard_index) = self.locate(session_id);
-        if let Some(position) = self.shards[shard_index].find_mut(hash, |&other| other == old) {
-            *position = new;
-        }
+        (self.index).replace(self.hasher.hash_one(session_id), old.0, new.0);
     }
 }
 
@@ -84,8 +70,7 @@ impl<L: Layout> SessionStore for HeapStore<L> {
 
     fn get_allocated_bytes(&self) -> usize {
         let region_bytes = self.regions.iter().map(ChunkedVec::get_allocated_bytes);
-        let shard_bytes = self.shards.iter().map(HashTable::allocation_size);
-        region_bytes.chain(shard_bytes).sum::<usize>() + size_of_val(self.shards.as_slice())
+        region_bytes.sum::<usize>() + self.index.get_allocated_bytes()
     }
 
     fn get_session(&self, position: Position) -> Session {
@@ -109,8 +94,11 @@ impl<L: Layout> SessionStore for HeapStore<L> {
         session_id: SessionId,
         is_match: &mut dyn FnMut(Session) -> bool,
     ) -> Option<Position> {
-        let (hash, shard_index) = self.locate(session_id);
-        for &position in self.shards.get(shard_index)?.iter_hash(hash) {
+        for position in self
+            .index
+            .iter_values(self.hasher.hash_one(session_id))
+            .map(Position)
+        {
             let entry = get_entry(&self.regions, position);
             if entry.session_id == session_id && is_match(entry.layout.unpack(session_id)) {
                 return Some(position);
@@ -121,14 +109,13 @@ impl<L: Layout> SessionStore for HeapStore<L> {
 
     fn prefetch_entries(&self, session_ids: &[SessionId]) {
         // Each loop waits for one level of the store, for all sessions together.
-        let mut positions = ArrayVec::<_, BATCH_LENGTH>::new();
-        for &session_id in session_ids.iter().filter(|_| !self.shards.is_empty()) {
-            let (hash, shard_index) = self.locate(session_id);
-            let first_position = self.shards[shard_index].iter_hash(hash).next();
-            positions.extend(first_position.inspect(|position| prefetch_value(*position)));
+        if self.regions.iter().all(|entries| entries.len() == 0) {
+            return;
         }
-        for &position in positions {
-            prefetch_value(get_entry(&self.regions, position));
+        let hashes = session_ids.iter().map(|id| self.hasher.hash_one(id));
+        hashes.clone().for_each(|hash| self.index.prefetch(hash));
+        for value in hashes.filter_map(|hash| self.index.iter_values(hash).next()) {
+            prefetch_value(get_entry(&self.regions, Position(value)));
         }
     }
 
@@ -136,18 +123,13 @@ impl<L: Layout> SessionStore for HeapStore<L> {
         let Some(layout) = L::pack(session) else {
             return false;
         };
-        if self.shards.is_empty() {
-            self.shards.resize_with(self.shard_count, HashTable::new);
-        }
         let entry = Entry {
             session_id: session.session_id,
             last_use_millis: now_millis,
             layout,
         };
         let position = self.push_entry(Region::Open, entry);
-        let (hash, shard_index) = self.locate(session.session_id);
-        let rehash = create_rehasher(&self.hasher, &self.regions);
-        self.shards[shard_index].insert_unique(hash, position, rehash);
+        (self.index).insert(self.hasher.hash_one(session.session_id), position.0);
         true
     }
 
@@ -159,22 +141,13 @@ impl<L: Layout> SessionStore for HeapStore<L> {
     }
 
     fn remove(&mut self, position: Position) {
-        let (hash, shard_index) = self.locate(get_entry(&self.regions, position).session_id);
-        let shard = &mut self.shards[shard_index];
-        if let Ok(entry) = shard.find_entry(hash, |&other| other == position) {
-            entry.remove();
-        }
-        if shard.len() * 5 < shard.num_buckets() {
-            shard.shrink_to_fit(create_rehasher(&self.hasher, &self.regions));
-        }
+        let session_id = get_entry(&self.regions, position).session_id;
+        (self.index).remove(self.hasher.hash_one(session_id), position.0);
         self.fill_vacancy(position);
     }
 
     fn release_memory(&mut self) {
         (self.regions.iter_mut()).for_each(ChunkedVec::release_empty_chunks);
-        if self.regions.iter().all(|entries| entries.len() == 0) {
-            self.shards = Vec::new();
-        }
     }
 }
 
@@ -182,8 +155,4 @@ impl<L: Layout> SessionStore for HeapStore<L> {
 fn get_entry<L>(regions: &Regions<L>, position: Position) -> &Entry<L> {
     let (region, index) = position.split();
     &regions[region as usize][index]
-}
-
-fn create_rehasher<L>(hasher: &FixedState, regions: &Regions<L>) -> impl Fn(&Position) -> u64 {
-    |&position| hasher.hash_one(get_entry(regions, position).session_id)
 }
