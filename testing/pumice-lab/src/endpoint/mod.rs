@@ -75,16 +75,18 @@ pub fn run_endpoint_process(
     let (sender, receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
     let mut traffic = Traffic::default();
     thread::scope(|scope| {
-        let workers: Vec<_> = (0..members.worker_count)
+        let workers = (0..members.worker_count)
             .map(|index| {
                 let (process, sender) = (&process, sender.clone());
-                scope.spawn(move || {
+                let builder =
+                    thread::Builder::new().name(format!("{}-{index}", members.targets[0].role));
+                builder.spawn_scoped(scope, move || {
                     let result = Worker::new(process, index, sender).and_then(Worker::run);
                     // The other threads must not go on with a part of the load missing.
                     result.inspect_err(|_| process.control.finish_run())
                 })
             })
-            .collect();
+            .collect::<io::Result<Vec<_>>>()?;
         drop(sender);
         let written = write_records(stream, receiver).inspect_err(|_| process.control.finish_run());
         for worker in workers {
