@@ -37,10 +37,10 @@ labelled_enum! {
         QuerySent = "query_sent",
         /// A query was sent again.
         QueryRetried = "query_retried",
-        /// A query waited for a window, or for the next turn.
+        /// A miss, or the first segment of an idle flow, waited for a window or for a later turn.
         QueryQueued = "query_queued",
-        /// A missed packet waited so long that its sender was sent `Queued`.
-        MissDeferred = "miss_deferred",
+        /// A packet waited so long that its sender was sent `Queued`.
+        QueuedNoticeSent = "queued_notice_sent",
         /// A SYN waited behind queries, or for a window.
         RequestDeferred = "request_deferred",
         /// A SYN was offered to an acceptor.

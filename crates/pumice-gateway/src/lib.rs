@@ -9,6 +9,7 @@ mod admission;
 mod balancer;
 mod controller;
 mod counters;
+mod digests;
 mod directory;
 mod flow_events;
 mod gateway_list;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
 use hashbrown::{HashSet, HashTable};
+use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{EndpointId, Instant, Packet, SessionId};
 use slab::Slab;
 
@@ -41,6 +42,12 @@ pub(crate) struct RecoveryId {
     serial: u32,
 }
 
+/// The share of the limits that a queued packet takes.
+pub(crate) struct Reservation {
+    accounts: Accounts,
+    block_count: u32,
+}
+
 /// What grows in a storm and is released after it.
 #[derive(Default)]
 struct Storage {
@@ -62,8 +69,6 @@ pub(crate) struct RecoveryTable {
     block_quota: Quota,
     hasher: FixedState,
     next_serial: u32,
-    /// The recoveries whose packet goes to an inside endpoint.
-    inward_count: usize,
 }
 
 impl RecoveryTable {
@@ -74,29 +79,74 @@ impl RecoveryTable {
             block_quota: Quota::new(max_held_bytes / BLOCK_SIZE),
             hasher: FixedState::with_seed(seed),
             next_serial: 0,
-            inward_count: 0,
         }
     }
 
+    /// The recoveries in progress, and the reservations.
     pub fn len(&self) -> usize {
-        self.storage.recoveries.len()
-    }
-
-    /// Whether under a third of the recoveries have the direction of `purpose`.
-    pub fn is_minority_direction(&self, purpose: &Purpose) -> bool {
-        let count = match purpose.get_peer_id().is_inside() {
-            true => self.inward_count,
-            false => self.len() - self.inward_count,
-        };
-        3 * count < self.len()
+        self.recovery_quota.total_usage
     }
 
     pub fn is_nearly_full(&self) -> bool {
         self.len() * 100 >= self.recovery_quota.limit * SHEDDING_PERCENT
     }
 
-    pub fn get_held_packets(&self) -> &HeldPackets {
-        &self.storage.held_packets
+    /// The packets that are held or have a reservation, and their memory.
+    pub fn count_packets(&self) -> (usize, usize) {
+        let reserved_count = self.len() - self.storage.recoveries.len();
+        (
+            reserved_count + self.storage.held_packets.get_packet_count(),
+            self.block_quota.total_usage * BLOCK_SIZE,
+        )
+    }
+
+    /// Charges a `packet` that waits outside the table as if it had a recovery.
+    pub fn reserve(
+        &mut self,
+        holder_id: EndpointId,
+        source: &Source,
+        packet: &Packet<'_>,
+    ) -> Result<Reservation, DropReason> {
+        let accounts = self.get_accounts(holder_id, source);
+        let block_count = HeldPackets::count_blocks(packet.as_bytes());
+        if !self.recovery_quota.try_charge(accounts, 1) {
+            return Err(DropReason::RecoveryFull);
+        }
+        if !self.block_quota.try_charge(accounts, block_count) {
+            self.recovery_quota.refund(accounts, 1);
+            return Err(DropReason::HoldFull);
+        }
+        Ok(Reservation {
+            accounts,
+            block_count,
+        })
+    }
+
+    pub fn release(&mut self, reservation: Reservation) {
+        self.recovery_quota.refund(reservation.accounts, 1);
+        (self.block_quota).refund(reservation.accounts, reservation.block_count);
+    }
+
+    fn get_accounts(&self, holder_id: EndpointId, source: &Source) -> Accounts {
+        Accounts::new(
+            self.hasher.hash_one(holder_id),
+            self.hasher.hash_one(source.address),
+        )
+    }
+
+    /// Starts to load the recoveries of `session_ids`, and their packets.
+    pub fn prefetch_recoveries(&self, session_ids: &[SessionId]) {
+        let Storage {
+            recoveries,
+            held_packets,
+            ..
+        } = &self.storage;
+        let ids = (session_ids.iter().filter(|_| !recoveries.is_empty()))
+            .filter_map(|&id| self.find(id).pop());
+        let batch: ArrayVec<_, BATCH_LENGTH> =
+            ids.map(|id| &recoveries[id.index as usize]).collect();
+        batch.iter().copied().for_each(prefetch_value);
+        (batch.iter()).for_each(|recovery| held_packets.prefetch_queue(&recovery.packets));
     }
 
     pub fn get_mut(&mut self, id: RecoveryId) -> Option<&mut Recovery> {
@@ -118,28 +168,22 @@ impl RecoveryTable {
     /// Starts a recovery without a timer. `holder_id` is 0 for every holder outside the directory.
     pub fn insert(
         &mut self,
-        now: Instant,
+        started_at: Instant,
         purpose: Purpose,
         source: Source,
         holder_id: EndpointId,
     ) -> Result<RecoveryId, DropReason> {
         let session_id = purpose.get_session_id();
-        let hasher = &self.hasher;
-        let accounts = Accounts::new(hasher.hash_one(holder_id), hasher.hash_one(source.address));
-        if self.find(session_id).is_full()
-            || !self
-                .recovery_quota
-                .try_charge(accounts, 1, self.storage.recoveries.len())
-        {
+        let (hasher, accounts) = (&self.hasher, self.get_accounts(holder_id, &source));
+        if self.find(session_id).is_full() || !self.recovery_quota.try_charge(accounts, 1) {
             return Err(DropReason::RecoveryFull);
         }
-        self.inward_count += usize::from(purpose.get_peer_id().is_inside());
         let serial = self.next_serial;
         self.next_serial = serial.wrapping_add(1);
         let index = self.storage.recoveries.insert(Recovery {
             purpose,
             source,
-            started_at: now,
+            started_at,
             last_segment: None,
             slot: None,
             notified_at: None,
@@ -150,9 +194,10 @@ impl RecoveryTable {
             reply_budget: 0,
             packets: PacketQueue::default(),
             phase: Phase::New,
-            phase_started_at: now,
+            phase_started_at: started_at,
             blocked_at: Instant::MAX,
             query_count: 0,
+            queried_at: started_at,
             deadline: Instant::MAX,
             serial,
             accounts,
@@ -160,7 +205,7 @@ impl RecoveryTable {
         let id = RecoveryId { index, serial };
         let rehash = |(session_id, _): &_| hasher.hash_one(session_id);
         (self.storage.index).insert_unique(hasher.hash_one(session_id), (session_id, id), rehash);
-        self.storage.release_at = Some(now + RELEASE_DELAY);
+        self.storage.release_at = Some(started_at + RELEASE_DELAY);
         Ok(id)
     }
 
@@ -176,10 +221,10 @@ impl RecoveryTable {
         {
             entry.remove();
         }
-        self.inward_count -= usize::from(recovery.purpose.get_peer_id().is_inside());
-        self.recovery_quota.refund(recovery.accounts, 1);
-        self.block_quota
-            .refund(recovery.accounts, recovery.packets.block_count);
+        self.release(Reservation {
+            accounts: recovery.accounts,
+            block_count: recovery.packets.block_count,
+        });
         Some(recovery)
     }
 
@@ -198,11 +243,7 @@ impl RecoveryTable {
         }
         let block_count = HeldPackets::count_blocks(packet.as_bytes());
         if recovery.packets.block_count + block_count > MAX_BLOCKS_PER_RECOVERY
-            || !self.block_quota.try_charge(
-                recovery.accounts,
-                block_count,
-                held_packets.get_block_count(),
-            )
+            || !self.block_quota.try_charge(recovery.accounts, block_count)
         {
             return Err(DropReason::HoldFull);
         }
@@ -260,7 +301,7 @@ impl RecoveryTable {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         match self.storage.timers.peek() {
-            Some(&Reverse((deadline, _))) if self.len() > 0 => Some(deadline),
+            Some(&Reverse((deadline, _))) if !self.storage.recoveries.is_empty() => Some(deadline),
             _ => self.storage.release_at,
         }
     }
@@ -268,7 +309,7 @@ impl RecoveryTable {
     /// Takes one recovery whose timer is due.
     pub fn poll_expired(&mut self, now: Instant) -> Option<RecoveryId> {
         self.discard_stale_timers();
-        if self.len() == 0
+        if self.storage.recoveries.is_empty()
             && self
                 .storage
                 .release_at
@@ -283,7 +324,7 @@ impl RecoveryTable {
 
     /// Makes [`Self::get_deadline`] exact, so that answered queries cause no wake-ups.
     pub fn discard_stale_timers(&mut self) {
-        if self.len() == 0 {
+        if self.storage.recoveries.is_empty() {
             self.storage.timers.clear();
         }
         while let Some(&Reverse((deadline, id))) = self.storage.timers.peek()

@@ -1,7 +1,7 @@
-//! Measures how fast a worker recovers flows, and derives the horizon from that.
+//! Measures how fast a worker drains its backlog, and derives the horizon from that.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_wire::{Horizon, Instant};
@@ -9,8 +9,8 @@ use pumice_wire::{Horizon, Instant};
 /// Flows a second for each worker, until a backlog shows less. It is a fifth of what one core
 /// recovers through sockets, since a horizon that is too short is the harmful error.
 const ASSUMED_RATE: u32 = 12_500;
-/// A backlog must last this long to give a sample.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A backlog lowers the horizon's rate once for each time that it has lasted this long.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One worker's recoveries a second. Workers lower it, and the controller lets it return.
 pub(crate) struct RecoveryRate(AtomicU32);
@@ -25,46 +25,51 @@ impl RecoveryRate {
     /// The horizon of `flow_count` flows on `worker_count` workers. Each call raises the rate by
     /// 1/256, so a sample from a pause of the process is forgotten after some minutes.
     pub fn update_horizon(&self, flow_count: u64, worker_count: u64) -> Horizon {
-        let rate = self.0.load(Ordering::Relaxed);
+        let rate = self.0.load(Relaxed);
         self.store(rate + rate.div_ceil(256));
         let millis = flow_count.saturating_mul(1000) / (worker_count.max(1) * u64::from(rate));
         Horizon::from_duration(Duration::from_millis(millis))
     }
 
     fn store(&self, rate: u32) {
-        self.0.store(rate.clamp(1, ASSUMED_RATE), Ordering::Relaxed);
+        self.0.store(rate.clamp(1, ASSUMED_RATE), Relaxed);
     }
 }
 
-/// Counts a worker's requests while it or its link is the bottleneck.
+/// Counts the requests that leave a worker's queue while it or its link is the bottleneck.
 pub(crate) struct RateMeter {
-    rate: Arc<RecoveryRate>,
-    started_at: Option<Instant>,
+    shared_rate: Arc<RecoveryRate>,
+    /// The current backlog's duration, less what has decayed.
+    span: Option<std::ops::Range<Instant>>,
     request_count: u32,
 }
 
 impl RateMeter {
-    pub fn new(rate: Arc<RecoveryRate>) -> Self {
+    pub fn new(shared_rate: Arc<RecoveryRate>) -> Self {
         Self {
-            rate,
-            started_at: None,
+            shared_rate,
+            span: None,
             request_count: 0,
         }
     }
 
+    /// The requests a second in the current backlog, which is infinite without one.
+    pub fn get_rate(&self) -> f32 {
+        let duration = (self.span.as_ref()).map_or(Duration::ZERO, |span| span.end - span.start);
+        self.request_count.max(1) as f32 / duration.as_secs_f32()
+    }
+
     /// `request_count` is `None` for a turn that has left no backlog.
-    pub fn record_turn(&mut self, now: Instant, request_count: Option<u16>) {
-        let Some(request_count) = request_count else {
-            return (self.started_at, self.request_count) = (None, 0);
-        };
-        self.request_count += u32::from(request_count);
-        let elapsed = now - *self.started_at.get_or_insert(now);
-        if elapsed >= SAMPLE_INTERVAL {
-            let sample = (self.request_count as f32 / elapsed.as_secs_f32()) as u32;
+    pub fn record_turn(&mut self, now: Instant, request_count: Option<u32>) {
+        let start = self.span.as_ref().map_or(now, |span| span.start);
+        self.span = request_count.map(|_| start..now);
+        self.request_count = request_count.map_or(0, |count| self.request_count + count);
+        if self.span.is_some() && now - start >= SAMPLE_INTERVAL {
             // One pause of the process lowers the rate by at most three quarters.
-            self.rate
-                .store(sample.max(self.rate.0.load(Ordering::Relaxed) / 4));
-            (self.started_at, self.request_count) = (None, 0);
+            let min_rate = self.shared_rate.0.load(Relaxed) / 4;
+            (self.shared_rate).store(min_rate.max(self.get_rate() as u32));
+            self.span = Some(start + (now - start) / 2..now);
+            self.request_count /= 2;
         }
     }
 }
@@ -84,6 +89,7 @@ mod tests {
         }
         assert_eq!(get_seconds(), 1);
         (100..200).for_each(|index| meter.record_turn(get_instant(index), Some(40)));
+        assert_eq!((meter.get_rate() / 100.0).round(), 40.0);
         assert_eq!(get_seconds(), 4);
         assert_eq!((0..600).map(|_| get_seconds()).min(), Some(1));
     }

@@ -30,6 +30,8 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Usage {
     Open,
+    /// Like `Open`, but a session that has been idle for a second is not found.
+    Active,
     /// A FIN, an RST or a reset: from now on the entry has the short timeout.
     Closing,
 }

@@ -28,16 +28,16 @@ use pumice_memory::prefetch::visit_sessions;
 use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
 
 pub use self::inspection::Prediction;
-use self::offer::Offer;
 use self::plain_forwarding::PlainState;
 use self::scheduling::Request;
 use crate::admission::AdmissionController;
+use crate::digests::DigestSet;
 use crate::flow_events::FlowEvents;
 use crate::plain::{HolderCache, LookupTable};
 use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
 use crate::recovery_rate::RateMeter;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Entry, Scheduler};
 use crate::session_cache::SessionCache;
 use crate::snapshot::{Snapshot, Subscriber};
 use crate::statistics::TrafficStatistics;
@@ -78,8 +78,11 @@ struct WorkerState {
     lane: u8,
     cache: SessionCache,
     scheduler: Scheduler<Request>,
+    /// Reused for the requests on their way out of the scheduler.
+    run: Vec<Entry<Request>>,
+    digests: DigestSet,
     rate_meter: RateMeter,
-    admission: AdmissionController<Offer>,
+    admission: AdmissionController,
     recoveries: RecoveryTable,
     plain: PlainState,
     outbox: Outbox,
@@ -119,9 +122,11 @@ impl Worker {
             config: config.clone(),
             lane,
             cache: SessionCache::new(cache_capacity, config.cache_idle_timeout, seed),
-            scheduler: Scheduler::new(config.initial_query_window),
+            scheduler: Scheduler::new(config.initial_query_window, 2 * config.max_endpoint_count),
+            run: Vec::new(),
+            digests: DigestSet::new(seed),
             rate_meter,
-            admission: AdmissionController::default(),
+            admission: AdmissionController::new(config.initial_query_window / 4),
             recoveries: RecoveryTable::new(
                 config.get_worker_share(config.max_recovery_count),
                 config.get_worker_share(config.max_held_bytes),
@@ -160,7 +165,9 @@ impl Worker {
     /// changes nothing but the time that they take.
     pub fn prefetch_sessions<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
         visit_sessions(datagrams, |session_ids| {
-            self.state.cache.prefetch_entries(session_ids)
+            (session_ids.iter()).for_each(|&id| self.state.digests.prefetch(id));
+            self.state.cache.prefetch_entries(session_ids);
+            self.state.recoveries.prefetch_recoveries(session_ids);
         });
     }
 
@@ -172,16 +179,13 @@ impl Worker {
     /// Does a bounded amount of the work that is due: retries, timeouts and idle eviction.
     pub fn handle_timeout(&mut self, now: Instant) {
         let mut turn = self.start_turn(now);
-        turn.state.scheduler.handle_timeout(now);
         for _ in 0..MAX_TIMERS_PER_TURN {
-            let expired_id = turn.state.recoveries.poll_expired(now);
-            if let Some(id) = expired_id {
-                turn.advance_recovery(id);
-            }
-            if !turn.expire_offer() && expired_id.is_none() {
+            let Some(id) = turn.state.recoveries.poll_expired(now) else {
                 break;
-            }
+            };
+            turn.advance_recovery(id);
         }
+        turn.handle_overdue_requests(MAX_TIMERS_PER_TURN);
         turn.handle_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
         let evicted_count = self.state.cache.sweep(now);
         self.state
@@ -191,9 +195,8 @@ impl Worker {
 
     /// When [`Self::handle_timeout`] next has work. It may be in the past.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let max_class = self.state.admission.get_max_class();
-        let can_send =
-            (self.state.scheduler.get_sendable_class()).is_some_and(|class| class <= max_class);
+        let can_send = (self.state.scheduler.get_sendable_class())
+            .is_some_and(|class| self.state.admission.get_allowance(class) > 0);
         let deadlines = [
             can_send.then_some(Instant::ZERO),
             self.state.scheduler.get_deadline(),
@@ -208,8 +211,7 @@ impl Worker {
     /// Ends a turn: adds the queued queries and SYNs that now fit their windows. The caller
     /// finishes, sends and clears the returned outbox.
     pub fn flush(&mut self, now: Instant) -> &mut Outbox {
-        self.start_turn(now).send_queued_requests();
-        (self.state.rate_meter).record_turn(now, self.state.scheduler.finish_turn());
+        self.start_turn(now).start_queued_requests();
         self.state.recoveries.discard_stale_timers();
         &mut self.state.outbox
     }
@@ -227,12 +229,17 @@ impl Worker {
     /// Records, before [`Self::flush`], whether this turn has left datagrams in a socket. While
     /// turns do, new connections get a bounded share of the worker.
     pub fn set_unread_input(&mut self, has_input: bool) {
-        self.state.admission.record_turn(has_input);
+        self.state.admission.set_unread_input(has_input);
+    }
+
+    /// Whether packets of established flows are queued that wait only for the worker or its link.
+    pub fn has_backlog(&self) -> bool {
+        self.state.scheduler.get_backlogged_class().is_some()
     }
 
     /// Whether a lasting backlog makes the worker refuse some new connections.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.state.admission.is_overloaded(now) || self.state.recoveries.is_nearly_full()
+        self.state.scheduler.is_overloaded(now) || self.state.recoveries.is_nearly_full()
     }
 
     /// Makes the worker refuse every new connection, for fault injection.
@@ -258,13 +265,13 @@ impl Worker {
 
     /// The current size of the tables. It takes time linear in the cache's shard count.
     pub fn get_gauges(&self) -> WorkerGauges {
-        let held_packets = self.state.recoveries.get_held_packets();
+        let (packet_count, packet_bytes) = self.state.recoveries.count_packets();
         WorkerGauges {
             cached_flow_count: self.state.cache.len(),
             cache_bytes: self.state.cache.get_allocated_bytes(),
             recovery_count: self.state.recoveries.len() + self.state.plain.lookups.len(),
-            held_packet_count: held_packets.get_packet_count() + self.state.plain.lookups.len(),
-            held_bytes: held_packets.get_used_bytes() + self.state.plain.lookups.get_used_bytes(),
+            held_packet_count: packet_count + self.state.plain.lookups.len(),
+            held_bytes: packet_bytes + self.state.plain.lookups.get_used_bytes(),
         }
     }
 

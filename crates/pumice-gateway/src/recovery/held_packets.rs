@@ -1,5 +1,6 @@
 //! The packets that wait for recoveries, as linked lists of fixed-size blocks in one arena.
 
+use pumice_memory::prefetch::prefetch_value;
 use slab::Slab;
 
 /// With its header, a block is 128 bytes: a bare ACK takes one, and a full segment eleven.
@@ -32,16 +33,17 @@ impl HeldPackets {
         packet.len().div_ceil(BLOCK_CAPACITY) as u32
     }
 
-    pub(super) fn get_block_count(&self) -> usize {
-        self.blocks.len()
-    }
-
     pub fn get_packet_count(&self) -> usize {
         self.packet_count
     }
 
-    pub fn get_used_bytes(&self) -> usize {
-        self.blocks.len() * BLOCK_SIZE
+    /// Starts to load the first and the last block of `queue`.
+    pub(super) fn prefetch_queue(&self, queue: &PacketQueue) {
+        let indexes = [queue.first_index, queue.last_index];
+        (indexes
+            .iter()
+            .filter_map(|&index| self.blocks.get(index as usize)))
+        .for_each(prefetch_value);
     }
 
     /// Appends `packet`, which is not empty.

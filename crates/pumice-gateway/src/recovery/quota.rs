@@ -20,6 +20,7 @@ impl Accounts {
 
 pub(super) struct Quota {
     pub limit: usize,
+    pub total_usage: usize,
     usages: Box<[u32; ACCOUNT_COUNT]>,
 }
 
@@ -27,18 +28,20 @@ impl Quota {
     pub fn new(limit: usize) -> Self {
         Self {
             limit: limit.min(u32::MAX as usize / 2),
+            total_usage: 0,
             usages: Box::new([0; ACCOUNT_COUNT]),
         }
     }
 
-    /// Charges `amount` to `accounts` if they may have it while `total_usage` is in use.
-    pub fn try_charge(&mut self, accounts: Accounts, amount: u32, total_usage: usize) -> bool {
-        let free_amount = self.limit.saturating_sub(total_usage);
+    /// Charges `amount` to `accounts` if they may have it.
+    pub fn try_charge(&mut self, accounts: Accounts, amount: u32) -> bool {
+        let free_amount = self.limit.saturating_sub(self.total_usage);
         let indexes = accounts.0.map(usize::from);
         let is_allowed = amount as usize <= free_amount
             && (indexes.iter())
                 .all(|&index| (self.usages[index] as usize) < free_amount * FREE_MULTIPLE);
         if is_allowed {
+            self.total_usage += amount as usize;
             for index in indexes {
                 self.usages[index] += amount;
             }
@@ -47,6 +50,7 @@ impl Quota {
     }
 
     pub fn refund(&mut self, accounts: Accounts, amount: u32) {
+        self.total_usage -= amount as usize;
         for index in accounts.0 {
             self.usages[usize::from(index)] -= amount;
         }

@@ -87,8 +87,6 @@ pub(crate) enum SenderCopy {
 pub(crate) enum Phase {
     /// The answer to another recovery's query for the same session, or nothing yet.
     New,
-    /// Capacity in this holder's window.
-    Queued(EndpointId),
     /// This holder's answer.
     AskingHolder(EndpointId),
     AskingSender,
@@ -125,6 +123,8 @@ pub(crate) struct Recovery {
     pub blocked_at: Instant,
     /// The queries sent in this phase.
     pub query_count: u8,
+    /// When the latest of them was sent.
+    pub queried_at: Instant,
     /// When the timer fires.
     pub deadline: Instant,
     pub(super) serial: u32,

@@ -7,28 +7,52 @@ fn get_instant(millis: u64) -> Instant {
     Instant::from_micros(millis * 1000)
 }
 
-/// Sends all that the windows allow. Each request is the identifier of its holder.
-fn send_requests(scheduler: &mut Scheduler<EndpointId>, now: Instant) -> Vec<EndpointId> {
-    let mut requests = Vec::new();
-    while let Some(holder_id) = scheduler.poll_request(Class::Syn) {
-        scheduler.acquire_slot(now, holder_id);
-        requests.push(holder_id);
+/// Queues `count` requests, each of which is the identifier of its holder.
+fn enqueue_requests(
+    scheduler: &mut Scheduler<EndpointId>,
+    millis: u64,
+    id: EndpointId,
+    class: Class,
+    count: u64,
+) {
+    let digest = Default::default();
+    for _ in 0..count {
+        scheduler.enqueue(
+            id,
+            class,
+            Entry {
+                arrived_at: get_instant(millis),
+                digest,
+                request: id,
+            },
+        );
     }
-    scheduler.finish_turn();
+}
+
+/// Sends all that the windows allow.
+fn send_requests(scheduler: &mut Scheduler<EndpointId>, now: Instant) -> Vec<EndpointId> {
+    let (mut requests, mut run) = (Vec::new(), Vec::new());
+    while let Some(class) = scheduler.get_sendable_class() {
+        scheduler.take_run(now, class, u32::MAX, &mut run);
+        for Entry { request, .. } in run.drain(..) {
+            scheduler.acquire_slot(now, request);
+            requests.push(request);
+        }
+    }
     requests
 }
 
 /// Keeps one holder's queue full. Returns the size of each of 200 rounds, which lasts as many
 /// milliseconds as `get_round_trip` gives for its index and size.
 fn run_rounds(get_round_trip: impl Fn(usize, u64) -> u64) -> Vec<u64> {
-    let (mut scheduler, mut now) = (Scheduler::new(1024), Instant::ZERO);
-    (0..300_000).for_each(|_| scheduler.enqueue(now, FIRST, Class::Query, FIRST));
+    let (mut scheduler, mut now) = (Scheduler::new(1024, 10), Instant::ZERO);
+    enqueue_requests(&mut scheduler, 0, FIRST, Class::Inward, 300_000);
     let run_round = |index| {
         let (size, sent_at) = (send_requests(&mut scheduler, now).len() as u64, now);
         now += Duration::from_millis(get_round_trip(index, size));
         for _ in 0..size {
             scheduler.record_answer(now, FIRST, sent_at);
-            scheduler.release_slot(FIRST);
+            scheduler.release_slot(now, FIRST);
         }
         size
     };
@@ -36,28 +60,67 @@ fn run_rounds(get_round_trip: impl Fn(usize, u64) -> u64) -> Vec<u64> {
 }
 
 #[test]
-fn queries_precede_syns_and_older_queues_precede_newer_ones() {
-    let mut scheduler = Scheduler::new(1024);
-    for (id, class) in [(1, Class::Syn), (3, Class::Query), (2, Class::Query)] {
-        let now = get_instant(scheduler.queued_count as u64);
-        scheduler.enqueue(now, EndpointId(id), class, EndpointId(id));
+fn directions_take_turns_with_their_oldest_queue_and_syns_go_last() {
+    let mut scheduler = Scheduler::new(1024, 10);
+    let requests = [
+        (1, Class::Syn),
+        (3, Class::Inward),
+        (2, Class::Inward),
+        (4, Class::Outward),
+    ];
+    for (millis, (id, class)) in (0..).zip(requests) {
+        enqueue_requests(&mut scheduler, millis, EndpointId(id), class, 1);
     }
-    assert!(!scheduler.can_send(EndpointId(4), Class::Query));
+    assert!(!scheduler.can_send(Instant::ZERO, EndpointId(5), Class::Inward));
     assert_eq!(
         send_requests(&mut scheduler, Instant::ZERO),
-        [3, 2, 1].map(EndpointId)
+        [3, 4, 2, 1].map(EndpointId)
     );
 }
 
 #[test]
 fn full_window_of_one_holder_blocks_no_other() {
-    let mut scheduler = Scheduler::new(1024);
-    (0..100).for_each(|_| scheduler.enqueue(Instant::ZERO, FIRST, Class::Query, FIRST));
-    assert_eq!(send_requests(&mut scheduler, Instant::ZERO).len(), 64);
-    assert!(scheduler.can_send(SECOND, Class::Syn) && !scheduler.can_send(FIRST, Class::Query));
-    scheduler.release_slot(FIRST);
-    assert_eq!(send_requests(&mut scheduler, Instant::ZERO), [FIRST]);
-    assert_eq!(scheduler.cancel_queries(Instant::ZERO, FIRST).count(), 35);
+    let (mut scheduler, now) = (Scheduler::new(1024, 10), Instant::ZERO);
+    enqueue_requests(&mut scheduler, 0, FIRST, Class::Inward, 100);
+    assert_eq!(send_requests(&mut scheduler, now).len(), 64);
+    assert!(
+        scheduler.can_send(now, SECOND, Class::Syn)
+            && !scheduler.can_send(now, FIRST, Class::Inward)
+    );
+    scheduler.release_slot(now, FIRST);
+    assert_eq!(send_requests(&mut scheduler, now), [FIRST]);
+    assert_eq!(scheduler.get_queued_count(Class::Inward), 35);
+}
+
+#[test]
+fn announced_wait_is_that_of_the_older_requests_of_all_holders() {
+    let mut scheduler = Scheduler::new(1024, 10);
+    for (millis, id) in [(0, FIRST), (1, SECOND), (2, FIRST)] {
+        enqueue_requests(&mut scheduler, millis, id, Class::Inward, 500);
+    }
+    while scheduler.poll_overdue(get_instant(201)).is_some() {}
+    assert_eq!(
+        scheduler.estimate_wait(SECOND, Class::Inward, 2000.0),
+        Duration::from_millis(500)
+    );
+    assert_eq!(scheduler.get_deadline(), Some(get_instant(202)));
+}
+
+#[test]
+fn syn_waits_out_a_short_backlog_but_not_a_lasting_one() {
+    let mut scheduler = Scheduler::new(1024, 10);
+    for (arrival_millis, refusal_millis) in [(0, 4000), (4500, 4700), (8700, 12_700)] {
+        enqueue_requests(&mut scheduler, arrival_millis, FIRST, Class::Syn, 1);
+        while let Some(overdue) = scheduler.poll_overdue(get_instant(refusal_millis - 1)) {
+            assert!(matches!(overdue, Overdue::Delayed(..)));
+        }
+        let now = get_instant(refusal_millis);
+        assert!(matches!(
+            scheduler.poll_overdue(now),
+            Some(Overdue::Refused(_))
+        ));
+        assert!(scheduler.is_overloaded(now));
+    }
 }
 
 #[test]

@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-use super::MIN_QUERY_WINDOW;
-
 /// The window shrinks only if every answer for this long was late, as in CoDel (RFC 8289). Jitter
 /// and short pauses leave some answers timely, and a standing queue leaves none.
-const LATE_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const LATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Added in every round trip, so that workers that share a bottleneck converge on equal windows.
 const ADDITIVE_INCREASE: f32 = 1.0 / 16.0;
 
@@ -18,7 +16,6 @@ const ADDITIVE_INCREASE: f32 = 1.0 / 16.0;
 pub(super) struct Window {
     size: f32,
     initial_size: f32,
-    pub in_flight_count: u32,
     round_started_at: Instant,
     best_timeliness: f32,
     late_since: Option<Instant>,
@@ -31,7 +28,6 @@ impl Window {
         Self {
             size: initial_size.into(),
             initial_size: initial_size.into(),
-            in_flight_count: 0,
             round_started_at: Instant::ZERO,
             best_timeliness: 0.0,
             late_since: None,
@@ -39,9 +35,10 @@ impl Window {
         }
     }
 
+    /// The most unanswered requests.
     #[inline]
-    pub fn is_full(&self) -> bool {
-        self.in_flight_count as f32 >= self.size
+    pub fn get_size(&self) -> u32 {
+        self.size.ceil() as u32
     }
 
     /// Whether the latest answer was late.
@@ -56,13 +53,14 @@ impl Window {
             .min(now - self.last_whole_at)
     }
 
-    /// The round trips in which `request_count` requests pass.
-    pub fn count_round_trips(&self, request_count: usize) -> f32 {
-        request_count as f32 / self.size.max(MIN_QUERY_WINDOW as f32)
-    }
-
     /// Records the `timeliness` of a request that was sent at `sent_at`.
-    pub fn record_sample(&mut self, now: Instant, sent_at: Instant, timeliness: f32) {
+    pub fn record_sample(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        timeliness: f32,
+        in_flight_count: u32,
+    ) {
         self.best_timeliness = self.best_timeliness.max(timeliness);
         self.late_since = (timeliness < 1.0).then(|| self.late_since.unwrap_or(now));
         if sent_at < self.round_started_at {
@@ -73,7 +71,7 @@ impl Window {
             self.last_whole_at = now;
         }
         let factor = std::mem::take(&mut self.best_timeliness).clamp(0.5, 2.0);
-        let demand = 2.0 * self.in_flight_count as f32;
+        let demand = 2.0 * in_flight_count as f32;
         let late_duration = now - self.late_since.unwrap_or(now);
         if factor >= 1.0 {
             self.size = (self.size * factor + ADDITIVE_INCREASE).min(demand.max(self.initial_size));
@@ -92,9 +90,14 @@ mod tests {
     fn run_rounds(window: &mut Window, round_count: usize, samples: &[f32]) {
         for _ in 0..round_count {
             let sent_at = window.round_started_at;
-            window.in_flight_count = window.size as u32;
+            let count = window.size as u32;
             for &timeliness in samples {
-                window.record_sample(sent_at + Duration::from_millis(50), sent_at, timeliness);
+                window.record_sample(
+                    sent_at + Duration::from_millis(50),
+                    sent_at,
+                    timeliness,
+                    count,
+                );
             }
         }
     }
@@ -128,7 +131,7 @@ mod tests {
     #[test]
     fn unused_window_does_not_grow() {
         let mut window = Window::new(64);
-        window.record_sample(Instant::ZERO, Instant::ZERO, 9.0);
+        window.record_sample(Instant::ZERO, Instant::ZERO, 9.0, 0);
         assert_eq!(window.size, 64.0);
     }
 }

@@ -18,6 +18,8 @@ const SWEEPS_PER_TIMEOUT: u32 = 4;
 const EVICTION_SAMPLE_COUNT: usize = 8;
 /// How long a closing session stays unused. The last ACK comes within a round trip.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long, a segment begins a new exchange.
+const IDLE_MILLIS: u32 = 1000;
 /// A use is at most this long after `now`. One that seems later is weeks old, from before a pause.
 const MAX_LEAD_MILLIS: u32 = 10_000;
 /// Ages are differences of 32-bit millisecond counts, which overflow after 49 days.
@@ -119,6 +121,9 @@ impl<S: SessionStore + ?Sized> Table<S> {
         select: &impl Fn(Session) -> Option<T>,
     ) -> Option<T> {
         let (position, result) = self.find(session_id, select)?;
+        if usage == Usage::Active && self.get_age_millis(now, position) >= IDLE_MILLIS {
+            return None;
+        }
         self.store.record_use(position, now.as_millis() as u32);
         if usage == Usage::Closing && position.split().0 == Region::Open {
             self.store.mark_closing(position);

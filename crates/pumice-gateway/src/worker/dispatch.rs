@@ -49,7 +49,7 @@ impl<'a> Turn<'a> {
         while let Some(frame) = frames.next() {
             let frame_bytes = &rest[..rest.len() - frames.as_bytes().len()];
             rest = frames.as_bytes();
-            self.state.admission.record_frame();
+            self.state.admission.record_frames(1);
             let result = match frame {
                 Ok(Frame::Relay { .. }) if is_relayed => Err(DropReason::UnexpectedFrame),
                 Ok(frame) => self.handle_frame(&mut input, frame),

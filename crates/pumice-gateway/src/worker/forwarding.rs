@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    AddressCounter, Packet, Route, SessionOption, TcpFlags, Tuple, translate_packet,
+    AddressCounter, Instant, Packet, Route, SessionOption, TcpFlags, Tuple, translate_packet,
 };
 
 use super::Turn;
@@ -38,45 +38,78 @@ impl<'a> Turn<'a> {
         source: &Source,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
-        let packet = Packet::parse(bytes)?;
-        let option = packet.get_session_option()?;
-        let flags = packet.get_flags();
-        if flags.contains(TcpFlags::SYN) {
-            return Err(DropReason::UnexpectedFlags);
-        }
-        let key = PacketKey {
-            session_id: option.session_id,
-            tuple: packet.tuple,
-            peer_id: option.endpoint_id,
-            address_counter: AddressCounter::read_from_packet(
-                bytes,
-                packet.tuple.source.ip.is_ipv4(),
-            ),
+        let (packet, key) = parse_packet(bytes)?;
+        // Data for an idle outside end costs a datagram, and its reply two more. So it is new work.
+        let usage = match get_usage(packet.get_flags()) {
+            Usage::Open if !key.peer_id.is_inside() && !packet.payload.is_empty() => Usage::Active,
+            usage => usage,
         };
-        match self.touch_session(&key, get_usage(flags)) {
-            Some((session, sender)) => {
-                match self.find_translation(&session, sender, source.address) {
-                    Ok(translation) => {
-                        self.forward_packet(&translation, bytes);
-                        if let Some(kind) = FlowEventKind::from_flags(flags, sender) {
-                            self.state.flow_events.push(kind, &session);
-                        }
-                        return Ok(());
-                    }
-                    Err(TranslationError::WrongSource) if !session.is_device(sender) => {
-                        return Err(self.record_wrong_source(&session, sender, source.address));
-                    }
-                    Err(_) if self.is_stale(session.get_locator(sender.get_opposite())) => {
-                        self.count_event(Event::StaleIncarnation);
-                    }
-                    Err(_) => {}
+        let mut cached = self.touch_session(&key, usage);
+        if cached.is_none() {
+            let is_idle = usage == Usage::Active
+                && (self
+                    .state
+                    .cache
+                    .find(key.session_id, |session| session.find_sender(&key)))
+                .is_some();
+            if !is_idle {
+                if !self.snapshot.policy.sealer.is_plausible(key.session_id) {
+                    return Err(DropReason::InvalidSessionId);
                 }
+                self.count_event(Event::CacheMiss);
             }
-            None if self.snapshot.policy.sealer.is_plausible(key.session_id) => {}
-            None => return Err(DropReason::InvalidSessionId),
+            if self.try_defer_packet(source, &key, &packet, is_idle)? {
+                return Ok(());
+            }
+            if is_idle {
+                cached = self.touch_session(&key, Usage::Open);
+            }
         }
-        self.count_event(Event::CacheMiss);
-        self.start_recovery(Purpose::Forward(key), source, Some(&packet))
+        self.forward_or_recover(source, key, &packet, cached, self.now)
+    }
+
+    /// Handles a `packet` that has been queued since `arrived_at`.
+    pub(super) fn resume_packet(
+        &mut self,
+        source: &Source,
+        bytes: &[u8],
+        arrived_at: Instant,
+    ) -> Result<(), DropReason> {
+        let (packet, key) = parse_packet(bytes)?;
+        let cached = self.touch_session(&key, get_usage(packet.get_flags()));
+        self.forward_or_recover(source, key, &packet, cached, arrived_at)
+    }
+
+    #[inline(always)]
+    fn forward_or_recover(
+        &mut self,
+        source: &Source,
+        key: PacketKey,
+        packet: &Packet<'_>,
+        cached: Option<(Session, Side)>,
+        arrived_at: Instant,
+    ) -> Result<(), DropReason> {
+        let (bytes, flags) = (packet.as_bytes(), packet.get_flags());
+        if let Some((session, sender)) = cached {
+            match self.find_translation(&session, sender, source.address) {
+                Ok(translation) => {
+                    self.forward_packet(&translation, bytes);
+                    if let Some(kind) = FlowEventKind::from_flags(flags, sender) {
+                        self.state.flow_events.push(kind, &session);
+                    }
+                    return Ok(());
+                }
+                Err(TranslationError::WrongSource) if !session.is_device(sender) => {
+                    return Err(self.record_wrong_source(&session, sender, source.address));
+                }
+                Err(_) if self.is_stale(session.get_locator(sender.get_opposite())) => {
+                    self.count_event(Event::StaleIncarnation);
+                }
+                Err(_) => {}
+            }
+            self.count_event(Event::CacheMiss);
+        }
+        self.start_recovery(Purpose::Forward(key), source, Some((packet, arrived_at)))
     }
 
     /// The cached session of a packet with `key`, and the end that sends such packets.
@@ -150,6 +183,22 @@ impl<'a> Turn<'a> {
         translate_packet(output, &translation.tuple, translation.option);
         self.count_event(Event::PacketForwarded);
     }
+}
+
+#[inline(always)]
+fn parse_packet(bytes: &[u8]) -> Result<(Packet<'_>, PacketKey), DropReason> {
+    let packet = Packet::parse(bytes)?;
+    let option = packet.get_session_option()?;
+    if packet.get_flags().contains(TcpFlags::SYN) {
+        return Err(DropReason::UnexpectedFlags);
+    }
+    let key = PacketKey {
+        session_id: option.session_id,
+        tuple: packet.tuple,
+        peer_id: option.endpoint_id,
+        address_counter: AddressCounter::read_from_packet(bytes, packet.tuple.source.ip.is_ipv4()),
+    };
+    Ok((packet, key))
 }
 
 #[inline]

@@ -184,19 +184,15 @@ impl<'a> Turn<'a> {
             return Err(DropReason::RecordMismatch);
         }
         // Routers send the acceptor's later packets here too, whichever gateway has admitted the SYN.
-        if !self.finish_offer(session.session_id, option.endpoint_id) && input.source.is_relayable {
-            if !self.state.admission.has_credit() {
-                if self.state.admission.record_dropped_accept(self.now) {
-                    self.send_refusal(
-                        &opener_route,
-                        record.nonce,
-                        session.opener_tuple,
-                        RefuseReason::Overloaded,
-                    );
-                }
-                return Err(DropReason::OpenDeferred);
+        if !self.finish_offer(session.session_id, option.endpoint_id)
+            && input.source.is_relayable
+            && !self.state.admission.try_charge_connection()
+        {
+            if self.state.admission.record_dropped_accept(self.now) {
+                let reason = RefuseReason::Overloaded;
+                self.send_refusal(&opener_route, record.nonce, session.opener_tuple, reason);
             }
-            self.state.admission.charge_connection();
+            return Err(DropReason::OpenDeferred);
         }
         if self.state.flow_events.mode == FlowLogMode::Blocked {
             return Err(DropReason::FlowLogBlocked);

@@ -55,7 +55,7 @@ impl<'a> Turn<'a> {
         if let Some(recovery) = self.state.recoveries.get_mut(id) {
             recovery.set_phase(self.now, Phase::AwaitingProof(session.address_counter));
             if let Some(holder_id) = recovery.slot.take() {
-                self.state.scheduler.release_slot(holder_id);
+                self.state.scheduler.release_slot(self.now, holder_id);
             }
         }
         (self.state.recoveries).set_timer(id, self.now + PROOF_TIMEOUT);

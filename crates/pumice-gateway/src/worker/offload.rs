@@ -71,7 +71,7 @@ impl Worker {
                     wait_millis,
                 },
             );
-            turn.count_event(Event::MissDeferred);
+            turn.count_event(Event::QueuedNoticeSent);
         }
     }
 

@@ -215,7 +215,7 @@ impl<'a> Turn<'a> {
     ) -> Option<Recovery> {
         let mut recovery = self.state.recoveries.remove(id)?;
         if let Some(holder_id) = recovery.slot {
-            self.state.scheduler.release_slot(holder_id);
+            self.state.scheduler.release_slot(self.now, holder_id);
         }
         let mut buffer = std::mem::take(&mut self.state.packet_buffer);
         buffer.resize(prefix_length, 0);

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use pumice_wire::{
-    DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Horizon, Packet, Route,
-    TcpFlags,
+    DatagramFlags, EndpointId, FRAME_HEADER_LENGTH, Frame, HEADER_LENGTH, Horizon, Instant, Packet,
+    Route, TcpFlags,
 };
 
 use super::Turn;
-use super::scheduling::Request;
 use crate::directory::Endpoint;
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId, Source};
 use crate::scheduler::{Class, QUEUED_NOTICE_DELAY};
@@ -17,14 +16,10 @@ use crate::{DropReason, Event};
 /// How long a holder in lease may answer nothing. `Unreachable` moves flows and so causes more
 /// misses, which must not happen to a holder that merely waits for a core.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
-/// How long a recovery waits for a holder that is answering others.
-const MAX_WAIT: Duration = Duration::from_millis(1500);
-/// A silent holder gets at least this many queries, since the worker itself may have been paused.
-const MIN_QUERY_COUNT: u8 = 3;
 /// Below this, a holder that merely waits for a core would get every query twice.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
-/// The first retry interval toward a sender, whose round trip is not measured.
-const SENDER_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A silent holder gets at least this many queries, since the worker itself may have been paused.
+const MIN_QUERY_COUNT: u8 = 3;
 /// How long a recovery waits for the directory, and how often it looks.
 const BLOCKED_TIMEOUT: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,12 +29,12 @@ const FINAL_ANSWER_LENGTH: u32 = QUERY_LENGTH + 1;
 const QUEUED_NOTICE_LENGTH: u32 = QUERY_LENGTH + 2;
 
 impl<'a> Turn<'a> {
-    /// Starts or joins the recovery for `purpose` and `source`, and holds `packet` for it.
+    /// Starts or joins the recovery for `purpose` and `source`, and holds `packet`, which has its time of arrival.
     pub(super) fn start_recovery(
         &mut self,
         purpose: Purpose,
         source: &Source,
-        packet: Option<&Packet<'_>>,
+        packet: Option<(&Packet<'_>, Instant)>,
     ) -> Result<(), DropReason> {
         let holder_id =
             (self.find_holder(&purpose, source)).map_or(EndpointId::OUTSIDE, Endpoint::get_id);
@@ -56,15 +51,26 @@ impl<'a> Turn<'a> {
         }
         let id = match existing_id {
             Some(id) => id,
-            None => recoveries.insert(self.now, purpose, *source, holder_id)?,
+            // A denial is repeated for each segment, so it needs no queue.
+            None if packet.is_none()
+                && !(self.state.scheduler).can_send(self.now, holder_id, Class::Inward) =>
+            {
+                return Err(DropReason::RecoveryFull);
+            }
+            None => recoveries.insert(
+                packet.map_or(self.now, |(_, time)| time),
+                purpose,
+                *source,
+                holder_id,
+            )?,
         };
         let mut result = Ok(());
-        if let (Some(packet), Some(recovery)) = (packet, recoveries.get_mut(id)) {
-            let frame_length = (FRAME_HEADER_LENGTH + packet.as_bytes().len()) as u32;
-            // A relayed packet pays at two gateways, of which only one sends a final answer. The
-            // shortest packet pays for a query and an answer.
-            let credit =
-                (frame_length + FINAL_ANSWER_LENGTH * u32::from(existing_id.is_none())) / 2;
+        if let (Some((packet, arrived_at)), Some(recovery)) = (packet, recoveries.get_mut(id)) {
+            let mut credit = get_reply_credit(packet)
+                - FINAL_ANSWER_LENGTH.div_ceil(2) * u32::from(existing_id.is_some());
+            if self.now - arrived_at >= QUEUED_NOTICE_DELAY && can_send_notice(credit) {
+                (credit, recovery.notified_at) = (credit - QUEUED_NOTICE_LENGTH, Some(arrived_at));
+            }
             recovery.reply_budget = recovery.reply_budget.saturating_add(credit);
             recovery.expects_answer |= !packet.get_flags().contains(TcpFlags::RST);
             result = recoveries.hold_packet(id, packet);
@@ -93,59 +99,48 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Queues, sends or repeats the query to `holder`, or gives up.
+    /// Sends or repeats the query to `holder`, or gives up.
     pub(super) fn ask_holder(&mut self, id: RecoveryId, recovery: &Recovery, holder: &'a Endpoint) {
-        let (now, holder_id) = (self.now, holder.get_id());
+        let (now, holder_id, start) = (self.now, holder.get_id(), recovery.phase_started_at);
+        let (phase, route) = (
+            Phase::AskingHolder(holder_id),
+            self.get_inside_route(holder),
+        );
+        // A queue in the network may be as long as the storm.
+        let timeout = Horizon::from_flags(self.get_datagram_flags())
+            .as_duration()
+            .max(SILENCE_TIMEOUT);
+        let shared_delay = self.state.scheduler.get_shared_delay();
         let timing = self.state.scheduler.get_timing(holder_id);
-        let start = recovery.phase_started_at;
-        if recovery.phase == Phase::Queued(holder_id) {
-            return match timing.cancelled_at >= Some(start) {
-                true => self.fail_recovery(id, Event::QueryTimedOut),
-                false => self.send_queued_notice(id),
-            };
+        let has_retried = recovery.phase == phase && recovery.query_count >= MIN_QUERY_COUNT;
+        if has_retried && now - timing.last_answer_at.max(start) >= timeout {
+            timing.silent_at = now;
         }
-        let is_asking =
-            recovery.phase == Phase::AskingHolder(holder_id) && recovery.query_count > 0;
-        if !is_asking
-            && let Some(slot) =
-                (self.state.recoveries.get_mut(id)).and_then(|state| state.slot.take())
-        {
-            self.state.scheduler.release_slot(slot);
+        if recovery.started_at < timing.silent_at || has_retried && now - start >= timeout * 5 / 2 {
+            return self.fail_recovery(id, Event::QueryTimedOut);
         }
-        if recovery.phase != Phase::AskingHolder(holder_id)
-            && !self
-                .state
-                .scheduler
-                .can_send(holder_id, self.get_query_class(recovery))
-        {
-            return self.enqueue_query(id, recovery, holder_id);
-        }
-        let interval = (timing.smoothed_round_trip * 3).max(MIN_RETRY_INTERVAL);
-        if is_asking {
-            // A queue in the network may be as long as the storm.
-            let horizon = Horizon::from_flags(self.get_datagram_flags()).as_duration();
-            let is_silent = now - timing.last_answer_at.max(start) >= SILENCE_TIMEOUT.max(horizon);
-            if recovery.query_count >= MIN_QUERY_COUNT
-                && (is_silent || now - start >= MAX_WAIT.max(2 * horizon))
+        let interval = (timing.smoothed_round_trip.max(shared_delay) * 3).max(MIN_RETRY_INTERVAL);
+        if recovery.phase != phase {
+            if let Some(slot) =
+                (self.state.recoveries.get_mut(id)).and_then(|state| state.slot.replace(holder_id))
             {
-                if is_silent {
-                    self.cancel_queries(holder_id);
-                }
-                return self.fail_recovery(id, Event::QueryTimedOut);
+                self.state.scheduler.release_slot(now, slot);
             }
-            self.state.scheduler.record_timeout(now, holder_id, start);
-            if recovery.notified_at.is_none() && timing.last_answer_at > start {
-                self.send_queued_notice(id);
-            }
-            if !(self.state.scheduler).try_retry(now, holder_id, start, interval) {
-                return self.send_query(id, recovery.phase, None, interval);
-            }
-        } else if let Some(recovery) = self.state.recoveries.get_mut(id) {
-            recovery.slot = Some(holder_id);
             self.state.scheduler.acquire_slot(now, holder_id);
+            return self.send_query(id, phase, Some(&route), interval);
         }
-        let route = self.get_inside_route(holder);
-        self.send_query(id, Phase::AskingHolder(holder_id), Some(&route), interval);
+        // Unless a later query has its answer, this one may wait in a queue, so only one is repeated.
+        let probe_interval = interval.min(timeout / MIN_QUERY_COUNT.into());
+        let is_probe_due = now - timing.last_probe_at.max(recovery.queried_at) >= probe_interval;
+        if is_probe_due {
+            timing.last_probe_at = now;
+        }
+        let is_repeated = is_probe_due || timing.last_answered_query_at > recovery.queried_at;
+        if recovery.notified_at.is_none() && timing.last_answer_at > start {
+            self.send_queued_notice(id);
+        }
+        self.state.scheduler.record_timeout(now, holder_id, start);
+        self.send_query(id, phase, is_repeated.then_some(&route), interval);
     }
 
     /// Takes a round-trip sample if the recovery was waiting for its holder.
@@ -154,68 +149,32 @@ impl<'a> Turn<'a> {
         if let Some(recovery) = state.recoveries.get_mut(id)
             && let Phase::AskingHolder(holder_id) = recovery.phase
         {
+            let time = &mut state.scheduler.get_timing(holder_id).last_answered_query_at;
+            *time = recovery.queried_at.max(*time);
             (state.scheduler).record_answer(self.now, holder_id, recovery.phase_started_at);
             if let Some(holder_id) = recovery.slot.take() {
-                state.scheduler.release_slot(holder_id);
+                state.scheduler.release_slot(self.now, holder_id);
             }
         }
     }
 
-    fn get_query_class(&self, recovery: &Recovery) -> Class {
-        match self
-            .state
-            .recoveries
-            .is_minority_direction(&recovery.purpose)
-        {
-            true => Class::ReplyQuery,
-            false => Class::Query,
-        }
-    }
-
-    fn enqueue_query(&mut self, id: RecoveryId, recovery: &Recovery, holder_id: EndpointId) {
-        let class = self.get_query_class(recovery);
-        let (now, state) = (self.now, &mut *self.state);
-        // A flood can repeat the ids of ended sessions, so those get only a window that is idle.
-        if (state.recoveries).was_denied(holder_id, recovery.purpose.get_session_id()) {
-            return self.abandon_recovery(id, DropReason::RecoveryFull);
-        }
-        if let Some(recovery) = state.recoveries.get_mut(id) {
-            recovery.set_phase(now, Phase::Queued(holder_id));
-        }
-        state.recoveries.set_timer(id, now + QUEUED_NOTICE_DELAY);
-        (state.scheduler).enqueue(now, holder_id, class, Request::Query(id));
-        self.count_event(Event::QueryQueued);
-    }
-
-    /// Makes the recoveries that are queued for a silent holder fail, a bounded number in each turn.
-    fn cancel_queries(&mut self, holder_id: EndpointId) {
-        for request in self.state.scheduler.cancel_queries(self.now, holder_id) {
-            if let Request::Query(id) = request {
-                self.state.recoveries.set_timer(id, self.now);
-            }
-        }
-    }
-
-    /// Tells the source of a recovery that has long been queued to wait, instead of resending.
+    /// Sends `Queued` to the source of a recovery that has long waited for its holder.
     fn send_queued_notice(&mut self, id: RecoveryId) {
-        let Some(recovery) = self.state.recoveries.get_mut(id) else {
-            return;
-        };
-        if let Phase::Queued(holder_id) | Phase::AskingHolder(holder_id) = recovery.phase
+        if let Some(recovery) = self.state.recoveries.get_mut(id)
+            && let Phase::AskingHolder(holder_id) = recovery.phase
             && self.now - recovery.notified_at.unwrap_or(recovery.started_at) >= QUEUED_NOTICE_DELAY
             && recovery.expects_answer
-            && recovery.reply_budget >= QUEUED_NOTICE_LENGTH + FINAL_ANSWER_LENGTH
+            && can_send_notice(recovery.reply_budget)
         {
             recovery.notified_at = Some(self.now);
             recovery.reply_budget -= QUEUED_NOTICE_LENGTH;
-            let wait = self.state.scheduler.estimate_wait(holder_id);
-            let frame = Frame::Queued {
-                session_id: recovery.purpose.get_session_id(),
-                wait_millis: wait.as_millis().try_into().unwrap_or(u16::MAX),
-            };
-            let source = recovery.source;
-            self.send_frame(&self.get_source_route(&source), &frame);
-            self.count_event(Event::MissDeferred);
+            let (source, session_id) = (recovery.source, recovery.purpose.get_session_id());
+            let wait = self
+                .state
+                .scheduler
+                .get_timing(holder_id)
+                .smoothed_round_trip;
+            self.report_queued(&source, session_id, wait);
         }
     }
 
@@ -242,7 +201,7 @@ impl<'a> Turn<'a> {
             recovery.reply_budget -= QUERY_LENGTH;
         }
         let route = (is_within_budget || route.signer.is_some()).then_some(&route);
-        self.send_query(id, Phase::AskingSender, route, SENDER_RETRY_INTERVAL);
+        self.send_query(id, Phase::AskingSender, route, SILENCE_TIMEOUT / 6);
     }
 
     /// Waits briefly for the directory or the keys to change, and then gives up with `event`.
@@ -284,11 +243,11 @@ impl<'a> Turn<'a> {
         recovery.set_phase(self.now, phase);
         let (session_id, retry_count) = (recovery.purpose.get_session_id(), recovery.query_count);
         recovery.query_count = retry_count.saturating_add(1);
-        let max_interval = first_interval.clamp(
-            SILENCE_TIMEOUT / MIN_QUERY_COUNT.into(),
-            MAX_WAIT / MIN_QUERY_COUNT.into(),
-        );
-        let interval = (first_interval * (1 << retry_count.min(4))).min(max_interval);
+        if route.is_some() {
+            recovery.queried_at = self.now;
+        }
+        let interval = (first_interval * (1 << retry_count.min(4)))
+            .min(SILENCE_TIMEOUT / MIN_QUERY_COUNT.into());
         self.state.recoveries.set_timer(id, self.now + interval);
         if let Some(route) = route {
             self.send_frame(route, &Frame::Query { session_id });
@@ -298,4 +257,14 @@ impl<'a> Turn<'a> {
                 .add_events(Event::QueryRetried, (retry_count > 0).into());
         }
     }
+}
+
+/// The bytes that may be sent back for a recovery's first `packet`. A relayed one pays at two gateways, of
+/// which only one sends a final answer. The shortest one pays for a query and an answer.
+pub(super) fn get_reply_credit(packet: &Packet<'_>) -> u32 {
+    ((FRAME_HEADER_LENGTH + packet.as_bytes().len()) as u32 + FINAL_ANSWER_LENGTH) / 2
+}
+
+pub(super) fn can_send_notice(reply_budget: u32) -> bool {
+    reply_budget >= QUEUED_NOTICE_LENGTH + FINAL_ANSWER_LENGTH
 }

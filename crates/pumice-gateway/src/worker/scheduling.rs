@@ -1,80 +1,211 @@
-//! Passes queries and SYNs through the scheduler, and refuses the SYNs that wait too long.
+//! Passes new work through the scheduler: misses, the first segments of idle flows, and SYNs.
 
-use pumice_wire::{EndpointId, Frame, Instant, RefuseReason, SessionId};
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_bytes};
+use pumice_wire::{EndpointId, Frame, Instant, Packet, RefuseReason, SessionId, TcpFlags};
 
 use super::Turn;
 use super::offer::Offer;
 use super::placement::Failure;
-use crate::record::Side;
-use crate::recovery::{Phase, RecoveryId};
-use crate::scheduler::Class;
+use super::queries::{can_send_notice, get_reply_credit};
+use crate::admission::SYN_TIMEOUT;
+use crate::directory::Endpoint;
+use crate::record::{PacketKey, Side};
+use crate::recovery::{Purpose, Reservation, Source};
+use crate::scheduler::{Class, Entry, Overdue};
 use crate::{DropReason, Event};
 
-/// What waits in the scheduler.
-#[derive(Clone, Copy)]
+/// About 25 MB, and a second of a worker's highest rate. Further SYNs are refused.
+const MAX_QUEUED_SYN_COUNT: usize = 1 << 16;
+
+/// What waits in the scheduler. A packet gets a recovery only when it leaves, so that the tables of
+/// recoveries stay in the processor's cache however long the queue is.
 pub(super) enum Request {
-    Query(RecoveryId),
-    Syn(SessionId),
+    Packet {
+        source: Source,
+        session_id: SessionId,
+        expects_notice: bool,
+        reservation: Reservation,
+        bytes: Box<[u8]>,
+    },
+    Syn(Box<Offer>),
 }
 
 impl Turn<'_> {
-    /// Sends the queued requests that the windows allow.
-    pub(super) fn send_queued_requests(&mut self) {
-        while let max_class = self.state.admission.get_max_class()
-            && let Some(request) = self.state.scheduler.poll_request(max_class)
-        {
-            match request {
-                Request::Query(id) => {
-                    if let Some(recovery) = self.state.recoveries.get_mut(id)
-                        && let Phase::Queued(holder_id) = recovery.phase
-                    {
-                        recovery.set_phase(self.now, Phase::AskingHolder(holder_id));
-                        self.advance_recovery(id);
-                    }
-                }
-                Request::Syn(session_id) => {
-                    if let Some(offer) = self.state.admission.remove_queued(session_id)
-                        && self.start_offer(&offer).is_err()
-                    {
-                        (self.state.counters).count_drop(DropReason::ReceiverUnreachable);
-                    }
-                }
+    /// Queues `packet`, which is a miss unless `is_idle`, or returns `false` if it may proceed now.
+    pub(super) fn try_defer_packet(
+        &mut self,
+        source: &Source,
+        key: &PacketKey,
+        packet: &Packet<'_>,
+        is_idle: bool,
+    ) -> Result<bool, DropReason> {
+        let holder = (self.find_holder(&Purpose::Forward(*key), source))
+            .filter(|holder| holder.is_leased(self.now));
+        let (now, session_id, state) = (self.now, key.session_id, &mut *self.state);
+        let Some(holder_id) = holder.map(Endpoint::get_id) else {
+            return Ok(false);
+        };
+        let class = match (is_idle, key.peer_id.is_inside()) {
+            (true, _) => Class::Idle,
+            (_, true) => Class::Inward,
+            (_, false) => Class::Outward,
+        };
+        let content = (source.address, packet.get_sequence(), packet.payload.len());
+        let digest = state.digests.compute_digest(session_id, content);
+        let expects_notice = !packet.get_flags().contains(TcpFlags::RST)
+            && can_send_notice(get_reply_credit(packet));
+        // A repeated segment would draw a second reply. A repeated ACK signals loss, so it is held.
+        if !packet.payload.is_empty() && state.digests.contains(digest) {
+            if expects_notice && state.scheduler.has_delayed(holder_id, class) {
+                self.report_queued(source, session_id, self.estimate_wait(holder_id, class));
             }
+            return Err(DropReason::SpuriousRetransmission);
         }
+        if !state.recoveries.find(session_id).is_empty() {
+            return Ok(false);
+        }
+        if state.admission.get_allowance(class) > 0
+            && state.scheduler.can_send(now, holder_id, class)
+        {
+            state.admission.charge_request(class);
+            return Ok(false);
+        }
+        // A flood can repeat the ids of ended sessions, so those get only a window that is idle.
+        if state.recoveries.was_denied(holder_id, session_id) {
+            return Err(DropReason::RecoveryFull);
+        }
+        let request = Request::Packet {
+            source: *source,
+            session_id,
+            expects_notice,
+            reservation: state.recoveries.reserve(holder_id, source, packet)?,
+            bytes: packet.as_bytes().into(),
+        };
+        state.digests.insert(digest);
+        state.scheduler.enqueue(
+            holder_id,
+            class,
+            Entry {
+                arrived_at: now,
+                digest,
+                request,
+            },
+        );
+        self.count_event(Event::QueryQueued);
+        Ok(true)
     }
 
     /// Sends or queues the first offer of a SYN.
     pub(super) fn submit_offer(&mut self, offer: Offer) -> Result<(), Failure> {
         let session = &offer.record.session;
-        let (session_id, acceptor_id) = (session.session_id, session.acceptor.get_endpoint_id());
-        let state = &mut *self.state;
-        if state.admission.is_queued(session_id) {
+        let acceptor_id = session.acceptor.get_endpoint_id();
+        let digest = self.state.digests.compute_digest(session.session_id, ());
+        let (now, state) = (self.now, &mut *self.state);
+        state.admission.record_syn();
+        if state.digests.contains(digest) {
             state
                 .counters
                 .count_drop(DropReason::SpuriousRetransmission);
-        } else if state.admission.has_credit() && state.scheduler.can_send(acceptor_id, Class::Syn)
+        } else if state.admission.get_allowance(Class::Syn) > 0
+            && state.scheduler.can_send(now, acceptor_id, Class::Syn)
         {
+            state.admission.charge_request(Class::Syn);
             return self.start_offer(&offer);
-        } else if state.admission.is_full() {
+        } else if state.scheduler.get_queued_count(Class::Syn) >= MAX_QUEUED_SYN_COUNT {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         } else {
-            state.admission.insert_queued(self.now, session_id, offer);
-            (state.scheduler).enqueue(self.now, acceptor_id, Class::Syn, Request::Syn(session_id));
+            let request = Request::Syn(Box::new(offer));
+            state.digests.insert(digest);
+            state.scheduler.enqueue(
+                acceptor_id,
+                Class::Syn,
+                Entry {
+                    arrived_at: now,
+                    digest,
+                    request,
+                },
+            );
             self.count_event(Event::RequestDeferred);
         }
         Ok(())
     }
 
+    /// Starts the queued requests that the windows and the worker's time allow.
+    pub(super) fn start_queued_requests(&mut self) {
+        let (mut run, mut request_counts) =
+            (std::mem::take(&mut self.state.run), [0; Class::ALL.len()]);
+        while let Some(class) = self.state.scheduler.get_sendable_class()
+            && let allowance @ 1.. = self.state.admission.get_allowance(class)
+        {
+            self.state
+                .scheduler
+                .take_run(self.now, class, allowance, &mut run);
+            self.prefetch_run(&run);
+            request_counts[class as usize] += run.len() as u32;
+            for entry in run.drain(..) {
+                self.state.admission.charge_request(class);
+                if let Err(reason) = self.start_request(entry) {
+                    self.state.counters.count_drop(reason);
+                }
+            }
+        }
+        let state = &mut *self.state;
+        state.run = run;
+        state.admission.finish_turn();
+        (state.rate_meter).record_turn(
+            self.now,
+            state
+                .scheduler
+                .get_backlogged_class()
+                .map(|class| request_counts[class as usize]),
+        );
+    }
+
+    fn prefetch_run(&self, run: &[Entry<Request>]) {
+        let session_ids = run.iter().filter_map(|entry| match &entry.request {
+            Request::Packet {
+                session_id, bytes, ..
+            } => {
+                prefetch_bytes(&bytes[0], bytes.len());
+                self.state.digests.prefetch(*session_id);
+                Some(*session_id)
+            }
+            Request::Syn(_) => None,
+        });
+        let batch: ArrayVec<_, BATCH_LENGTH> = session_ids.take(BATCH_LENGTH).collect();
+        self.state.cache.prefetch_entries(&batch);
+    }
+
+    fn start_request(&mut self, entry: Entry<Request>) -> Result<(), DropReason> {
+        self.state.digests.remove(entry.digest);
+        match entry.request {
+            Request::Packet {
+                source,
+                reservation,
+                bytes,
+                ..
+            } => {
+                self.state.recoveries.release(reservation);
+                self.resume_packet(&source, &bytes, entry.arrived_at)
+            }
+            Request::Syn(offer) => {
+                (self.start_offer(&offer)).or(Err(DropReason::ReceiverUnreachable))
+            }
+        }
+    }
+
+    /// An outside acceptor may answer through another gateway, so its SYN takes no slot.
     fn start_offer(&mut self, offer: &Offer) -> Result<(), Failure> {
         self.send_offer(offer)?;
         let (session, state) = (&offer.record.session, &mut *self.state);
         let acceptor_id = session.acceptor.get_endpoint_id();
-        if !state.admission.is_sent(session.session_id) {
-            state.admission.charge_connection();
+        if acceptor_id.is_inside()
+            && (state.admission).insert_sent(self.now, session.session_id, acceptor_id)
+        {
             state.scheduler.acquire_slot(self.now, acceptor_id);
-            if acceptor_id.is_inside() {
-                (state.admission).insert_sent(self.now, session.session_id, acceptor_id);
-            }
         }
         Ok(())
     }
@@ -82,14 +213,11 @@ impl Turn<'_> {
     /// Frees the slot of the SYN that an inside `sender_id` has answered. Returns whether there was one.
     #[inline]
     pub(super) fn finish_offer(&mut self, session_id: SessionId, sender_id: EndpointId) -> bool {
-        let state = &mut *self.state;
-        let slot = (sender_id.is_inside()).then(|| state.admission.remove_sent(session_id));
+        let slot = (sender_id.is_inside()).then(|| self.state.admission.remove_sent(session_id));
         let Some((sent_at, acceptor_id)) = slot.flatten() else {
             return false;
         };
-        state
-            .scheduler
-            .record_answer(self.now, acceptor_id, sent_at);
+        (self.state.scheduler).record_answer(self.now, acceptor_id, sent_at);
         self.release_syn_slot(acceptor_id, sent_at);
         true
     }
@@ -98,52 +226,97 @@ impl Turn<'_> {
         (self.state.statistics).update_backend(acceptor_id, |counts| {
             counts.record_latency(self.now - sent_at)
         });
-        let release_at = (self.state.scheduler).release_syn_slot(self.now, acceptor_id, sent_at);
-        if release_at > self.now
+        let next_syn_at = (self.state.scheduler).release_syn_slot(self.now, acceptor_id, sent_at);
+        if next_syn_at > self.now
             && let Some(acceptor) = self.snapshot.directory.get(acceptor_id)
         {
-            acceptor.saturated_until.advance(release_at);
+            acceptor.saturated_until.advance(next_syn_at);
         }
     }
 
-    /// Handles one SYN that has waited too long. Returns whether there was one.
-    pub(super) fn expire_offer(&mut self) -> bool {
-        let state = &mut *self.state;
-        if let Some((sent_at, acceptor_id)) = state.admission.poll_unanswered(self.now) {
-            state
-                .scheduler
-                .record_timeout(self.now, acceptor_id, sent_at);
+    /// Frees the slots of unanswered SYNs, and sends up to `max_count` datagrams for overdue requests.
+    pub(super) fn handle_overdue_requests(&mut self, max_count: usize) {
+        for (sent_at, acceptor_id) in self.state.admission.take_unanswered(self.now) {
+            (self.state.scheduler).record_timeout(self.now, acceptor_id, sent_at);
             self.release_syn_slot(acceptor_id, sent_at);
-            return true;
         }
-        let Some(Offer { record, .. }) = state.admission.poll_refused(self.now) else {
-            return self.report_delayed_offer();
-        };
-        if let Some(route) = self.find_route(&record.session, Side::Opener) {
-            self.send_refusal(
-                &route,
-                record.nonce,
-                record.session.opener_tuple,
-                RefuseReason::Overloaded,
-            );
+        let mut last_session_id = None;
+        // Notices to inside senders share datagrams, and so cost a tenth.
+        let max_outbox_length = self.state.outbox.len() + max_count;
+        for _ in 0..10 * max_count {
+            if self.state.outbox.len() >= max_outbox_length {
+                return;
+            }
+            match self.state.scheduler.poll_overdue(self.now) {
+                None => return,
+                Some(Overdue::Refused(Entry {
+                    request: Request::Syn(offer),
+                    digest,
+                    ..
+                })) => {
+                    self.state.digests.remove(digest);
+                    let (session, nonce) = (&offer.record.session, offer.record.nonce);
+                    if let Some(route) = self.find_route(session, Side::Opener) {
+                        self.send_refusal(
+                            &route,
+                            nonce,
+                            session.opener_tuple,
+                            RefuseReason::Overloaded,
+                        );
+                    }
+                }
+                Some(Overdue::Delayed(
+                    _,
+                    _,
+                    Entry {
+                        request: Request::Syn(offer),
+                        arrived_at,
+                        ..
+                    },
+                )) => {
+                    let (record, wait) = (offer.record, *arrived_at + SYN_TIMEOUT - self.now);
+                    if let Some(route) = self.find_route(&record.session, Side::Opener) {
+                        self.send_frame(&route, &create_notice(SessionId(record.nonce.0), wait));
+                    }
+                }
+                Some(Overdue::Delayed(
+                    holder_id,
+                    class,
+                    &Entry {
+                        request:
+                            Request::Packet {
+                                source,
+                                session_id,
+                                expects_notice: true,
+                                ..
+                            },
+                        ..
+                    },
+                )) if last_session_id.replace(session_id) != Some(session_id) => {
+                    self.report_queued(&source, session_id, self.estimate_wait(holder_id, class))
+                }
+                Some(_) => {}
+            }
         }
-        true
     }
 
-    /// Sends `Queued` for one SYN, if that is due. Returns whether it was.
-    fn report_delayed_offer(&mut self) -> bool {
-        let Some((&Offer { record, .. }, max_wait)) = self.state.admission.poll_delayed(self.now)
-        else {
-            return false;
-        };
-        if let Some(route) = self.find_route(&record.session, Side::Opener) {
-            // The opener waits for twice the announced time.
-            let frame = Frame::Queued {
-                session_id: SessionId(record.nonce.0),
-                wait_millis: (max_wait / 2).as_millis() as u16,
-            };
-            self.send_frame(&route, &frame);
-        }
-        true
+    fn estimate_wait(&self, holder_id: EndpointId, class: Class) -> Duration {
+        (self.state.scheduler).estimate_wait(holder_id, class, self.state.rate_meter.get_rate())
+    }
+
+    /// Tells `source` not to resend for `wait`.
+    pub(super) fn report_queued(&mut self, source: &Source, session_id: SessionId, wait: Duration) {
+        self.send_frame(
+            &self.get_source_route(source),
+            &create_notice(session_id, wait),
+        );
+        self.count_event(Event::QueuedNoticeSent);
+    }
+}
+
+fn create_notice(session_id: SessionId, wait: Duration) -> Frame<'static> {
+    Frame::Queued {
+        session_id,
+        wait_millis: wait.as_millis().try_into().unwrap_or(u16::MAX),
     }
 }

@@ -315,8 +315,10 @@ fn long_queued_miss_draws_a_notice_and_its_repetition_is_not_forwarded() {
     let output = gateway.send_packet(&device, &flow.request[0]);
     assert!(is_notice(&output.get_only_frame(&device)));
 
-    gateway.send_backup(&backend, &flow.backup);
-    assert_eq!(gateway.get_event(Event::PacketForwarded), 2);
+    for flow in &flows[1..] {
+        gateway.send_backup(&backend, &flow.backup);
+    }
+    assert_eq!(gateway.get_event(Event::PacketForwarded), 1500);
     assert_eq!(gateway.get_drop(DropReason::SpuriousRetransmission), 2);
 }
 

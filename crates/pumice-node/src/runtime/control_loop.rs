@@ -174,14 +174,12 @@ impl EventLoop for ControlLoop {
                 for (source, payload) in batch.iter() {
                     self.controller.handle_datagram(now, source, payload);
                 }
-                0
             })?;
         has_backlog |= has_heartbeats
             && (self.io).receive(&self.heartbeat_socket, WORK_BUDGET, |now, batch| {
                 for (source, payload) in batch.iter() {
                     self.controller.handle_data_datagram(now, source, payload);
                 }
-                0
             })?;
         let now = read_clock();
         if self.controller.get_deadline() <= now {

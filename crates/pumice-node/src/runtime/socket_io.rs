@@ -15,8 +15,6 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 /// A datagram takes one unit of a work budget, and one more for each this many bytes, which is
 /// about one small inner packet.
 const BYTES_PER_WORK_UNIT: usize = 128;
-/// Reading and holding a packet is this many times cheaper than all the work that it causes.
-const DEFERRED_WORK_DIVISOR: usize = 8;
 const SEND_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The datagrams of one thread.
@@ -70,29 +68,25 @@ impl SocketIo {
     }
 
     /// Passes batches of datagrams to `handle_batch` until `source` is empty or `work_budget` is spent, and
-    /// returns whether more may be queued. `handle_batch` returns the number of packets whose work
-    /// it has left to later turns.
+    /// returns whether more may be queued.
     pub(super) fn receive(
         &mut self,
         mut source: impl DatagramSource,
         mut work_budget: usize,
-        mut handle_batch: impl FnMut(Instant, &ReceiveBatch) -> usize,
+        mut handle_batch: impl FnMut(Instant, &ReceiveBatch),
     ) -> io::Result<bool> {
         while work_budget > 0 {
             let message_count = source.fill_batch(&mut self.receive_batch)?;
             // Read after the call, so that a pause of the process cannot leave a lease looking valid.
             let now = read_clock();
-            let deferred_count = handle_batch(now, &self.receive_batch);
+            handle_batch(now, &self.receive_batch);
             let mut work = 0;
             for (_, payload) in self.receive_batch.iter() {
                 self.counters.received_count += 1;
                 work += 1 + payload.len() / BYTES_PER_WORK_UNIT;
             }
             // Messages count too, or a flood of empty ones would never end the turn.
-            work = work.max(message_count);
-            let least_work = work.div_ceil(DEFERRED_WORK_DIVISOR);
-            work_budget =
-                work_budget.saturating_sub(work.saturating_sub(deferred_count).max(least_work));
+            work_budget = work_budget.saturating_sub(work.max(message_count));
             if !self.receive_batch.is_full() {
                 return Ok(false);
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use pumice_gateway::{DropReason, Event, Worker};
+use pumice_gateway::Worker;
 use pumice_io::{
     BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable,
 };
@@ -20,8 +20,8 @@ use super::xdp::{ProgramRecoveries, ReceiveRing};
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
-/// The work of one turn on an outside socket, in small packets: about 20 ms of cache hits. It is
-/// three times the recoveries that a turn starts, so that their ACKs never queue in the socket.
+/// The work of one turn on an outside socket, in small packets: about 10 ms of cache hits. It is
+/// many times the exchanges that a turn starts, so that their replies never queue in the socket.
 const OUTSIDE_WORK_BUDGET: usize = 3072;
 /// Each outside packet causes at most a few from inside, so with this ratio the priority queue
 /// empties first and a flood of either socket leaves the other a share.
@@ -33,6 +33,8 @@ const OPENING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 4;
 /// A ring gets this fraction of its class's budget. A worker may have only a quarter of its core beside the
 /// receive threads, and in a long turn its output would wait and its rings would overflow.
 const RING_BUDGET_DIVISOR: usize = 8;
+/// The sessions of this many bundles fit the first-level cache. GRO makes a batch far longer.
+const PREFETCH_DATAGRAM_COUNT: usize = 32;
 
 /// Those of the data address and of the anycast address.
 const SOCKET_COUNT: usize = 8;
@@ -164,6 +166,7 @@ impl WorkerLoop {
 
     /// Serves the rings and the `readable` sockets, and returns whether more may be queued.
     fn receive_input(&mut self, readable: &[bool]) -> io::Result<bool> {
+        let has_backlog = self.worker.has_backlog();
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
         let mut handle = |plain_queue: Option<&mut PlainQueue>, now, batch: &ReceiveBatch| {
             handle_batch(
@@ -176,7 +179,7 @@ impl WorkerLoop {
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
             // While established flows wait, new connections get one batch.
-            if class == OPENING_CLASS && has_input {
+            if class == OPENING_CLASS && (has_input || has_backlog) {
                 work_budget = 1;
             }
             if let Some(rings) = &mut self.rings {
@@ -197,31 +200,26 @@ impl WorkerLoop {
     }
 }
 
-/// Returns the number of frames that only joined a queue, or repeated one in it. `plain_queue` is
-/// given for a ring's batch, in which source port 0 marks a plain peer's packet.
+/// `plain_queue` is given for a ring's batch, in which source port 0 marks a plain peer's packet.
 fn handle_batch(
     worker: &mut Worker,
     recoveries: &mut Option<ProgramRecoveries>,
     mut plain_queue: Option<&mut PlainQueue>,
     now: Instant,
     batch: &ReceiveBatch,
-) -> usize {
-    let count_deferred = |worker: &Worker| {
-        let counters = worker.get_counters();
-        counters.get_event(Event::QueryQueued)
-            + counters.get_event(Event::RequestDeferred)
-            + counters.get_drop(DropReason::SpuriousRetransmission)
-    };
-    let old_count = count_deferred(worker);
-    worker.prefetch_sessions(batch.iter().map(|(_, payload)| payload));
-    for (source, payload) in batch.iter() {
+) {
+    let (mut payloads, mut prefetched_count) = (batch.iter().map(|(_, payload)| payload), 0);
+    for (index, (source, payload)) in batch.iter().enumerate() {
+        if index == prefetched_count {
+            worker.prefetch_sessions(payloads.by_ref().take(PREFETCH_DATAGRAM_COUNT));
+            prefetched_count += PREFETCH_DATAGRAM_COUNT;
+        }
         match (&mut plain_queue, &mut *recoveries) {
             (Some(queue), _) if source.port() == 0 => queue.handle_packet(worker, payload),
             (_, Some(recoveries)) => recoveries.handle_datagram(worker, now, source, payload),
             (_, None) => worker.handle_datagram(now, source, payload),
         }
     }
-    (count_deferred(worker) - old_count) as usize
 }
 
 impl EventLoop for WorkerLoop {

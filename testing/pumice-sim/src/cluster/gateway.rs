@@ -166,6 +166,10 @@ impl Process for Gateway {
         deadlines.chain([self.controller.get_deadline()]).min()
     }
 
+    fn has_backlog(&self) -> bool {
+        self.workers.iter().any(Worker::has_backlog)
+    }
+
     fn record_backlog(&mut self, _now: Instant, backlog: Backlog) {
         for worker in &mut self.workers {
             worker.set_unread_input(backlog.has_input);

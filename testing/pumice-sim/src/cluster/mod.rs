@@ -82,7 +82,12 @@ pub trait Process {
     /// When the next turn is due without input.
     fn get_deadline(&self) -> Option<Instant>;
 
-    /// Learns what the turn has left unread, if the process has a [`Processor`].
+    /// Whether established flows wait in a queue of the process.
+    fn has_backlog(&self) -> bool {
+        false
+    }
+
+    /// Learns what the turn will leave unread, if the process has a [`Processor`].
     fn record_backlog(&mut self, _now: Instant, _backlog: Backlog) {}
 }
 
@@ -351,17 +356,19 @@ impl<E: Process, N: Network> Cluster<E, N> {
             _ => return,
         };
         let mut outbox = std::mem::take(&mut self.outbox);
-        let backlog =
-            (node.processor.as_mut()).map(|processor| processor.read_batch(&mut node.inbox));
+        let backlog = (node.processor.as_mut())
+            .map(|processor| processor.read_batch(&mut node.inbox, process.has_backlog()));
+        if let Some(backlog) = backlog {
+            process.record_backlog(now, backlog);
+        }
         process.run_turn(now, &node.inbox, &mut outbox);
-        if let (Some(processor), Some(backlog)) = (&mut node.processor, backlog) {
+        if let Some(processor) = &mut node.processor {
             let is_charged =
                 |datagram: &&Datagram| !datagram.is_for_controller(node.control_address);
             processor.charge_turn(
                 self.now,
                 node.inbox.iter().chain(&outbox).filter(is_charged),
             );
-            process.record_backlog(now, backlog);
         }
         let deadline = match backlog {
             Some(backlog) if backlog.has_input => Some(now),

@@ -66,8 +66,9 @@ impl Processor {
     }
 
     /// Appends the input of one turn to `inbox`, with a real worker's shares of the first two sockets.
-    /// SYNs are read only once those are empty, whereas a real worker reads one batch regardless.
-    pub(super) fn read_batch(&mut self, inbox: &mut Vec<Datagram>) -> Backlog {
+    /// SYNs are read only once those are empty, whereas a real worker reads one batch regardless. Like
+    /// that worker, it reads fewer while the process `has_backlog`.
+    pub(super) fn read_batch(&mut self, inbox: &mut Vec<Datagram>, has_backlog: bool) -> Backlog {
         let mut read_socket = |socket: &mut VecDeque<Datagram>, limit: usize| {
             inbox.extend(socket.drain(..limit.min(socket.len())));
             socket.len()
@@ -76,7 +77,7 @@ impl Processor {
             .max(read_socket(&mut self.outside, BATCH_LENGTH));
         let open_count = read_socket(
             &mut self.opening,
-            BATCH_LENGTH / 2 * usize::from(longest == 0),
+            if has_backlog { 1 } else { BATCH_LENGTH / 2 } * usize::from(longest == 0),
         );
         Backlog {
             has_input: longest + open_count > 0,

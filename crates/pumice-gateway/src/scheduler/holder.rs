@@ -1,0 +1,177 @@
+//! The queues, the window and the round trip of one holder.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use pumice_wire::Instant;
+
+use super::Class;
+use super::window::Window;
+use crate::admission::SYN_TIMEOUT;
+use crate::digests::Digest;
+
+/// A request that has been queued this long draws `Queued`. A datagram to a device costs a third of a
+/// recovery, so a shorter storm sends none: endpoints wait longer than this before a second resend.
+pub(crate) const QUEUED_NOTICE_DELAY: Duration = Duration::from_millis(200);
+/// An answer is late if it takes this much longer than its holder's shortest round trip.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// A holder's shortest round trip is that of the last one or two periods, so a longer route is adopted.
+const BASELINE_PERIOD: Duration = Duration::from_secs(30);
+/// However small its window, a holder may have this many queries unanswered.
+const MIN_QUERY_WINDOW: u32 = 2;
+
+/// A queued request.
+pub(crate) struct Entry<T> {
+    pub arrived_at: Instant,
+    pub digest: Digest,
+    pub request: T,
+}
+
+pub(super) struct Queue<T> {
+    pub entries: VecDeque<Entry<T>>,
+    /// The oldest entries, whose senders have been told to wait.
+    pub delayed_count: usize,
+    /// Whether the holder is among the ready ones of this class.
+    pub is_ready: bool,
+}
+
+/// What a worker has measured of one holder.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct HolderTiming {
+    /// Of the current and the previous [`BASELINE_PERIOD`].
+    min_round_trips: [Duration; 2],
+    period_end: Instant,
+    pub smoothed_round_trip: Duration,
+    pub last_answer_at: Instant,
+    /// The last transmission of the newest query that has an answer. Earlier unanswered ones are lost.
+    pub last_answered_query_at: Instant,
+    /// When a query was last repeated without such evidence.
+    pub last_probe_at: Instant,
+    /// When it last counted as silent. The misses that arrived before then fail without a query.
+    pub silent_at: Instant,
+}
+
+impl HolderTiming {
+    /// Returns the part of `round_trip` that was spent in queues.
+    pub(super) fn record_answer(&mut self, now: Instant, round_trip: Duration) -> Duration {
+        if self.period_end == Instant::ZERO {
+            self.min_round_trips[0] = round_trip;
+        }
+        if now >= self.period_end {
+            self.min_round_trips = [round_trip, self.min_round_trips[0]];
+            self.period_end = now + BASELINE_PERIOD;
+        }
+        self.min_round_trips[0] = self.min_round_trips[0].min(round_trip);
+        self.smoothed_round_trip = (self.smoothed_round_trip * 7 + round_trip) / 8;
+        self.last_answer_at = now;
+        round_trip - self.get_baseline()
+    }
+
+    fn get_baseline(&self) -> Duration {
+        self.min_round_trips[0].min(self.min_round_trips[1])
+    }
+
+    /// The longest timely round trip, divided by `delay`.
+    pub(super) fn get_timeliness(&self, delay: Duration) -> f32 {
+        (self.get_baseline() + TARGET_QUEUE_DELAY).div_duration_f32(delay)
+    }
+}
+
+pub(super) struct Holder<T> {
+    /// By [`Class`].
+    pub queues: [Queue<T>; 4],
+    pub window: Window,
+    pub in_flight_count: u32,
+    pub timing: HolderTiming,
+    pub timer_at: Instant,
+    next_syn_at: Instant,
+}
+
+impl<T> Holder<T> {
+    pub fn new(initial_window: u16) -> Self {
+        Self {
+            queues: std::array::from_fn(|_| Queue {
+                entries: VecDeque::new(),
+                delayed_count: 0,
+                is_ready: false,
+            }),
+            window: Window::new(initial_window),
+            in_flight_count: 0,
+            timing: HolderTiming::default(),
+            timer_at: Instant::MAX,
+            next_syn_at: Instant::ZERO,
+        }
+    }
+
+    /// How many more requests of `class` may be unanswered.
+    pub fn get_room(&self, now: Instant, class: Class) -> u32 {
+        let size = match class {
+            Class::Idle => u32::MAX,
+            Class::Syn if now < self.next_syn_at => 0,
+            Class::Syn => self.window.get_size(),
+            _ => self.window.get_size().max(MIN_QUERY_WINDOW),
+        };
+        size.saturating_sub(self.in_flight_count)
+    }
+
+    /// Adjusts the window for a request that was sent at `sent_at`, and spent `shared_delay` elsewhere.
+    pub fn record_sample(&mut self, now: Instant, sent_at: Instant, shared_delay: Duration) {
+        let timeliness = self.timing.get_timeliness(now - sent_at - shared_delay);
+        (self.window).record_sample(now, sent_at, timeliness, self.in_flight_count);
+    }
+
+    /// Returns when the next SYN may follow one that took `round_trip`. Windows of one request at all
+    /// workers together can exceed a small backend's capacity, so a smaller window pauses.
+    pub fn pause_syns(&mut self, now: Instant, round_trip: Duration) -> Instant {
+        self.next_syn_at = now + self.window.get_pause(now, round_trip).min(SYN_TIMEOUT);
+        self.next_syn_at
+    }
+
+    /// When the oldest SYN is refused. One that arrived before `overloaded_until` waits only briefly.
+    pub fn get_refusal_time(&self, overloaded_until: Instant) -> Instant {
+        match self.queues[Class::Syn as usize].entries.front() {
+            Some(entry) if entry.arrived_at < overloaded_until => {
+                entry.arrived_at + QUEUED_NOTICE_DELAY
+            }
+            Some(entry) => entry.arrived_at + SYN_TIMEOUT,
+            None => Instant::MAX,
+        }
+    }
+
+    /// When the next request of `class` is delayed. A holder's notices share datagrams, so it gets them
+    /// before its TCP retransmits.
+    pub fn get_notice_time(&self, class: Class) -> Instant {
+        let queue = &self.queues[class as usize];
+        let delay =
+            QUEUED_NOTICE_DELAY / (1 + u32::from(matches!(class, Class::Idle | Class::Outward)));
+        (queue.entries.get(queue.delayed_count))
+            .map_or(Instant::MAX, |entry| entry.arrived_at + delay)
+    }
+
+    pub fn get_deadline(&self, now: Instant, overloaded_until: Instant) -> Instant {
+        let has_syn = !self.queues[Class::Syn as usize].entries.is_empty();
+        (Class::ALL
+            .into_iter()
+            .map(|class| self.get_notice_time(class)))
+        .chain(Some(self.next_syn_at).filter(|&time| has_syn && time > now))
+        .fold(self.get_refusal_time(overloaded_until), Instant::min)
+    }
+
+    /// How long the delayed requests of `class` need for the window, by Little's law.
+    pub fn estimate_wait(&self, class: Class) -> Duration {
+        let size = self.window.get_size().max(MIN_QUERY_WINDOW);
+        let round_trip_count = 1 + self.queues[class as usize].delayed_count as u32 / size;
+        self.timing
+            .smoothed_round_trip
+            .max(self.timing.get_baseline())
+            * round_trip_count
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.window.is_late() && self.in_flight_count >= self.window.get_size()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight_count == 0 && self.queues.iter().all(|queue| queue.entries.is_empty())
+    }
+}
