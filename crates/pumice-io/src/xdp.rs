@@ -67,7 +67,7 @@ pub struct XdpOptions<'a> {
     pub session_check_key: MacKey,
     /// Longer IP packets are left to the kernel's stack.
     pub path_mtu: u16,
-    /// The buckets of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 2^28.
+    /// The buckets of [`XdpMaps::ipv4_flows`]. Each capacity is from 1 to 32,000,000.
     pub ipv4_flow_capacity: u32,
     /// The buckets of [`XdpMaps::wide_flows`].
     pub wide_flow_capacity: u32,

@@ -77,6 +77,46 @@ impl Link {
     }
 }
 
+/// The start of a chain: a [`Link`], and above it a filter that has one of four bits for each key
+/// in the chain. Most lookups of an absent key then read no slot.
+#[derive(Clone, Copy, Debug)]
+pub struct Head(pub u32);
+
+impl Head {
+    /// A worker has at most 2^27 slots in a region, so a link fits.
+    const LINK_BIT_COUNT: u32 = 28;
+    const LINK_MASK: u32 = (1 << Self::LINK_BIT_COUNT) - 1;
+
+    /// The first link, or [`Link::END`] if the chain has no entry with `key`.
+    #[inline(always)]
+    pub const fn find_link(self, key: u64) -> Link {
+        match self.0 & Self::get_filter_bit(key) {
+            0 => Link::END,
+            _ => self.get_link(),
+        }
+    }
+
+    /// The first link.
+    #[inline(always)]
+    pub const fn get_link(self) -> Link {
+        Link(self.0 & Self::LINK_MASK)
+    }
+
+    /// The head after an insertion or a removal of `key` has made `link` the first. The filter
+    /// forgets removed keys when the chain becomes empty.
+    pub const fn replace_link(self, link: Link, key: u64) -> Self {
+        match link {
+            Link::END => Self(0),
+            _ => Self(self.0 & !Self::LINK_MASK | Self::get_filter_bit(key) | link.0),
+        }
+    }
+
+    #[inline(always)]
+    const fn get_filter_bit(key: u64) -> u32 {
+        1 << (Self::LINK_BIT_COUNT + key as u32 % 4)
+    }
+}
+
 /// One end of a flow. An inside end is found through its [`EndpointEntry`](crate::EndpointEntry).
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]

@@ -38,6 +38,8 @@ struct Dispatch {
     lane: u8,
     /// Whether the frame is a packet that has no entry, and that a backup would let pass.
     is_recoverable: bool,
+    /// Whether the program has just put the entry of the frame's packet in the recovery table.
+    is_recovered: bool,
 }
 
 /// The entry point of a gateway with an IPv4 data address.
@@ -65,6 +67,7 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         action: xdp_action::XDP_PASS,
         lane: 0,
         is_recoverable: false,
+        is_recovered: false,
     };
     let mut outcome = forwarding::forward_frame::<IS_IPV4>(context, dispatch);
     if dispatch.is_recoverable && queries::query_holder::<IS_IPV4>(context, dispatch).is_some() {

@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use aya::maps::Map;
 use pumice_memory::prefetch::prefetch_value;
 use pumice_xdp::{
-    CHUNK_BYTES, FlowTableLayout, FlowValue, Link, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR, Slot,
+    CHUNK_BYTES, FlowTableLayout, FlowValue, Head, Link, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR,
+    Slot,
 };
 
 use super::chunks::ChunkDirectory;
@@ -105,7 +106,7 @@ impl<V: FlowValue> FlowTable<V> {
     #[inline]
     pub fn iter_chain(&self, key: u64) -> impl Iterator<Item = Link> {
         let skip_end = |link| Some(link).filter(|&link| link != Link::END);
-        let first_link = skip_end(Link(self.get_head(key).load(Relaxed)));
+        let first_link = skip_end(self.load_head(key).find_link(key));
         std::iter::successors(first_link, move |&link| {
             skip_end(self.get_slot(link).get_next())
         })
@@ -117,7 +118,7 @@ impl<V: FlowValue> FlowTable<V> {
             return;
         }
         (keys.clone()).for_each(|key| prefetch_value(self.get_head(key)));
-        let links = keys.map(|key| Link(self.get_head(key).load(Relaxed)));
+        let links = keys.map(|key| self.load_head(key).find_link(key));
         (links.filter(|&link| link != Link::END))
             .for_each(|link| prefetch_value(self.get_slot(link)));
     }
@@ -166,6 +167,15 @@ impl<V: FlowValue> FlowTable<V> {
         &self.root.heads[self.root.layout.get_bucket_index(self.lane, key) as usize]
     }
 
+    #[inline]
+    fn load_head(&self, key: u64) -> Head {
+        Head(self.get_head(key).load(Relaxed))
+    }
+
+    fn set_first_link(&self, key: u64, link: Link) {
+        (self.get_head(key)).store(self.load_head(key).replace_link(link, key).0, Release);
+    }
+
     fn get_capacity(&self, region: u32) -> u32 {
         self.regions[region as usize].chunks.len() as u32 * V::CHUNK_LENGTH
     }
@@ -187,12 +197,12 @@ impl<V: FlowValue> FlowTable<V> {
             return false;
         }
         self.regions[region as usize].length += 1;
-        let (link, head) = (Link::new(region, index), self.get_head(key));
-        value.get_header_mut().next = Link(head.load(Relaxed));
+        let link = Link::new(region, index);
+        value.get_header_mut().next = self.load_head(key).get_link();
         let slot = self.get_slot(link);
         slot.record_use(last_use_millis);
         slot.write(key, &value);
-        head.store(link.0, Release);
+        self.set_first_link(key, link);
         true
     }
 
@@ -214,7 +224,7 @@ impl<V: FlowValue> FlowTable<V> {
     fn redirect_link(&self, old: Link, new: Link) {
         let key = self.get_slot(old).get_key();
         match self.iter_chain(key).take_while(|&link| link != old).last() {
-            None => self.get_head(key).store(new.0, Release),
+            None => self.set_first_link(key, new),
             Some(link) => {
                 let predecessor = self.get_slot(link);
                 let mut value = predecessor.read_unverified();

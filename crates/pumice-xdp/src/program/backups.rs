@@ -123,7 +123,7 @@ fn handle_answer<const IS_IPV4: bool>(
     }
     let latency_nanos = (dispatch.now_nanos).saturating_sub(slot.time_nanos.load(Relaxed))
         + 1000 * u64::from(parked.queue_micros);
-    finish_recovery(lock, latency_nanos);
+    finish_recovery(dispatch, lock, latency_nanos);
     Some(())
 }
 
@@ -153,12 +153,13 @@ fn cache_attachment<const IS_IPV4: bool>(
         lock.unlock(Phase::Vacant);
         return None;
     }
-    finish_recovery(lock, 0);
+    finish_recovery(dispatch, lock, 0);
     Some(())
 }
 
 #[inline(always)]
-fn finish_recovery(lock: SlotLock<'_>, latency_nanos: u64) {
+fn finish_recovery(dispatch: &mut Dispatch, lock: SlotLock<'_>, latency_nanos: u64) {
+    dispatch.is_recovered = true;
     lock.slot.time_nanos.store(latency_nanos, Relaxed);
     lock.unlock(Phase::Recovered);
     maps::count_outcome(Outcome::Recovered);

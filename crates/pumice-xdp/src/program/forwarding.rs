@@ -61,7 +61,10 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, cons
         return Err(Outcome::ControlFlag);
     }
     let session_id = option.session_id;
-    let mut slot = table.find_slot(lane, session_id.0);
+    let mut slot = match dispatch.is_recovered {
+        true => None,
+        false => table.find_slot(lane, session_id.0),
+    };
     // A FIN's report could reach the worker before the recovered entry does.
     if slot.is_none() && !tcp_flags.contains(TcpFlags::FIN) {
         slot = table.find_recovered_slot(lane, session_id.0);

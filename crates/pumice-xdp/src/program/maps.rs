@@ -11,7 +11,7 @@ use pumice_wire::{DatagramFlags, DatagramHeader, DatagramToken, KeyId, SealingKe
 use super::atomic::{AtomicU32, AtomicU64};
 use crate::{
     ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT, FlowTableLayout,
-    FlowValue, IPV6_WORD_COUNT, Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, NextHop, Outcome,
+    FlowValue, Head, IPV6_WORD_COUNT, Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, NextHop, Outcome,
     PROBE_COUNT, PackedIp, Parameters, Phase, RecoverySlot, RecoveryTable, RingHeader,
     SEALING_KEY_COUNT, Slot, UnderlayAddress, WideFlowEntry, get_first_index,
 };
@@ -124,7 +124,7 @@ impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
     pub fn find_slot(&self, lane: u8, session_id: u64) -> Option<&'static Slot<V>> {
         let bucket_index = self.layout.get_bucket_index(lane, session_id);
         let head = &self.heads.get(bucket_index / 2)?[bucket_index as usize % 2];
-        let mut link = Link(head.load(Ordering::Relaxed));
+        let mut link = Head(head.load(Ordering::Relaxed)).find_link(session_id);
         for _ in 0..MAX_CHAIN_LENGTH {
             if link == Link::END {
                 break;

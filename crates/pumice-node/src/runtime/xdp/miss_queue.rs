@@ -13,7 +13,7 @@ use pumice_io::{ReceiveBatch, read_clock};
 use pumice_wire::Instant;
 
 /// Once a miss has waited this long, new connections get a bounded share of the worker.
-const BACKLOG_DELAY: Duration = Duration::from_millis(200);
+const BACKLOG_DELAY: Duration = Duration::from_millis(100);
 /// A miss that has waited this long draws `Queued`, ahead of its sender's second resend since. A notice
 /// costs the gateway as much as one resend does, so an earlier one would only lengthen the queue.
 const NOTICE_DELAY: Duration = Duration::from_millis(600);
