@@ -57,7 +57,8 @@ pub struct NodeConfig {
     pub path_mtu: u16,
     /// The longest time that a worker polls for the next datagram instead of sleeping, while nearly
     /// all gaps are shorter. It takes two wake-ups out of a round trip. A worker with many active
-    /// peers never polls, so that its CPU time shows its load. See `journal/adaptive-polling.md`.
+    /// peers never polls, so that its CPU time shows its load, and nor does one with `xdp.raw_receive`.
+    /// See `journal/adaptive-polling.md`.
     pub busy_poll: ConfigDuration,
     /// The longest that a worker with many active peers lets datagrams collect.
     pub max_batch_delay: ConfigDuration,

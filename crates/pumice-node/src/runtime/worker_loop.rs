@@ -36,6 +36,9 @@ const RING_BUDGET_DIVISOR: usize = 8;
 /// The sessions of this many bundles fit the first-level cache. GRO makes a batch far longer.
 const PREFETCH_DATAGRAM_COUNT: usize = 32;
 
+/// While new misses can only join a queue, a wake-up for each batch of them would be wasted.
+const QUEUEING_TURN_TIME: Duration = Duration::from_millis(1);
+
 /// Those of the data address and of the anycast address.
 const SOCKET_COUNT: usize = 8;
 /// The classes of input in the order of service: the indexes of their sockets, and their work budgets.
@@ -236,7 +239,8 @@ impl EventLoop for WorkerLoop {
         if let (Some(recoveries), Some(rings)) = (&mut self.recoveries, &mut self.rings) {
             recoveries.poll_table(&mut self.worker, rings, now);
         }
-        if readable.contains(&true) && self.moderator.has_few_peers() {
+        // With rings, exchanges bypass the worker, and polling would only take the receive threads' time.
+        if readable.contains(&true) && self.moderator.has_few_peers() && self.rings.is_none() {
             self.busy_poll.record_activity(now);
         }
         if self
@@ -266,7 +270,10 @@ impl EventLoop for WorkerLoop {
             now,
             |destination| self.moderator.record_bundle(destination),
         );
-        let min_turn_time = self.moderator.finish_turn(now);
+        let mut min_turn_time = self.moderator.finish_turn(now);
+        if self.get_queued_miss_count() > 0 {
+            min_turn_time = min_turn_time.max(QUEUEING_TURN_TIME);
+        }
         let has_backlog = has_input || self.worker.get_deadline() == Some(Instant::ZERO);
         if !has_backlog && !min_turn_time.is_zero() {
             std::thread::sleep((turn_start + min_turn_time) - read_clock());
