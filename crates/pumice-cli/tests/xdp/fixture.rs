@@ -9,7 +9,7 @@ use pumice_testbed::scripted::{
     ScriptedBackend, create_device_header, create_inside_header, create_segment_header,
     encode_datagram, encode_open, encode_packet,
 };
-use pumice_testbed::{Namespace, TIMEOUT, check_requirements, wait_until};
+use pumice_testbed::{Namespace, TIMEOUT, check_requirements, wait_for_value, wait_until};
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Datagram, DatagramHeader, EndpointId, Frame, HeartbeatAck, LeaseNonce, Packet, SessionId,
@@ -87,7 +87,12 @@ impl Fixture {
             "ip route add default via {}",
             format_ip(router_network, 2)
         ));
-        let bind_socket = |ip: &str| endpoints.call(|| UdpSocket::bind((ip, 0)).unwrap());
+        // A new IPv6 address is tentative until a kernel worker has run.
+        let bind_socket = |ip: &str| {
+            wait_for_value("the address is usable", || {
+                endpoints.call(|| UdpSocket::bind((ip, 0)).ok())
+            })
+        };
         let sockets = [bind_socket(&device_ip), bind_socket(&format_ip(1, 2))];
 
         let mut template = LocalCluster::create_template();
