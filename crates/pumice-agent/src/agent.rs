@@ -34,6 +34,7 @@ use slab::Slab;
 pub use self::restore::{Identity, SavedFlow, SavedPhase};
 use crate::backup_store::KeyUsages;
 use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, RefreshTimer, TokenCodec};
+use crate::failover::ResendBudget;
 use crate::flow::{Flow, Phase};
 use crate::flow_table::FlowTable;
 use crate::host::{Host, LOCAL_HOST};
@@ -146,6 +147,8 @@ pub struct Agent {
 
     io: Io,
     hosts: Slab<Host>,
+    /// That of [`LOCAL_HOST`]. An emulated device has one flow, which no budget would limit.
+    resend_budget: ResendBudget<FlowId>,
     host_timers: TimerQueue,
     last_fetched_list: Arc<GatewayList>,
     registration: Option<Registration>,
@@ -238,6 +241,7 @@ impl Agent {
             keepalive: timers::Scan::default(),
             notices: VecDeque::new(),
             hosts: Slab::from_iter([(LOCAL_HOST as usize, host)]),
+            resend_budget: ResendBudget::new(),
             host_timers: TimerQueue::default(),
             last_fetched_list: seeds.clone(),
             io: Io {

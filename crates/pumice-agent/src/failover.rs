@@ -4,14 +4,18 @@
 mod connect_limiter;
 mod gateway_health;
 mod gateway_table;
+mod resend_budget;
 mod resend_timer;
 mod search;
 
 pub(crate) use connect_limiter::ConnectLimiter;
 pub(crate) use gateway_health::Evidence;
 pub(crate) use gateway_table::GatewayTable;
-pub(crate) use resend_timer::{BackoffInput, ResendTimer, TimeoutAction};
-pub(crate) use search::Search;
+pub(crate) use resend_budget::ResendBudget;
+pub(crate) use resend_timer::{
+    BackoffInput, MIN_RESEND_INTERVAL, PathState, ResendTimer, TimeoutAction, WaitReason,
+};
+pub(crate) use search::{EARLY_PROBE_COUNT, Search};
 
 #[cfg(test)]
 mod tests;

@@ -11,7 +11,7 @@ use pumice_wire::{
 
 use crate::backup_store::StoredBackup;
 use crate::discovery::GatewayKey;
-use crate::failover::ResendTimer;
+use crate::failover::{ResendTimer, WaitReason};
 use crate::host::LOCAL_HOST;
 use crate::link::Target;
 use crate::sequence_tracker::{Observation, SentKind, SequenceTracker};
@@ -247,7 +247,9 @@ impl Flow {
             SentKind::Original if !was_required => {
                 self.resend_timer.restart(now);
                 self.resend_timer.is_sample_valid = true;
-                self.resend_timer.is_peer_waiting = is_reply && !self.is_opener;
+                if is_reply && !self.is_opener {
+                    self.resend_timer.reason = WaitReason::Peer;
+                }
             }
             SentKind::Retransmission => self.resend_timer.is_sample_valid = false,
             SentKind::Unanswered

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pumice_wire::{Horizon, Instant};
 
-use crate::discovery::{GatewayList, ListFetch, Prober, RefreshTimer};
-use crate::failover::{ConnectLimiter, GatewayTable, Search};
+use crate::discovery::{GatewayKey, GatewayList, ListFetch, Prober, RefreshTimer};
+use crate::failover::{ConnectLimiter, GatewayTable, MIN_RESEND_INTERVAL, Search};
 use crate::nat_keepalive::NatKeepalive;
 use crate::timer_queue::Timer;
 
@@ -23,22 +23,19 @@ pub(crate) const LOCAL_HOST: u32 = 0;
 pub(crate) struct Host {
     /// From the latest datagram of a gateway. `None` until one is heard.
     pub horizon: Option<Horizon>,
-    /// From the delay of the latest request. It covers queues that no gateway sees.
-    pub measured_horizon: Horizon,
+    /// See [`Self::get_queue_delay`].
+    queue_delay_millis: u16,
     /// The worker count behind the anycast address, as last seen.
     pub anycast_lane_count: u8,
     /// The frames received from gateways, modulo 256.
     pub frame_count: u8,
     /// Whether a waiting flow may have a better gateway than its own.
     pub is_flow_scan_due: bool,
-    /// Whether a search has found a gateway since the last scan.
-    pub has_search_result: bool,
     pub gateways: GatewayTable,
     pub search: Search,
     pub timer: Timer,
-    /// When the latest request that has an answer was sent.
-    last_answered_request: Instant,
-    last_sample_time: Instant,
+    /// When a gateway last sent `Unreachable`. It postpones a search, but clears no suspicion.
+    pub report_time: Instant,
     next_seed_probe: Instant,
     pub refresh_timer: RefreshTimer,
     /// Contains the index of each of its flows.
@@ -52,16 +49,14 @@ impl Host {
     pub fn new(list: Arc<GatewayList>) -> Self {
         Self {
             horizon: None,
-            measured_horizon: Horizon::MIN,
-            last_answered_request: Instant::ZERO,
-            last_sample_time: Instant::ZERO,
+            queue_delay_millis: 0,
             anycast_lane_count: 0,
             frame_count: 0,
             is_flow_scan_due: false,
-            has_search_result: false,
             gateways: GatewayTable::new(list),
             search: Search::IDLE,
             timer: Timer::STOPPED,
+            report_time: Instant::ZERO,
             next_seed_probe: Instant::ZERO,
             refresh_timer: RefreshTimer::STOPPED,
             flow_indexes: 0..u32::MAX,
@@ -74,42 +69,25 @@ impl Host {
     pub fn set_list(&mut self, now: Instant, list: Arc<GatewayList>) {
         if *list != *self.gateways.get_list() {
             self.gateways.heard_time = now;
-            self.has_search_result |= self.search.stop();
+            self.search.stop();
             self.is_flow_scan_due = true;
         }
         self.gateways.set_list(list);
     }
 
-    /// A host that has heard no gateway assumes a large cluster.
+    /// How long a silence may be a storm. A host that has heard no gateway assumes a large cluster.
     pub fn get_horizon(&self) -> Duration {
-        let horizon = self
-            .horizon
-            .map(|horizon| horizon.max(self.measured_horizon));
-        horizon.map_or(8 * Horizon::MIN.as_duration(), Horizon::as_duration)
+        let horizon = (self.horizon).map_or(8 * Horizon::MIN.as_duration(), Horizon::as_duration);
+        horizon.max(4 * self.get_queue_delay())
     }
 
-    /// Takes the round trip of a probe or a list request, unless the answer is a duplicate.
-    pub fn add_request_sample(&mut self, now: Instant, round_trip: Duration) {
-        if now - round_trip > self.last_answered_request {
-            self.last_answered_request = now - round_trip;
-            let estimate = self.gateways.get_round_trip();
-            if round_trip < estimate / 4 {
-                self.gateways
-                    .add_round_trip_sample(round_trip, Duration::MAX);
-            } else if !estimate.is_zero() && round_trip > 4 * estimate + Horizon::MIN.as_duration()
-            {
-                // A jump may come from a pause of either side, so another probe checks it.
-                self.refresh_timer
-                    .expedite(now + Horizon::MIN.as_duration());
-            }
-            self.add_round_trip_sample(now, round_trip);
-        }
+    /// The delay of the latest request, or of a later answer that took less. It covers queues that no gateway sees.
+    pub fn get_queue_delay(&self) -> Duration {
+        Duration::from_millis(self.queue_delay_millis.into())
     }
 
-    pub fn add_round_trip_sample(&mut self, now: Instant, round_trip: Duration) {
-        let elapsed = now - std::mem::replace(&mut self.last_sample_time, now);
-        self.gateways.add_round_trip_sample(round_trip, elapsed);
-        self.measured_horizon = Horizon::from_duration(4 * round_trip);
+    pub fn set_queue_delay(&mut self, delay: Duration) {
+        self.queue_delay_millis = delay.as_millis().try_into().unwrap_or(u16::MAX);
     }
 
     #[inline]
@@ -123,10 +101,40 @@ impl Host {
         }
     }
 
-    /// Starts a search whose rounds cover 63 gateways in a third of the horizon.
+    /// Starts a search that probes every gateway once the horizon has passed.
     pub fn start_search(&mut self, now: Instant, first_index: u16) {
-        let interval = (self.gateways.get_probe_interval()).max(self.get_horizon() / 6);
-        self.search.start(now, first_index, interval);
+        (self.search).start(now, first_index, now + self.get_horizon());
+    }
+
+    /// Starts a search for a flow that has waited on `gateway` since `wait_start`, if the host's silence is long
+    /// enough. Returns whether the flow should await a result, which is cheaper than a guess.
+    pub fn try_search(
+        &mut self,
+        now: Instant,
+        gateway: GatewayKey,
+        wait_start: Instant,
+        user_timeout: Duration,
+    ) -> bool {
+        let horizon = self.get_horizon();
+        let silence_start = (wait_start.max(self.gateways.heard_time)).max(self.report_time);
+        let max_interval = user_timeout.saturating_sub(now - wait_start) / 2;
+        let min_silence = match silence_start - wait_start {
+            // An overloaded cluster drops the SYNs of new hosts unread, and would read their probes.
+            _ if self.connect_limiter.is_first_handshake_pending() => user_timeout / 2,
+            Duration::ZERO => horizon
+                .min(4 * MIN_RESEND_INTERVAL)
+                .max(4 * self.get_queue_delay()),
+            // A gateway has spoken during this wait, so overload is likelier than death.
+            age => horizon.max(age),
+        };
+        let is_due = now - silence_start >= min_silence.min(max_interval.max(horizon))
+            && self.search.is_due(now, max_interval);
+        if is_due {
+            let first_index =
+                (self.gateways.get_list()).partition_point(|other| other.key < gateway);
+            (self.search).start(now, first_index as u16, silence_start + horizon * 5 / 4);
+        }
+        is_due || self.search.has_early_round()
     }
 
     /// Probes the seeds that are not listed. Returns false if that was done within the shortest horizon.
@@ -141,7 +149,7 @@ impl Host {
 
     /// Sends the probes that are due.
     pub fn send_probes(&mut self, prober: &mut Prober<'_>) {
-        let now = prober.now;
+        let (now, horizon) = (prober.now, self.get_horizon());
         let gateways = &mut self.gateways;
         if gateways.deadline <= now {
             let old_epoch = gateways.epoch;
@@ -149,7 +157,8 @@ impl Host {
             self.is_flow_scan_due |= gateways.epoch != old_epoch;
         }
         let gateway_count = gateways.get_list().len();
-        for index in self.search.poll_round(now, gateway_count) {
+        let interval = gateways.get_probe_interval().max(horizon / 6);
+        for index in self.search.poll_round(now, gateway_count, interval) {
             prober.send_probe(gateways.get_list()[index % gateway_count].address);
         }
     }

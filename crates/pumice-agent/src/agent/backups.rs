@@ -11,6 +11,7 @@ use super::input::DropReason;
 use super::timers::Scan;
 use super::{Agent, Arrival, NoticeKind};
 use crate::FlowId;
+use crate::failover::Evidence;
 use crate::link::Target;
 
 /// With the interval below, an endpoint reseals 25,600 backups a second.
@@ -55,7 +56,7 @@ impl Agent {
         let index = index.filter(|&index| !self.is_peer_unproven(index));
         let reason = match index {
             Some(index) => {
-                self.note_gateway_contact(arrival, index);
+                self.note_gateway_heard(arrival, index, Evidence::None);
                 let flow = &self.flows[index];
                 if let Some(backup) = flow.backup.get_intact(session_id) {
                     self.counters.answer_count += 1;

@@ -114,10 +114,9 @@ impl Agent {
             .ok_or(DropReason::Unexpected)?;
         self.io.link.priority_token = arrival.header.token;
         if let Some(round_trip) = registration.get_round_trip_time(now, &ack) {
-            self.hosts[LOCAL_HOST as usize].add_round_trip_sample(now, round_trip);
-            self.hosts[LOCAL_HOST as usize]
-                .gateways
-                .clear_suspicion(arrival.key, now - round_trip);
+            let gateways = &mut self.hosts[LOCAL_HOST as usize].gateways;
+            gateways.add_round_trip_sample(now, round_trip);
+            gateways.clear_suspicion(arrival.key, now - round_trip);
         }
         if let Some(state) = registration.handle_ack(now, &mut self.rng, &ack) {
             self.stop_agent(state);

@@ -10,7 +10,7 @@ use rand::Rng;
 use super::input::DropReason;
 use super::{Agent, Arrival, build_seed_list};
 use crate::discovery::{ListPage, RefreshTimer, RequestKind};
-use crate::failover::Evidence;
+use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
 use crate::host::LOCAL_HOST;
 use crate::nat_keepalive::NatPresence;
 
@@ -133,14 +133,13 @@ impl Agent {
                         .find(host.gateways.select_best(selector.into()))
                         .copied(),
                 };
-                for gateway in seed.into_iter().chain(substitute) {
-                    prober.send_probe(gateway.address);
-                }
                 if host.refresh_timer.is_retrying() {
                     prober.probe_unlisted_seeds(host.gateways.get_list());
-                    if host.search.deadline == Instant::MAX {
-                        host.start_search(now, selector);
-                    }
+                    host.start_search(now, selector);
+                    return;
+                }
+                for gateway in seed.into_iter().chain(substitute) {
+                    prober.send_probe(gateway.address);
                 }
             }
         }
@@ -182,7 +181,10 @@ impl Agent {
         {
             return Err(DropReason::Unauthenticated);
         }
-        self.hosts[host_index as usize].add_request_sample(arrival.now, age);
+        let host = &mut self.hosts[host_index as usize];
+        if host.gateways.add_round_trip_sample(arrival.now, age) {
+            host.set_queue_delay(age);
+        }
         let evidence = Evidence::AliveSince(arrival.now - age);
         self.note_gateway_heard_by_host(arrival, host_index, evidence);
         Ok((host_index, evidence))
@@ -209,7 +211,9 @@ impl Agent {
             return Ok(());
         } else {
             // A starting gateway's list is incomplete, so it is fetched only if it may add something.
-            let is_redundant = arrival.header.flags.contains(DatagramFlags::NOT_READY)
+            // In a storm, a fetch also waits for the refresh.
+            let is_redundant = (arrival.header.flags.contains(DatagramFlags::NOT_READY)
+                || host.search.is_early(arrival.now) && !host.refresh_timer.is_pending())
                 && is_listed
                 && host.gateways.has_usable_gateway();
             if is_redundant || !host.is_list_source(&prober, arrival.key) {
@@ -266,5 +270,32 @@ impl Agent {
         }
         self.schedule_host(host_index);
         Ok(())
+    }
+
+    /// Looks for a newer list, because a gateway that the host would not choose has delivered a segment.
+    #[cold]
+    pub(super) fn handle_stale_list(
+        &mut self,
+        arrival: &Arrival,
+        host_index: u32,
+        may_ask_sender: bool,
+    ) {
+        let now = arrival.now;
+        if let Some(registration) = &mut self.registration {
+            return registration.expedite_heartbeat(now, arrival.key);
+        }
+        let host = &mut self.hosts[host_index as usize];
+        let mut prober = self.io.get_prober(now, host_index);
+        let is_due = host.try_probe_unlisted_seeds(&mut prober);
+        if may_ask_sender && now - host.search.unanswered_since >= MIN_RESEND_INTERVAL {
+            // The sender has proved only that it knows the session, so it is asked last.
+            host.search.unanswered_since = now;
+            host.gateways.suspect_all_gateways(now);
+            prober.send_probe(arrival.sender.address);
+        } else if is_due {
+            // A live gateway is delivering segments, so this silence is no storm.
+            host.search.start(now, self.rng.random(), now);
+        }
+        self.schedule_host(host_index);
     }
 }

@@ -9,7 +9,7 @@ use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::discovery::RefreshTimer;
-use crate::failover::Evidence;
+use crate::failover::{Evidence, WaitReason};
 use crate::flow::{Flow, Phase, ReturnPath};
 use crate::host::{Host, LOCAL_HOST};
 use crate::{AgentState, ConnectError, FlowId};
@@ -183,8 +183,9 @@ impl Agent {
         let flow = &mut self.flows[index];
         // An answer through the gateway that the SYN last moved to says nothing about a queue.
         let timer = &flow.resend_timer;
-        let is_duration_valid =
-            timer.timeout_count == 0 || timer.is_queued || arrival.key != flow.gateway;
+        let is_duration_valid = timer.timeout_count == 0
+            || timer.reason == WaitReason::Queued
+            || arrival.key != flow.gateway;
         let (host, duration) = (
             &mut self.hosts[flow.host_index as usize],
             arrival.now - flow.resend_timer.wait_start,
@@ -205,18 +206,8 @@ impl Agent {
         let flow = &mut self.flows[index];
         flow.sequences
             .set_last_acknowledgment(segment.header.sequence + 1);
-        // The last SYN may have gone to a dead gateway while an earlier one waited in this one's queue.
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
-        if gateways.is_usable(arrival.key) {
-            flow.gateway = arrival.key;
-        }
         flow.expect_confirmation(arrival.now);
-        flow.resend_timer.is_sample_valid = true;
-        // One sample says little about the variance, so the first timeout is that of RFC 6298.
-        let timeout = (3 * duration * is_duration_valid.into())
-            .min(self.hosts[flow.host_index as usize].get_horizon() / 8);
-        flow.resend_timer
-            .set_deadline(flow.resend_timer.get_deadline().max(arrival.now + timeout));
+        (flow.resend_timer).handle_handshake(arrival.now, duration * is_duration_valid.into());
         self.schedule_flow(index);
         Ok(())
     }

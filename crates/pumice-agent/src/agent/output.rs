@@ -73,8 +73,11 @@ impl Agent {
         let Some(target) = self.route_segment(now, index, expects_reply) else {
             return;
         };
+        let alternative = self.route_alternative(index).filter(|_| length == 0);
         if self.plain.get(index).is_some() {
-            self.push_plain_segment(index, target, header, payload);
+            for target in alternative.into_iter().chain([target]) {
+                self.push_plain_segment(index, target, header, payload);
+            }
             return self
                 .io
                 .link
@@ -99,7 +102,7 @@ impl Agent {
                 || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
         let backup = is_attached.then(|| flow.backup.get_intact(flow.session_id));
         let may_have_nat = self.may_have_nat(index);
-        for target in copy_target.into_iter().chain([target]) {
+        for target in (copy_target.or(alternative).into_iter()).chain([target]) {
             let (link, length) = (&mut self.io.link, packet.get_length());
             let bytes = match backup.flatten() {
                 Some(backup) => link.allocate_packet_with_backup(target, length, backup),

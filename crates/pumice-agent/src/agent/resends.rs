@@ -2,19 +2,15 @@
 
 use std::time::Duration;
 
-use pumice_wire::{Instant, SessionId};
+use pumice_wire::{DatagramFlags, Instant, SessionId};
 use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
-use crate::failover::{BackoffInput, Evidence, ResendTimer, TimeoutAction};
-
-/// `Unreachable` causes a resend at once for as many timeouts as the horizon fits into this time: eight
-/// in a small cluster, and one in a large one.
-const UNREACHABLE_BUDGET: Duration = Duration::from_secs(2);
-
-/// The longest ACK delay of common TCP stacks. An agent's is 20 ms.
-const PLAIN_PEER_ACK_DELAY: Duration = Duration::from_millis(250);
+use crate::failover::{
+    BackoffInput, EARLY_PROBE_COUNT, Evidence, PathState, TimeoutAction, WaitReason,
+};
+use crate::host::LOCAL_HOST;
 
 impl Agent {
     /// Handles the expired resend timer of the flow at `index`.
@@ -26,90 +22,85 @@ impl Agent {
                 .resend_timer
                 .set_deadline(now + self.config.user_timeout);
         }
-        let (timer, host) = (
-            &flow.resend_timer,
-            &mut self.hosts[flow.host_index as usize],
-        );
         if !flow.sequences.is_answer_required() {
             return self.repeat_segment(now, index);
         }
+        let (is_plain, is_steered) = (
+            self.plain.get(index).is_some(),
+            self.config.anycast.is_none(),
+        );
+        let is_tcp_prompt = is_plain || flow.has_prompt_retransmission();
+        let (id, host_index) = (flow.get_id(index), flow.host_index);
+        let (timer, host) = (&mut flow.resend_timer, &mut self.hosts[host_index as usize]);
+        let (gateways, wait_start) = (&host.gateways, timer.wait_start);
         // A queue that delays the host's own requests delays this flow's answer too.
-        let earliest_answer =
-            timer.wait_start + (2 * host.gateways.get_round_trip()).min(host.get_horizon());
-        if now < earliest_answer {
-            return flow
-                .resend_timer
-                .set_deadline(earliest_answer + Duration::from_millis(1));
+        let earliest_answer = wait_start + 2 * host.get_queue_delay();
+        if now < earliest_answer && gateways.heard_time > wait_start {
+            return timer.set_deadline(earliest_answer + Duration::from_millis(1));
+        }
+        let recent_time = now - timer.get_base_timeout().max(now - wait_start) / 2;
+        let path = match is_steered {
+            true if gateways.is_failed(flow.gateway) => PathState::Failed,
+            true if gateways.is_heard_after(flow.gateway, recent_time) => PathState::Heard,
+            false if gateways.heard_time > recent_time => PathState::Heard,
+            _ => PathState::Silent,
+        };
+        let (is_first, reason) = (timer.timeout_count == 0, timer.reason);
+        // A plain peer may delay its ACK for as long as a peer takes to move.
+        if is_plain && reason == WaitReason::Answer {
+            timer.reason = WaitReason::Peer;
+        }
+        let action = timer.select_action(now, path, is_tcp_prompt);
+        if action == TimeoutAction::Wait {
+            return;
         }
         let listed_address =
-            (host.gateways.get_list().find(flow.gateway)).map(|gateway| gateway.address);
+            (gateways.get_list().find(flow.gateway)).map(|gateway| gateway.address);
         if let Some(address) = self.config.anycast.or(listed_address) {
             self.statistics.get_gateway_mut(address).timeout_count += 1;
         }
-        let is_steered = self.config.anycast.is_none();
-        let ack_deadline = timer.wait_start + timer.get_base_timeout() + PLAIN_PEER_ACK_DELAY;
-        if now < ack_deadline
-            && self.plain.get(index).is_some()
-            && !(is_steered && host.gateways.is_failed(flow.gateway))
-        {
-            return flow.resend_timer.set_deadline(ack_deadline);
+        let should_move = is_steered && action == TimeoutAction::Move;
+        if should_move && path == PathState::Silent {
+            host.gateways.suspect_gateway(now, flow.gateway);
         }
-        let recent_time = now - timer.get_base_timeout().max(now - timer.wait_start) / 2;
-        let is_gateway_heard = match is_steered {
-            true => host.gateways.is_heard_after(flow.gateway, recent_time),
-            false => host.gateways.heard_time > recent_time,
-        };
-        let action = match is_steered && host.gateways.is_failed(flow.gateway) {
-            true => TimeoutAction::Move,
-            false => timer.select_action(now, is_gateway_heard),
-        };
-        match action {
-            TimeoutAction::Wait if flow.has_prompt_retransmission() => {
-                let deadline = now + timer.get_base_timeout();
-                return flow.resend_timer.set_deadline(deadline);
+        if is_steered && !is_first && reason != WaitReason::Queued {
+            host.try_probe_unlisted_seeds(&mut self.io.get_prober(now, host_index));
+            if host.try_search(now, flow.gateway, wait_start, self.config.user_timeout) {
+                self.schedule_host(host_index);
+                self.back_off(now, index);
+                return self.flows[index].resend_timer.reason = WaitReason::Gateway;
             }
-            TimeoutAction::Move if is_steered => {
-                if !is_gateway_heard {
-                    host.gateways.suspect_gateway(now, flow.gateway);
-                }
-                if timer.timeout_count == 0 || !self.search_for_gateway(now, index) {
-                    self.move_flow(index);
-                }
-            }
-            _ => {}
+        }
+        // Behind routers a host cannot tell a dead gateway from a queue.
+        let is_free = is_first && (path != PathState::Heard || !is_steered)
+            || reason == WaitReason::Budget
+            || host_index != LOCAL_HOST;
+        if !is_free && !(self.resend_budget).try_spend(now, id, self.flows.active_count) {
+            let input = self.build_backoff_input(now, index);
+            self.flows[index].is_suppressing_retransmissions = true;
+            return self.flows[index].resend_timer.defer(now, input);
+        }
+        if should_move {
+            self.move_flow(index);
         }
         self.resend_segment(now, index);
     }
 
-    /// Starts a search for the flow at `index`, unless its host has had one recently. Returns whether the
-    /// flow should await the result, which is cheaper than a guess.
-    fn search_for_gateway(&mut self, now: Instant, index: u32) -> bool {
-        let flow = &self.flows[index];
-        let (host_index, wait_start) = (flow.host_index, flow.resend_timer.wait_start);
-        let host = &mut self.hosts[host_index as usize];
-        let mut prober = self.io.get_prober(now, host_index);
-        host.try_probe_unlisted_seeds(&mut prober);
-        let (age, horizon) = (now - wait_start, host.get_horizon());
-        // An overloaded cluster drops the SYNs of new hosts unread, and their probes would be read. So a
-        // new host searches only when too few SYNs are left to try every gateway.
-        let min_age = match host.connect_limiter.is_first_handshake_pending() {
-            true => self.config.user_timeout / 2,
-            false => horizon,
-        };
-        if age < min_age || now < host.search.next_start {
-            return false;
+    /// Returns the two tokens of an answered resend to the budget.
+    pub(super) fn resume_deferred_flows(&mut self, now: Instant) {
+        for _ in 0..2 {
+            let (flows, mut resumed_index) = (&self.flows, None);
+            self.resend_budget.return_token(|id| {
+                resumed_index = (flows.get_by_id(id))
+                    .filter(|flow| flow.resend_timer.reason == WaitReason::Budget)
+                    .map(|_| id.index);
+                resumed_index.is_some()
+            });
+            if let Some(index) = resumed_index {
+                self.flows[index].resend_timer.set_deadline(now);
+                self.schedule_flow(index);
+            }
         }
-        host.search.next_start = now
-            + age
-                .min(self.config.user_timeout.saturating_sub(age) / 2)
-                .max(horizon);
-        host.start_search(now, self.rng.random());
-        if let Some(gateway) = host.gateways.get_list().find(flow.gateway) {
-            prober.send_probe(gateway.address);
-        }
-        let is_host_unanswered = host.gateways.heard_time <= wait_start;
-        self.schedule_host(host_index);
-        is_host_unanswered
     }
 
     pub(super) fn move_flow(&mut self, index: u32) {
@@ -134,13 +125,24 @@ impl Agent {
 
     fn build_backoff_input(&mut self, now: Instant, index: u32) -> BackoffInput {
         let flow = &self.flows[index];
+        let host = &self.hosts[flow.host_index as usize];
+        let attempt_count = match self.config.anycast {
+            Some(_) => 0,
+            None => host.gateways.get_list().len().min(EARLY_PROBE_COUNT),
+        };
         BackoffInput {
-            horizon: self.hosts[flow.host_index as usize].get_horizon(),
+            horizon: host.get_horizon(),
+            queue_delay: host.get_queue_delay(),
             user_timeout: self.config.user_timeout,
-            is_syn: flow.is_opening(),
             idle_time: flow.sequences.get_idle_time(now),
+            syn_attempt_count: flow.is_opening().then_some(attempt_count),
             jitter: self.rng.random(),
         }
+    }
+
+    fn back_off(&mut self, now: Instant, index: u32) {
+        let input = self.build_backoff_input(now, index);
+        self.flows[index].resend_timer.back_off(now, input);
     }
 
     /// Lets a retransmission by TCP replace the next timeout, if that would repeat it on the same path.
@@ -156,8 +158,7 @@ impl Agent {
             && (self.config.anycast.is_some()
                 || gateways.is_heard_after(flow.gateway, now - base_timeout))
         {
-            let input = self.build_backoff_input(now, index);
-            self.flows[index].resend_timer.back_off(now, input);
+            self.back_off(now, index);
         }
     }
 
@@ -168,8 +169,7 @@ impl Agent {
         // Routers need longer than the first timeout to drop a gateway, so TCP's first one is useful.
         flow.is_suppressing_retransmissions =
             self.config.anycast.is_none() || flow.resend_timer.timeout_count > 0;
-        let input = self.build_backoff_input(now, index);
-        self.flows[index].resend_timer.back_off(now, input);
+        self.back_off(now, index);
         self.repeat_segment(now, index);
     }
 
@@ -197,8 +197,7 @@ impl Agent {
 
     /// Makes each flow of a host time out now, if it waits on a failed gateway and a better one is known.
     pub(super) fn expedite_waiting_flows(&mut self, now: Instant, host_index: u32) {
-        let host = &mut self.hosts[host_index as usize];
-        let has_search_result = std::mem::take(&mut host.has_search_result);
+        let host = &self.hosts[host_index as usize];
         if self.config.anycast.is_some() || !host.gateways.has_usable_gateway() {
             return;
         }
@@ -207,19 +206,18 @@ impl Agent {
             if let Some(flow) = self.flows.get_mut(index)
                 && flow.host_index == host_index
                 && flow.can_resend()
-                && !flow.resend_timer.is_queued
-                && let ResendTimer {
-                    timeout_count,
-                    wait_start,
-                    ..
-                } = flow.resend_timer
-                && (timeout_count == 0 || gateways.heard_time > wait_start)
+                && let timer = &mut flow.resend_timer
+                && matches!(
+                    timer.reason,
+                    WaitReason::Answer | WaitReason::Peer | WaitReason::Gateway
+                )
+                && (timer.timeout_count == 0 || gateways.heard_time > timer.wait_start)
                 && (gateways.is_failed(flow.gateway)
-                    || has_search_result
-                        && timeout_count > 1
-                        && !gateways.is_heard_after(flow.gateway, wait_start))
+                    || timer.reason == WaitReason::Gateway
+                    || timer.timeout_count > 1
+                        && !gateways.is_heard_after(flow.gateway, timer.wait_start))
             {
-                flow.resend_timer.set_deadline(now);
+                timer.set_deadline(now);
                 self.schedule_flow(index);
             }
         }
@@ -240,24 +238,12 @@ impl Agent {
         flow.is_suppressing_retransmissions = true;
         self.note_gateway_heard(arrival, index, Evidence::AliveSince(now));
         let flow = &mut self.flows[index];
-        let host = &mut self.hosts[flow.host_index as usize];
-        // The resend after the announced wait draws another `Queued` if the gateway still lives.
-        host.search.next_start = flow.resend_timer.get_deadline() + host.get_horizon();
+        let host = &self.hosts[flow.host_index as usize];
         if !host.gateways.is_failed(arrival.key) {
             (flow.gateway, flow.gateway_epoch) = (arrival.key, host.gateways.epoch);
         }
         self.schedule_flow(index);
         Ok(())
-    }
-
-    /// Handles a gateway's `Query` or `Unreachable` for the flow at `index`.
-    pub(super) fn note_gateway_contact(&mut self, arrival: &Arrival, index: u32) {
-        self.note_gateway_heard(arrival, index, Evidence::None);
-        let flow = &mut self.flows[index];
-        if flow.can_resend() {
-            flow.resend_timer.handle_gateway_contact(arrival.now);
-            self.schedule_flow(index);
-        }
     }
 
     pub(super) fn handle_unreachable(
@@ -266,24 +252,26 @@ impl Agent {
         session_id: SessionId,
     ) -> Result<(), DropReason> {
         let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
-        self.note_gateway_contact(arrival, index);
+        self.note_gateway_heard(arrival, index, Evidence::None);
         if let Some(registration) = &mut self.registration {
             // The gateway may have restarted, and not know this endpoint.
             registration.expedite_heartbeat(arrival.now, arrival.key);
         }
-        let flow = &self.flows[index];
-        if flow.gateway != arrival.key || self.config.anycast.is_some() {
-            return Ok(());
-        }
-        let can_resend = flow.can_resend();
-        let horizon = self.hosts[flow.host_index as usize].get_horizon();
-        if !can_resend || horizon * flow.resend_timer.timeout_count.into() < UNREACHABLE_BUDGET {
+        let flow = &mut self.flows[index];
+        self.hosts[flow.host_index as usize].report_time = arrival.now;
+        let is_starting = arrival.header.flags.contains(DatagramFlags::NOT_READY);
+        // Under overload every gateway may say so, and later reports leave the move to the timer.
+        let is_first = !flow.can_resend()
+            || flow
+                .resend_timer
+                .handle_unreachable(arrival.now, is_starting);
+        if is_first && flow.gateway == arrival.key && self.config.anycast.is_none() {
             self.move_flow(index);
+            if self.flows[index].can_resend() && self.flows[index].gateway != arrival.key {
+                self.resend_segment(arrival.now, index);
+            }
         }
-        if can_resend && self.flows[index].gateway != arrival.key {
-            self.resend_segment(arrival.now, index);
-            self.schedule_flow(index);
-        }
+        self.schedule_flow(index);
         Ok(())
     }
 }

@@ -1,10 +1,9 @@
 //! Which gateway a flow's segments go to, and when it follows its peer to another.
 
 use pumice_wire::{DatagramFlags, Horizon, Instant};
-use rand::Rng;
 
 use super::{Agent, Arrival};
-use crate::failover::Evidence;
+use crate::failover::{Evidence, WaitReason};
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::sequence_tracker::Observation;
@@ -41,11 +40,14 @@ impl Agent {
     fn steer_segment(&mut self, now: Instant, index: u32, expects_reply: bool) -> Option<Target> {
         let flow = &mut self.flows[index];
         let host_index = flow.host_index;
-        let horizon = self.hosts[host_index as usize].get_horizon();
         let gateways = &mut self.hosts[host_index as usize].gateways;
         let is_resend = flow.resend_timer.timeout_count > 0;
         // After a timeout, only further timeouts move the flow.
-        if flow.gateway_epoch != gateways.epoch && !is_resend {
+        // An ACK returns through the gateway that delivered the segment, which is known to work.
+        if flow.gateway_epoch != gateways.epoch
+            && !is_resend
+            && (expects_reply || flow.gateway_epoch != 0 && gateways.is_failed(flow.gateway))
+        {
             flow.gateway_epoch = gateways.epoch;
             // The opener rebalances and the acceptor follows it, so both directions use one gateway.
             if flow.is_opener || !gateways.is_usable(flow.gateway) {
@@ -59,10 +61,6 @@ impl Agent {
                 gateways.get_target(flow.gateway, flow.flow_key)
             })?;
         if expects_reply {
-            if !is_resend {
-                let mut prober = self.io.get_prober(now, host_index);
-                gateways.recheck_suspects(now, horizon / 2, |address| prober.send_probe(address));
-            }
             let old_deadline = gateways.deadline;
             gateways.handle_sent(now, flow.gateway);
             if gateways.deadline < old_deadline {
@@ -70,6 +68,22 @@ impl Agent {
             }
         }
         Some(target)
+    }
+
+    /// More duplicates than a queue causes show that the answers of the flow at `index` are lost. So after
+    /// every second one this gives another worker, and in turn one of each gateway, whatever its health.
+    #[inline]
+    pub(super) fn route_alternative(&self, index: u32) -> Option<Target> {
+        let (flow, count) = (
+            &self.flows[index],
+            self.flows[index].sequences.duplicate_count,
+        );
+        if count < 6 || count % 2 == 1 || self.config.anycast.is_some() {
+            return None;
+        }
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let key = gateways.select_any(flow.flow_key, flow.gateway, count / 2);
+        (gateways.get_target(key, flow.flow_key)).filter(|_| key != flow.gateway)
     }
 
     /// Whether the flow at `index` is an outside acceptor's, and a forged SYN could have created it.
@@ -108,12 +122,20 @@ impl Agent {
             return;
         }
         host.frame_count = host.frame_count.wrapping_add(1);
+        if host.frame_count.is_multiple_of(16) {
+            let (mut prober, horizon) = (
+                self.io.get_prober(arrival.now, host_index),
+                host.get_horizon(),
+            );
+            (host.gateways).recheck_suspects(arrival.now, horizon / 2, |address| {
+                prober.send_probe(address)
+            });
+        }
         let (old_epoch, old_heard_time) = (host.gateways.epoch, host.gateways.heard_time);
         (host.gateways).handle_heard(arrival.key, arrival.header, evidence);
         let has_search_ended = host.gateways.heard_time > old_heard_time && host.search.stop();
         let has_class_changed = host.gateways.epoch != old_epoch;
         if has_search_ended || has_class_changed || host.frame_count == 0 {
-            host.has_search_result |= has_search_ended;
             host.is_flow_scan_due |= has_search_ended || has_class_changed;
             if has_class_changed && flags.contains(DatagramFlags::NOT_READY) {
                 host.list_fetch.forget_version();
@@ -145,15 +167,23 @@ impl Agent {
         self.note_gateway_heard(arrival, index, evidence);
         let flow = &mut self.flows[index];
         if observation.has_progress {
-            let (host_index, was_late) = (flow.host_index, flow.resend_timer.timeout_count > 0);
+            let (host_index, timer) = (flow.host_index, &flow.resend_timer);
+            let (was_late, was_deferred) =
+                (timer.timeout_count > 0, timer.reason == WaitReason::Budget);
             let host = &mut self.hosts[host_index as usize];
+            host.set_queue_delay(host.get_queue_delay().min(arrival.now - timer.wait_start));
             flow.handle_answer(arrival.now);
             if was_late {
-                // This gateway works for this flow, whatever its health.
-                flow.gateway_epoch = host.gateways.epoch;
+                // The last resend may have gone to a dead gateway while this one held an earlier copy.
+                let gateways = &self.hosts[host_index as usize].gateways;
+                if gateways.is_usable(arrival.key) {
+                    flow.gateway = arrival.key;
+                }
+                flow.gateway_epoch = gateways.epoch;
                 self.expedite_refresh(arrival.now, host_index);
-            } else {
-                host.measured_horizon = Horizon::MIN;
+                if !was_deferred {
+                    self.resume_deferred_flows(arrival.now);
+                }
             }
         }
         let flow = &self.flows[index];
@@ -176,38 +206,39 @@ impl Agent {
         let gateways = &self.hosts[flow.host_index as usize].gateways;
         let is_listed = gateways.get_list().find(arrival.key).is_some();
         let follows_silence = observation.idle_time >= flow.resend_timer.get_base_timeout();
-        // Repeated duplicates show that the answers are lost, so every second answer takes another
-        // gateway than the last. The sender may alternate too, so avoiding the gateway that delivered
-        // the duplicate could select the same one every time.
-        let duplicate_count = flow.sequences.duplicate_count;
-        let is_alternating = duplicate_count >= 2 && duplicate_count.is_multiple_of(2);
-        // Two ends that both followed every segment would swap gateways forever.
-        let is_follower = !flow.is_opener
-            || self.plain.get(index).is_some()
-            || follows_silence && !observation.has_progress;
-        // After a silence, a gateway that is not ready is still the only one known to work.
-        let is_eligible =
-            is_ready || follows_silence && (!flow.is_opener || !gateways.is_usable(flow.gateway));
-        let is_followed = is_listed && (observation.is_duplicate || is_follower && is_eligible);
         let is_resending = flow.resend_timer.timeout_count > 0 && flow.can_resend();
+        let is_follower = !flow.is_opener || self.plain.get(index).is_some();
         let old_gateway = flow.gateway;
-        // A flow that is resending follows only one duplicate, since late copies must not pin it.
-        let is_first_duplicate = observation.is_duplicate && duplicate_count == 1;
-        if (!is_resending || is_first_duplicate) && (is_alternating || is_followed) {
-            flow.gateway_epoch = gateways.epoch;
-            flow.gateway = match duplicate_count / 2 {
-                _ if !is_alternating => arrival.key,
-                1 => gateways.select_next(flow.flow_key, flow.gateway, 0, arrival.now),
-                step => gateways.select_any(flow.flow_key, flow.gateway, step),
-            };
+        // Late copies must not pin a flow that is resending, so it follows only the first duplicate.
+        let is_followed = match observation.is_duplicate {
+            true => !is_resending || flow.sequences.duplicate_count == 1,
+            false => observation.has_content || is_follower && is_ready && !is_resending,
+        };
+        if is_followed && is_listed {
+            flow.gateway = arrival.key;
+            // Two ends that both followed for good would swap gateways forever. So only the ACKs of an
+            // opener follow, unless a silence or a duplicate suggests that its own gateway has failed.
+            let is_lasting = observation.is_duplicate
+                || follows_silence && (is_follower || !observation.has_progress && is_ready)
+                || is_follower && is_ready;
+            flow.gateway_epoch = if is_lasting { gateways.epoch } else { 0 };
+            if is_resending
+                && flow.gateway != old_gateway
+                && flow.resend_timer.reason == WaitReason::Answer
+            {
+                flow.resend_timer.reason = WaitReason::Gateway;
+            }
         }
 
+        let alternative = self.route_alternative(index);
+        let flow = &mut self.flows[index];
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
         match &mut flow.phase {
             // Anyone can send a SYN to an outside acceptor. Only a peer behind a listed gateway may
             // see the SYN-ACK, and so complete the handshake.
             Phase::Accepting { reply_target, .. } => {
-                let is_replied_to = !is_listed && !is_alternating && !is_sender_unproven;
-                *reply_target = is_replied_to.then(|| Box::new(arrival.sender));
+                let sender = (!is_listed && !is_sender_unproven).then_some(arrival.sender);
+                *reply_target = alternative.or(sender).map(Box::new);
             }
             // The sender may have moved because this flow's gateway is dead.
             Phase::Established
@@ -219,39 +250,14 @@ impl Agent {
         }
         let is_reply_lost = observation.is_duplicate
             && flow.gateway != old_gateway
-            && flow.resend_timer.is_peer_waiting
+            && flow.resend_timer.reason == WaitReason::Peer
             && flow.can_resend();
         if !is_listed || !is_ready && !gateways.has_usable_gateway() {
-            self.handle_stale_list(arrival, index, !is_listed && !is_sender_unproven);
+            let host_index = flow.host_index;
+            self.handle_stale_list(arrival, host_index, !is_listed && !is_sender_unproven);
         }
         if is_reply_lost {
             self.request_resend(index);
         }
-    }
-
-    /// Looks for a newer list, because a gateway that the host would not choose has delivered a segment.
-    #[cold]
-    fn handle_stale_list(&mut self, arrival: &Arrival, index: u32, may_ask_sender: bool) {
-        if let Some(registration) = &mut self.registration {
-            return registration.expedite_heartbeat(arrival.now, arrival.key);
-        }
-        let flow = &self.flows[index];
-        let host = &mut self.hosts[flow.host_index as usize];
-        let mut prober = self.io.get_prober(arrival.now, flow.host_index);
-        host.try_probe_unlisted_seeds(&mut prober);
-        // A live gateway is delivering segments, so this silence is no storm.
-        let (now, horizon) = (arrival.now, host.measured_horizon.as_duration());
-        if host.search.unanswered_since == Instant::MAX {
-            if now >= host.search.next_start || now - host.gateways.heard_time >= horizon {
-                host.search.next_start = now + horizon;
-                host.start_search(now, self.rng.random());
-            }
-        } else if may_ask_sender && now - host.search.unanswered_since >= horizon {
-            // The sender has proved only that it knows the session, so it is asked last.
-            host.search.unanswered_since = now;
-            host.gateways.suspect_all_gateways(now);
-            prober.send_probe(arrival.sender.address);
-        }
-        self.schedule_host(flow.host_index);
     }
 }

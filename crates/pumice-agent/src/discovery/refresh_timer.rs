@@ -34,6 +34,11 @@ impl RefreshTimer {
         }
     }
 
+    /// Whether an attempt awaits its answer.
+    pub fn is_pending(&self) -> bool {
+        self.attempt_count > 0
+    }
+
     pub fn is_retrying(&self) -> bool {
         self.attempt_count > 1
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use pumice_wire::{DatagramFlags, DatagramHeader, Instant};
 use smallvec::SmallVec;
 
+use super::MIN_RESEND_INTERVAL;
 use super::gateway_health::{Evidence, GatewayHealth};
 use crate::discovery::{Gateway, GatewayKey, GatewayList};
 use crate::link::Target;
@@ -45,6 +46,8 @@ pub(crate) struct GatewayTable {
     pub epoch: u32,
     /// 0 before the first sample.
     round_trip_micros: u32,
+    /// When the request of the latest sample was sent.
+    last_answered_request: Instant,
     /// The latest evidence from any gateway that was ready.
     pub heard_time: Instant,
     /// No entry's deadline is earlier.
@@ -62,6 +65,7 @@ impl GatewayTable {
             list,
             epoch: 1,
             round_trip_micros: 0,
+            last_answered_request: Instant::ZERO,
             heard_time: Instant::ZERO,
             deadline: Instant::MAX,
             suspicion_time: Instant::ZERO,
@@ -197,10 +201,6 @@ impl GatewayTable {
         .unwrap_or(current)
     }
 
-    pub fn get_round_trip(&self) -> Duration {
-        Duration::from_micros(self.round_trip_micros.into())
-    }
-
     /// How long a probe may go unanswered.
     #[inline]
     pub fn get_probe_interval(&self) -> Duration {
@@ -210,15 +210,16 @@ impl GatewayTable {
         }
     }
 
-    /// Takes the round trip of a request, `elapsed` after the previous sample. The estimate forgets a
-    /// delay only after several times its length, since heartbeats bypass some queues.
-    pub fn add_round_trip_sample(&mut self, sample: Duration, elapsed: Duration) {
-        let estimate = self.get_round_trip();
-        let estimate = match sample > estimate && !estimate.is_zero() {
-            true => (estimate + sample) / 2,
-            false => sample.max(estimate.saturating_sub(elapsed / 4)),
-        };
-        self.round_trip_micros = estimate.min(MAX_RECHECK_INTERVAL).as_micros().max(1) as u32;
+    /// Takes the round trip of a request, and returns false if its answer is a duplicate. The estimate
+    /// rises at once and falls by halves.
+    pub fn add_round_trip_sample(&mut self, now: Instant, sample: Duration) -> bool {
+        let is_new = now - sample > self.last_answered_request;
+        if is_new {
+            self.last_answered_request = now - sample;
+            let micros = sample.min(MIN_RESEND_INTERVAL).as_micros().max(1) as u32;
+            self.round_trip_micros = micros.max(self.round_trip_micros / 2);
+        }
+        is_new
     }
 
     /// Records a segment to the gateway `key` that needs an answer.
@@ -283,7 +284,8 @@ impl GatewayTable {
         self.advance_epoch();
     }
 
-    /// Probes the suspected gateways, if that is due. Only a host with new data calls this.
+    /// Probes the suspected gateways, if that is due. The host calls this as frames arrive, so a quiet
+    /// one sends no probes.
     #[inline]
     pub fn recheck_suspects(
         &mut self,

@@ -4,19 +4,44 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-/// The base timeout before the first round-trip sample.
-const INITIAL_BASE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A gateway sends `Queued` when it has held a segment for 200 ms, so resends are further apart. It is
+/// also the base timeout before the first round-trip sample.
+pub(crate) const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(250);
 /// The peer's ACK delay of 20 ms, and 15 ms for scheduling.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(35);
-/// A gateway sends `Queued` when it has held a segment for 200 ms, so resends are further apart.
-const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(250);
-/// P4's bound. Within it, no interval grows beyond the horizon.
+/// P4's bound. No estimate or backoff may leave a flow fewer than two resends within it.
 const RECOVERY_BOUND: Duration = Duration::from_secs(2);
+
+/// Why a flow waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum WaitReason {
+    /// For the answer to its last segment.
+    #[default]
+    Answer,
+    /// For the ACK of a response. The peer awaits that response, and moves first if it is lost.
+    Peer,
+    /// For a gateway to be heard, which then gets the segment.
+    Gateway,
+    /// A gateway holds the segment.
+    Queued,
+    /// For a token of the host's [`ResendBudget`](super::ResendBudget).
+    Budget,
+}
+
+/// What the host knows about a flow's gateway at a timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PathState {
+    /// It has delivered something in the second half of the wait.
+    Heard,
+    Silent,
+    /// It is suspected or no longer listed.
+    Failed,
+}
 
 /// What a flow does at a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TimeoutAction {
-    /// Checks again after another base timeout. Meanwhile TCP's own timer repeats the segment.
+    /// Checks again at the new deadline.
     Wait,
     /// Resends through the same gateway.
     Resend,
@@ -24,14 +49,17 @@ pub(crate) enum TimeoutAction {
     Move,
 }
 
-/// The inputs of [`ResendTimer::back_off`].
+/// The inputs of every interval after the first.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BackoffInput {
     pub horizon: Duration,
+    /// The host's own, which no interval undercuts.
+    pub queue_delay: Duration,
     pub user_timeout: Duration,
-    pub is_syn: bool,
     /// The time since the peer's last segment.
     pub idle_time: Duration,
+    /// For a SYN, how many gateways its first resends try in place of a search.
+    pub syn_attempt_count: Option<usize>,
     /// Uniform in `0.0..1.0`.
     pub jitter: f32,
 }
@@ -43,30 +71,29 @@ pub(crate) struct ResendTimer {
     pub wait_start: Instant,
     /// The next timeout, counted from `wait_start`.
     deadline_millis: u32,
-    /// When a gateway first reported on the flow, counted from `wait_start`. 0 until then.
-    /// Its 24 bits keep the timer within 24 bytes.
-    contact_millis: [u8; 3],
+    /// When `Unreachable` last restarted the backoff, counted from `wait_start`. 0 until then.
+    contact_millis: u32,
     /// 0 before the first sample.
     round_trip_micros: u32,
     /// The timeouts since `wait_start`. After 255 it continues at 128.
     pub timeout_count: u8,
+    pub reason: WaitReason,
     /// Whether the next answer measures one round trip (Karn's rule).
     pub is_sample_valid: bool,
-    /// Whether `round_trip_micros` comes from valid samples.
-    is_measured: bool,
-    /// Whether a gateway has sent `Queued` since the last timeout.
-    pub is_queued: bool,
-    /// Whether the peer awaits the same segment, and so will move first if it is lost.
-    pub is_peer_waiting: bool,
+    /// The samples in `round_trip_micros`, up to 255.
+    sample_count: u8,
 }
 
 impl ResendTimer {
     /// Begins a wait that times out after the base timeout.
     #[inline]
     pub fn restart(&mut self, now: Instant) {
-        (self.wait_start, self.is_peer_waiting) = (now, false);
-        (self.timeout_count, self.contact_millis) = (0, [0; 3]);
-        (self.is_sample_valid, self.is_queued) = (false, false);
+        (self.wait_start, self.reason) = (now, WaitReason::Answer);
+        (
+            self.timeout_count,
+            self.contact_millis,
+            self.is_sample_valid,
+        ) = (0, 0, false);
         self.set_deadline(now + self.get_base_timeout());
     }
 
@@ -74,8 +101,9 @@ impl ResendTimer {
     #[inline]
     pub fn get_base_timeout(&self) -> Duration {
         match u64::from(self.round_trip_micros) {
-            0 => INITIAL_BASE_TIMEOUT,
-            micros => Duration::from_micros(micros + micros / 2) + TIMEOUT_MARGIN,
+            0 => MIN_RESEND_INTERVAL,
+            micros => (Duration::from_micros(micros + micros / 2) + TIMEOUT_MARGIN)
+                .min(RECOVERY_BOUND / 2),
         }
     }
 
@@ -94,143 +122,138 @@ impl ResendTimer {
         u32::try_from((time - self.wait_start).as_millis()).unwrap_or(u32::MAX)
     }
 
-    /// While other traffic arrives through the flow's gateway, the likely cause is a loss or a slow
-    /// peer, and a move would cost a recovery. Only a longer silence suggests a partition.
-    pub fn select_action(&self, now: Instant, is_gateway_heard: bool) -> TimeoutAction {
-        let age = now - self.wait_start;
-        match self.timeout_count {
-            _ if self.is_queued => TimeoutAction::Resend,
-            0 if (is_gateway_heard || self.is_peer_waiting)
-                && age < self.get_base_timeout() + MIN_RESEND_INTERVAL =>
-            {
+    /// Leaves a segment that is sent at `now` the time for its answer or its `Queued`.
+    pub fn postpone(&mut self, now: Instant) {
+        self.is_sample_valid = false;
+        let deadline = now + self.get_base_timeout() + MIN_RESEND_INTERVAL;
+        self.set_deadline(deadline.max(self.get_deadline()));
+    }
+
+    /// Makes the first timeout after a handshake of `duration` that of RFC 6298, since one sample says
+    /// little about the variance.
+    pub fn handle_handshake(&mut self, now: Instant, duration: Duration) {
+        self.is_sample_valid = true;
+        let deadline = now + (3 * duration).min(RECOVERY_BOUND / 2);
+        self.set_deadline(deadline.max(self.get_deadline()));
+    }
+
+    /// A move costs a recovery. So while the gateway is heard or the peer will move first, the first
+    /// timeout leaves the segment to TCP's own timer, if that `is_tcp_prompt`, and then repeats it.
+    pub fn select_action(
+        &mut self,
+        now: Instant,
+        path: PathState,
+        is_tcp_prompt: bool,
+    ) -> TimeoutAction {
+        let (is_first, base_timeout) = (self.timeout_count == 0, self.get_base_timeout());
+        let tcp_deadline = self.wait_start + base_timeout + MIN_RESEND_INTERVAL;
+        let may_wait = is_first
+            && is_tcp_prompt
+            && self.get_age_millis(now) < self.get_age_millis(tcp_deadline);
+        match (path, self.reason) {
+            (PathState::Failed, _) => TimeoutAction::Move,
+            (_, WaitReason::Queued) | (PathState::Heard, WaitReason::Gateway) => {
+                TimeoutAction::Resend
+            }
+            (PathState::Heard, _) | (_, WaitReason::Peer) if may_wait => {
+                self.set_deadline(tcp_deadline.min(now + base_timeout));
                 TimeoutAction::Wait
             }
-            0 if is_gateway_heard => TimeoutAction::Resend,
+            (PathState::Heard, _) if is_first => TimeoutAction::Resend,
             _ => TimeoutAction::Move,
         }
     }
 
-    fn get_contact_age(&self) -> Duration {
-        let [high, middle, low] = self.contact_millis;
-        Duration::from_millis(u32::from_be_bytes([0, high, middle, low]).into())
-    }
-
-    /// Leaves a segment that is resent at `now` the time for its answer or its `Queued`.
-    pub fn postpone(&mut self, now: Instant) {
-        self.is_sample_valid = false;
-        self.set_deadline(
-            self.get_deadline()
-                .max(now + self.get_base_timeout() + MIN_RESEND_INTERVAL),
-        );
-    }
-
-    /// Counts a timeout and sets the next one.
+    /// Counts a timeout and sets the next one. Intervals grow fast while the silence may be a storm,
+    /// which lasts about a horizon, and by a fifth in a longer outage.
     pub fn back_off(&mut self, now: Instant, input: BackoffInput) {
-        let BackoffInput {
-            horizon,
-            jitter,
-            user_timeout,
-            ..
-        } = input;
-        let age = now - self.wait_start;
-        let silence = (age.saturating_sub(self.get_contact_age())).min(input.idle_time);
-        let interval = if input.is_syn {
-            (silence
-                .saturating_sub(INITIAL_BASE_TIMEOUT)
-                .mul_f32(1.0 + jitter))
-            .min(user_timeout / 8)
-        } else {
-            // Several resends fit P4's bound, and a silence far beyond the horizon is an outage.
-            let max_interval = if silence < RECOVERY_BOUND {
-                RECOVERY_BOUND / 3
-            } else {
-                horizon / 2
-            };
-            let outage_interval = silence.saturating_sub(RECOVERY_BOUND / 2) / 4;
-            input
-                .limit_interval(
-                    age,
-                    (silence * 3 / 2)
-                        .min(max_interval)
-                        .min(horizon)
-                        .max(outage_interval),
-                )
-                // One timeout falls at the horizon, when the search is due.
-                .min(horizon.checked_sub(age).unwrap_or(Duration::MAX))
+        let contact_time = self.wait_start + Duration::from_millis(self.contact_millis.into());
+        let silence = (now - contact_time).min(input.idle_time);
+        let limit = |interval: Duration| interval.min(input.horizon).max(silence / 5);
+        let interval = match input.syn_attempt_count {
+            Some(count) if usize::from(self.timeout_count) < count => {
+                input.horizon.min(RECOVERY_BOUND / 4)
+            }
+            Some(_) => limit(silence),
+            None if silence < RECOVERY_BOUND / 2 => limit((2 * silence).min(RECOVERY_BOUND / 3)),
+            None => limit(2 * silence),
         };
-        let min_interval = (self.get_base_timeout()
-            + 2 * Duration::from_micros(self.round_trip_micros.into()))
-        .clamp(MIN_RESEND_INTERVAL, 4 * horizon);
         self.timeout_count = self.timeout_count.checked_add(1).unwrap_or(128);
-        (self.is_sample_valid, self.is_queued) = (false, false);
-        self.set_deadline(now + interval.max(min_interval.mul_f32(1.0 + jitter / 8.0)));
+        self.wait(now, WaitReason::Answer, interval, input);
     }
 
-    /// Postpones the timeout, because a gateway expects to hold the segment for `queue_delay`. Returns
+    /// Postpones the timeout, because a gateway expects to hold the segment for `hold_time`. Returns
     /// false for a second report before the next timeout, which may be a duplicate.
     pub fn handle_queued(
         &mut self,
         now: Instant,
-        queue_delay: Duration,
+        hold_time: Duration,
         input: BackoffInput,
     ) -> bool {
-        if std::mem::replace(&mut self.is_queued, true) {
-            return false;
+        let is_new = self.reason != WaitReason::Queued;
+        if is_new {
+            let interval = (hold_time * 5 / 2).max((now - self.wait_start) * 3 / 2);
+            self.wait(
+                now,
+                WaitReason::Queued,
+                interval + self.get_base_timeout(),
+                input,
+            );
         }
-        let age = now - self.wait_start;
-        let delay = input.limit_interval(
-            age,
-            (age * 3 / 2).max(3 * queue_delay).max(input.horizon / 8),
-        );
-        self.is_sample_valid = false;
-        self.set_deadline(now + self.get_base_timeout() + delay);
-        true
+        is_new
     }
 
-    /// Restarts the backoff when a segment has first reached a gateway, since a gateway that is still
-    /// starting serves the flow a moment later.
-    pub fn handle_gateway_contact(&mut self, now: Instant) {
-        if self.contact_millis == [0; 3] && self.timeout_count > 0 && !self.is_queued {
-            let [_, bytes @ ..] = self.get_age_millis(now).min(0xff_ffff).to_be_bytes();
-            self.contact_millis = bytes;
-            let deadline = now + self.get_base_timeout() + MIN_RESEND_INTERVAL;
-            self.set_deadline(self.get_deadline().min(deadline));
+    /// Postpones the resend, because the host's budget has no token for it.
+    pub fn defer(&mut self, now: Instant, input: BackoffInput) {
+        self.wait(now, WaitReason::Budget, 3 * (now - self.wait_start), input);
+    }
+
+    /// Waits for `interval` less a jitter of up to a third, but so that several more resends precede `user_timeout`.
+    fn wait(&mut self, now: Instant, reason: WaitReason, interval: Duration, input: BackoffInput) {
+        let remaining_time = input.user_timeout.saturating_sub(now - self.wait_start);
+        let max_interval = (input.user_timeout / 12).min(remaining_time / 4);
+        let interval = interval.max(2 * input.queue_delay).min(max_interval);
+        let min_interval = (self.get_base_timeout()).clamp(MIN_RESEND_INTERVAL, RECOVERY_BOUND / 4);
+        let interval = (interval.mul_f32(1.0 - input.jitter / 3.0))
+            .max(min_interval.mul_f32(1.0 + input.jitter / 8.0));
+        (self.reason, self.is_sample_valid) = (reason, false);
+        self.set_deadline(now + interval);
+    }
+
+    /// Restarts the backoff at the first `Unreachable`, and at each from a gateway that `is_starting` and so
+    /// serves the flow a moment later. Returns whether this is the first, or the first since `Queued`.
+    pub fn handle_unreachable(&mut self, now: Instant, is_starting: bool) -> bool {
+        let (is_first, was_queued) = (self.contact_millis == 0, self.reason == WaitReason::Queued);
+        if is_first || is_starting {
+            self.contact_millis = self.get_age_millis(now).max(1);
+            self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
         }
+        is_first || was_queued
     }
 
     /// Updates the round-trip estimate and begins the next wait. The estimate rises fast and falls
     /// slowly, because an underestimate causes needless moves.
     #[inline]
     pub fn handle_answer(&mut self, now: Instant) {
-        let estimate = self.round_trip_micros;
-        // The first sample may span an outage of the handshake.
-        let max_sample = match estimate {
-            0 => INITIAL_BASE_TIMEOUT.as_micros() / 2,
-            _ => u128::from(u32::MAX / 4),
-        };
-        let sample = (now - self.wait_start).as_micros().clamp(1, max_sample) as u32;
-        if self.is_sample_valid {
-            self.round_trip_micros = match sample.checked_sub(estimate) {
-                _ if !self.is_measured => sample,
-                Some(excess) => estimate + excess / 2,
-                None => estimate - (estimate - sample) / 4,
+        let is_ambiguous = self.timeout_count > 0 && self.reason != WaitReason::Queued;
+        if self.is_sample_valid || is_ambiguous {
+            let estimate = self.round_trip_micros;
+            let sample = (now - self.wait_start)
+                .min(RECOVERY_BOUND)
+                .as_micros()
+                .max(1) as u32;
+            self.round_trip_micros = match self.sample_count {
+                // An idle flow keeps the result of its handshake and first exchange, so one late answer
+                // must not decide it.
+                0 => sample.min(MIN_RESEND_INTERVAL.as_micros() as u32 / 2),
+                1 => sample.min(estimate),
+                // Without this growth, a path whose delay has risen would never give a valid sample again.
+                _ if is_ambiguous => sample.min(2 * estimate + TIMEOUT_MARGIN.as_micros() as u32),
+                _ if sample > estimate => estimate.midpoint(sample),
+                _ => (estimate - (estimate - sample) / 4).min(2 * sample),
             };
-            self.is_measured = true;
-        } else if self.timeout_count > 0 && !self.is_queued {
-            // The sample is ambiguous. Without this bounded growth, a path whose delay has risen above
-            // the base timeout would never give a valid sample again.
-            let limit = 2 * estimate + TIMEOUT_MARGIN.as_micros() as u32;
-            self.round_trip_micros = sample.min(if estimate == 0 { sample } else { limit });
-            self.is_measured = false;
+            self.sample_count = self.sample_count.saturating_add(1);
         }
         self.restart(now);
-    }
-}
-
-impl BackoffInput {
-    /// Shortens `interval` so that several more fit before a wait of `age` fails, and by a jitter of up to a third.
-    fn limit_interval(&self, age: Duration, interval: Duration) -> Duration {
-        let max_interval = (self.user_timeout / 12).min(self.user_timeout.saturating_sub(age) / 4);
-        interval.min(max_interval).mul_f32(1.0 - self.jitter / 3.0)
     }
 }

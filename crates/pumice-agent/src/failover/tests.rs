@@ -28,7 +28,8 @@ fn build_input(horizon_millis: u64, jitter: f32) -> BackoffInput {
     BackoffInput {
         horizon: Duration::from_millis(horizon_millis),
         user_timeout: USER_TIMEOUT,
-        is_syn: false,
+        queue_delay: Duration::ZERO,
+        syn_attempt_count: None,
         idle_time: Duration::MAX,
         jitter,
     }
@@ -48,7 +49,7 @@ fn list_timeout_millis(horizon_millis: u64, jitter: f32) -> Vec<u64> {
 }
 
 #[test]
-fn timeouts_are_spaced_and_fall_within_p4_near_the_horizon_and_just_before_user_timeout() {
+fn timeouts_are_spaced_and_fall_within_p4_and_just_before_user_timeout() {
     for horizon_millis in [250, 2000, 32_000] {
         for jitter in [0.0, 0.5, 0.999] {
             let times = list_timeout_millis(horizon_millis, jitter);
@@ -58,13 +59,8 @@ fn timeouts_are_spaced_and_fall_within_p4_near_the_horizon_and_just_before_user_
                 "{times:?}"
             );
             assert!(times.len() < 70, "{times:?}");
-            let search_span = horizon_millis - 1..horizon_millis + 285.max(horizon_millis / 7);
             assert!(
-                times.iter().any(|time| search_span.contains(time)),
-                "{times:?}"
-            );
-            assert!(
-                times[3] < 1500 && times[times.len() - 3] > 118_000,
+                times[3] < 1700 && times[times.len() - 3] > 118_000,
                 "{times:?}"
             );
         }
@@ -80,42 +76,62 @@ fn longer_horizon_gives_fewer_timeouts() {
 }
 
 #[test]
+fn syn_tries_eleven_gateways_within_six_seconds_and_then_backs_off() {
+    let mut timer = ResendTimer::default();
+    timer.restart(Instant::ZERO);
+    let input = BackoffInput {
+        syn_attempt_count: Some(EARLY_PROBE_COUNT),
+        ..build_input(16_000, 0.0)
+    };
+    let times = [(); 13].map(|()| {
+        let now = timer.get_deadline();
+        timer.back_off(now, input);
+        now.as_millis()
+    });
+    assert_eq!(times[9..], [4750, 5250, 5750, 11_500]);
+}
+
+#[test]
 fn flow_leaves_a_heard_gateway_only_after_a_resend() {
     use TimeoutAction::*;
     let mut timer = create_timer();
-    let select_actions = |timer: &ResendTimer, millis| {
-        [true, false].map(|is_heard| timer.select_action(to_instant(millis), is_heard))
+    let select_actions = |timer: &mut ResendTimer, millis| {
+        [PathState::Heard, PathState::Silent, PathState::Failed]
+            .map(|path| timer.select_action(to_instant(millis), path, true))
     };
-    assert_eq!(
-        [65, 325].map(|millis| select_actions(&timer, millis)),
-        [[Wait, Move], [Resend, Move]]
-    );
-    timer.is_peer_waiting = true;
-    assert_eq!(
-        [65, 325].map(|millis| select_actions(&timer, millis)),
-        [[Wait, Wait], [Resend, Move]]
-    );
+    assert_eq!(select_actions(&mut timer, 65), [Wait, Move, Move]);
+    assert_eq!(select_actions(&mut timer, 315), [Resend, Move, Move]);
+    timer.reason = WaitReason::Peer;
+    assert_eq!(select_actions(&mut timer, 65), [Wait, Wait, Move]);
     run_next_timeout(&mut timer, 250, 0.0);
-    assert_eq!(select_actions(&timer, 510), [Move, Move]);
+    assert_eq!(select_actions(&mut timer, 510), [Move; 3]);
+    timer.reason = WaitReason::Gateway;
+    assert_eq!(select_actions(&mut timer, 510), [Resend, Move, Move]);
+    timer.reason = WaitReason::Queued;
+    assert_eq!(select_actions(&mut timer, 510), [Resend, Resend, Move]);
 }
 
 #[test]
 fn queued_postpones_each_timeout_once_and_by_at_most_a_twelfth_of_user_timeout() {
-    for (queue_millis, expected_millis) in [(0, 815), (1000, 3365), (60_000, 10_365)] {
-        let (mut timer, queue_delay) = (create_timer(), Duration::from_millis(queue_millis));
-        assert!(timer.handle_queued(to_instant(300), queue_delay, build_input(250, 0.0)));
-        assert!(!timer.handle_queued(to_instant(400), queue_delay, build_input(250, 0.0)));
+    for (hold_millis, expected_millis) in [(0, 815), (1000, 2865), (60_000, 10_300)] {
+        let (mut timer, hold_time) = (create_timer(), Duration::from_millis(hold_millis));
+        assert!(timer.handle_queued(to_instant(300), hold_time, build_input(250, 0.0)));
+        assert!(!timer.handle_queued(to_instant(400), hold_time, build_input(250, 0.0)));
         assert!(timer.get_deadline().as_millis().abs_diff(expected_millis) <= 1);
     }
 }
 
 #[test]
-fn only_the_first_gateway_contact_restarts_the_backoff() {
+fn only_the_first_unreachable_or_that_of_a_starting_gateway_restarts_the_backoff() {
     let mut timer = create_timer();
-    for (start_millis, is_restarted) in [(20_000, true), (60_000, false)] {
+    for (start_millis, is_starting, is_restarted) in [
+        (20_000, false, true),
+        (50_000, false, false),
+        (80_000, true, true),
+    ] {
         let mut times = std::iter::repeat_with(|| run_next_timeout(&mut timer, 250, 0.5));
         let now = to_instant(times.find(|&millis| millis > start_millis).unwrap());
-        timer.handle_gateway_contact(now);
+        timer.handle_unreachable(now, is_starting);
         run_next_timeout(&mut timer, 250, 0.5);
         assert_eq!(
             timer.get_deadline() - now < Duration::from_secs(1),
@@ -124,12 +140,48 @@ fn only_the_first_gateway_contact_restarts_the_backoff() {
     }
 }
 
+/// Returns the base timeout after an answer that takes `millis`, with a resend if it is late.
+fn add_sample(timer: &mut ResendTimer, millis: u64) -> u128 {
+    timer.restart(Instant::ZERO);
+    timer.is_sample_valid = true;
+    if timer.get_deadline() < to_instant(millis) {
+        run_next_timeout(timer, 250, 0.0);
+    }
+    timer.handle_answer(to_instant(millis));
+    timer.get_base_timeout().as_millis()
+}
+
 #[test]
-fn ambiguous_answer_raises_the_base_timeout_by_a_bounded_step() {
+fn one_late_answer_among_the_first_two_leaves_no_trace() {
+    for samples in [[20, 130], [130, 20]] {
+        let mut timer = ResendTimer::default();
+        assert_eq!(samples.map(|millis| add_sample(&mut timer, millis))[1], 65);
+    }
+}
+
+#[test]
+fn ambiguous_answers_raise_the_base_timeout_in_steps_up_to_a_second() {
     let mut timer = create_timer();
-    run_next_timeout(&mut timer, 250, 0.0);
-    timer.handle_answer(to_instant(30_000));
-    assert_eq!(timer.get_base_timeout(), Duration::from_micros(147_500));
+    let samples = [20, 30_000, 30_000, 30_000, 30_000, 20];
+    let timeouts = samples.map(|millis| add_sample(&mut timer, millis));
+    assert_eq!(timeouts, [65, 147, 312, 642, 1000, 95]);
+}
+
+#[test]
+fn budget_defers_resends_until_a_token_returns_or_a_second_passes() {
+    let mut budget = ResendBudget::new();
+    let spent_flows = (0..12).filter(|&flow| budget.try_spend(to_instant(1000), flow, 100));
+    assert_eq!(spent_flows.count(), 8);
+    let mut offered_flows = Vec::new();
+    for _ in 0..3 {
+        budget.return_token(|flow| {
+            offered_flows.push(flow);
+            flow % 2 == 1
+        });
+    }
+    assert_eq!(offered_flows, [8, 9, 10, 11]);
+    let results = [1500, 1500, 2000].map(|millis| budget.try_spend(to_instant(millis), 0, 100));
+    assert_eq!(results, [true, false, true]);
 }
 
 #[test]
@@ -210,24 +262,34 @@ fn suspected_gateway_is_rechecked_at_doubling_intervals() {
 }
 
 #[test]
-fn search_covers_every_gateway_once_unless_it_is_stopped() {
-    for (stop_millis, expected) in [
-        (200, vec![7..10, 10..22, 22..47]),
-        (40, vec![7..10, 10..22]),
+fn search_covers_every_gateway_once_and_most_of_them_only_from_its_sweep_on() {
+    for (sweep_millis, expected) in [
+        (0, vec![(0, 7..10), (30, 10..22), (60, 22..47)]),
+        (
+            200,
+            vec![(0, 7..10), (30, 10..14), (60, 14..18), (200, 18..47)],
+        ),
     ] {
         let mut search = Search::IDLE;
-        search.start(Instant::ZERO, 7, Duration::from_millis(30));
-        let rounds = (0..300).map(|millis| {
-            if millis == stop_millis {
-                assert!(search.stop() && !search.stop());
-            }
-            search.poll_round(to_instant(millis), 40)
-        });
+        search.start(Instant::ZERO, 7, to_instant(sweep_millis));
+        let interval = Duration::from_millis(30);
+        let rounds =
+            (0..300).map(|millis| (millis, search.poll_round(to_instant(millis), 40, interval)));
         assert_eq!(
-            Vec::from_iter(rounds.filter(|round| !round.is_empty())),
+            Vec::from_iter(rounds.filter(|round| !round.1.is_empty())),
             expected
         );
     }
+}
+
+#[test]
+fn unanswered_search_is_repeated_when_its_silence_has_grown_fourfold() {
+    let mut search = Search::IDLE;
+    search.start(Instant::ZERO, 0, to_instant(100));
+    search.poll_round(Instant::ZERO, 3, Duration::ZERO);
+    let is_due = |search: &Search, millis| search.is_due(to_instant(millis), Duration::MAX);
+    assert!(!is_due(&search, 399) && is_due(&search, 400));
+    assert!(search.stop() && !search.stop() && is_due(&search, 0));
 }
 
 /// Completes a handshake every 10 ms of `span_millis`, of which `late_percent` take 200 ms.

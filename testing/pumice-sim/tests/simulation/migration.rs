@@ -136,7 +136,7 @@ fn exchange_from_a_new_address_takes_three_round_trips_during_a_storm() {
     let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
     let survivor = cluster.find_gateway(connection.opener).unwrap();
     let host = cluster.add_device();
-    let batches = (0..40).flat_map(|_| open_flows(&mut cluster, host, SERVICE, 500));
+    let batches = (0..60).flat_map(|_| open_flows(&mut cluster, host, SERVICE, 500));
     let storm_flows = Vec::from_iter(batches);
     exchange_all(&mut cluster, &[connection]);
     cluster.kill(gateways[usize::from(survivor == gateways[0])]);

@@ -46,58 +46,86 @@ fn measure_floor(storm: Storm) -> Micros {
     high
 }
 
-#[test]
-#[ignore = "prints the table of journal/failover.md, in about 20 CPU-minutes"]
-fn print_stalls_over_floor() {
-    let mut storms = Vec::new();
-    for (name, base) in [
-        ("cpu-1/4", create_storm(Bottleneck::Gateways(4), (1, 4))),
-        ("cpu-1/40", create_storm(Bottleneck::Gateways(40), (1, 40))),
+/// The four cases of each row, in the order of its floors.
+const VARIANTS: [(&str, bool, Initiator); 4] = [
+    ("endpoint opener", false, Initiator::Opener),
+    ("endpoint acceptor", false, Initiator::Acceptor),
+    ("routed opener", true, Initiator::Opener),
+    ("routed acceptor", true, Initiator::Acceptor),
+];
+
+/// The cases whose name contains one of the comma-separated words of `PUMICE_CASE`, with the floors that
+/// `print_floors` measured. `PUMICE_HORIZON_MILLIS` replaces the horizon of the full size.
+fn list_cases() -> Vec<(String, Storm, Micros)> {
+    use Bottleneck::*;
+    let deep_links = Storm {
+        max_queue_delay: 10 * SECOND,
+        ..create_storm(Links, (1, 4))
+    };
+    let rows = [
         (
             "cpu-13/40",
-            create_storm(Bottleneck::Gateways(40), (13, 40)),
+            create_storm(Gateways(40), (13, 40)),
+            [54_000; 4],
         ),
-        ("link-1/4", create_storm(Bottleneck::Links, (1, 4))),
-        ("link-4/6", create_storm(Bottleneck::Links, (4, 6))),
-        (
-            "deep-link-1/4",
-            Storm {
-                max_queue_delay: 10 * SECOND,
-                ..create_storm(Bottleneck::Links, (1, 4))
-            },
-        ),
+        ("link-4/6", create_storm(Links, (4, 6)), [32_000; 4]),
+        ("cpu-1/4", create_storm(Gateways(4), (1, 4)), [24_000; 4]),
         (
             "backends-1/4",
-            create_storm(Bottleneck::Backends(30), (1, 4)),
+            create_storm(Backends(30), (1, 4)),
+            [12_000; 4],
         ),
-        ("host-cpu-1/4", create_storm(Bottleneck::Host, (1, 4))),
-        ("host-link-1/4", create_storm(Bottleneck::HostLink, (1, 4))),
-    ] {
-        for (steering, is_routed) in [("endpoint", false), ("routed", true)] {
-            storms.extend([Initiator::Opener, Initiator::Acceptor].map(|initiator| {
-                (
-                    format!("{name} {steering} {initiator:?}"),
-                    Storm {
-                        is_routed,
-                        initiator,
-                        ..base
-                    },
-                )
-            }));
+        ("cpu-1/40", create_storm(Gateways(40), (1, 40)), [2200; 4]),
+        ("link-1/4", create_storm(Links, (1, 4)), [4600; 4]),
+        ("deep-1/4", deep_links, [4600; 4]),
+        ("host-1/4", create_storm(Host, (1, 4)), [7500; 4]),
+        ("hostnet-1/4", create_storm(HostLink, (1, 4)), [11_000; 4]),
+    ];
+    let filter = std::env::var("PUMICE_CASE").unwrap_or_default();
+    let horizon_millis = std::env::var("PUMICE_HORIZON_MILLIS").ok();
+    let horizon = horizon_millis.map(|millis| 1000 * millis.parse::<u64>().unwrap());
+    let mut cases = Vec::new();
+    for (row, base, floors) in rows {
+        for ((variant, is_routed, initiator), floor_millis) in VARIANTS.into_iter().zip(floors) {
+            let storm = Storm {
+                is_routed,
+                initiator,
+                min_horizon: horizon.unwrap_or(base.min_horizon),
+                ..base
+            };
+            cases.push((format!("{row} {variant}"), storm, 1000 * floor_millis));
         }
     }
-    let filter = std::env::var("PUMICE_CASE").unwrap_or_default();
-    storms.retain(|(name, _)| name.contains(&filter));
-    storms.into_par_iter().with_max_len(1).for_each(|(name, storm)| {
-        let floor = measure_floor(storm);
-        for factor in [2, 20] {
-            let outcome = spread_burst(storm, floor / factor, 2 * floor).run_to_end();
-            let [p99, max, connect] = [outcome.p99_stall, outcome.max_stall, outcome.max_connect_time]
-                .map(|time| time.saturating_sub(STALL_ALLOWANCE) as f32 / floor as f32);
-            println!(
-                "| {name} | {:.2} | {factor} | {} | {p99:.2} | {max:.2} | {:.1} | {connect:.2} |",
-                floor as f32 / SECOND as f32, outcome.broken_count, outcome.packets_per_flow
-            );
-        }
+    cases.retain(|(name, ..)| filter.split(',').any(|word| name.contains(word)));
+    cases
+}
+
+#[test]
+#[ignore = "measures the floors of `list_cases`, in about 15 CPU-minutes"]
+fn print_floors() {
+    let cases = list_cases().into_par_iter().with_max_len(1);
+    cases.for_each(|(name, storm, _)| println!("| {name} | {} |", measure_floor(storm) / 1000));
+}
+
+#[test]
+#[ignore = "prints the table of journal/failover.md, in about 5 CPU-minutes"]
+fn print_stalls_over_floor() {
+    let runs =
+        (list_cases().into_iter()).flat_map(|case| [2, 20].map(|factor| (case.clone(), factor)));
+    let runs = Vec::from_iter(runs).into_par_iter().with_max_len(1);
+    runs.for_each(|((name, storm, floor), factor)| {
+        let outcome = spread_burst(storm, floor / factor, 2 * floor).run_to_end();
+        let [p99, max, connect] = [
+            outcome.p99_stall,
+            outcome.max_stall,
+            outcome.max_connect_time,
+        ]
+        .map(|time| time.saturating_sub(STALL_ALLOWANCE) as f32 / floor as f32);
+        println!(
+            "| {name} | {:.1} | {factor} | {} | {p99:.2} | {max:.2} | {:.1} | {connect:.2} |",
+            floor as f32 / SECOND as f32,
+            outcome.broken_count,
+            outcome.packets_per_flow
+        );
     });
 }

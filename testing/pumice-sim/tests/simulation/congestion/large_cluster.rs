@@ -56,17 +56,11 @@ fn unanswered_device_sends_few_datagrams_and_finds_a_path_that_returns_just_in_t
     });
     cluster.network.sent.clear();
     cluster.send(connection.opener, b"x");
-    // The search begins at the horizon, and probes each gateway once.
-    for (duration, max_frame_count) in [(8 * SECOND, 14), (4 * SECOND, 16 + 41)] {
-        cluster.run_for(duration);
-        let frame_count = count_frames(&cluster, |datagram, _| datagram.source == device);
-        assert!(
-            frame_count <= max_frame_count,
-            "frame_count = {frame_count}"
-        );
-    }
+    cluster.run_for(10 * SECOND);
+    let frame_count = count_frames(&cluster, |datagram, _| datagram.source == device);
+    assert!(frame_count < 20, "frame_count = {frame_count}");
     cluster.network.is_recording = false;
-    cluster.run_for(105 * SECOND);
+    cluster.run_for(107 * SECOND);
     cluster.network.remove_rule(rule);
     assert!(wait_for_byte(&mut cluster, connection) < SECOND);
 }

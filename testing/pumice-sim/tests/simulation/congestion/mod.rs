@@ -18,6 +18,7 @@ const SINGLE_LOSS: Storm = Storm {
     gateway_count: 40,
     victim_count: 1,
     initiator: Initiator::Alternate,
+    min_horizon: 8 * SECOND,
     backend_jitter: 0,
     burst_time: SECOND / 5,
     connection_rate: 2000,
@@ -74,6 +75,24 @@ fn storm_whose_queue_outlasts_every_lease_breaks_no_flow() {
         outcome.broken_count == 0 && outcome.max_stall < 90 * SECOND,
         "{outcome:?}"
     );
+}
+
+#[test]
+fn zone_loss_without_overload_has_a_short_tail() {
+    let storm = Storm {
+        bottleneck: Bottleneck::None,
+        // Two workers for 315,000 flows.
+        min_horizon: 16 * SECOND,
+        backend_jitter: SECOND / 10,
+        connection_rate: 4000,
+        duration: 5 * SECOND,
+        ..ZONE_LOSS
+    };
+    let outcome = storm.run_to_end();
+    println!("{outcome:?}");
+    assert_eq!((outcome.broken_count, outcome.refused_count), (0, 0));
+    assert!(outcome.max_recovery < 2 * SECOND);
+    assert!(outcome.max_stall.max(outcome.max_connect_time) < 4 * SECOND);
 }
 
 #[test]

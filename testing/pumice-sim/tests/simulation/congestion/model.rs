@@ -1,8 +1,9 @@
 //! The full-size cluster at a hundredth of its flows, backends and link capacity.
 
-use std::cell::Cell;
-use std::collections::{HashMap, HashSet};
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use pumice_agent::{ConnectError, FlowError};
 use pumice_check::Initiator;
@@ -10,9 +11,9 @@ use pumice_gateway::Event;
 use pumice_sim::{
     Connection, End, FilterAction, Micros, ProcessId, Processor, SECOND, SERVICE, TestCluster,
 };
-use pumice_wire::Frame;
+use pumice_wire::{Frame, Horizon, SessionId};
 
-use crate::fixtures::{Router, get_full_size_horizon};
+use crate::fixtures::Router;
 
 const BACKEND_COUNT: u32 = 30;
 const FLOW_COUNT: usize = 120_000;
@@ -33,6 +34,8 @@ const HEARTBEAT_COST: u64 = 110;
 /// The resource that is finite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bottleneck {
+    /// Nothing is finite.
+    None,
     /// The links of all gateways, which about 5,000 connections a second fill.
     Links,
     /// The CPU of this many gateways, counted from the last.
@@ -54,6 +57,8 @@ pub struct Storm {
     pub gateway_count: usize,
     pub victim_count: usize,
     pub initiator: Initiator,
+    /// The gateways advertise at least this. They cannot know that the model is scaled down.
+    pub min_horizon: Micros,
     /// The longest random delay of what a backend sends.
     pub backend_jitter: Micros,
     pub burst_time: Micros,
@@ -79,6 +84,8 @@ pub struct Outcome {
     pub median_stall: Micros,
     pub p99_stall: Micros,
     pub max_stall: Micros,
+    /// The longest time from a flow's first segment to a survivor until its last segment.
+    pub max_recovery: Micros,
     /// The 85th percentile of the stalls in the burst's last tenth, less that of its first fiftieth.
     pub stall_growth: Micros,
     /// The segments that both ends sent for each flow of the burst, and all probes.
@@ -98,12 +105,23 @@ pub struct Outcome {
     pub recovery_count: u64,
 }
 
+/// What the endpoints have sent since the kill.
+#[derive(Default)]
+struct Traffic {
+    probe_count: usize,
+    segment_count: usize,
+    /// For each flow of the burst, the ticks of its first segment to a survivor and of its last segment.
+    spans: HashMap<SessionId, Option<(Micros, Micros)>>,
+}
+
 struct Model {
     cluster: TestCluster,
     gateways: Vec<ProcessId>,
     backends: Vec<ProcessId>,
     devices: [ProcessId; 4],
     router: Option<Router>,
+    /// The start of the current tick, for network rules.
+    tick_time: Rc<Cell<Micros>>,
 }
 
 impl Model {
@@ -112,7 +130,8 @@ impl Model {
         cluster.network.latency = 5000;
         cluster.network.is_recording = false;
         cluster.is_emulating_devices = !storm.has_shared_hosts;
-        cluster.gateway_config.min_horizon = get_full_size_horizon();
+        cluster.gateway_config.min_horizon =
+            Horizon::from_duration(Duration::from_micros(storm.min_horizon));
         cluster.gateway_config.initial_query_window /= 16;
         let gateways =
             Vec::from_iter((0..storm.gateway_count).flat_map(|_| cluster.add_gateways::<1>()));
@@ -132,6 +151,7 @@ impl Model {
             backends,
             devices,
             router,
+            tick_time: Rc::default(),
         };
         model.route_around(0);
         model
@@ -179,6 +199,7 @@ impl Model {
             cluster.network.set_jitter(host, storm.backend_jitter);
         }
         let (processes, share_divisor, cost) = match storm.bottleneck {
+            Bottleneck::None => return,
             Bottleneck::Links => {
                 let datagram_time = SECOND * storm.gateway_count as u64 / LINK_CAPACITY;
                 for &gateway in &self.gateways {
@@ -264,34 +285,44 @@ impl Model {
             && (short_flows.iter().map(get_log)).all(|log| log.error.is_some() || log.is_closed)
     }
 
-    /// Returns counters of the probes, and of the segments of `connections`, that are sent from now on.
-    fn count_packets(&mut self, connections: &[Connection]) -> Rc<[Cell<usize>; 2]> {
+    fn run_tick(&mut self) {
+        self.tick_time.set(self.cluster.now());
+        self.cluster.run_for(TICK);
+    }
+
+    /// Records the probes, and the segments of `connections`, that are sent from now on.
+    fn record_traffic(&mut self, connections: &[Connection]) -> Rc<RefCell<Traffic>> {
         let cluster = &mut self.cluster;
-        let session_ids: HashSet<_> = (connections.iter())
-            .map(|connection| cluster.get_flow(connection.opener).session_id)
+        let spans = (connections.iter())
+            .filter_map(|connection| Some((cluster.get_flow(connection.opener).session_id?, None)))
             .collect();
-        let gateways: HashSet<_> = self
-            .gateways
-            .iter()
-            .map(|&id| cluster.get_address(id))
+        let is_running: HashMap<_, _> = (self.gateways.iter())
+            .map(|&id| (cluster.get_address(id), cluster.get_gateway(id).is_some()))
             .collect();
-        let counts = Rc::<[Cell<usize>; 2]>::default();
-        let counters = Rc::clone(&counts);
+        let result = Rc::new(RefCell::new(Traffic {
+            spans,
+            ..Traffic::default()
+        }));
+        let (traffic, tick_time) = (Rc::clone(&result), Rc::clone(&self.tick_time));
         cluster.network.add_rule(move |datagram| {
-            for frame in datagram
-                .iter_frames()
-                .filter(|_| !gateways.contains(&datagram.source))
-            {
-                let index = match frame {
-                    Frame::Probe { .. } => 0,
-                    Frame::Packet { .. } if session_ids.contains(&frame.peek_session_id()) => 1,
-                    _ => continue,
-                };
-                counters[index].update(|count| count + 1);
+            let Some(&is_survivor) = is_running.get(&datagram.destination) else {
+                return FilterAction::Pass;
+            };
+            let (traffic, now) = (&mut *traffic.borrow_mut(), tick_time.get());
+            for frame in datagram.iter_frames() {
+                traffic.probe_count += usize::from(matches!(frame, Frame::Probe { .. }));
+                if let Frame::Packet { .. } = frame
+                    && let Some(span) =
+                        (frame.peek_session_id()).and_then(|id| traffic.spans.get_mut(&id))
+                {
+                    traffic.segment_count += 1;
+                    let start = span.map(|span| span.0).or(is_survivor.then_some(now));
+                    *span = start.map(|start| (start, now));
+                }
             }
             FilterAction::Pass
         });
-        counts
+        result
     }
 }
 
@@ -304,7 +335,7 @@ impl Storm {
         let (mut storm_count, mut bystander_count) = (0, 0);
         let (mut short_flows, mut exchanges) = (Vec::new(), Vec::new());
         let kill_time = model.cluster.now() + WARM_UP_TIME;
-        let (mut outcome, mut packet_counts) = (Outcome::default(), Rc::default());
+        let (mut outcome, mut traffic) = (Outcome::default(), Rc::default());
         for time in (0..WARM_UP_TIME + self.duration).step_by(TICK as usize) {
             let now = model.cluster.now();
             if now == kill_time {
@@ -312,7 +343,7 @@ impl Storm {
                     model.cluster.kill(victim);
                 }
                 model.route_around(self.victim_count);
-                packet_counts = model.count_packets(&connections);
+                traffic = model.record_traffic(&connections);
             } else if now == kill_time + 2 * SECOND {
                 model.cluster.update_membership();
             }
@@ -344,12 +375,12 @@ impl Storm {
                 model.cluster.send(initiator, b"x");
                 exchanges.push((connection.opener, now));
             }
-            model.cluster.run_for(TICK);
+            model.run_tick();
         }
-        outcome.probe_count = packet_counts[0].get();
+        outcome.probe_count = traffic.borrow().probe_count;
         let end = model.cluster.now() + 250 * SECOND;
         while model.cluster.now() < end && !model.is_finished(&exchanges, &short_flows) {
-            model.cluster.run_for(SECOND);
+            (0..SECOND / TICK).for_each(|_| model.run_tick());
         }
 
         outcome.recovery_count = (model.cluster.sum_counters()).get_event(Event::SessionRecovered);
@@ -357,7 +388,10 @@ impl Storm {
             .filter(|(opener, _)| model.cluster.get_flow(*opener).error.is_none())
             .filter_map(|&(opener, start)| model.get_stall(opener, start))
             .collect();
-        let packet_count = packet_counts[0].get() + packet_counts[1].get();
+        let traffic = traffic.borrow();
+        let packet_count = traffic.probe_count + traffic.segment_count;
+        let spans = traffic.spans.values().flatten();
+        outcome.max_recovery = spans.map(|(start, end)| end - start).max().unwrap_or(0);
         outcome.packets_per_flow = packet_count as f32 / connections.len() as f32;
         let count = stalls.len();
         outcome.stall_growth = compute_percentile(&mut stalls[count - count / 10..], 85)
