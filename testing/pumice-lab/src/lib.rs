@@ -6,6 +6,7 @@
 //! schedule by themselves: their supervisor tells them only when the load starts and when to finish.
 
 mod endpoint;
+mod group_credential;
 mod host_list;
 mod message;
 mod placement;

@@ -8,7 +8,7 @@ use pumice_check::{Direction, Role, Schedule, Target};
 use pumice_workload::{GatewayAddresses, Plan, PlanOptions, SocketId, Timeline};
 
 use crate::trunk::{IPS_PER_NODE, NodeAddress, Topology};
-use crate::{HostList, Machine};
+use crate::{HostList, Machine, group_credential};
 
 /// Fewer inbound flows than this do not justify another thread.
 const MIN_FLOWS_PER_DEVICE_SHARD: u64 = 10_000;
@@ -131,6 +131,9 @@ impl Placement {
                     .transpose()?;
                 for (socket_number, socket) in (0..).zip(thread_sockets) {
                     let address = match node {
+                        _ if group_credential::is_member(&plan, socket.target) => {
+                            group_credential::get_member_address(&plan, hosts, socket)?
+                        }
                         Some(node) => get_emulated_address(node, socket_number),
                         None => allocator.allocate_address()?,
                     };

@@ -47,6 +47,12 @@ impl Timeline {
     pub fn new(schedule: &Schedule) -> Self {
         let cluster = &schedule.scenario().cluster;
         let mut timeline = Self::default();
+        // Identifier 1 is then the group's own, which no endpoint has.
+        (timeline.identifier_holders).extend(
+            cluster
+                .group_credential
+                .then_some(Target::new(Role::Gateway, 0)),
+        );
         for (role, count) in [
             (Role::Gateway, cluster.gateways),
             (Role::Backend, cluster.backends),

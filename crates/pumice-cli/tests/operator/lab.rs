@@ -145,3 +145,61 @@ fn no_process_outlives_an_interrupted_or_killed_supervisor() {
         wait_until("every child has ended", || !children.iter().any(is_running));
     }
 }
+
+/// Every host of a group is replaced in ten batches, of which the fourth crashes, and a gateway dies half-way.
+fn replace_group(host_count: u64, seconds_per_batch: u64) {
+    let _cores = CoreReservation::acquire();
+    let (batch_length, duration) = (host_count / 10, 6 + 10 * seconds_per_batch);
+    let mut scenario = format!(
+        r#"duration = "{duration}s"
+        cluster = {{ gateways = 4, backends = {host_count}, endpoints_per_process = {host_count}, group_credential = true, user_timeout = "10s" }}
+        flows = [
+            {{ name = "long", direction = "inbound", count = {}, interval = "2s", initiator = "alternate" }},
+            {{ name = "short", direction = "inbound", rate = {host_count} }},
+        ]
+        events = [{{ at = "{}500ms", action = "kill", targets = ["gateway:0"] }},"#,
+        20 * host_count,
+        duration / 2,
+    );
+    for batch_index in 0..10 {
+        let time = 2 + batch_index * seconds_per_batch;
+        let stop_action = if batch_index == 3 { "kill" } else { "drain" };
+        for (action, first_index, time) in [("add", host_count, time), (stop_action, 0, time + 1)] {
+            let targets = Vec::from_iter((0..batch_length).map(|index| {
+                format!(
+                    "backend:{}",
+                    first_index + batch_index * batch_length + index
+                )
+            }));
+            scenario +=
+                &format!("{{ at = '{time}s', action = '{action}', targets = {targets:?} }},\n");
+        }
+    }
+    let report = run_lab(
+        create_directory(&(scenario + "]")).path(),
+        "run scenario.toml",
+        0,
+    );
+    println!(
+        "flows: {}\nrecovery_ms: {}",
+        report["flows"], report["recovery_ms"]
+    );
+    for count in [
+        &report["flows"]["reset"],
+        &report["flows"]["swept"],
+        &report["recovery_ms"]["count"],
+    ] {
+        assert!(count.as_u64().unwrap() > 0, "{report}");
+    }
+}
+
+#[test]
+fn promises_hold_while_a_group_is_replaced() {
+    replace_group(40, 1);
+}
+
+#[test]
+#[ignore = "needs about eight cores"]
+fn promises_hold_while_a_group_of_three_thousand_is_replaced() {
+    replace_group(3000, 2);
+}

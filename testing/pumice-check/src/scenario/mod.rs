@@ -128,6 +128,8 @@ pub struct Cluster {
     pub max_batch_delay: Option<ConfigDuration>,
     /// The endpoints' setting of this name.
     pub attach_backup: bool,
+    /// Whether the backends enroll from one group credential, each at an IP address of its own.
+    pub group_credential: bool,
     /// Overrides the endpoints' default.
     pub user_timeout: Option<ConfigDuration>,
 }
@@ -152,6 +154,7 @@ impl Default for Cluster {
             cache_capacity: None,
             max_batch_delay: None,
             attach_backup: false,
+            group_credential: false,
             user_timeout: None,
         }
     }

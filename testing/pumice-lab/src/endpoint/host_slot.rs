@@ -11,12 +11,15 @@ use pumice_workload::{Host, HostId, Lifetime, Notice, Progress, SocketId, StrayD
 use super::socket::{HostSocket, ThreadIo};
 use super::worker::Recorder;
 use super::{Process, send_update};
+use crate::group_credential::{self, Enrollment};
 use crate::message::Update;
 
 /// The most `recvmmsg` calls on one socket in one turn.
 const MAX_RECEIVE_COUNT: usize = 32;
 /// How long a draining endpoint runs, beyond its link's delay, to send its resets and goodbyes.
 const LEAVE_TIME: Micros = 150_000;
+
+const ENROLLMENT_POLL_INTERVAL: Micros = 1000;
 
 /// The buffers that all slots of a thread share.
 pub(super) struct Buffers {
@@ -39,6 +42,8 @@ pub(super) struct HostSlot<'a> {
     /// The lifetimes that have yet to start here, the next one last.
     future_lifetimes: Vec<Lifetime>,
     running: Option<RunningHost<'a>>,
+    /// That of the next lifetime, in a group.
+    enrollment: Option<Enrollment>,
     detector: StrayDetector<'a>,
     load_start: Option<Instant>,
     /// When a lifetime next starts, ends, pauses or resumes.
@@ -64,6 +69,7 @@ impl<'a> HostSlot<'a> {
             socket: HostSocket::bind(&process.placement, id)?,
             future_lifetimes: lifetimes,
             running: None,
+            enrollment: None,
             detector: StrayDetector::new(&process.placement.plan, id),
             load_start: None,
             transition_time: 0,
@@ -242,6 +248,16 @@ impl<'a> HostSlot<'a> {
         };
         while self.transition_time <= time {
             self.end_due_lifetime(time, buffers)?;
+            let is_due = (self.future_lifetimes.last()).is_some_and(|next| next.start <= time);
+            if is_due
+                && self.running.is_none()
+                && self
+                    .start_enrollment(time)
+                    .is_some_and(|task| !task.is_finished())
+            {
+                self.transition_time = time + ENROLLMENT_POLL_INTERVAL;
+                break;
+            }
             if self.running.is_none()
                 && let Some(lifetime) = self
                     .future_lifetimes
@@ -265,7 +281,23 @@ impl<'a> HostSlot<'a> {
         Ok(())
     }
 
+    /// Returns the enrollment of the next lifetime if this is a host of a group.
+    fn start_enrollment(&mut self, time: Micros) -> Option<&Enrollment> {
+        let Process {
+            placement,
+            run_directory,
+            ..
+        } = self.process;
+        let start = || {
+            let (address, seeds) = (placement.sockets[&self.id], placement.plan.get_seeds(time));
+            group_credential::start_enrollment(run_directory, address, seeds)
+        };
+        group_credential::is_member(&placement.plan, self.id.target)
+            .then(|| &*self.enrollment.get_or_insert_with(start))
+    }
+
     fn start_lifetime(&mut self, lifetime: Lifetime, buffers: &mut Buffers) -> anyhow::Result<()> {
+        self.start_enrollment(lifetime.start);
         // A new process would not get what was queued for its predecessor.
         while self.socket.receive(&mut buffers.io, |_| ())? {}
         let Process {
@@ -275,13 +307,17 @@ impl<'a> HostSlot<'a> {
             ..
         } = self.process;
         let claims = placement.plan.get_claims(lifetime.endpoint);
+        let credential = match self.enrollment.take() {
+            Some(enrollment) => enrollment.join().expect("a panic aborts the process")?,
+            None => claims.map(|claims| issue_credential(cluster_secret, claims)),
+        };
         let mut host = Host::new(
             (&placement.plan, tally),
             HostId {
                 endpoint: lifetime.endpoint,
                 profile: self.id.profile,
             },
-            claims.map(|claims| issue_credential(cluster_secret, claims)),
+            credential,
             rand::random(),
             SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             read_clock(),

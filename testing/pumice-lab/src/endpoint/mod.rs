@@ -42,6 +42,7 @@ struct Process {
     placement: Placement,
     tally: FileTally,
     cluster_secret: Secret,
+    run_directory: std::path::PathBuf,
     group: usize,
     /// The one lifetime that a process of its own runs. It is 0 in a shared process.
     generation: u32,
@@ -68,6 +69,7 @@ pub fn run_endpoint_process(
         placement,
         tally: FileTally::new(run_directory, spec.machine_index),
         cluster_secret: pumice_node::keys::load_keys(&spec.key_file)?.cluster_secret,
+        run_directory: run_directory.into(),
         group,
         generation,
         control: follow_instructions(members.worker_count)?,

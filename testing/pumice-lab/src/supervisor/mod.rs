@@ -216,6 +216,8 @@ pub fn run_scenario(
     };
     spec.save(run_directory.path())?;
     let placement = Arc::new(spec.compute_placement()?);
+    let cluster_secret = pumice_node::keys::load_keys(&spec.key_file)?.cluster_secret;
+    crate::group_credential::write_credential(&placement, &cluster_secret, run_directory.path())?;
     let mut shared_cores = get_affinity()?;
     let mut gateway_cores = BTreeMap::new();
     if let Some(core_count) = scenario.cluster.gateway_cores {
