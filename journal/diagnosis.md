@@ -14,6 +14,7 @@ summary that gateways already exchange. So any gateway's `status` has every prob
 | a wrong key file | key reports; a configured peer's `SecretMismatch` | 0.2 s; 4.0 s |
 
 - **Loss is measured on heartbeats,** because they use the data path and are numbered. Inferring it from TCP would need state for each flow.
-- **Bytes for each service are counted by endpoints.** A gateway would need a lookup for each forwarded packet, in XDP too.
+- **Bytes for each service are counted by endpoints.** A gateway would need a lookup for each forwarded packet, in XDP too. Scraping 3,000 short-lived backends for one graph is no answer either,
+  so heartbeats carry the totals and each gateway sums their increases. They are 32-bit counts of KiB, because the longest heartbeat has no room for 64 bits.
 - **A stranger with another cluster secret is not listed.** Its datagrams are unauthenticated, so anyone could make `status` fail.
 - **Differing settings are named by key,** since a hash said only that something differed among 40 files.

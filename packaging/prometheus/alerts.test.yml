@@ -119,18 +119,18 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: 'pumice_problem{job="pumice", instance="a", kind="settings_differ", subject="path_mtu"}'
+      - series: 'pumice_differing_setting{job="pumice", instance="a", key="path_mtu", sides="c against a, b"}'
         values: '1x20'
     alert_rule_test:
       - alertname: PumiceSettingsDiffer
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {job: 'pumice', subject: path_mtu, severity: warning}
+          - exp_labels: {job: 'pumice', key: path_mtu, sides: 'c against a, b', severity: warning}
             exp_annotations:
-              summary: "The gateways differ in path_mtu."
+              summary: "The gateways differ in path_mtu: c against a, b."
   - interval: 1m
     input_series:
-      - series: 'pumice_problem{job="pumice", instance="a", kind="settings_differ", subject="path_mtu"}'
+      - series: 'pumice_differing_setting{job="pumice", instance="a", key="path_mtu", sides="c against a, b"}'
         values: '0x17 1 1 1'
     alert_rule_test:
       - {alertname: PumiceSettingsDiffer, eval_time: 20m, exp_alerts: []}

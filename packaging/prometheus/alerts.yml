@@ -44,11 +44,11 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} lacks a key that seals live flows."
       - alert: PumiceSettingsDiffer
-        expr: max by (job, subject) (pumice_problem{kind="settings_differ"}) > 0
+        expr: max by (job, key, sides) (pumice_differing_setting) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The gateways differ in {{ $labels.subject }}."
+          summary: "The gateways differ in {{ $labels.key }}: {{ $labels.sides }}."
       - alert: PumiceProblem
         expr: max by (job, kind, subject) (pumice_problem{kind!~"settings_differ|no_backend|silent_gateway"}) > 0
         for: 1m

@@ -265,6 +265,7 @@ local frames = {
         define_list(define_group("offer", {
             read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
             define_integer("flow_count", 4),
+            define_integer("received_kibibytes", 4), define_integer("sent_kibibytes", 4),
         })),
         define_list(read_key_usage),
         define_list(read_threshold), define_rest("padding", "bytes"),

@@ -64,6 +64,26 @@ impl Statistics {
         &mut services[index]
     }
 
+    /// The payload that was received and sent on `addresses`, in KiB modulo 2^32.
+    pub(crate) fn count_kibibytes(
+        &self,
+        addresses: impl Iterator<Item = InnerAddress>,
+    ) -> (u32, u32) {
+        let (received_bytes, sent_bytes) = addresses
+            .filter_map(|address| {
+                self.services
+                    .iter()
+                    .find(|counts| counts.address == Some(address))
+            })
+            .fold((0, 0), |(received_bytes, sent_bytes), counts| {
+                (
+                    received_bytes + counts.received_bytes,
+                    sent_bytes + counts.sent_bytes,
+                )
+            });
+        ((received_bytes >> 10) as u32, (sent_bytes >> 10) as u32)
+    }
+
     pub(crate) fn get_gateway_mut(&mut self, address: SocketAddr) -> &mut GatewayCounts {
         if self.gateways.len() > MAX_GATEWAY_COUNT {
             self.gateways.clear();

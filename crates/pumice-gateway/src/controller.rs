@@ -12,6 +12,7 @@ mod plain_reports;
 mod readiness;
 mod registry;
 mod reports;
+mod service_bytes;
 mod status;
 mod succession;
 
@@ -62,6 +63,7 @@ pub struct Controller {
     registry: Registry,
     /// The services that have an address in the settings.
     service_ids: BTreeSet<ServiceId>,
+    service_bytes: service_bytes::ServiceBytes,
     peers: Peers,
     configured_peers: ConfiguredPeers,
     catch_up: CatchUp,
@@ -127,6 +129,7 @@ impl Controller {
                 first_lease_end,
             })),
             service_ids: collect_service_ids(&policy.settings),
+            service_bytes: Default::default(),
             key_reports,
             policy,
             registry: Registry::default(),
@@ -440,6 +443,11 @@ impl Controller {
     /// The endpoints that had a lease at the latest pass over the directory.
     pub fn get_leased_count(&self) -> u32 {
         self.leased_count
+    }
+
+    /// The payload that the backends of each service have received and sent, as they report it.
+    pub fn get_service_bytes(&self) -> &std::collections::BTreeMap<ServiceId, [u64; 2]> {
+        &self.service_bytes.0
     }
 
     /// The totals since the controller was created.

@@ -69,6 +69,9 @@ wire_struct! {
         pub is_healthy: bool,
         /// The flows of this service that the backend holds.
         pub flow_count: u32,
+        /// The TCP payload that those flows have received and sent since the process started, in KiB
+        /// modulo 2^32. With wider counts, the longest heartbeat would exceed a datagram.
+        pub payload_kibibytes: (u32, u32),
     }
 }
 

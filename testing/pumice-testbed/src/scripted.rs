@@ -158,6 +158,7 @@ impl ScriptedBackend {
             weight: 100,
             is_healthy: true,
             flow_count: 0,
+            payload_kibibytes: (0, 0),
         };
         // A gateway echoes 0 only in a challenge that no heartbeat asked for.
         let uptime_millis = self.start.elapsed().as_millis().max(1) as u64;

@@ -24,6 +24,14 @@ impl Agent {
             .as_ref()
             .map(|credential| &credential.claims);
         self.listeners.insert(listener, claims)?;
+        // Heartbeats report a service's totals, so outbound flows must not take all the entries first.
+        let own_ips = claims
+            .into_iter()
+            .flat_map(|claims| claims.iter_addresses());
+        for ip in own_ips.filter(|_| listener.service.is_some()) {
+            let port = listener.address.port;
+            self.statistics.get_service_mut(InnerAddress { ip, port });
+        }
         self.announce_offers(now);
         // An outside acceptor answers only through listed gateways.
         self.refresh_gateways(now);

@@ -58,6 +58,11 @@ fn differing_keys_are_named_until_the_gateways_agree() {
     });
     let series = r#"pumice_problem{kind="settings_differ",subject="services[192.0.2.2:80].name"}"#;
     wait_for_metric(&fixture, 1, series, 1.0);
+    let series = format!(
+        r#"pumice_differing_setting{{key="services[192.0.2.2:80].name",sides="{} against {first}, {second}"}}"#,
+        addresses[2]
+    );
+    wait_for_metric(&fixture, 1, &series, 1.0);
     assert_eq!(run(&fixture, 0, "status --wait-for-agreement 1s").0, 1);
 
     swap_service_addresses(&mut fixture, 2);

@@ -230,3 +230,36 @@ fn proxies_export_totals_for_each_service() {
         assert!(text.contains(&expected), "{expected} is not in {text}");
     }
 }
+
+#[test]
+fn every_gateway_exports_the_bytes_of_a_service() {
+    use std::io::{Read, Write};
+
+    let (mut fixture, server) = (Fixture::start(2), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let series = |name| format!(r#"pumice_service_{name}{{service="{SERVICE_NAME}"}}"#);
+    for index in 0..2 {
+        let backends =
+            format!(r#"pumice_service_backends{{service="{SERVICE_NAME}",state="active"}}"#);
+        crate::monitoring::wait_for_metric(&fixture, index, &backends, 1.0);
+    }
+    let (client, accepted) = server.open_connection(proxy);
+    // The counts are in KiB, so a few repeated segments of this size change nothing.
+    for (mut sender, mut receiver, write_count) in
+        [(&client, &accepted, 32), (&accepted, &client, 96)]
+    {
+        for _ in 0..write_count {
+            sender.write_all(&[7; 32]).unwrap();
+            receiver.read_exact(&mut [0; 32]).unwrap();
+        }
+    }
+    for index in 0..2 {
+        for (name, expected) in [
+            ("received_bytes_total", 1024.0),
+            ("sent_bytes_total", 3072.0),
+        ] {
+            crate::monitoring::wait_for_metric(&fixture, index, &series(name), expected);
+        }
+    }
+}

@@ -155,10 +155,14 @@ fn alert_rules_name_only_metrics_that_exist() {
                 .iter()
                 .any(|end| text.contains(&format!("\n{word}{end}")))
     }));
-    // It has no series before the first conflict.
+    // These have no series without a conflict or a difference. Their own tests wait for them.
     assert_eq!(
         missing_names,
-        ["pumice_destination_pool_use_estimate_ratio"].into()
+        [
+            "pumice_destination_pool_use_estimate_ratio",
+            "pumice_differing_setting"
+        ]
+        .into()
     );
 }
 

@@ -94,9 +94,7 @@ impl Controller {
                 precedence,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
-                service_flow_counts: (heartbeat.offers.iter())
-                    .map(|offer| (offer.service_id, offer.flow_count))
-                    .collect(),
+                offers: heartbeat.offers.to_vec(),
                 key_usages: heartbeat.key_usages.to_vec(),
                 thresholds: heartbeat.thresholds.to_vec(),
             },
@@ -360,7 +358,7 @@ impl Controller {
             claimant.address,
         );
         let has_unknown_service = |report: &Report| {
-            (report.service_flow_counts.iter()).any(|(id, _)| !self.service_ids.contains(id))
+            (report.offers.iter()).any(|offer| !self.service_ids.contains(&offer.service_id))
         };
         let (mut is_changed, mut is_service_reported) = (true, has_unknown_service(&report));
         if let Some(entry) = self.registry.entries.get_mut(&endpoint_id)
@@ -375,6 +373,12 @@ impl Controller {
                 }
                 report.proven_at = report.proven_at.max(entry.report.proven_at);
             }
+            let services = &old.credential.claims.services;
+            let offers = (report.offers.iter()).filter(|offer| {
+                services.contains(&offer.service_id) && self.service_ids.contains(&offer.service_id)
+            });
+            self.service_bytes
+                .add_increases(&entry.report.offers, offers);
             report.narrow_start_bounds(&entry.report);
             endpoint.counter = endpoint.counter.max(old.counter);
             is_changed = (old.counter, old.address, &old.credential)

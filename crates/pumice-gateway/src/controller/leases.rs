@@ -43,11 +43,11 @@ impl Controller {
                 .values()
                 .filter(|entry| entry.endpoint.is_leased(now));
             let counts = entries
-                .flat_map(|entry| &entry.report.service_flow_counts)
-                .filter(|(id, _)| *id == service.service_id);
+                .flat_map(|entry| &entry.report.offers)
+                .filter(|offer| offer.service_id == service.service_id);
             if let Some(policy) = self.policy.find_service(service.address) {
                 policy.limiter.connection_count.store(
-                    counts.map(|&(_, count)| u64::from(count)).sum(),
+                    counts.map(|offer| u64::from(offer.flow_count)).sum(),
                     std::sync::atomic::Ordering::Relaxed,
                 );
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pumice_wire::{
     Claims, EndpointId, Incarnation, Instant, KeySummary, KeyUsage, MAX_FORMER_INCARNATIONS,
-    Precedence, ServiceId, ServiceOffer, Threshold,
+    Precedence, ServiceOffer, Threshold,
 };
 
 use super::backend_pools::BackendPools;
@@ -38,7 +38,8 @@ pub(super) struct Report {
     pub precedence: Precedence,
     pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
-    pub service_flow_counts: Vec<(ServiceId, u32)>,
+    /// The offers as they were reported, with their counts.
+    pub offers: Vec<ServiceOffer>,
     pub key_usages: Vec<KeyUsage>,
     pub thresholds: Vec<Threshold>,
 }
@@ -102,7 +103,9 @@ impl Entry {
             claims: self.endpoint.credential.claims.clone(),
             state: self.get_state(now),
             flow_count: self.report.flow_count,
-            service_flow_counts: self.report.service_flow_counts.clone(),
+            service_flow_counts: (self.report.offers.iter())
+                .map(|offer| (offer.service_id, offer.flow_count))
+                .collect(),
             offers: self.offers.clone(),
             key_usages: self.report.key_usages.clone(),
         }
@@ -293,7 +296,7 @@ impl Registry {
             .push_for_endpoint(DirectoryEventKind::Departed, &endpoint);
         let report = Report {
             flow_count: 0,
-            service_flow_counts: Vec::new(),
+            offers: Vec::new(),
             key_usages: Vec::new(),
             ..entry.report.clone()
         };
@@ -310,8 +313,9 @@ impl Registry {
         let services = &entry.endpoint.credential.claims.services;
         let offers = (offers.iter())
             .filter(|offer| offer.weight > 0 && services.contains(&offer.service_id))
-            // A changed flow count must not rebuild a balancer.
+            // A changed count must not rebuild a balancer.
             .map(|&offer| ServiceOffer {
+                payload_kibibytes: (0, 0),
                 flow_count: 0,
                 ..offer
             });
@@ -353,9 +357,9 @@ impl Registry {
     pub fn advance_weights(&mut self, settings: &Settings, period_fraction: f64) {
         let get_flow_count = |endpoint_id, service_id| {
             let entry = self.entries.get(&endpoint_id).into_iter();
-            (entry.flat_map(|entry| &entry.report.service_flow_counts))
-                .find(|(other_id, _)| *other_id == service_id)
-                .map_or(0, |(_, flow_count)| *flow_count)
+            (entry.flat_map(|entry| &entry.report.offers))
+                .find(|offer| offer.service_id == service_id)
+                .map_or(0, |offer| offer.flow_count)
         };
         (self.pools).advance_weights(settings, period_fraction, get_flow_count);
     }

@@ -110,6 +110,7 @@ fn every_frame_type_has_its_bytes() {
             },
             cluster_keys: Some(keys),
             offers: [ServiceOffer {
+                payload_kibibytes: (5, 6),
                 service_id: ServiceId::from_name("Web"),
                 port: 8080,
                 weight: 100,

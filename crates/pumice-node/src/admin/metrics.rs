@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
-use pumice_wire::GatewayState;
+use pumice_wire::{GatewayState, ServiceId};
 
 use self::descriptions::find_help;
 use super::cluster::{ClusterStatus, collect_cluster};
@@ -39,6 +39,16 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape,
     scrape.add_status(&status);
     scrape.add_gauge("cache_capacity_flows", [], config.cache.capacity as f64);
     scrape.add_cluster(&cluster);
+    let service_bytes = (node.control)
+        .call(|control| control.controller.get_service_bytes().clone())
+        .await?;
+    for service in &cluster.services {
+        let totals = service_bytes.get(&ServiceId::from_name(&service.name));
+        let names = ["service_received_bytes", "service_sent_bytes"];
+        for (name, total) in names.into_iter().zip(totals.copied().unwrap_or_default()) {
+            scrape.add_counter(name, [("service", service.name.clone())], total as f64);
+        }
+    }
     scrape.add_backend_pool_use(&cluster, &config.public);
     scrape.add_destination_pool_use(offer_counts.into_iter().flatten());
     scrape.add_traffic(&node.traffic.lock());
@@ -103,6 +113,14 @@ impl Scrape {
                     ("subject", problem.subject.clone()),
                 ];
                 self.add_gauge("problem", labels, 1.0);
+                if !problem.sides.is_empty() {
+                    let sides = Vec::from_iter(problem.sides.iter().map(|side| side.join(", ")));
+                    let labels = [
+                        ("key", problem.subject.clone()),
+                        ("sides", sides.join(" against ")),
+                    ];
+                    self.add_gauge("differing_setting", labels, 1.0);
+                }
             }
         }
         for service in &cluster.services {

@@ -57,13 +57,22 @@ fn find_differing_settings(cluster: &ClusterStatus, reports: &ReportStore) -> Ve
             find_settings(entry)?.as_ref(),
         ))
     }));
-    let keys = (SharedSettings::describe_differences(&owners).into_iter())
-        .map(|(key, detail)| Problem::new(ProblemKind::SettingsDiffer, key, detail));
+    let keys =
+        (SharedSettings::describe_differences(&owners).into_iter()).map(|(key, detail)| Problem {
+            sides: Vec::from_iter(
+                (SharedSettings::group_owners(key, &owners).into_iter()).map(|(_, names)| names),
+            ),
+            ..Problem::new(ProblemKind::SettingsDiffer, key, detail)
+        });
     let unknown = (cluster.iter_differing_gateways())
         .filter(|entry| find_settings(entry).is_none())
         .map(|entry| {
             let detail = "its settings have another hash, and have not arrived yet";
-            Problem::new(ProblemKind::SettingsDiffer, entry.info.data_address, detail)
+            let address = entry.info.data_address;
+            Problem {
+                sides: vec![vec![address.to_string()]],
+                ..Problem::new(ProblemKind::SettingsDiffer, address, detail)
+            }
         });
     keys.chain(unknown).collect()
 }

@@ -111,6 +111,21 @@ impl SharedSettings {
         blake3::hash(self.encode().as_bytes()).to_hex()[..16].into()
     }
 
+    /// Each value of `key` with the names of its `owners`. The rarest comes first, as the likely mistake.
+    pub(crate) fn group_owners<'a>(
+        key: &str,
+        owners: &[(String, &'a Self)],
+    ) -> Vec<(&'a str, Vec<String>)> {
+        let mut names_by_value = BTreeMap::<_, Vec<_>>::new();
+        for (name, settings) in owners {
+            let value = settings.0.get(key).map_or("unset", String::as_str);
+            names_by_value.entry(value).or_default().push(name.clone());
+        }
+        let mut groups = Vec::from_iter(names_by_value);
+        groups.sort_by_key(|(_, names)| names.len());
+        groups
+    }
+
     /// Each key in which any two of `owners` differ, with a description of who has which value.
     pub fn describe_differences<'a>(owners: &[(String, &'a Self)]) -> BTreeMap<&'a str, String> {
         let mut distinct = Vec::<&Self>::new();
@@ -129,17 +144,8 @@ impl SharedSettings {
     }
 }
 
-/// The rarest value comes first, since it is the likely mistake.
 fn describe_values(key: &str, owners: &[(String, &SharedSettings)]) -> String {
-    let mut names_by_value = BTreeMap::<_, Vec<&str>>::new();
-    for (name, settings) in owners {
-        let value = settings.0.get(key).map_or("unset", String::as_str);
-        names_by_value.entry(value).or_default().push(name);
-    }
-    let mut groups = Vec::from_iter(names_by_value);
-    groups.sort_by_key(|(_, names)| names.len());
-    let parts = groups
-        .iter()
+    let parts = (SharedSettings::group_owners(key, owners).into_iter())
         .map(|(value, names)| format!("{value} at {}", names.join(", ")));
     Vec::from_iter(parts).join("; ")
 }

@@ -16,6 +16,9 @@ pub struct Problem {
     pub subject: String,
     /// The evidence, as a sentence.
     pub detail: String,
+    /// For a configuration key that differs: the gateways that have each value, the fewest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sides: Vec<Vec<String>>,
 }
 
 impl Problem {
@@ -28,6 +31,7 @@ impl Problem {
             kind,
             subject: subject.to_string(),
             detail: detail.to_string(),
+            sides: Vec::new(),
         }
     }
 }

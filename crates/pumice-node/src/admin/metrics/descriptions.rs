@@ -76,6 +76,13 @@ pub(super) fn find_help(name: &str) -> &'static str {
         "service_backends" => {
             "Backends that take new flows (active), and those that are unhealthy, draining or silent."
         }
+        "service_received_bytes" => {
+            "TCP payload that the backends of a service report having received."
+        }
+        "service_sent_bytes" => "TCP payload that the backends of a service report having sent.",
+        "differing_setting" => {
+            "1 for each shared key that differs, with the gateways that have each value."
+        }
         "service_flows" => "Flows that the backends of a service report.",
         "uptime_seconds" => "Time since the start.",
         "workers" => "Forwarding threads.",
