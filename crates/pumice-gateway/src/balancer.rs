@@ -72,7 +72,8 @@ impl Balancer {
         if self.algorithm == Algorithm::SourceAffinity {
             return self.pick_by_rendezvous(flow_hash, f64::MIN, select);
         }
-        let picks = (0..PICK_COUNT).filter_map(|index| self.descend(mix_bits(flow_hash ^ index)));
+        let picks =
+            (0..PICK_COUNT).filter_map(|index| self.search_tree(mix_bits(flow_hash ^ index)));
         let scan_start = (flow_hash as usize).checked_rem(self.backends.len())?;
         let (head, tail) = self.backends.split_at(scan_start);
         picks
@@ -131,7 +132,7 @@ impl Balancer {
         best
     }
 
-    fn descend(&self, flow_hash: u64) -> Option<&Backend> {
+    fn search_tree(&self, flow_hash: u64) -> Option<&Backend> {
         let mut node = self.root;
         loop {
             match node {

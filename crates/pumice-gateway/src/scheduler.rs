@@ -104,12 +104,14 @@ impl<T> Scheduler<T> {
 
     /// Whether a new request may go to `holder_id` at once, without overtaking a queued one.
     pub fn can_send(&self, now: Instant, holder_id: EndpointId, class: Class) -> bool {
-        let rivals = ..[1, 3, 3, 4][class as usize];
-        self.get_shared_room(class) > 0
-            && (self.backlogs[rivals].iter()).all(|backlog| backlog.ready_holders.is_empty())
+        let competing_classes = ..[1, 3, 3, 4][class as usize];
+        self.get_shared_free_slot_count(class) > 0
+            && (self.backlogs[competing_classes].iter())
+                .all(|backlog| backlog.ready_holders.is_empty())
             && self.holders.get(&holder_id).is_none_or(|holder| {
-                holder.get_room(now, class) > 0
-                    && (holder.queues[rivals].iter()).all(|queue| queue.entries.is_empty())
+                holder.get_free_slot_count(now, class) > 0
+                    && (holder.queues[competing_classes].iter())
+                        .all(|queue| queue.entries.is_empty())
             })
     }
 
@@ -136,7 +138,7 @@ impl<T> Scheduler<T> {
     /// The class that [`Self::take_run`] should serve next.
     pub fn get_sendable_class(&self) -> Option<Class> {
         self.iter_ready_classes()
-            .filter(|&class| self.get_shared_room(class) > 0)
+            .filter(|&class| self.get_shared_free_slot_count(class) > 0)
             .min_by_key(|&class| {
                 (
                     class == Class::Syn,
@@ -154,14 +156,15 @@ impl<T> Scheduler<T> {
         max_count: u32,
         run: &mut Vec<Entry<T>>,
     ) {
-        let max_count = (max_count.min(self.run_length.into())).min(self.get_shared_room(class));
+        let max_count =
+            (max_count.min(self.run_length.into())).min(self.get_shared_free_slot_count(class));
         let Some(Reverse((_, holder_id))) = self.backlogs[class as usize].ready_holders.pop()
         else {
             return;
         };
         let holder = self.get_holder(holder_id);
         holder.queues[class as usize].is_ready = false;
-        let count = max_count.min(holder.get_room(now, class));
+        let count = max_count.min(holder.get_free_slot_count(now, class));
         self.remove_oldest(holder_id, class, count as usize, |entry| run.push(entry));
         let packet_count: usize = self.backlogs[..Class::Syn as usize]
             .iter()
@@ -315,11 +318,11 @@ impl<T> Scheduler<T> {
     }
 
     fn is_shared_window_full(&self) -> bool {
-        self.get_shared_room(Class::Syn) == 0
+        self.get_shared_free_slot_count(Class::Syn) == 0
     }
 
     /// However small the window, one run of queries may be unanswered.
-    fn get_shared_room(&self, class: Class) -> u32 {
+    fn get_shared_free_slot_count(&self, class: Class) -> u32 {
         let size = match class {
             Class::Idle => u32::MAX,
             Class::Syn => self.shared_window.get_size(),
@@ -373,7 +376,7 @@ impl<T> Scheduler<T> {
             let queue = &holder.queues[class as usize];
             if !queue.is_ready
                 && let Some(entry) = queue.entries.front()
-                && holder.get_room(now, class) > 0
+                && holder.get_free_slot_count(now, class) > 0
             {
                 (self.backlogs[class as usize].ready_holders)
                     .push(Reverse((entry.arrived_at, holder_id)));

@@ -12,7 +12,7 @@ const STREAM_LENGTH: usize = 4 << 30;
 /// The receiver reads and acknowledges after this many segments, like an event loop.
 const BATCH_LENGTH: usize = 32;
 
-struct Link {
+struct Channel {
     config: Config,
     now: Instant,
     /// Every segment whose number is a multiple of this is dropped.
@@ -21,7 +21,7 @@ struct Link {
     payload: Vec<u8>,
 }
 
-impl Link {
+impl Channel {
     fn new(loss_period: u64) -> Self {
         let config = Config {
             max_segment_size: 1400,
@@ -67,40 +67,40 @@ impl Link {
 }
 
 fn measure_exchanges() {
-    let mut link = Link::new(u64::MAX);
-    let config = link.config.clone();
-    let mut pairs: Vec<_> = (0..CONNECTION_COUNT).map(|_| link.open_pair()).collect();
+    let mut channel = Channel::new(u64::MAX);
+    let config = channel.config.clone();
+    let mut pairs: Vec<_> = (0..CONNECTION_COUNT).map(|_| channel.open_pair()).collect();
     let mut message = [1; 64];
     let start_time = std::time::Instant::now();
     for (client, server) in &mut pairs {
         assert_eq!(client.write(&config, &message), Ok(64));
-        link.forward_batch(client, server);
+        channel.forward_batch(client, server);
         assert_eq!(server.read(&config, &mut message), 64);
         assert_eq!(server.write(&config, &message), Ok(64));
-        link.forward_batch(server, client);
+        channel.forward_batch(server, client);
         assert_eq!(client.read(&config, &mut message), 64);
         client.request_ack();
-        link.forward_batch(client, server);
+        channel.forward_batch(client, server);
     }
     let nanos = start_time.elapsed().as_nanos() / CONNECTION_COUNT as u128;
     println!("64-byte exchange on each of {CONNECTION_COUNT} connections: {nanos} ns");
 }
 
 fn measure_stream(name: &str, loss_period: u64) {
-    let mut link = Link::new(loss_period);
-    let config = link.config.clone();
-    let (mut client, mut server) = link.open_pair();
+    let mut channel = Channel::new(loss_period);
+    let config = channel.config.clone();
+    let (mut client, mut server) = channel.open_pair();
     let mut buffer = vec![1; 1 << 16];
     let mut received_length = 0;
     let start_time = std::time::Instant::now();
     while received_length < STREAM_LENGTH {
-        link.now += Duration::from_micros(50);
+        channel.now += Duration::from_micros(50);
         client
             .write(&config, &buffer)
             .expect("the connection is open");
-        link.forward_batch(&mut client, &mut server);
+        channel.forward_batch(&mut client, &mut server);
         received_length += server.read(&config, &mut buffer);
-        link.forward_batch(&mut server, &mut client);
+        channel.forward_batch(&mut server, &mut client);
     }
     let gigabits = received_length as f64 * 8e-9 / start_time.elapsed().as_secs_f64();
     println!("stream, {name}: {gigabits:.1} Gbit/s");

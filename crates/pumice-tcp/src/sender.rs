@@ -209,8 +209,9 @@ impl Sender {
             )));
         }
         // The loss window is one full segment (RFC 5681, 3.1), which several small ones may share.
-        let is_tiny = flight_count < INITIAL_WINDOW && self.bytes.len() <= path.segment_size.into();
-        if flight_count >= path.get_window() && !is_tiny {
+        let fits_loss_window =
+            flight_count < INITIAL_WINDOW && self.bytes.len() <= path.segment_size.into();
+        if flight_count >= path.get_window() && !fits_loss_window {
             return false;
         }
         if self.is_throttled && flight_count >= THROTTLED_WINDOW {

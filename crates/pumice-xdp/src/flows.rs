@@ -58,9 +58,9 @@ impl FlowTableLayout {
 /// A reference to a slot of one worker, or 0 at the end of a chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(transparent)]
-pub struct Link(pub u32);
+pub struct ChainLink(pub u32);
 
-impl Link {
+impl ChainLink {
     /// The end of a chain.
     pub const END: Self = Self(0);
 
@@ -77,7 +77,7 @@ impl Link {
     }
 }
 
-/// The start of a chain: a [`Link`], and above it a filter that has one of four bits for each key
+/// The start of a chain: a [`ChainLink`], and above it a filter that has one of four bits for each key
 /// in the chain. Most lookups of an absent key then read no slot.
 #[derive(Clone, Copy, Debug)]
 pub struct Head(pub u32);
@@ -87,26 +87,26 @@ impl Head {
     const LINK_BIT_COUNT: u32 = 28;
     const LINK_MASK: u32 = (1 << Self::LINK_BIT_COUNT) - 1;
 
-    /// The first link, or [`Link::END`] if the chain has no entry with `key`.
+    /// The first link, or [`ChainLink::END`] if the chain has no entry with `key`.
     #[inline(always)]
-    pub const fn find_link(self, key: u64) -> Link {
+    pub const fn find_link(self, key: u64) -> ChainLink {
         match self.0 & Self::get_filter_bit(key) {
-            0 => Link::END,
+            0 => ChainLink::END,
             _ => self.get_link(),
         }
     }
 
     /// The first link.
     #[inline(always)]
-    pub const fn get_link(self) -> Link {
-        Link(self.0 & Self::LINK_MASK)
+    pub const fn get_link(self) -> ChainLink {
+        ChainLink(self.0 & Self::LINK_MASK)
     }
 
     /// The head after an insertion or a removal of `key` has made `link` the first. The filter
     /// forgets removed keys when the chain becomes empty.
-    pub const fn replace_link(self, link: Link, key: u64) -> Self {
+    pub const fn replace_link(self, link: ChainLink, key: u64) -> Self {
         match link {
-            Link::END => Self(0),
+            ChainLink::END => Self(0),
             _ => Self(self.0 & !Self::LINK_MASK | Self::get_filter_bit(key) | link.0),
         }
     }
@@ -132,7 +132,7 @@ pub struct FlowEnd {
 #[repr(C, align(8))]
 pub struct FlowHeader {
     /// The next slot of the chain.
-    pub next: Link,
+    pub next: ChainLink,
     /// The version of the outside end's address.
     pub address_counter: AddressCounter,
     /// The record's flags.
@@ -151,7 +151,7 @@ impl FlowHeader {
         is_ipv4: bool,
     ) -> Self {
         Self {
-            next: Link::END,
+            next: ChainLink::END,
             address_counter,
             flags,
             layout_bits: is_outside[0] as u8
@@ -255,7 +255,7 @@ pub unsafe trait FlowValue: SlotValue {
 impl<V: FlowValue> Slot<V> {
     /// The next slot of the chain. It is not verified, so a reader checks the key that it leads to.
     #[inline(always)]
-    pub fn get_next(&self) -> Link {
+    pub fn get_next(&self) -> ChainLink {
         // SAFETY: a header is one word of integers, and the first of a `FlowValue`.
         unsafe { core::mem::transmute::<u64, FlowHeader>(self.get_first_word()) }.next
     }

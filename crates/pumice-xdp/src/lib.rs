@@ -21,8 +21,8 @@ pub use entries::{
     IPV6_WORD_COUNT, NextHop, Outcome, PackedIp, Parameters, PrefixKey, SEALING_KEY_COUNT,
 };
 pub use flows::{
-    CHUNK_BYTES, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout, FlowValue, Head,
-    Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR,
+    CHUNK_BYTES, ChainLink, FlowContainer, FlowEnd, FlowEntry, FlowHeader, FlowTableLayout,
+    FlowValue, Head, Ipv4FlowEntry, MAX_CHAIN_LENGTH, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR,
     WideFlowEntry,
 };
 pub use headers::{ETHERNET_HEADER_LENGTH, Headers, UnderlayAddress, write_ethernet_header};

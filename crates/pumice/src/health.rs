@@ -137,21 +137,21 @@ async fn read_final_status(reader: &mut (impl AsyncBufRead + Unpin)) -> io::Resu
 struct HealthTracker {
     is_healthy: Option<bool>,
     /// The consecutive results that contradict `is_healthy`.
-    contrary_count: u32,
+    mismatch_count: u32,
 }
 
 impl HealthTracker {
     /// Returns whether the health has changed to `has_passed`.
     fn record_result(&mut self, has_passed: bool, rise: NonZeroU32, fall: NonZeroU32) -> bool {
         if self.is_healthy == Some(has_passed) {
-            self.contrary_count = 0;
+            self.mismatch_count = 0;
             return false;
         }
-        self.contrary_count += 1;
+        self.mismatch_count += 1;
         let threshold = if has_passed { rise } else { fall };
-        let has_changed = self.is_healthy.is_none() || self.contrary_count >= threshold.get();
+        let has_changed = self.is_healthy.is_none() || self.mismatch_count >= threshold.get();
         if has_changed {
-            (self.is_healthy, self.contrary_count) = (Some(has_passed), 0);
+            (self.is_healthy, self.mismatch_count) = (Some(has_passed), 0);
         }
         has_changed
     }

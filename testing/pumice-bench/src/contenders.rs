@@ -15,7 +15,7 @@ use tempfile::TempDir;
 pub use self::conntrackd::Replication;
 pub(crate) use self::conntrackd::{format_standby_command, read_external_count, start_conntrackd};
 use crate::cpu::list_threads;
-use crate::topology::{GATEWAY_ADDRESS, Link, Topology};
+use crate::topology::{GATEWAY_ADDRESS, Side, Topology};
 
 /// A load balancer and its mode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,7 +147,7 @@ fn start_pumice(
     let mut template = LocalCluster::create_template();
     template.listen = GATEWAY_ADDRESS.into();
     if kind != ContenderKind::Sockets {
-        template.xdp.interfaces = Link::ALL.map(Link::get_gateway_interface).into();
+        template.xdp.interfaces = Side::ALL.map(Side::get_gateway_interface).into();
         template.xdp.generic = kind == ContenderKind::GenericXdp;
     }
     template.plain = (kind == ContenderKind::PlainXdp).then(PlainConfig::default);

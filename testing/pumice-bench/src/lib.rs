@@ -21,4 +21,4 @@ mod topology;
 pub use contenders::{Contender, ContenderKind, Replication};
 pub use cpu::{CpuMeter, list_threads, pin_thread};
 pub use load::{Bundling, Flows, Load, LoadOptions, Totals, Workload};
-pub use topology::{Link, Topology};
+pub use topology::{Side, Topology};

@@ -25,7 +25,7 @@ use self::generator::Generator;
 pub use self::storm::Flows;
 use crate::cpu::pin_thread;
 use crate::topology::{GATEWAY_ADDRESS, get_backend_number};
-use crate::{Contender, ContenderKind, Link, Topology};
+use crate::{Contender, ContenderKind, Side, Topology};
 
 /// The requests in flight count as lost after this long without any reply.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -159,10 +159,10 @@ impl Load {
             Fanout::Core
         };
         let bind_sockets = |_| {
-            Link::ALL.map(|link| {
+            Side::ALL.map(|side| {
                 PacketSocket::bind(
-                    &link.get_load_interface(),
-                    &topology.get_sending_interface(link),
+                    &side.get_load_interface(),
+                    &topology.get_sending_interface(side),
                     fanout,
                 )
                 .unwrap()

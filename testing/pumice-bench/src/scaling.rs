@@ -10,7 +10,7 @@ use std::time::Duration;
 use clap::Parser;
 
 use crate::comparison::ExchangeArguments;
-use crate::{Contender, ContenderKind, Link, Load, Topology, pin_thread};
+use crate::{Contender, ContenderKind, Load, Side, Topology, pin_thread};
 
 const MAX_WORKER_COUNT: usize = 8;
 /// Two of the load's queues share a core, which their timers must not fill.
@@ -85,7 +85,7 @@ fn measure_case(program: &Path, arguments: &Arguments, case: Case) -> [f64; 3] {
     let topology = Topology::create_with_queues(true, worker_count, LOAD_POLL_INTERVAL_NANOS);
     // If the load stalls, the gateway challenges every backend at once. A card's queue takes such
     // a burst, but a bare veth would drop it, and the requests sent beside it.
-    let inside_interface = Link::Inside.get_gateway_interface();
+    let inside_interface = Side::Inside.get_gateway_interface();
     (topology.gateway).run(&format!("ip link set {inside_interface} txqueuelen 10000"));
     (topology.gateway).run(&format!("tc qdisc add dev {inside_interface} root mq"));
     let contender = Contender::start_with(

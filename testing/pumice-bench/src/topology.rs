@@ -26,17 +26,17 @@ const LOAD_POLL_INTERVAL_NANOS: u32 = 10_000;
 const FIRST_DEVICE_IP: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 const FIRST_BACKEND_IP: Ipv4Addr = Ipv4Addr::new(10, 2, 0, 0);
 
-/// One of the gateway's two links. All endpoints on it are behind a router.
+/// The side of one of the gateway's two links. All endpoints there are behind a router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Link {
+pub enum Side {
     /// To the devices.
     Outside,
     /// To the backends.
     Inside,
 }
 
-impl Link {
-    /// Both links.
+impl Side {
+    /// Both sides.
     pub const ALL: [Self; 2] = [Self::Outside, Self::Inside];
 
     /// The gateway's interface. Names are unique on the machine, as they identify the NAPI threads.
@@ -96,14 +96,14 @@ impl Topology {
         let mut redirects = Vec::new();
         let (gateway, load) = (Namespace::create("gateway"), Namespace::create("load"));
         let format_mac = |mac: [u8; 6]| mac.map(|byte| format!("{byte:02x}")).join(":");
-        for (link, prefix) in [
-            (Link::Outside, "100.64.0.0/10"),
-            (Link::Inside, "10.2.0.0/16"),
+        for (side, prefix) in [
+            (Side::Outside, "100.64.0.0/10"),
+            (Side::Inside, "10.2.0.0/16"),
         ] {
             let (near, far, network) = (
-                link.get_gateway_interface(),
-                link.get_load_interface(),
-                link as u8,
+                side.get_gateway_interface(),
+                side.get_load_interface(),
+                side as u8,
             );
             gateway.connect(&near, &[&format!("10.1.{network}.1/24")], &load, &far, &[]);
             let router = format!("10.1.{network}.254");
@@ -142,7 +142,7 @@ impl Topology {
         for host in 2..=LAST_SOURCE_HOST {
             gateway.run(&format!(
                 "ip address add 10.1.1.{host}/24 dev {}",
-                Link::Inside.get_gateway_interface()
+                Side::Inside.get_gateway_interface()
             ));
         }
         Self {
@@ -155,29 +155,29 @@ impl Topology {
     /// Moderates the interrupts of the gateway's devices as a card does: after its last frame, a
     /// queue is polled twice more, `micros` apart, and no frame wakes its thread meanwhile.
     pub fn moderate_interrupts(&self, micros: u32) {
-        for device in Link::ALL.map(Link::get_gateway_interface) {
+        for device in Side::ALL.map(Side::get_gateway_interface) {
             set_device_attribute(&self.gateway, &device, "gro_flush_timeout", 1000 * micros);
             set_device_attribute(&self.gateway, &device, "napi_defer_hard_irqs", 2);
         }
     }
 
-    /// The interface of the load namespace through which frames are sent on `link`.
-    pub fn get_sending_interface(&self, link: Link) -> String {
-        link.get_load_interface() + if self.redirects.is_empty() { "" } else { "s" }
+    /// The interface of the load namespace through which frames are sent on `side`.
+    pub fn get_sending_interface(&self, side: Side) -> String {
+        side.get_load_interface() + if self.redirects.is_empty() { "" } else { "s" }
     }
 
     /// The kernel threads that receive for the gateway, and so run XDP, netfilter and forwarding.
     /// They are in the order of link and then queue.
     pub fn list_gateway_threads(&self) -> Vec<u32> {
-        Link::ALL
-            .map(|link| list_napi_threads(&link.get_gateway_interface()))
+        Side::ALL
+            .map(|side| list_napi_threads(&side.get_gateway_interface()))
             .concat()
     }
 
     /// The kernel threads that receive for the load, in the same order.
     pub fn list_load_threads(&self) -> Vec<u32> {
-        Link::ALL
-            .map(|link| list_napi_threads(&link.get_load_interface()))
+        Side::ALL
+            .map(|side| list_napi_threads(&side.get_load_interface()))
             .concat()
     }
 
@@ -192,10 +192,10 @@ impl Topology {
 impl Drop for Topology {
     fn drop(&mut self) {
         // A deleted namespace loses its devices later, and the next run would find their threads.
-        for link in Link::ALL {
+        for side in Side::ALL {
             (self
                 .gateway
-                .start(&format!("ip link delete {}", link.get_gateway_interface())))
+                .start(&format!("ip link delete {}", side.get_gateway_interface())))
             .wait_for_exit();
         }
     }

@@ -62,11 +62,11 @@ impl Peer {
             .handle_segment_within(config, now, &header, &payload, self.max_capacity);
     }
 
-    fn read_bytes(&mut self, config: &Config, length: usize, is_honest: bool) {
+    fn read_bytes(&mut self, config: &Config, length: usize, is_unedited: bool) {
         let mut buffer = vec![0; length];
         let count = self.connection.read(config, &mut buffer);
         let expected = (self.read_length..self.read_length + count).map(get_stream_byte);
-        assert!(!is_honest || expected.eq(buffer[..count].iter().copied()));
+        assert!(!is_unedited || expected.eq(buffer[..count].iter().copied()));
         self.read_length += count;
     }
 
@@ -90,7 +90,7 @@ pub fn run_connection_pair(input: &[u8]) {
     let Some((&[mode, sizes], input)) = input.split_first_chunk() else {
         return;
     };
-    let is_honest = mode & 1 == 0;
+    let is_unedited = mode & 1 == 0;
     let config = &Config {
         max_segment_size: [100, 1169][usize::from(mode >> 1 & 1)],
         send_buffer_bytes: 512 << (sizes & 7),
@@ -126,7 +126,7 @@ pub fn run_connection_pair(input: &[u8]) {
                 let bytes: Vec<u8> = offsets.map(get_stream_byte).collect();
                 peer.written_length += peer.connection.write(config, &bytes).unwrap_or(0);
             }
-            Step::Read(length) => peer.read_bytes(config, length.into(), is_honest),
+            Step::Read(length) => peer.read_bytes(config, length.into(), is_unedited),
             Step::Deliver(count) => {
                 let segments: Vec<_> = peer
                     .in_flight
@@ -142,7 +142,7 @@ pub fn run_connection_pair(input: &[u8]) {
             Step::Lose(index) if in_flight_count > 0 => {
                 drop(peer.in_flight.remove(get_index(index)))
             }
-            Step::Edit(index, edit) if in_flight_count > 0 && !is_honest => {
+            Step::Edit(index, edit) if in_flight_count > 0 && !is_unedited => {
                 let (mut header, mut payload) = peer.in_flight[get_index(index)].clone();
                 edit.apply(&mut header, &mut payload);
                 peer.deliver_segment(config, now, (header, payload));
@@ -158,7 +158,7 @@ pub fn run_connection_pair(input: &[u8]) {
         }
         peer.send_segments(config, now, other);
     }
-    if is_honest {
+    if is_unedited {
         finish_transfer(config, now, peers);
     }
 }

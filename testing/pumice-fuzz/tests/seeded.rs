@@ -14,11 +14,11 @@ fn run_mutations(name: &str, input_count: u64) {
         let mut input = corpus.choose(&mut random).unwrap().clone();
         for _ in 0..1 << random.random_range(0..6) {
             let index = random.random_range(0..input.len());
-            let donor = *input.choose(&mut random).unwrap();
+            let copied_byte = *input.choose(&mut random).unwrap();
             match random.random_range(0..8) {
-                0 => input.insert(index, donor),
+                0 => input.insert(index, copied_byte),
                 1 if input.len() > 1 => drop(input.remove(index)),
-                2..5 => input[index] = donor,
+                2..5 => input[index] = copied_byte,
                 _ => input[index] = random.random(),
             }
         }

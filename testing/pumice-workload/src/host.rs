@@ -274,7 +274,7 @@ impl<'a> Host<'a> {
         let delay = self.link.get_delay();
         (self.traces.iter()).for_each(|(trace, _)| self.application.prefetch_flow(trace.token));
         for (trace, gateway) in self.traces.drain(..) {
-            (self.application).note_transmission(now, &self.stack, trace, gateway, delay);
+            (self.application).record_transmission(now, &self.stack, trace, gateway, delay);
         }
         self.link.send_due(now, send);
         if let Some(event) = self.unreported_event
@@ -341,10 +341,10 @@ impl<'a> Host<'a> {
         (self.application).set_reading_paused(now, &mut self.stack, is_paused);
     }
 
-    /// See [`Application::note_closed_window`].
-    pub fn note_closed_window(&mut self, now: Instant, session_id: SessionId) {
+    /// See [`Application::record_closed_window`].
+    pub fn record_closed_window(&mut self, now: Instant, session_id: SessionId) {
         if let Some((_, token)) = self.stack.find_flow(session_id) {
-            self.application.note_closed_window(now, token);
+            self.application.record_closed_window(now, token);
         }
     }
 

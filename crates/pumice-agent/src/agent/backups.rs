@@ -56,7 +56,7 @@ impl Agent {
         let index = index.filter(|&index| !self.is_peer_unproven(index));
         let reason = match index {
             Some(index) => {
-                self.note_gateway_heard(arrival, index, Evidence::None);
+                self.record_gateway_heard(arrival, index, Evidence::None);
                 let flow = &self.flows[index];
                 if let Some(backup) = flow.backup.get_intact(session_id) {
                     self.counters.answer_count += 1;

@@ -186,7 +186,7 @@ impl Agent {
             host.set_queue_delay(age);
         }
         let evidence = Evidence::AliveSince(arrival.now - age);
-        self.note_gateway_heard_by_host(arrival, host_index, evidence);
+        self.record_gateway_heard_by_host(arrival, host_index, evidence);
         Ok((host_index, evidence))
     }
 

@@ -52,8 +52,8 @@ impl Agent {
         self.io.link.add_trace(flow.token, false);
         self.counters.migration_count += 1;
         let host_index = flow.host_index;
-        self.note_gateway_heard(arrival, index, Evidence::AliveSince(now));
-        self.note_address_change(now, host_index);
+        self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
+        self.record_address_change(now, host_index);
         // The gateway holds the segment. If that needs no answer, only a probe reveals a lost proof.
         if !self.follow_migration(arrival, index) {
             self.probe_path(now, self.flows[index].get_id(index));

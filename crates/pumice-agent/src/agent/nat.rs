@@ -65,7 +65,7 @@ impl Agent {
     }
 
     /// Records the address that the backup of a device's new flow names.
-    pub(super) fn note_handshake_address(
+    pub(super) fn record_handshake_address(
         &mut self,
         arrival: &Arrival,
         host_index: u32,
@@ -90,7 +90,7 @@ impl Agent {
     }
 
     /// Records that a gateway has seen the host at a new address.
-    pub(super) fn note_address_change(&mut self, now: Instant, host_index: u32) {
+    pub(super) fn record_address_change(&mut self, now: Instant, host_index: u32) {
         let nat = &mut self.hosts[host_index as usize].nat;
         if nat.presence == NatPresence::Absent {
             nat.presence = NatPresence::Unknown;
@@ -274,7 +274,7 @@ impl Agent {
         let mut has_changed = (nat.handle_reply(address_hash)).ok_or(DropReason::Unexpected)?;
         let has_moved = std::mem::replace(&mut nat.presence, presence) == NatPresence::Moved;
         nat.download = None;
-        self.note_gateway_heard_by_host(arrival, host_index, Evidence::None);
+        self.record_gateway_heard_by_host(arrival, host_index, Evidence::None);
         let host = &mut self.hosts[host_index as usize];
         if self.config.anycast.is_none() {
             // A flow on a gateway that drains chooses another when it probes.

@@ -126,7 +126,7 @@ impl Agent {
             Phase::Opening { cookie, .. } if *cookie != new_cookie => *cookie = new_cookie,
             _ => return Err(DropReason::Unexpected),
         }
-        self.note_gateway_heard(arrival, index, Evidence::None);
+        self.record_gateway_heard(arrival, index, Evidence::None);
         self.request_resend(index);
         Ok(())
     }
@@ -178,7 +178,7 @@ impl Agent {
         if !self.endpoint_id.is_inside() {
             flow.return_path = ReturnPath::from_nonce(nonce);
             let host_index = flow.host_index;
-            self.note_handshake_address(arrival, host_index, address_hash);
+            self.record_handshake_address(arrival, host_index, address_hash);
         }
         let flow = &mut self.flows[index];
         // An answer through the gateway that the SYN last moved to says nothing about a queue.

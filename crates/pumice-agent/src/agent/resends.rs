@@ -236,7 +236,7 @@ impl Agent {
             return Ok(());
         }
         flow.is_suppressing_retransmissions = true;
-        self.note_gateway_heard(arrival, index, Evidence::AliveSince(now));
+        self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
         let flow = &mut self.flows[index];
         let host = &self.hosts[flow.host_index as usize];
         if !host.gateways.is_failed(arrival.key) {
@@ -252,7 +252,7 @@ impl Agent {
         session_id: SessionId,
     ) -> Result<(), DropReason> {
         let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
-        self.note_gateway_heard(arrival, index, Evidence::None);
+        self.record_gateway_heard(arrival, index, Evidence::None);
         if let Some(registration) = &mut self.registration {
             // The gateway may have restarted, and not know this endpoint.
             registration.expedite_heartbeat(arrival.now, arrival.key);

@@ -94,10 +94,15 @@ impl Agent {
 
     /// Records a valid frame about the flow at `index`.
     #[inline]
-    pub(super) fn note_gateway_heard(&mut self, arrival: &Arrival, index: u32, evidence: Evidence) {
+    pub(super) fn record_gateway_heard(
+        &mut self,
+        arrival: &Arrival,
+        index: u32,
+        evidence: Evidence,
+    ) {
         let host_index = self.flows[index].host_index;
         let old_horizon = self.hosts[host_index as usize].horizon;
-        self.note_gateway_heard_by_host(arrival, host_index, evidence);
+        self.record_gateway_heard_by_host(arrival, host_index, evidence);
         // Anyone can send a SYN to an outside acceptor, so its flags must not slow the other flows.
         if self.is_peer_unproven(index) {
             self.hosts[host_index as usize].horizon = old_horizon;
@@ -105,7 +110,7 @@ impl Agent {
     }
 
     #[inline]
-    pub(super) fn note_gateway_heard_by_host(
+    pub(super) fn record_gateway_heard_by_host(
         &mut self,
         arrival: &Arrival,
         host_index: u32,
@@ -164,7 +169,7 @@ impl Agent {
             true => Evidence::AliveSince(arrival.now),
             false => Evidence::None,
         };
-        self.note_gateway_heard(arrival, index, evidence);
+        self.record_gateway_heard(arrival, index, evidence);
         let flow = &mut self.flows[index];
         if observation.has_progress {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);

@@ -127,7 +127,7 @@ impl Agent {
         let flow = &self.flows[index];
         let final_deadline = flow.get_final_deadline(self.config.user_timeout, self.grace_end);
         if final_deadline <= now && self.flows[index].sequences.try_cancel_optional_probe() {
-            self.note_address_change(now, self.flows[index].host_index);
+            self.record_address_change(now, self.flows[index].host_index);
         } else if final_deadline <= now {
             let flow = &self.flows[index];
             let Phase::Ended { ending, .. } = flow.phase else {

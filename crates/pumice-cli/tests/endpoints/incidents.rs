@@ -164,7 +164,7 @@ fn wrong_key_file() {
         config.key_file = path.with_file_name("other-keys.toml");
         save_keys(&config.key_file, &keys, ExistingFile::Refuse).unwrap();
         config.save(&path).unwrap();
-        let culprit = if has_other_secret {
+        let faulty_gateway = if has_other_secret {
             config.get_control_address()
         } else {
             config.listen
@@ -173,14 +173,14 @@ fn wrong_key_file() {
             // Only a configured peer is trusted to say that it has another secret.
             let path = fixture.cluster.get_config_path(0);
             let config = fixture.cluster.get_gateway_config_mut(0);
-            config.peers = vec![culprit];
+            config.peers = vec![faulty_gateway];
             config.save(&path).unwrap();
             assert!(run_command(&fixture, 0, "reload").status.success());
         }
         let mut command = std::process::Command::new(PROGRAM);
         let _gateway =
             pumice_testbed::Process::spawn(command.args(["gateway", "--config"]).arg(path));
-        assert_diagnosis(&fixture, "wrong_key_file", culprit);
+        assert_diagnosis(&fixture, "wrong_key_file", faulty_gateway);
     }
 }
 

@@ -260,7 +260,8 @@ fn changed_or_misaddressed_backup_releases_no_packet() {
     let Some(mut fixture) = Fixture::start(Options::default(), |_| {}) else {
         return;
     };
-    let stranger = (fixture.endpoint_namespace).call(|| UdpSocket::bind("10.1.1.2:0").unwrap());
+    let unknown_sender =
+        (fixture.endpoint_namespace).call(|| UdpSocket::bind("10.1.1.2:0").unwrap());
     let data_address = fixture.cluster.gateways()[0].config.listen;
     // While the gateway is paused, only the program can handle the datagrams.
     wait_until("the program has parked a packet", || {
@@ -306,7 +307,7 @@ fn changed_or_misaddressed_backup_releases_no_packet() {
     );
     fixture.send(End::Backend, 0, &unsigned);
     for datagram in [&answer, &unsigned] {
-        stranger.send_to(datagram, data_address).unwrap();
+        unknown_sender.send_to(datagram, data_address).unwrap();
     }
     assert_eq!(
         fixture.try_receive(End::Backend, Duration::from_millis(200), select_packet),

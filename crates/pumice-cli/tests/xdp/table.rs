@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pumice_io::xdp::{XdpOptions, attach_program};
 use pumice_testbed::wait_until;
 use pumice_wire::TcpFlags;
-use pumice_xdp::{CHUNK_BYTES, Link, MAX_LOAD_FACTOR};
+use pumice_xdp::{CHUNK_BYTES, ChainLink, MAX_LOAD_FACTOR};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -122,7 +122,7 @@ fn removed_entry_is_in_no_slot() {
     })
     .unwrap();
     let table = &mut maps.ipv4_flows[0];
-    let value = table.get_slot(Link::new(0, 0)).read_unverified();
+    let value = table.get_slot(ChainLink::new(0, 0)).read_unverified();
     let (mut random, mut expected_keys) = (StdRng::seed_from_u64(1), BTreeSet::new());
     for _ in 0..10_000 {
         let key = random.random_range(1..=FLOW_COUNT.into());
@@ -136,7 +136,7 @@ fn removed_entry_is_in_no_slot() {
             }
         }
         let slots =
-            (0..2 * FLOW_COUNT).map(|index| table.get_slot(Link::new(index % 2, index / 2)));
+            (0..2 * FLOW_COUNT).map(|index| table.get_slot(ChainLink::new(index % 2, index / 2)));
         let mut keys: Vec<_> = (slots.filter(|slot| slot.read(slot.get_key()).is_some()))
             .map(|slot| slot.get_key())
             .collect();

@@ -242,7 +242,7 @@ impl Controller {
         if rival.endpoint.get_incarnation() == claimant.incarnation {
             return match rival.endpoint.address == claimant.address {
                 true => Some(Verdict::Accepted),
-                false => self.judge_move(now, claimant),
+                false => self.evaluate_move(now, claimant),
             };
         }
         Some(
@@ -262,7 +262,7 @@ impl Controller {
 
     /// Judges a heartbeat of the registered incarnation from another address than the registered one.
     /// The process may have moved, the heartbeat may precede a move, or a VM may have been cloned.
-    fn judge_move(&mut self, now: Instant, claimant: &Claimant<'_>) -> Option<Verdict> {
+    fn evaluate_move(&mut self, now: Instant, claimant: &Claimant<'_>) -> Option<Verdict> {
         let heartbeat = claimant.heartbeat;
         let entry = (self.registry.entries).get_mut(&heartbeat.claims.endpoint_id)?;
         if !entry.endpoint.is_leased(now)
@@ -320,7 +320,10 @@ impl Controller {
                 let incarnation = old.endpoint.get_incarnation();
                 (self.registry).add_former_incarnations(endpoint_id, &[incarnation]);
             }
-        } else if !self.registry.make_room(now, self.config.max_endpoint_count) {
+        } else if !self
+            .registry
+            .reserve_entry(now, self.config.max_endpoint_count)
+        {
             return Err(DropReason::DirectoryFull);
         }
         self.counters.count_event(Event::EndpointRegistered);

@@ -250,17 +250,17 @@ impl Controller {
 
     /// Compares this gateway's keys with those of its witnesses, and updates its state.
     pub(super) fn check_keys(&mut self, now: Instant) {
-        self.judge_keys(now, self.are_keys_confirmed());
+        self.evaluate_keys(now, self.are_keys_confirmed());
     }
 
     /// Like [`Self::check_keys`], for changed keys. A gateway that was in conflict has no vote on them.
     pub(super) fn check_reloaded_keys(&mut self, now: Instant) {
         let was_confirmed = self.are_keys_confirmed();
         (self.key_reports.arbiter).replace_keys(now, create_key_set(&self.policy.settings.keys));
-        self.judge_keys(now, was_confirmed);
+        self.evaluate_keys(now, was_confirmed);
     }
 
-    fn judge_keys(&mut self, now: Instant, was_confirmed: bool) {
+    fn evaluate_keys(&mut self, now: Instant, was_confirmed: bool) {
         let reports = &mut self.key_reports;
         (reports.received).retain(|_, received| now < received.expires_at);
         let peers = Vec::from_iter(reports.received.values().map(|received| &received.peer));

@@ -42,9 +42,9 @@ impl ConfiguredPeers {
     fn find_rejecter(&self, member_count: usize) -> Option<SocketAddr> {
         let mut rejections =
             (self.0.iter()).filter_map(|(&address, &value)| Some((address, value?)));
-        let is_outnumbered = rejections.clone().count() > member_count;
+        let is_in_minority = rejections.clone().count() > member_count;
         let (address, _) =
-            rejections.find(|&(_, has_endpoints)| has_endpoints || is_outnumbered)?;
+            rejections.find(|&(_, has_endpoints)| has_endpoints || is_in_minority)?;
         Some(address)
     }
 }

@@ -339,7 +339,7 @@ impl Registry {
 
     /// Returns whether there is room for another identifier, after removing the entries out of
     /// lease that were heard from least recently.
-    pub fn make_room(&mut self, now: Instant, max_count: usize) -> bool {
+    pub fn reserve_entry(&mut self, now: Instant, max_count: usize) -> bool {
         if self.entries.len() >= max_count {
             let mut candidates: Vec<_> = (self.entries.iter())
                 .filter(|(_, entry)| !entry.endpoint.is_leased(now))

@@ -302,7 +302,7 @@ impl LookupTable {
 
     /// Ends a round in which no candidate is left to ask or to answer.
     pub fn finish_round(&mut self, id: u64, evidence: Evidence) -> Step {
-        let has_room = self.awaiting_count < MAX_AWAITING_COUNT;
+        let has_capacity = self.awaiting_count < MAX_AWAITING_COUNT;
         let Some(lookup) = self.get_mut(id) else {
             return Step::Wait;
         };
@@ -311,7 +311,7 @@ impl LookupTable {
             _ if evidence == Evidence::Conclusive => Step::Reset,
             _ if lookup.has_silent_candidate => Step::Drop,
             Stage::Confirming if evidence == Evidence::Complete => Step::Reset,
-            Stage::Searching if has_room => {
+            Stage::Searching if has_capacity => {
                 (lookup.stage, lookup.tick_count) = (Stage::AwaitingEvidence, 0);
                 self.awaiting_count += 1;
                 Step::Wait

@@ -104,7 +104,7 @@ impl<T> Holder<T> {
     }
 
     /// How many more requests of `class` may be unanswered.
-    pub fn get_room(&self, now: Instant, class: Class) -> u32 {
+    pub fn get_free_slot_count(&self, now: Instant, class: Class) -> u32 {
         let size = match class {
             Class::Idle => u32::MAX,
             Class::Syn if now < self.next_syn_at => 0,

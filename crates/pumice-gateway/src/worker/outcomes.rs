@@ -186,7 +186,7 @@ impl<'a> Turn<'a> {
     ) {
         match holder {
             _ if recovery.is_key_unknown => self.block_recovery(id, Event::KeyNotKnownYet),
-            Some(holder) if holder.is_leased(self.now) => self.ask_holder(id, recovery, holder),
+            Some(holder) if holder.is_leased(self.now) => self.query_holder(id, recovery, holder),
             Some(_) => self.block_recovery(id, Event::LeaseLapsed),
             None => self.block_recovery(id, Event::EndpointUnknown),
         }
@@ -202,7 +202,7 @@ impl<'a> Turn<'a> {
             // This gateway may be unable to send to an inside sender that has no lease.
             self.fail_recovery(id, Event::LeaseLapsed);
         } else {
-            self.ask_sender(id, recovery);
+            self.query_sender(id, recovery);
         }
     }
 

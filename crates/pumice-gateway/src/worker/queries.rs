@@ -100,7 +100,12 @@ impl<'a> Turn<'a> {
     }
 
     /// Sends or repeats the query to `holder`, or gives up.
-    pub(super) fn ask_holder(&mut self, id: RecoveryId, recovery: &Recovery, holder: &'a Endpoint) {
+    pub(super) fn query_holder(
+        &mut self,
+        id: RecoveryId,
+        recovery: &Recovery,
+        holder: &'a Endpoint,
+    ) {
         let (now, holder_id, start) = (self.now, holder.get_id(), recovery.phase_started_at);
         let (phase, route) = (
             Phase::AskingHolder(holder_id),
@@ -179,7 +184,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Sends or repeats the query to the sender, or gives up.
-    pub(super) fn ask_sender(&mut self, id: RecoveryId, recovery: &Recovery) {
+    pub(super) fn query_sender(&mut self, id: RecoveryId, recovery: &Recovery) {
         if recovery.phase == Phase::AskingSender
             && self.now - recovery.phase_started_at >= SILENCE_TIMEOUT
         {

@@ -99,10 +99,10 @@ impl Service {
 fn slow_start_is_linear_from_the_start_of_a_process_or_of_its_health() {
     let mut service = Service::new(Algorithm::ConsistentHash, SECOND * 20, 2);
     // These processes are older than the ramp, although the gateway has only now met them.
-    let mut newcomer = Peer::create_inside(3);
-    newcomer.started_at = service.gateway.now;
-    service.gateway.register(&mut newcomer);
-    service.backends.push(newcomer);
+    let mut new_backend = Peer::create_inside(3);
+    new_backend.started_at = service.gateway.now;
+    service.gateway.register(&mut new_backend);
+    service.backends.push(new_backend);
     service.run_seconds(1);
     service.assert_share(2, 0.05 / 2.05);
     service.run_seconds(9);

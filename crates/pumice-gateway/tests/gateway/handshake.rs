@@ -191,12 +191,12 @@ fn cookie_is_required_after_a_backend_asks_and_is_bound_to_the_address() {
 #[test]
 fn refusals_name_their_reason() {
     let ((mut gateway, backend), device) = (Gateway::with_backend(|_| {}), Peer::create_device());
-    let mut impostor = backend.clone();
-    impostor.credential.as_mut().unwrap().claims.ipv4 = Some([10, 9, 9, 9].into());
+    let mut spoofing_backend = backend.clone();
+    spoofing_backend.credential.as_mut().unwrap().claims.ipv4 = Some([10, 9, 9, 9].into());
     for (opener, destination, reason) in [
         (&device, SERVER, RefuseReason::NoRoute),
         (&backend, "192.0.2.1:81", RefuseReason::NoRoute),
-        (&impostor, SERVER, RefuseReason::Forbidden),
+        (&spoofing_backend, SERVER, RefuseReason::Forbidden),
     ] {
         assert_eq!(
             gateway

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use aya::maps::Map;
 use pumice_memory::prefetch::prefetch_value;
 use pumice_xdp::{
-    CHUNK_BYTES, FlowTableLayout, FlowValue, Head, Link, MAX_HEADROOM_CHUNK_COUNT, MAX_LOAD_FACTOR,
-    Slot,
+    CHUNK_BYTES, ChainLink, FlowTableLayout, FlowValue, Head, MAX_HEADROOM_CHUNK_COUNT,
+    MAX_LOAD_FACTOR, Slot,
 };
 
 use super::chunks::ChunkDirectory;
@@ -96,7 +96,7 @@ impl<V: FlowValue> FlowTable<V> {
 
     /// The slot that `link` leads to.
     #[inline]
-    pub fn get_slot(&self, link: Link) -> &Slot<V> {
+    pub fn get_slot(&self, link: ChainLink) -> &Slot<V> {
         let (region, index) = link.split();
         let chunk = &self.regions[region as usize].chunks[(index / V::CHUNK_LENGTH) as usize];
         &chunk[(index % V::CHUNK_LENGTH) as usize]
@@ -104,8 +104,8 @@ impl<V: FlowValue> FlowTable<V> {
 
     /// The links of the chain that has the entries with `key`, and others.
     #[inline]
-    pub fn iter_chain(&self, key: u64) -> impl Iterator<Item = Link> {
-        let skip_end = |link| Some(link).filter(|&link| link != Link::END);
+    pub fn iter_chain(&self, key: u64) -> impl Iterator<Item = ChainLink> {
+        let skip_end = |link| Some(link).filter(|&link| link != ChainLink::END);
         let first_link = skip_end(self.load_head(key).find_link(key));
         std::iter::successors(first_link, move |&link| {
             skip_end(self.get_slot(link).get_next())
@@ -119,7 +119,7 @@ impl<V: FlowValue> FlowTable<V> {
         }
         (keys.clone()).for_each(|key| prefetch_value(self.get_head(key)));
         let links = keys.map(|key| self.load_head(key).find_link(key));
-        (links.filter(|&link| link != Link::END))
+        (links.filter(|&link| link != ChainLink::END))
             .for_each(|link| prefetch_value(self.get_slot(link)));
     }
 
@@ -133,7 +133,7 @@ impl<V: FlowValue> FlowTable<V> {
     }
 
     /// Moves the entry at `link` to the end of `region`, which is not its own, unless there is no memory.
-    pub fn move_entry(&mut self, link: Link, region: u32) {
+    pub fn move_entry(&mut self, link: ChainLink, region: u32) {
         let slot = self.get_slot(link);
         let (key, value) = (slot.get_key(), slot.read_unverified());
         if self.push_slot(region, key, value, slot.get_last_use()) {
@@ -142,7 +142,7 @@ impl<V: FlowValue> FlowTable<V> {
     }
 
     /// Replaces the entry at `link` with the last one of its region.
-    pub fn remove(&mut self, link: Link) {
+    pub fn remove(&mut self, link: ChainLink) {
         self.swap_remove(link);
         self.root.entry_count.fetch_sub(1, Relaxed);
     }
@@ -172,7 +172,7 @@ impl<V: FlowValue> FlowTable<V> {
         Head(self.get_head(key).load(Relaxed))
     }
 
-    fn set_first_link(&self, key: u64, link: Link) {
+    fn set_first_link(&self, key: u64, link: ChainLink) {
         (self.get_head(key)).store(self.load_head(key).replace_link(link, key).0, Release);
     }
 
@@ -197,7 +197,7 @@ impl<V: FlowValue> FlowTable<V> {
             return false;
         }
         self.regions[region as usize].length += 1;
-        let link = Link::new(region, index);
+        let link = ChainLink::new(region, index);
         value.get_header_mut().next = self.load_head(key).get_link();
         let slot = self.get_slot(link);
         slot.record_use(last_use_millis);
@@ -206,10 +206,10 @@ impl<V: FlowValue> FlowTable<V> {
         true
     }
 
-    fn swap_remove(&mut self, link: Link) {
+    fn swap_remove(&mut self, link: ChainLink) {
         let (slot, (region, _)) = (self.get_slot(link), link.split());
         self.redirect_link(link, slot.get_next());
-        let last_link = Link::new(region, self.get_length(region) - 1);
+        let last_link = ChainLink::new(region, self.get_length(region) - 1);
         if last_link != link {
             let last_slot = self.get_slot(last_link);
             slot.record_use(last_slot.get_last_use());
@@ -221,7 +221,7 @@ impl<V: FlowValue> FlowTable<V> {
     }
 
     /// Replaces `old` with `new` in the head or the slot that precedes it.
-    fn redirect_link(&self, old: Link, new: Link) {
+    fn redirect_link(&self, old: ChainLink, new: ChainLink) {
         let key = self.get_slot(old).get_key();
         match self.iter_chain(key).take_while(|&link| link != old).last() {
             None => self.set_first_link(key, new),

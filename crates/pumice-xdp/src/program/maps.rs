@@ -10,9 +10,9 @@ use pumice_wire::{DatagramFlags, DatagramHeader, DatagramToken, KeyId, SealingKe
 
 use super::atomic::{AtomicU32, AtomicU64};
 use crate::{
-    ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT, FlowTableLayout,
-    FlowValue, Head, IPV6_WORD_COUNT, Ipv4FlowEntry, Link, MAX_CHAIN_LENGTH, NextHop, Outcome,
-    PROBE_COUNT, PackedIp, Parameters, Phase, RecoverySlot, RecoveryTable, RingHeader,
+    ChainLink, ENDPOINT_HINT_COUNT, EndpointEntry, EndpointKeys, FIN_REPORT_SLOT_COUNT,
+    FlowTableLayout, FlowValue, Head, IPV6_WORD_COUNT, Ipv4FlowEntry, MAX_CHAIN_LENGTH, NextHop,
+    Outcome, PROBE_COUNT, PackedIp, Parameters, Phase, RecoverySlot, RecoveryTable, RingHeader,
     SEALING_KEY_COUNT, Slot, UnderlayAddress, WideFlowEntry, get_first_index,
 };
 
@@ -126,7 +126,7 @@ impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
         let head = &self.heads.get(bucket_index / 2)?[bucket_index as usize % 2];
         let mut link = Head(head.load(Ordering::Relaxed)).find_link(session_id);
         for _ in 0..MAX_CHAIN_LENGTH {
-            if link == Link::END {
+            if link == ChainLink::END {
                 break;
             }
             let (region, index) = link.split();
@@ -170,11 +170,11 @@ pub(super) fn report_fin(lane: u8, session_id: u64) -> bool {
     else {
         return false;
     };
-    let occupant = slot.load(Ordering::Relaxed);
-    if occupant == 0 {
+    let stored_id = slot.load(Ordering::Relaxed);
+    if stored_id == 0 {
         slot.store(session_id, Ordering::Relaxed);
     }
-    occupant == 0 || occupant == session_id
+    stored_id == 0 || stored_id == session_id
 }
 
 #[inline(always)]

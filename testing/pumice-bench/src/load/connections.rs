@@ -18,7 +18,7 @@ use pumice_wire::{
 use super::Workload;
 use super::frames::Arrival;
 use super::generator::{Endpoints, PAYLOAD_LENGTH, create_route};
-use crate::Link;
+use crate::Side;
 use crate::topology::get_device_address;
 
 /// The sequence numbers that each end has used before its FIN.
@@ -34,7 +34,7 @@ impl Endpoints<'_> {
         if let Some((address, header)) = underlay {
             let open = encode_open(header, tuple, number as u32);
             for frame in Datagram::parse(&open).unwrap().iter_frames() {
-                self.outboxes[Link::Outside as usize]
+                self.outboxes[Side::Outside as usize]
                     .push_frame(&create_route(address, header), &frame.unwrap());
             }
         } else {
@@ -42,7 +42,7 @@ impl Endpoints<'_> {
                 window: WINDOW_BYTES,
                 ..create_segment_header(TcpFlags::SYN, number as u32)
             };
-            self.queues[Link::Outside as usize].push_plain(&PacketBuilder {
+            self.queues[Side::Outside as usize].push_plain(&PacketBuilder {
                 tuple,
                 session: None,
                 header: &header,
@@ -72,7 +72,7 @@ impl Endpoints<'_> {
 
     pub(super) fn handle_connection_frame(
         &mut self,
-        link: Link,
+        side: Side,
         arrival: &Arrival<'_>,
         frame: &Frame<'_>,
     ) {
@@ -83,7 +83,7 @@ impl Endpoints<'_> {
         };
         let packet = Packet::parse(packet).unwrap();
         packet.verify_checksums().unwrap();
-        if link == Link::Outside {
+        if side == Side::Outside {
             return self.answer_as_device(Some(arrival.destination), &packet);
         }
         let Frame::Syn { backup, .. } = *frame else {
@@ -108,7 +108,7 @@ impl Endpoints<'_> {
                 packet,
             },
         );
-        self.queues[link as usize].push(arrival.destination, arrival.source, &accept);
+        self.queues[side as usize].push(arrival.destination, arrival.source, &accept);
     }
 
     pub(super) fn answer_as_device(
@@ -136,7 +136,7 @@ impl Endpoints<'_> {
         let payload = self.derive_request(number).1;
         let mut push = |flags, payload| {
             self.push_answer(
-                Link::Outside,
+                Side::Outside,
                 underlay,
                 packet,
                 &create_answer(&header, packet, flags),
@@ -152,7 +152,7 @@ impl Endpoints<'_> {
         }
         if offset == STREAM_LENGTH && self.load.options.workload == Workload::ShortConnections {
             return self.push_answer(
-                Link::Outside,
+                Side::Outside,
                 underlay,
                 packet,
                 &create_answer(&header, packet, TcpFlags::FIN),
@@ -160,7 +160,7 @@ impl Endpoints<'_> {
             );
         }
         self.push_answer(
-            Link::Outside,
+            Side::Outside,
             underlay,
             packet,
             &create_answer(&header, packet, TcpFlags::empty()),
@@ -174,7 +174,7 @@ impl Endpoints<'_> {
         let underlay_address = underlay.map(|(address, _)| address);
         if header.flags == TcpFlags::SYN {
             return self.push_answer(
-                Link::Inside,
+                Side::Inside,
                 underlay,
                 packet,
                 &create_syn_ack(underlay_address, packet),
@@ -204,7 +204,7 @@ impl Endpoints<'_> {
             _ => panic!("a backend received {header:?} at offset {offset}"),
         };
         self.push_answer(
-            Link::Inside,
+            Side::Inside,
             underlay,
             packet,
             &create_answer(&header, packet, flags),
@@ -214,7 +214,7 @@ impl Endpoints<'_> {
 
     pub(super) fn push_answer(
         &mut self,
-        link: Link,
+        side: Side,
         underlay: Underlay,
         received: &Packet<'_>,
         header: &SegmentHeader,
@@ -231,9 +231,9 @@ impl Endpoints<'_> {
                 self.push_plain_frame(source, &packet)
             }
             Some((source, header)) => {
-                self.push_packet(link, (source, self.load.data_address), header, &packet)
+                self.push_packet(side, (source, self.load.data_address), header, &packet)
             }
-            None => self.queues[link as usize].push_plain(&packet),
+            None => self.queues[side as usize].push_plain(&packet),
         }
     }
 }

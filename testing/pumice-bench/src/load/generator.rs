@@ -22,7 +22,7 @@ use rand::{Rng, RngCore, SeedableRng};
 
 use super::frames::{Arrival, FrameQueue, convert_to_v4, parse_frame};
 use super::{Binding, Bundling, Lane, Load, Workload};
-use crate::Link;
+use crate::Side;
 use crate::topology::{get_backend_address, get_backend_number, get_device_address};
 
 pub(super) const PAYLOAD_LENGTH: usize = 100;
@@ -36,7 +36,7 @@ const PROXY_COUNT: u32 = 16;
 const FIRST_CLIENT_IP: Ipv4Addr = Ipv4Addr::new(172, 16, 0, 0);
 
 pub(super) struct Generator<'a> {
-    /// By [`Link`].
+    /// By [`Side`].
     sockets: [PacketSocket; 2],
     endpoints: Endpoints<'a>,
     /// Only the first generator sends heartbeats.
@@ -63,7 +63,7 @@ impl<'a> Generator<'a> {
                 load,
                 lane_index: index % load.lanes.len(),
                 queues: Default::default(),
-                outboxes: Link::ALL.map(|_| Outbox::new(get_datagram_limit(DEFAULT_PATH_MTU))),
+                outboxes: Side::ALL.map(|_| Outbox::new(get_datagram_limit(DEFAULT_PATH_MTU))),
                 packet_buffer: Vec::new(),
                 counts: [0; 3],
             },
@@ -78,15 +78,15 @@ impl<'a> Generator<'a> {
         let lane = &load.lanes[lane_index];
         let is_plain = load.options.has_plain_devices;
         while !load.is_stopped.load(Relaxed) {
-            for link in Link::ALL {
-                for frame in self.sockets[link as usize].receive().unwrap() {
-                    if is_plain && (link == Link::Outside || load.control_address.is_none()) {
-                        self.endpoints.handle_tcp_frame(link, frame);
+            for side in Side::ALL {
+                for frame in self.sockets[side as usize].receive().unwrap() {
+                    if is_plain && (side == Side::Outside || load.control_address.is_none()) {
+                        self.endpoints.handle_tcp_frame(side, frame);
                         continue;
                     }
                     let arrival =
                         parse_frame(frame).unwrap_or_else(|| panic!("invalid frame {frame:02x?}"));
-                    self.endpoints.handle_datagram(link, &arrival);
+                    self.endpoints.handle_datagram(side, &arrival);
                 }
             }
             let totals = [
@@ -103,7 +103,7 @@ impl<'a> Generator<'a> {
                 }
             }
             self.push_heartbeat();
-            if self.endpoints.queues[Link::Outside as usize].is_empty() {
+            if self.endpoints.queues[Side::Outside as usize].is_empty() {
                 for index in claim_requests(lane, load.options.window) {
                     let number = index * lane_count + lane_index as u64;
                     match load.options.workload.opens_connections() {
@@ -113,9 +113,9 @@ impl<'a> Generator<'a> {
                     }
                 }
             }
-            for link in Link::ALL {
-                self.endpoints.finish_bundles(link);
-                self.endpoints.queues[link as usize].send(&self.sockets[link as usize]);
+            for side in Side::ALL {
+                self.endpoints.finish_bundles(side);
+                self.endpoints.queues[side as usize].send(&self.sockets[side as usize]);
             }
         }
     }
@@ -136,7 +136,7 @@ impl<'a> Generator<'a> {
             let (backend, nonce) = &load.backends[index];
             let heartbeat = backend.encode_heartbeat(*nonce.lock().unwrap(), false);
             let source = get_backend_address(index as u16 + 1);
-            self.endpoints.queues[Link::Inside as usize].push(source, control_address, &heartbeat);
+            self.endpoints.queues[Side::Inside as usize].push(source, control_address, &heartbeat);
             *count += 1;
         }
     }
@@ -211,7 +211,7 @@ impl Endpoints<'_> {
         ) {
             (Some(_), None) => {
                 let open = encode_open(header, tuple, flow);
-                return self.queues[Link::Outside as usize].push(
+                return self.queues[Side::Outside as usize].push(
                     address,
                     self.load.data_address,
                     &open,
@@ -234,11 +234,11 @@ impl Endpoints<'_> {
                 create_route(address, header),
                 flows.create_backup_frame(flow),
             );
-            let outbox = &mut self.outboxes[Link::Outside as usize];
+            let outbox = &mut self.outboxes[Side::Outside as usize];
             return packet.write(outbox.allocate_packet_after(&route, &frame, packet.get_length()));
         }
         self.push_packet(
-            Link::Outside,
+            Side::Outside,
             (address, self.load.data_address),
             header,
             &packet,
@@ -247,13 +247,13 @@ impl Endpoints<'_> {
 
     pub fn push_packet(
         &mut self,
-        link: Link,
+        side: Side,
         (source, destination): (SocketAddrV4, SocketAddrV4),
         header: DatagramHeader,
         packet: &PacketBuilder<'_>,
     ) {
         let route = create_route(source, header);
-        let outbox = &mut self.outboxes[link as usize];
+        let outbox = &mut self.outboxes[side as usize];
         packet.write(outbox.allocate_packet(&route, packet.get_length()));
         if destination != self.load.data_address {
             // A translating contender has a source address for each flow.
@@ -261,14 +261,14 @@ impl Endpoints<'_> {
             self.packet_buffer
                 .extend(outbox.finish().flat_map(|datagram| datagram.bytes));
             outbox.clear();
-            self.queues[link as usize].push(source, destination, &self.packet_buffer);
+            self.queues[side as usize].push(source, destination, &self.packet_buffer);
         }
     }
 
-    fn finish_bundles(&mut self, link: Link) {
+    fn finish_bundles(&mut self, side: Side) {
         let (outbox, queue) = (
-            &mut self.outboxes[link as usize],
-            &mut self.queues[link as usize],
+            &mut self.outboxes[side as usize],
+            &mut self.queues[side as usize],
         );
         for datagram in outbox.finish() {
             queue.push(
@@ -280,7 +280,7 @@ impl Endpoints<'_> {
         outbox.clear();
     }
 
-    fn handle_datagram(&mut self, link: Link, arrival: &Arrival<'_>) {
+    fn handle_datagram(&mut self, side: Side, arrival: &Arrival<'_>) {
         let datagram = Datagram::parse(arrival.payload).unwrap();
         let mut packet_count = 0;
         for frame in datagram.iter_frames() {
@@ -296,21 +296,21 @@ impl Endpoints<'_> {
                 packet_count += 1;
                 match options.has_plain_devices {
                     true => self.handle_plain_frame(arrival, &frame),
-                    false => self.handle_connection_frame(link, arrival, &frame),
+                    false => self.handle_connection_frame(side, arrival, &frame),
                 }
                 continue;
             }
-            match (link, frame) {
+            match (side, frame) {
                 (_, Frame::Packet { packet }) => {
                     packet_count += 1;
-                    self.handle_packet(link, arrival, &Packet::parse(packet).unwrap());
+                    self.handle_packet(side, arrival, &Packet::parse(packet).unwrap());
                 }
-                (Link::Outside, Frame::Accept { nonce, .. }) => self.count_reply(nonce.0),
-                (Link::Inside, frame) => self.handle_control_frame(arrival, &frame),
+                (Side::Outside, Frame::Accept { nonce, .. }) => self.count_reply(nonce.0),
+                (Side::Inside, frame) => self.handle_control_frame(arrival, &frame),
                 (_, frame) => panic!("a device received {frame:?}"),
             }
         }
-        let is_device = link == Link::Outside && self.load.options.bundling != Bundling::All;
+        let is_device = side == Side::Outside && self.load.options.bundling != Bundling::All;
         assert!(
             !is_device || packet_count <= 1,
             "a device received a bundle"
@@ -344,7 +344,7 @@ impl Endpoints<'_> {
             _ => panic!("a backend received {frame:?}"),
         }
         if let Some(answer) = backend.answer_frame(self.lane_index as u8, frame) {
-            self.queues[Link::Inside as usize].push(arrival.destination, arrival.source, &answer);
+            self.queues[Side::Inside as usize].push(arrival.destination, arrival.source, &answer);
         }
     }
 
@@ -363,8 +363,8 @@ impl Endpoints<'_> {
         actual
     }
 
-    fn handle_packet(&mut self, link: Link, arrival: &Arrival<'_>, packet: &Packet<'_>) {
-        if link == Link::Inside && packet.payload.is_empty() {
+    fn handle_packet(&mut self, side: Side, arrival: &Arrival<'_>, packet: &Packet<'_>) {
+        if side == Side::Inside && packet.payload.is_empty() {
             return self.handle_acknowledgment(arrival, packet);
         }
         let number = u64::read(&mut &*packet.payload).unwrap();
@@ -374,12 +374,12 @@ impl Endpoints<'_> {
             (&payload[..], Ok(()))
         );
         let option = packet.get_session_option().unwrap();
-        if link == Link::Inside {
+        if side == Side::Inside {
             let binding = self.verify_binding(flow, arrival, packet);
             assert_eq!(option.endpoint_id, EndpointId::OUTSIDE);
             let addresses = (arrival.destination, arrival.source);
             let reply = create_packet((binding.tuple.reverse(), option), &payload);
-            return self.push_packet(link, addresses, self.create_backend_header(), &reply);
+            return self.push_packet(side, addresses, self.create_backend_header(), &reply);
         }
         let (address, _, tuple) = self.describe_device(flow);
         let binding = self.load.flows.bindings[flow as usize].get().unwrap();

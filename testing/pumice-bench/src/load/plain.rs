@@ -16,7 +16,7 @@ use super::Binding;
 use super::connections::{WINDOW_BYTES, create_answer};
 use super::frames::{Arrival, ETHERNET_HEADER_LENGTH, convert_to_v4};
 use super::generator::{Endpoints, create_route};
-use crate::Link;
+use crate::Side;
 use crate::topology::{GATEWAY_ADDRESS, get_backend_number, get_device_address};
 
 impl Endpoints<'_> {
@@ -50,12 +50,12 @@ impl Endpoints<'_> {
             payload: [payload, &[]],
             ..PacketBuilder::for_plain_header(self.get_plain_tuple(flow), &header)
         };
-        self.queues[Link::Outside as usize].push_plain(&packet);
+        self.queues[Side::Outside as usize].push_plain(&packet);
     }
 
     /// Handles an Ethernet `frame` with a TCP packet that is not encapsulated.
-    pub(super) fn handle_tcp_frame(&mut self, link: Link, frame: &[u8]) {
-        self.handle_tcp_packet(link, None, &frame[ETHERNET_HEADER_LENGTH..]);
+    pub(super) fn handle_tcp_frame(&mut self, side: Side, frame: &[u8]) {
+        self.handle_tcp_packet(side, None, &frame[ETHERNET_HEADER_LENGTH..]);
         self.counts[1] += 1;
     }
 
@@ -63,7 +63,7 @@ impl Endpoints<'_> {
     pub(super) fn handle_plain_frame(&mut self, arrival: &Arrival<'_>, frame: &Frame<'_>) {
         match *frame {
             Frame::Plain { packet, .. } | Frame::PlainSyn { packet, .. } => {
-                self.handle_tcp_packet(Link::Inside, Some(arrival.destination), packet)
+                self.handle_tcp_packet(Side::Inside, Some(arrival.destination), packet)
             }
             // The packet that follows shows whether this backend is the holder.
             Frame::PlainQuery { lookup_id, .. } => {
@@ -72,7 +72,7 @@ impl Endpoints<'_> {
                     self.lane_index as u8,
                     Frame::PlainAnswer { lookup_id, claim },
                 );
-                let queue = &mut self.queues[Link::Inside as usize];
+                let queue = &mut self.queues[Side::Inside as usize];
                 queue.push(arrival.destination, arrival.source, &answer);
             }
             _ => panic!("{} received {frame:?}", arrival.destination),
@@ -82,7 +82,7 @@ impl Endpoints<'_> {
     /// `underlay_address` is that of the backend, if `bytes` were in a datagram.
     fn handle_tcp_packet(
         &mut self,
-        link: Link,
+        side: Side,
         underlay_address: Option<SocketAddrV4>,
         bytes: &[u8],
     ) {
@@ -92,20 +92,20 @@ impl Endpoints<'_> {
             packet.verify_checksums().unwrap();
         }
         let underlay = underlay_address.map(|address| (address, self.create_backend_header()));
-        match (self.load.options.workload.opens_connections(), link) {
-            (true, Link::Outside) => return self.answer_as_device(None, packet),
-            (true, Link::Inside) => return self.answer_as_backend(underlay, packet),
+        match (self.load.options.workload.opens_connections(), side) {
+            (true, Side::Outside) => return self.answer_as_device(None, packet),
+            (true, Side::Inside) => return self.answer_as_backend(underlay, packet),
             (false, _) => {}
         }
         let header = packet.parse_header().unwrap();
-        let number = match link {
+        let number = match side {
             _ if !packet.payload.is_empty() => u64::read(&mut &*packet.payload).unwrap(),
-            Link::Inside => header.sequence.0.into(),
-            Link::Outside => (header.acknowledgment.0 - 1).into(),
+            Side::Inside => header.sequence.0.into(),
+            Side::Outside => (header.acknowledgment.0 - 1).into(),
         };
         let (flow, payload) = self.derive_request(number);
         assert!(header.flags.contains(TcpFlags::SYN) || packet.payload == payload);
-        if link == Link::Outside {
+        if side == Side::Outside {
             assert_eq!(packet.tuple, self.get_plain_tuple(flow).reverse());
             return self.count_reply(number);
         }
@@ -119,7 +119,7 @@ impl Endpoints<'_> {
         let expected = self.load.flows.bindings[flow as usize].get_or_init(|| binding);
         assert_eq!(&binding, expected, "flow {flow} has moved");
         let answer = create_answer(&header, packet, header.flags);
-        self.push_answer(link, underlay, packet, &answer, packet.payload);
+        self.push_answer(side, underlay, packet, &answer, packet.payload);
     }
 
     /// Sends `packet` from the backend at `source` to a device without an agent, through Pumice.
@@ -129,6 +129,6 @@ impl Endpoints<'_> {
             packet: &packet.to_vec(),
         };
         let route = create_route(source, self.create_backend_header());
-        self.outboxes[Link::Inside as usize].push_frame(&route, &frame);
+        self.outboxes[Side::Inside as usize].push_frame(&route, &frame);
     }
 }

@@ -12,7 +12,7 @@ use pumice_wire::{
 use super::Binding;
 use super::frames::Arrival;
 use super::generator::{Endpoints, create_route};
-use crate::Link;
+use crate::Side;
 
 /// What the endpoints of a load know of its flows, by flow number.
 #[derive(Clone, Debug)]
@@ -69,7 +69,7 @@ impl Endpoints<'_> {
             signer: Some(&self.load.backends[usize::from(backend_number) - 1].0.signer),
             ..create_route(arrival.destination, self.create_backend_header())
         };
-        self.outboxes[Link::Inside as usize].push_frame(&route, &flows.create_backup_frame(flow));
+        self.outboxes[Side::Inside as usize].push_frame(&route, &flows.create_backup_frame(flow));
     }
 
     /// The acknowledgment's sequence number is `flow`.
@@ -82,7 +82,7 @@ impl Endpoints<'_> {
             payload: [&[], &[]],
         };
         self.push_packet(
-            Link::Outside,
+            Side::Outside,
             (address, self.load.data_address),
             header,
             &packet,

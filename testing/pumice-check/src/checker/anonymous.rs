@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Checker;
-use super::losses::JudgedEnd;
+use super::losses::ClassifiedEnd;
 use crate::random::hash_words;
 use crate::{EndRecord, Micros, Outcome, Promise, Role, SECOND, Side, Summary, Target};
 
@@ -81,7 +81,7 @@ impl Checker<'_> {
     }
 
     /// Lists `end` if it explains an anonymous connection. Its own verdict must be complete.
-    pub(super) fn record_broken_opener(&mut self, end: &JudgedEnd) {
+    pub(super) fn record_broken_opener(&mut self, end: &ClassifiedEnd) {
         let (record, summary) = (end.record, &mut self.summary);
         if record.side == Side::Opener
             && record.established_at.is_some()
@@ -121,7 +121,7 @@ impl Checker<'_> {
 impl Summary {
     /// Counts each anonymous connection under P2, unless its flow already counts under P1. An opener
     /// explains one connection at most.
-    pub(crate) fn judge_anonymous_connections(&mut self) {
+    pub(crate) fn evaluate_anonymous_connections(&mut self) {
         let mut evidence = std::mem::take(&mut self.anonymous);
         let defect = match evidence.unlisted_opener_count {
             0 => "which no opener used".into(),

@@ -1,14 +1,14 @@
 //! The verdict on one end: P1 if it had no cause to fail, P5 if it had.
 
 use super::Checker;
-use super::losses::{JudgedEnd, Loss, LossKind};
+use super::losses::{ClassifiedEnd, Loss, LossKind};
 use crate::histogram::to_millis;
 use crate::storm::ADMISSION_BOUND;
 use crate::summary::BIN_WIDTH;
 use crate::{Action, EndRecord, NEVER, Operation, Outcome, Promise, Side, Sweep};
 
 impl Checker<'_> {
-    pub(super) fn check_end(&mut self, end: &JudgedEnd) {
+    pub(super) fn check_end(&mut self, end: &ClassifiedEnd) {
         let record = end.record;
         if record.side == Side::Opener {
             self.count_opener(end);
@@ -43,7 +43,7 @@ impl Checker<'_> {
         }
     }
 
-    fn check_intact_end(&mut self, end: &JudgedEnd) {
+    fn check_intact_end(&mut self, end: &ClassifiedEnd) {
         let record = end.record;
         let defect = match record.outcome {
             Outcome::Closed if self.is_close_expected(end) => return,
@@ -66,7 +66,7 @@ impl Checker<'_> {
         }
     }
 
-    fn check_end_after_loss(&mut self, end: &JudgedEnd, loss: Loss) {
+    fn check_end_after_loss(&mut self, end: &ClassifiedEnd, loss: Loss) {
         let record = end.record;
         let is_drained = matches!(loss.kind, LossKind::PeerStopped(_, Action::Drain));
         if matches!(record.outcome, Outcome::Closed | Outcome::UnexpectedEof) {
@@ -110,7 +110,7 @@ impl Checker<'_> {
         }
     }
 
-    fn is_close_expected(&self, end: &JudgedEnd) -> bool {
+    fn is_close_expected(&self, end: &ClassifiedEnd) -> bool {
         let is_finished = match self.schedule.get_class(end.flow).is_short() {
             true => end.record.completed_exchanges > 0,
             false => matches!(end.record.sweep, Sweep::Completed | Sweep::Answered),
@@ -118,13 +118,13 @@ impl Checker<'_> {
         is_finished && end.record.pending_exchanges == 0
     }
 
-    fn is_sweep_missing(&self, end: &JudgedEnd) -> bool {
+    fn is_sweep_missing(&self, end: &ClassifiedEnd) -> bool {
         !self.schedule.get_class(end.flow).is_short()
             && self.schedule.get_sweep_initiator(end.flow) == end.record.side
             && end.record.sweep != Sweep::Completed
     }
 
-    fn is_forget_logged(&self, end: &JudgedEnd) -> bool {
+    fn is_forget_logged(&self, end: &ClassifiedEnd) -> bool {
         self.faults.flow_faults.iter().any(|fault| {
             matches!(&fault.operation, Operation::Forget { flows, sides, .. }
                 if flows.contains(end.flow) && sides.contains(end.record.side))
@@ -133,13 +133,13 @@ impl Checker<'_> {
 
     /// Counts a flow at its opener, or at its acceptor when the opener is gone, so that it is
     /// counted once over all hosts.
-    fn count_reset(&mut self, end: &JudgedEnd) {
+    fn count_reset(&mut self, end: &ClassifiedEnd) {
         let is_peer_gone = end.loss.is_some_and(|loss| loss.kind != LossKind::Damage);
         let is_counted = end.record.side == Side::Opener || is_peer_gone;
         self.summary.classes[end.flow.class()].flows.reset += u64::from(is_counted);
     }
 
-    fn count_opener(&mut self, end: &JudgedEnd) {
+    fn count_opener(&mut self, end: &ClassifiedEnd) {
         let record = end.record;
         self.count_offered_flow(end);
         let scheduled_at = self.schedule.get_open_time(end.flow).min(record.opened_at);
@@ -187,7 +187,7 @@ impl Checker<'_> {
     pub(super) fn report_end(
         &mut self,
         promise: Promise,
-        end: &JudgedEnd,
+        end: &ClassifiedEnd,
         defect: impl std::fmt::Display,
     ) {
         let EndRecord {

@@ -1,13 +1,13 @@
 //! The exchanges that one end started: latencies, P4 and the sweep's time limit.
 
-use super::losses::JudgedEnd;
+use super::losses::ClassifiedEnd;
 use super::{Checker, RECOVERY_BOUND};
 use crate::summary::BurstSummary;
 use crate::{ExchangeKind, ExchangeRecord, Promise, to_micros};
 
 impl Checker<'_> {
     /// `exchanges` are in order of completion, unfinished ones last.
-    pub(super) fn check_exchanges(&mut self, end: &JudgedEnd, exchanges: &[ExchangeRecord]) {
+    pub(super) fn check_exchanges(&mut self, end: &ClassifiedEnd, exchanges: &[ExchangeRecord]) {
         let mut stalled_until = 0;
         for exchange in exchanges {
             self.check_completion(end, exchange);
@@ -52,7 +52,7 @@ impl Checker<'_> {
         }
     }
 
-    fn check_completion(&mut self, end: &JudgedEnd, exchange: &ExchangeRecord) {
+    fn check_completion(&mut self, end: &ClassifiedEnd, exchange: &ExchangeRecord) {
         let Some(completed_at) = exchange.completed_at else {
             if end.loss.is_none()
                 && end.own_stop.is_none()

@@ -37,7 +37,7 @@ struct TargetFaults {
     pauses: Vec<Span>,
     isolations: Vec<Span>,
     /// Spans without a running process.
-    absences: Vec<Span>,
+    downtimes: Vec<Span>,
 }
 
 impl TargetFaults {
@@ -63,9 +63,9 @@ impl TargetFaults {
                 } else {
                     started_at
                 };
-                open_span(&mut self.absences, absent_from);
+                open_span(&mut self.downtimes, absent_from);
                 if !matches!(action, Action::Kill | Action::Drain) {
-                    close_span(&mut self.absences, finished_at);
+                    close_span(&mut self.downtimes, finished_at);
                     self.lifetimes.push(Lifetime {
                         start: transition,
                         stop: None,
@@ -146,7 +146,7 @@ impl FaultIndex {
             let target_faults = targets.entry(target).or_insert_with(|| {
                 let mut initial = TargetFaults::default();
                 match is_added {
-                    true => open_span(&mut initial.absences, 0),
+                    true => open_span(&mut initial.downtimes, 0),
                     false => initial.lifetimes.push(FIRST_LIFETIME),
                 }
                 initial
@@ -210,7 +210,7 @@ impl FaultIndex {
     /// Whether `target` was paused, isolated or not running at some time in `window`.
     pub(crate) fn was_unavailable(&self, target: Target, window: &Span) -> bool {
         self.targets.get(&target).is_some_and(|faults| {
-            let mut spans = faults.iter_outages().chain(&faults.absences);
+            let mut spans = faults.iter_outages().chain(&faults.downtimes);
             spans.any(|span| overlaps(span, window))
         })
     }
@@ -255,7 +255,7 @@ fn find_cluster_outages(targets: &BTreeMap<Target, TargetFaults>, initial_count:
         available_count += i64::from(target.index >= initial_count);
         let spans = faults
             .iter_outages()
-            .chain(&faults.absences)
+            .chain(&faults.downtimes)
             .cloned()
             .collect();
         for span in join_spans(spans, 0) {

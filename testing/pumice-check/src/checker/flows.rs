@@ -1,18 +1,18 @@
 //! The records of one flow: supersedes provisional ones and compares the ends (P2).
 
 use super::Checker;
-use super::losses::JudgedEnd;
+use super::losses::ClassifiedEnd;
 use crate::random::hash_words;
 use crate::{EndRecord, ExchangeRecord, FlowId, Outcome, Promise, Role, Side};
 
 impl<'a> Checker<'a> {
-    /// `judged_ends` is a buffer that calls share.
+    /// `classified_ends` is a buffer that calls share.
     pub(super) fn check_flow(
         &mut self,
         flow: FlowId,
         records: &'a [EndRecord],
         exchanges: &mut [ExchangeRecord],
-        judged_ends: &mut Vec<JudgedEnd<'a>>,
+        classified_ends: &mut Vec<ClassifiedEnd<'a>>,
     ) {
         let is_superseded = |record: &EndRecord| {
             record.outcome == Outcome::Provisional
@@ -24,14 +24,14 @@ impl<'a> Checker<'a> {
                 })
         };
         let latest = || records.iter().filter(|record| !is_superseded(record));
-        judged_ends.clear();
-        judged_ends.extend(latest().map(|record| {
+        classified_ends.clear();
+        classified_ends.extend(latest().map(|record| {
             let other =
                 latest().find(|other| other.side != record.side && other.session == record.session);
-            self.judge_end(flow, record, other)
+            self.classify_end(flow, record, other)
         }));
 
-        for end in judged_ends.iter() {
+        for end in classified_ends.iter() {
             self.check_end(end);
             self.check_late_acknowledgements(end);
             self.check_window_updates(end);
@@ -50,7 +50,7 @@ impl<'a> Checker<'a> {
         for side in [Side::Opener, Side::Acceptor] {
             let first = exchanges.partition_point(|exchange| exchange.side < side);
             let last = exchanges.partition_point(|exchange| exchange.side <= side);
-            match judged_ends.iter().find(|end| end.record.side == side) {
+            match classified_ends.iter().find(|end| end.record.side == side) {
                 Some(end) => {
                     self.check_exchanges(end, &exchanges[first..last]);
                     self.count_offered_exchanges(end, &exchanges[first..last]);
@@ -59,10 +59,10 @@ impl<'a> Checker<'a> {
                 None => {}
             }
         }
-        (judged_ends.iter()).for_each(|end| self.record_broken_opener(end));
+        (classified_ends.iter()).for_each(|end| self.record_broken_opener(end));
     }
 
-    fn compare_with_other_records(&mut self, end: &JudgedEnd, records: &[EndRecord]) {
+    fn compare_with_other_records(&mut self, end: &ClassifiedEnd, records: &[EndRecord]) {
         let record = end.record;
         if record.side == Side::Acceptor && !self.is_destination(end.flow, record.endpoint.target) {
             self.report_end(Promise::P2, end, "is not a destination of this flow");
@@ -107,7 +107,7 @@ impl<'a> Checker<'a> {
     }
 
     /// An end that finished an exchange proves that the other end existed.
-    fn check_counterpart(&mut self, end: &JudgedEnd, records: &[EndRecord]) {
+    fn check_counterpart(&mut self, end: &ClassifiedEnd, records: &[EndRecord]) {
         if end.record.completed_exchanges == 0
             || records.iter().any(|other| other.side != end.record.side)
         {
@@ -133,7 +133,7 @@ impl<'a> Checker<'a> {
 
     /// The digest covers flows that no endpoint fault or flow fault can have touched, which both
     /// ends can decide alone. P1 then requires both ends to exist.
-    fn add_to_digest(&mut self, end: &JudgedEnd) {
+    fn add_to_digest(&mut self, end: &ClassifiedEnd) {
         let record = end.record;
         let Some(peer) = end
             .peer

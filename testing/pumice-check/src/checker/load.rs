@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Checker;
 use super::faults::FaultIndex;
-use super::losses::JudgedEnd;
+use super::losses::ClassifiedEnd;
 use crate::{
     Action, Burst, Direction, ExchangeKind, ExchangeRecord, FlowId, Micros, NEVER, Operation,
     Outcome, Role, RunLog, SECOND, Schedule, Summary,
@@ -46,7 +46,7 @@ fn is_opener_stopped(schedule: &Schedule, faults: &FaultIndex, flow: FlowId) -> 
 }
 
 impl Checker<'_> {
-    pub(super) fn count_offered_flow(&mut self, opener: &JudgedEnd) {
+    pub(super) fn count_offered_flow(&mut self, opener: &ClassifiedEnd) {
         if is_opener_stopped(self.schedule, self.faults, opener.flow) {
             return;
         }
@@ -60,7 +60,7 @@ impl Checker<'_> {
 
     pub(super) fn count_offered_exchanges(
         &mut self,
-        end: &JudgedEnd,
+        end: &ClassifiedEnd,
         exchanges: &[ExchangeRecord],
     ) {
         let (flow, record) = (end.flow, end.record);

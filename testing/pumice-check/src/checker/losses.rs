@@ -9,7 +9,7 @@ use crate::{
 
 /// An end with what the schedule and the fault log say about it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct JudgedEnd<'a> {
+pub(super) struct ClassifiedEnd<'a> {
     pub flow: FlowId,
     pub record: &'a EndRecord,
     pub peer: Option<Peer>,
@@ -18,7 +18,7 @@ pub(super) struct JudgedEnd<'a> {
     pub loss: Option<Loss>,
 }
 
-impl JudgedEnd<'_> {
+impl ClassifiedEnd<'_> {
     pub(super) fn iter_targets(&self) -> impl Iterator<Item = Target> {
         [self.record.endpoint.target]
             .into_iter()
@@ -76,12 +76,12 @@ pub(super) enum LossKind {
 
 impl Checker<'_> {
     /// `other` is the other end of the same session, if it is on this host.
-    pub(super) fn judge_end<'r>(
+    pub(super) fn classify_end<'r>(
         &self,
         flow: FlowId,
         record: &'r EndRecord,
         other: Option<&EndRecord>,
-    ) -> JudgedEnd<'r> {
+    ) -> ClassifiedEnd<'r> {
         let peer = (other.map(|other| other.endpoint.into()))
             .or(record.peer)
             .or_else(|| self.get_scheduled_peer(flow, record.side));
@@ -108,7 +108,7 @@ impl Checker<'_> {
         let loss = loss.filter(|loss| {
             loss.started_at <= record.ended_at || record.outcome == Outcome::Provisional
         });
-        JudgedEnd {
+        ClassifiedEnd {
             flow,
             record,
             peer,
@@ -254,7 +254,7 @@ impl Checker<'_> {
     }
 
     /// Returns when the end must have been reset, or `None` if neither end has sent since the loss.
-    pub(super) fn get_reset_deadline(&self, end: &JudgedEnd, loss: Loss) -> Option<Micros> {
+    pub(super) fn get_reset_deadline(&self, end: &ClassifiedEnd, loss: Loss) -> Option<Micros> {
         let rst_deadline = loss.finished_at + self.get_round_trip(end) + RECOVERY_BOUND;
         let must_get_rst = loss.kind == LossKind::PeerAborted
             && loss.is_certain
@@ -268,7 +268,7 @@ impl Checker<'_> {
     }
 
     /// Returns when the end's own packets must have drawn a reset, if it has sent any since the loss.
-    fn get_denial_deadline(&self, end: &JudgedEnd, loss: Loss) -> Option<Micros> {
+    fn get_denial_deadline(&self, end: &ClassifiedEnd, loss: Loss) -> Option<Micros> {
         let unanswered = end.record.unanswered?;
         let ended_at = end.record.ended_at;
         let short_deadline = self

@@ -18,7 +18,7 @@ mod tuples;
 use std::collections::HashMap;
 
 use faults::FaultIndex;
-use losses::JudgedEnd;
+use losses::ClassifiedEnd;
 
 use crate::{
     DropRecord, EndRecord, History, LateAcknowledgementRecord, Micros, Report, SECOND,
@@ -61,7 +61,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         .exchanges
         .chunk_by_mut(|a, b| a.flow == b.flow)
         .peekable();
-    let mut judged_ends = Vec::new();
+    let mut classified_ends = Vec::new();
     for ends in history.ends.chunk_by(|a, b| a.flow == b.flow) {
         let Some(flow) = ends[0].flow else {
             ends.iter()
@@ -77,7 +77,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
                 flow,
                 ends,
                 flow_exchanges.unwrap_or_default(),
-                &mut judged_ends,
+                &mut classified_ends,
             );
         } else {
             checker.report_unknown_flow(&ends[0]);
@@ -134,7 +134,7 @@ struct Checker<'a> {
 
 impl Checker<'_> {
     /// Whether the flow's path was down for longer than the promises assume.
-    fn has_long_outage(&self, end: &JudgedEnd) -> bool {
+    fn has_long_outage(&self, end: &ClassifiedEnd) -> bool {
         let lifetime = end.record.opened_at..end.record.ended_at;
         self.faults
             .has_long_outage(end.iter_targets(), &lifetime, self.user_timeout)

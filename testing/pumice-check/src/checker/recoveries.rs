@@ -1,7 +1,7 @@
 //! P4: the waits that it bounds, and the waivers that excuse them.
 
 use super::faults::Span;
-use super::losses::JudgedEnd;
+use super::losses::ClassifiedEnd;
 use super::{Checker, RECOVERY_BOUND};
 use crate::histogram::to_millis;
 use crate::{ExchangeRecord, GatewayPath, Micros, Promise, Role, Target, Waiver};
@@ -20,7 +20,11 @@ impl Checker<'_> {
     }
 
     /// Judges the request of a stalled exchange, and adds it to `recovery_ms`.
-    pub(super) fn check_request_recovery(&mut self, end: &JudgedEnd, exchange: &ExchangeRecord) {
+    pub(super) fn check_request_recovery(
+        &mut self,
+        end: &ClassifiedEnd,
+        exchange: &ExchangeRecord,
+    ) {
         let Some(first_live_at) = exchange.first_live_at else {
             return;
         };
@@ -34,7 +38,7 @@ impl Checker<'_> {
     }
 
     /// Judges the responses, the later bytes of requests and the FIN that `end` sent.
-    pub(super) fn check_late_acknowledgements(&mut self, end: &JudgedEnd) {
+    pub(super) fn check_late_acknowledgements(&mut self, end: &ClassifiedEnd) {
         let key = (end.flow, end.record.side);
         for wait in find_equal_range(self.late_acknowledgements, key, |wait| {
             (wait.flow, wait.side)
@@ -51,7 +55,7 @@ impl Checker<'_> {
     }
 
     /// Judges the window updates that the peer of `end` sent while `end` saw a closed window.
-    pub(super) fn check_window_updates(&mut self, end: &JudgedEnd) {
+    pub(super) fn check_window_updates(&mut self, end: &ClassifiedEnd) {
         let windows = find_equal_range(self.windows, end.record.session, |window| window.session);
         let peer_windows = windows
             .iter()
@@ -66,7 +70,7 @@ impl Checker<'_> {
     }
 
     /// Returns why the flow of `end` need not meet a bound that runs through `window`, if it need not.
-    pub(super) fn find_waiver(&self, end: &JudgedEnd, window: &Span) -> Option<Waiver> {
+    pub(super) fn find_waiver(&self, end: &ClassifiedEnd, window: &Span) -> Option<Waiver> {
         let is_unavailable = |target| self.faults.was_unavailable(target, window);
         (end.iter_targets()
             .any(is_unavailable)
@@ -80,17 +84,17 @@ impl Checker<'_> {
     }
 
     /// Returns the waiver of the flow's first dropped packet in `window`, its end included.
-    pub(super) fn find_drop(&self, end: &JudgedEnd, window: &Span) -> Option<Waiver> {
+    pub(super) fn find_drop(&self, end: &ClassifiedEnd, window: &Span) -> Option<Waiver> {
         let drops = find_equal_range(self.drops, end.record.session, |drop| drop.session);
         let first = drops.get(drops.partition_point(|drop| drop.at < window.start))?;
         (first.at <= window.end).then_some(first.waiver)
     }
 
-    pub(super) fn get_round_trip(&self, end: &JudgedEnd) -> Micros {
+    pub(super) fn get_round_trip(&self, end: &ClassifiedEnd) -> Micros {
         (self.schedule.scenario()).get_round_trip(self.schedule.get_class(end.flow))
     }
 
-    fn check_wait(&mut self, end: &JudgedEnd, wait: Span, subject: &str) {
+    fn check_wait(&mut self, end: &ClassifiedEnd, wait: Span, subject: &str) {
         let deadline = wait.start + self.get_round_trip(end) + RECOVERY_BOUND;
         if wait.end <= deadline {
             return;

@@ -2,7 +2,7 @@
 
 use super::Checker;
 use super::faults::Span;
-use super::losses::JudgedEnd;
+use super::losses::ClassifiedEnd;
 use crate::{FlowId, Promise, Side, Tuple};
 
 /// The span in which a flow was certainly live on a public tuple.
@@ -13,7 +13,7 @@ pub(super) struct TupleUse {
 }
 
 impl Checker<'_> {
-    pub(super) fn record_tuple_use(&mut self, end: &JudgedEnd) {
+    pub(super) fn record_tuple_use(&mut self, end: &ClassifiedEnd) {
         let mut live_limit = end.get_live_limit();
         // After damage, an idle acceptor may outlive an opener that was reset.
         if let Some(loss) = end

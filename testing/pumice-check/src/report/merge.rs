@@ -47,7 +47,7 @@ pub fn merge_summaries(mut summaries: Vec<Summary>) -> Result<Report, ScenarioEr
     {
         return Err(create_error("a summary does not match its scenario"));
     }
-    merged.judge_anonymous_connections();
+    merged.evaluate_anonymous_connections();
     let host_count = merged.log.host_count;
     if hosts.iter().copied().eq(0..host_count) {
         compare_digests(&mut merged);

@@ -30,13 +30,13 @@ impl FaultLog {
         }
     }
 
-    pub fn note_stopped(&mut self, Notice { event, at }: Notice) {
+    pub fn record_stop(&mut self, Notice { event, at }: Notice) {
         let stopped_at = &mut self.times[event].stopped_at;
         *stopped_at = (*stopped_at).max(Some(at));
         self.changed_events.insert(event);
     }
 
-    pub fn note_applied(&mut self, Notice { event, at }: Notice) {
+    pub fn record_application(&mut self, Notice { event, at }: Notice) {
         let applied_at = &mut self.times[event].applied_at;
         *applied_at = (*applied_at).max(Some(at));
         self.changed_events.insert(event);

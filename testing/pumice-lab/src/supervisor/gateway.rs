@@ -118,7 +118,7 @@ impl GatewaySlot {
                 ));
             };
             if lifetime.is_drained {
-                context.fault_log.note_stopped(Notice {
+                context.fault_log.record_stop(Notice {
                     event,
                     at: context.get_time(),
                 });

@@ -274,7 +274,7 @@ impl<'a> Supervisor<'a> {
             self.reconcile_slots()?;
         }
         if now >= next_send {
-            self.inform_peers(now);
+            self.notify_peers(now);
         }
         if is_poll_due {
             self.next_poll = now + POLL_INTERVAL;
@@ -305,7 +305,7 @@ impl<'a> Supervisor<'a> {
 
     /// Tells the other supervisors of faults, of the candidates of an imminent burst, and after
     /// the sweep whether this machine is settled.
-    fn inform_peers(&mut self, now: Instant) {
+    fn notify_peers(&mut self, now: Instant) {
         let (plan, time) = (&self.context.placement.plan, self.context.get_time());
         let events = plan.schedule.events().iter().enumerate();
         let mut current: Vec<_> = (events.skip(self.context.applied_event_count))
@@ -377,7 +377,7 @@ impl<'a> Supervisor<'a> {
             }
             if action != Action::Drain {
                 let at = self.context.get_time();
-                self.context.fault_log.note_stopped(Notice { event, at });
+                self.context.fault_log.record_stop(Notice { event, at });
             }
         }
         Ok(self.context.applied_event_count > first_event)
@@ -415,7 +415,7 @@ impl<'a> Supervisor<'a> {
                 }
                 if let Some(event) = lifetime.start_event.filter(|_| was_starting && is_ready) {
                     let at = context.convert_instant(read_at);
-                    context.fault_log.note_applied(Notice { event, at });
+                    context.fault_log.record_application(Notice { event, at });
                 }
             }
             Input::Update(Update::Status {
@@ -428,8 +428,8 @@ impl<'a> Supervisor<'a> {
                     slot.statuses.insert((generation, worker), status);
                 }
             }
-            Input::Update(Update::Stopped(notice)) => context.fault_log.note_stopped(notice),
-            Input::Update(Update::Applied(notice)) => context.fault_log.note_applied(notice),
+            Input::Update(Update::Stopped(notice)) => context.fault_log.record_stop(notice),
+            Input::Update(Update::Applied(notice)) => context.fault_log.record_application(notice),
             Input::Update(Update::Usage {
                 cpu_s,
                 peak_rss_bytes,

@@ -76,7 +76,7 @@ impl Adapter {
             return Ok(());
         };
         if self.injected_count >= self.injection_limit {
-            self.wait_for_room(socket)?;
+            self.wait_for_ring_space(socket)?;
         }
         self.injected_count += 1;
         self.frame_count += 1;
@@ -84,7 +84,7 @@ impl Adapter {
     }
 
     /// Forwards the gateway's output until its receive ring has room.
-    fn wait_for_room(&mut self, socket: &mut TrunkSocket) -> io::Result<()> {
+    fn wait_for_ring_space(&mut self, socket: &mut TrunkSocket) -> io::Result<()> {
         let deadline = read_clock() + RING_TIMEOUT;
         loop {
             self.read_source(socket);

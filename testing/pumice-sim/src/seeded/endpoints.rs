@@ -39,8 +39,8 @@ impl Process for LoadEndpoint<'_> {
         let (time, first_sent_index) = (self.host.get_time(now), outbox.len());
         for datagram in inbox {
             if let Some(monitor) = &mut self.window_monitor {
-                for session_id in monitor.note_received(time, datagram) {
-                    self.host.note_closed_window(now, session_id);
+                for session_id in monitor.record_received(time, datagram) {
+                    self.host.record_closed_window(now, session_id);
                 }
             }
             self.host
@@ -62,7 +62,7 @@ impl Process for LoadEndpoint<'_> {
         });
         if let Some(monitor) = &mut self.window_monitor {
             (outbox[first_sent_index..].iter())
-                .for_each(|datagram| monitor.note_sent(time, datagram));
+                .for_each(|datagram| monitor.record_sent(time, datagram));
         }
     }
 

@@ -90,7 +90,7 @@ impl Disturbance {
 }
 
 /// A delay up to this is ordinary reordering, and exempts nothing.
-const MAX_HARMLESS_DELAY: Micros = 20_000;
+const MAX_REORDERING_DELAY: Micros = 20_000;
 /// No load needs nearly this many, so reaching it shows a loop of answers.
 const MAX_DATAGRAM_COUNT: u64 = 100_000;
 
@@ -194,7 +194,7 @@ impl Network for FaultyNetwork {
                 }
             }
         }
-        if extra_delay > MAX_HARMLESS_DELAY {
+        if extra_delay > MAX_REORDERING_DELAY {
             self.loss_log.record_loss(now..now + extra_delay, &datagram);
         }
         deliver(self.latency + extra_delay, datagram);

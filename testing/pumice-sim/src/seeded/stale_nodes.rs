@@ -179,7 +179,7 @@ impl Run<'_> {
 
     /// The refusals for lack of a listener, unless a fault may have hidden the one that listens.
     pub fn list_needless_refusals(&self) -> Vec<String> {
-        let is_hiding = |event: &Event| {
+        let hides_listener = |event: &Event| {
             event.targets.iter().any(|target| match target.role {
                 Role::Gateway => matches!(event.action, Action::Pause | Action::Isolate),
                 role => role == Role::Backend,
@@ -189,7 +189,7 @@ impl Run<'_> {
         let is_listener_visible = script.tuning.stale_node == Some(StaleNode::DeadServers)
             && script.get_max_loss().is_none()
             && script.get_max_delay() == 0
-            && !script.scenario.events.iter().any(is_hiding);
+            && !script.scenario.events.iter().any(hides_listener);
         (self.cluster.network.not_listening_times.iter())
             .filter(|_| is_listener_visible)
             .map(|at| format!("a connect was refused at {at} µs, although backend:0 listens"))

@@ -23,7 +23,7 @@ impl Run<'_> {
         for &(_, id) in &superseded_hosts {
             self.finish_host(id, Outcome::Died);
         }
-        let mut result = self.judge_history();
+        let mut result = self.evaluate_history();
         self.cluster.network.disturbances.clear();
 
         // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts, and
@@ -187,7 +187,7 @@ impl Run<'_> {
         }
     }
 
-    fn judge_history(&mut self) -> SeedResult {
+    fn evaluate_history(&mut self) -> SeedResult {
         self.record_strays();
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
             self.record_overflows(id);

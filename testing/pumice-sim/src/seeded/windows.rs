@@ -27,13 +27,13 @@ impl WindowMonitor {
         }
     }
 
-    pub fn note_sent(&mut self, time: Micros, datagram: &Datagram) {
-        self.note_windows(time, datagram, self.side);
+    pub fn record_sent(&mut self, time: Micros, datagram: &Datagram) {
+        self.record_windows(time, datagram, self.side);
     }
 
     /// Returns the sessions for which `datagram` has a window of 0.
-    pub fn note_received(&mut self, time: Micros, datagram: &Datagram) -> Vec<SessionId> {
-        let sessions = self.note_windows(time, datagram, self.side.opposite());
+    pub fn record_received(&mut self, time: Micros, datagram: &Datagram) -> Vec<SessionId> {
+        let sessions = self.record_windows(time, datagram, self.side.opposite());
         self.zero_window_count += sessions.len() as u64;
         sessions
     }
@@ -41,12 +41,17 @@ impl WindowMonitor {
     /// Removes and returns the records, with one for each window that is still closed.
     pub fn take_records(&mut self) -> Vec<WindowRecord> {
         while let Some((&key, _)) = self.closed_windows.first_key_value() {
-            self.note_open_window(key, NEVER);
+            self.record_open_window(key, NEVER);
         }
         std::mem::take(&mut self.records)
     }
 
-    fn note_windows(&mut self, time: Micros, datagram: &Datagram, reader: Side) -> Vec<SessionId> {
+    fn record_windows(
+        &mut self,
+        time: Micros,
+        datagram: &Datagram,
+        reader: Side,
+    ) -> Vec<SessionId> {
         let mut closed_sessions = Vec::new();
         for packet in datagram.iter_packets() {
             let (Ok(header), Ok(option)) = (packet.parse_header(), packet.get_session_option())
@@ -58,13 +63,13 @@ impl WindowMonitor {
                 self.closed_windows.entry(key).or_insert(time);
                 closed_sessions.push(option.session_id);
             } else {
-                self.note_open_window(key, time);
+                self.record_open_window(key, time);
             }
         }
         closed_sessions
     }
 
-    fn note_open_window(&mut self, key @ (session, reader): (u64, Side), opened_at: Micros) {
+    fn record_open_window(&mut self, key @ (session, reader): (u64, Side), opened_at: Micros) {
         if let Some(closed_at) = self.closed_windows.remove(&key) {
             let is_sent = reader == self.side;
             self.records.push(WindowRecord {

@@ -28,7 +28,7 @@ enum Rule {
 enum Address {
     First,
     Second,
-    Stranger,
+    UnknownSender,
 }
 
 /// A record's address and counter, or a segment's source and counter.
@@ -140,7 +140,7 @@ impl Model for Migration {
     fn next_state(&self, old: &State, action: Action) -> Option<State> {
         let mut state = old.clone();
         let stolen = Version {
-            address: Address::Stranger,
+            address: Address::UnknownSender,
             counter: MAX_COUNTER,
         };
         match action {
@@ -181,12 +181,12 @@ impl Model for Migration {
             {
                 state.cache = Some(version)
             }
-            Action::Replay(claim) => self.handle_proof(&mut state, Address::Stranger, claim),
+            Action::Replay(claim) => self.handle_proof(&mut state, Address::UnknownSender, claim),
             Action::Forge if !self.has_rule(Rule::ProofNeedsNonce) => {
-                self.handle_proof(&mut state, Address::Stranger, stolen)
+                self.handle_proof(&mut state, Address::UnknownSender, stolen)
             }
             Action::RelayChallenge if !self.has_rule(Rule::DeviceAnswersOnlyGateways) => {
-                self.handle_proof(&mut state, Address::Stranger, stolen)
+                self.handle_proof(&mut state, Address::UnknownSender, stolen)
             }
             _ => {}
         }
@@ -196,7 +196,7 @@ impl Model for Migration {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NO_TAKEOVER, |_, state: &State| {
-                state.holder.address != Address::Stranger
+                state.holder.address != Address::UnknownSender
             }),
             Property::always(HOLDER_IS_CURRENT, |model: &Self, state: &State| {
                 model.find_cached_address(state, state.device.counter) != Some(state.device.address)

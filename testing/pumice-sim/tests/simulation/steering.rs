@@ -111,18 +111,18 @@ fn busy_inside_host_leaves_a_dead_gateway_within_50_ms() {
     cluster.wait_until_ready();
     let connections: Vec<_> = (0..60).map(|_| cluster.connect(client, SERVER)).collect();
     cluster.run_for(SECOND);
-    let stranded: Vec<_> = connections
+    let affected_connections: Vec<_> = connections
         .iter()
         .filter(|connection| cluster.find_gateway(connection.opener) == Some(victim))
         .collect();
-    assert!(stranded.len() > 10);
+    assert!(affected_connections.len() > 10);
 
     cluster.kill(victim);
-    for connection in &stranded {
+    for connection in &affected_connections {
         cluster.send(connection.opener, b"request");
     }
     let elapsed = cluster.wait_until(|cluster| {
-        stranded
+        affected_connections
             .iter()
             .all(|connection| cluster.get_flow(connection.acceptor).received == b"request")
     });

@@ -53,16 +53,16 @@ impl Application<'_> {
 
     fn damage_backups(&mut self, stack: &mut Stack, indices: &[usize], mode: DamageMode) {
         // Each flow gets the backup of the one before it, and the first that of any other flow.
-        let first_donor = (self.flows.iter().rev()).find(|&(index, flow)| {
+        let first_source = (self.flows.iter().rev()).find(|&(index, flow)| {
             Some(&index) != indices.first() && flow.established_at.is_some()
         });
-        let mut donated = first_donor.map(|(_, flow)| stack.get_backup(flow.handle).to_vec());
+        let mut next_backup = first_source.map(|(_, flow)| stack.get_backup(flow.handle).to_vec());
         for &index in indices {
             let handle = self.flows[index].handle;
             let original = stack.get_backup(handle).to_vec();
-            let damaged = match (mode, donated.replace(original.clone())) {
+            let damaged = match (mode, next_backup.replace(original.clone())) {
                 (DamageMode::Delete, _) => Vec::new(),
-                (DamageMode::Swap, Some(donated)) => donated,
+                (DamageMode::Swap, Some(next_backup)) => next_backup,
                 (DamageMode::Corrupt | DamageMode::Swap, _) => self.corrupt_backup(original),
             };
             stack.set_backup(handle, &damaged);

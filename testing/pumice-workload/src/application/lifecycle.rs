@@ -92,7 +92,7 @@ impl Application<'_> {
             EventKind::Closed => {
                 self.read_messages(stack, index);
                 if self.flows.contains(index) {
-                    self.note_fin_acknowledged(index);
+                    self.record_fin_acknowledged(index);
                     let handle = self.remove_flow(stack, index, Outcome::Closed);
                     stack.close(self.now, handle);
                 }
@@ -100,7 +100,7 @@ impl Application<'_> {
             EventKind::Acknowledged
                 if flow.is_shut_down && !stack.is_awaiting_answer(flow.handle) =>
             {
-                self.note_fin_acknowledged(index);
+                self.record_fin_acknowledged(index);
             }
             EventKind::Acknowledged | EventKind::Failed(_) => {}
         }

@@ -80,7 +80,7 @@ struct Opens<'a> {
 ///
 /// Call [`handle_events`](Self::handle_events) after each datagram that the stack takes, and
 /// [`handle_timeout`](Self::handle_timeout) when [`get_deadline`](Self::get_deadline) is due. Report
-/// each traced transmission to [`note_transmission`](Self::note_transmission).
+/// each traced transmission to [`record_transmission`](Self::note_transmission).
 ///
 /// Its tables grow with the scheduled load, which bounds them.
 pub struct Application<'a> {
@@ -257,7 +257,7 @@ impl<'a> Application<'a> {
 
     /// Notes that a segment of the flow in `trace` left at `now` for `gateway`, which is `delay`
     /// away. A device's probe is not a segment.
-    pub fn note_transmission(
+    pub fn record_transmission(
         &mut self,
         now: Instant,
         stack: &Stack,
@@ -324,7 +324,7 @@ impl<'a> Application<'a> {
 
     /// Notes that the peer of the flow with `token` advertised a closed window. That answers a window
     /// probe, though it acknowledges no byte and raises no event.
-    pub fn note_closed_window(&mut self, now: Instant, token: u64) {
+    pub fn record_closed_window(&mut self, now: Instant, token: u64) {
         let time = self.get_time(now);
         if let Some(index) = self.find_index(token) {
             let flow = &mut self.flows[index];
@@ -340,7 +340,7 @@ impl<'a> Application<'a> {
         self.record_if_late(index, first, time);
     }
 
-    fn note_fin_acknowledged(&mut self, index: usize) {
+    fn record_fin_acknowledged(&mut self, index: usize) {
         let flow = &mut self.flows[index];
         // Later transmissions are keepalives, whose answers raise no event.
         let was_acknowledged = std::mem::replace(&mut flow.is_fin_acknowledged, true);

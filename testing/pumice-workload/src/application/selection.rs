@@ -102,7 +102,7 @@ impl<'a> Application<'a> {
                 .scan_index
                 .is_none_or(|scan_index| index < scan_index)
             {
-                self.consider_flow(selection, index);
+                self.evaluate_candidate(selection, index);
             }
         }
         self.selections = selections;
@@ -127,7 +127,7 @@ impl<'a> Application<'a> {
         };
         let end = (first + SCAN_STEP).min(self.flows.capacity());
         for index in first..end {
-            self.consider_flow(selection, index);
+            self.evaluate_candidate(selection, index);
         }
         selection.scan_index = (end < self.flows.capacity()).then_some(end);
         if let (None, Some((event, burst))) = (selection.scan_index, selection.burst)
@@ -139,7 +139,7 @@ impl<'a> Application<'a> {
         }
     }
 
-    fn consider_flow(&mut self, selection: &mut Selection<'_>, index: usize) {
+    fn evaluate_candidate(&mut self, selection: &mut Selection<'_>, index: usize) {
         let schedule = &self.plan.schedule;
         let Some((flow, id)) =
             (self.flows.get(index)).and_then(|flow| Some((flow, flow.get_live_id()?)))

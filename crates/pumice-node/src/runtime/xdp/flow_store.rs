@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pumice_gateway::{FinSource, Locator, Position, Region, Session, SessionStore};
 use pumice_io::xdp::{FinReports, FlowTable};
 use pumice_wire::{EndpointId, Incarnation, SessionId};
-use pumice_xdp::{FlowContainer, FlowEnd, FlowEntry, FlowHeader, Link, PackedIp, Slot};
+use pumice_xdp::{ChainLink, FlowContainer, FlowEnd, FlowEntry, FlowHeader, PackedIp, Slot};
 
 /// Of two sessions with one id, the program matches only the later.
 pub(super) struct FlowStore<const N: usize, V> {
@@ -93,9 +93,9 @@ fn unpack_session<const N: usize>(
     }
 }
 
-fn convert_position(position: Position) -> Link {
+fn convert_position(position: Position) -> ChainLink {
     let (region, index) = position.split();
-    Link::new(region as u32, index as u32)
+    ChainLink::new(region as u32, index as u32)
 }
 
 impl<const N: usize, V: FlowContainer<N>> SessionStore for FlowStore<N, V> {

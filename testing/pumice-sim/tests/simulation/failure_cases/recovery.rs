@@ -170,7 +170,7 @@ fn full_recovery_queue_sheds_new_connections_and_resets_no_flow() {
     let [first, survivor] = cluster.add_gateways();
     let router = Router::install(&mut cluster, first);
     let connections = open_balanced_flows(&mut cluster, 100);
-    let newcomer = cluster.add_device();
+    let new_device = cluster.add_device();
     exchange_all(&mut cluster, &connections);
     cluster.kill(first);
     router.route_all(cluster.get_address(survivor));
@@ -178,7 +178,7 @@ fn full_recovery_queue_sheds_new_connections_and_resets_no_flow() {
     for connection in &connections {
         cluster.send(connection.opener, b"storm");
     }
-    let refused = cluster.start_connect(newcomer, 0, SERVICE);
+    let refused = cluster.start_connect(new_device, 0, SERVICE);
     assert_eq!(
         cluster.wait_for_error(refused),
         FlowError::Refused(RefuseReason::Overloaded)
@@ -192,7 +192,7 @@ fn full_recovery_queue_sheds_new_connections_and_resets_no_flow() {
     exchange_all(&mut cluster, &connections);
     assert!(cluster.sum_counters().get_drop(DropReason::RecoveryFull) > 0);
     assert_no_reset(&cluster);
-    cluster.connect(newcomer, SERVICE);
+    cluster.connect(new_device, SERVICE);
 }
 
 #[test]

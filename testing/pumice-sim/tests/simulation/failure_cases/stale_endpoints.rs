@@ -43,8 +43,8 @@ fn create_cluster(uptime: Micros) -> (TestCluster, [ProcessId; 2], ProcessId, Pr
 }
 
 fn take_snapshot(uptime: Micros) -> VmImage {
-    let (mut twin, _, backend, _) = create_cluster(uptime);
-    VmImage::suspend(&mut twin, backend)
+    let (mut replica, _, backend, _) = create_cluster(uptime);
+    VmImage::suspend(&mut replica, backend)
 }
 
 fn lookup_backend(cluster: &TestCluster, gateway: ProcessId) -> Option<SocketAddr> {

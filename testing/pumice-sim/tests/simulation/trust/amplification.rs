@@ -33,13 +33,13 @@ fn bundle_frames(gateway: SocketAddr, flags: DatagramFlags, frames: &[Frame<'_>]
         flags,
         ..DatagramHeader::default()
     };
-    Datagram::from_frames((STRANGER, gateway), header, None, frames)
+    Datagram::from_frames((UNKNOWN_ADDRESS, gateway), header, None, frames)
 }
 
 #[test]
 fn spoofed_open_is_not_amplified_during_the_whole_half_open_flow() {
     let ipv6_source = SocketAddr::from(([0xfd00, 9, 0, 0, 0, 0, 0, 1], 7000));
-    for (service, source) in [(SERVICE, STRANGER), (SERVICE_V6, ipv6_source)] {
+    for (service, source) in [(SERVICE, UNKNOWN_ADDRESS), (SERVICE_V6, ipv6_source)] {
         let mut cluster = TestCluster::new();
         let [gateway] = cluster.add_gateways();
         let (gateway, backend) = (cluster.get_address(gateway), cluster.add_backend(1));
@@ -149,7 +149,7 @@ fn spoofed_segment_of_an_ended_session_is_not_amplified() {
         assert!(assert_no_amplification(&mut cluster, &[datagram], 10 * SECOND) > 0);
     }
     // An inside endpoint denies a segment to any source, in fewer bytes.
-    (segment.source, segment.destination) = (STRANGER, backend);
+    (segment.source, segment.destination) = (UNKNOWN_ADDRESS, backend);
     assert!(assert_no_amplification(&mut cluster, &[segment.build_datagram(&[])], SECOND) > 0);
 }
 
@@ -163,7 +163,7 @@ fn outside_acceptor_does_not_amplify_a_forged_syn_or_queries_about_it() {
         let server = cluster.get_address(server);
         cluster.wait_until_ready();
         let mut syn = craft_syn(SERVER, 1);
-        let forged_syn = forge_syn((STRANGER, server), &syn, sealed_length);
+        let forged_syn = forge_syn((UNKNOWN_ADDRESS, server), &syn, sealed_length);
         assert_no_amplification(
             &mut cluster,
             std::slice::from_ref(&forged_syn),
@@ -171,8 +171,9 @@ fn outside_acceptor_does_not_amplify_a_forged_syn_or_queries_about_it() {
         );
 
         let session_id = syn.option.session_id;
-        let queries = vec![Datagram::from_frame(STRANGER, server, Frame::Query { session_id }); 50];
-        (syn.source, syn.destination) = (STRANGER, server);
+        let queries =
+            vec![Datagram::from_frame(UNKNOWN_ADDRESS, server, Frame::Query { session_id }); 50];
+        (syn.source, syn.destination) = (UNKNOWN_ADDRESS, server);
         (syn.header.flags, syn.header.sequence) = (TcpFlags::RST, syn.header.sequence + 1);
         let datagrams = [
             vec![forged_syn],
@@ -215,7 +216,7 @@ fn outside_sender_cannot_reach_a_third_party_through_a_gateway() {
     assert_eq!(count_bytes_to(&cluster, third_party), 0);
     assert_eq!(count_bytes_to(&cluster, cluster.get_address(server)), 0);
     assert!(
-        count_bytes_to(&cluster, STRANGER) > 0,
+        count_bytes_to(&cluster, UNKNOWN_ADDRESS) > 0,
         "the SYN was not refused"
     );
 }

@@ -62,7 +62,7 @@ fn cookie_is_valid_only_for_its_address_and_nonce() {
     };
     let nonce = MAX_UNVALIDATED_HANDSHAKES as u64;
     for nonce in 0..=nonce {
-        assert_eq!(send_open(&mut cluster, STRANGER, nonce, 0), 0);
+        assert_eq!(send_open(&mut cluster, UNKNOWN_ADDRESS, nonce, 0), 0);
     }
     let mut frames = cluster
         .network
@@ -79,8 +79,11 @@ fn cookie_is_valid_only_for_its_address_and_nonce() {
         send_open(&mut cluster, create_spoofed_address(1), nonce, cookie),
         0
     );
-    assert_eq!(send_open(&mut cluster, STRANGER, nonce + 1, cookie), 0);
-    assert_eq!(send_open(&mut cluster, STRANGER, nonce, cookie), 1);
+    assert_eq!(
+        send_open(&mut cluster, UNKNOWN_ADDRESS, nonce + 1, cookie),
+        0
+    );
+    assert_eq!(send_open(&mut cluster, UNKNOWN_ADDRESS, nonce, cookie), 1);
 }
 
 #[test]
@@ -90,7 +93,7 @@ fn forged_syns_that_claim_validation_do_not_accumulate_at_an_outside_acceptor() 
     let [gateway] = cluster.add_gateways();
     let (client, server) = (cluster.add_client(1), cluster.add_server());
     cluster.wait_until_ready();
-    let sources = [cluster.get_address(gateway), STRANGER];
+    let sources = [cluster.get_address(gateway), UNKNOWN_ADDRESS];
     let address = cluster.get_address(server);
     for index in 0..20_000 {
         let syn = craft_syn(SERVER, index);
@@ -208,7 +211,7 @@ fn storm_recovers_under_a_flood_of_closed_sessions_from_one_source() {
     for closed_duration in [2 * LINGER, EVERY_TIMEOUT] {
         run_storm_under_flood(closed_duration, MILLISECOND, |index, segments| {
             let mut segment = segments[index % segments.len()].clone();
-            segment.source = STRANGER;
+            segment.source = UNKNOWN_ADDRESS;
             segment.build_datagram(&[0; 1000])
         });
     }

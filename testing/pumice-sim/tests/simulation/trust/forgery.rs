@@ -58,7 +58,7 @@ fn forged_control_frames_with_the_right_session_id_do_not_touch_inside_endpoints
             }
             inject_forgeries(
                 &mut cluster,
-                (STRANGER, address),
+                (UNKNOWN_ADDRESS, address),
                 end,
                 Frame::Query { session_id },
             );
@@ -79,7 +79,7 @@ fn forged_control_frames_with_the_right_session_id_do_not_touch_inside_endpoints
         }
         cluster.run_for(SECOND);
         assert_no_reset(&cluster);
-        assert_eq!(count_bytes_to(&cluster, STRANGER), 0);
+        assert_eq!(count_bytes_to(&cluster, UNKNOWN_ADDRESS), 0);
         for end in [connection.opener, connection.acceptor] {
             assert_eq!(copy_backup(&mut cluster, end), backup);
         }
@@ -157,7 +157,7 @@ fn stolen_session_id_and_backup_do_not_redirect_a_flow_to_another_address() {
             clear_caches(&mut cluster, gateway);
         }
         let mut segment = cluster.craft_next_sent(connection.opener);
-        segment.source = STRANGER;
+        segment.source = UNKNOWN_ADDRESS;
         let SessionOption {
             session_id,
             endpoint_id: peer_id,
@@ -177,7 +177,7 @@ fn stolen_session_id_and_backup_do_not_redirect_a_flow_to_another_address() {
         ] {
             cluster.inject(
                 0,
-                Datagram::from_frame(STRANGER, segment.destination, frame),
+                Datagram::from_frame(UNKNOWN_ADDRESS, segment.destination, frame),
             );
         }
         cluster.run_for(SECOND);
@@ -187,7 +187,8 @@ fn stolen_session_id_and_backup_do_not_redirect_a_flow_to_another_address() {
         );
         exchange_all(&mut cluster, &[connection]);
         let leak_count = count_frames(&cluster, |datagram, frame| {
-            datagram.destination == STRANGER && !matches!(frame, Frame::AddressChallenge { .. })
+            datagram.destination == UNKNOWN_ADDRESS
+                && !matches!(frame, Frame::AddressChallenge { .. })
         });
         assert_eq!(leak_count, 0);
     }
@@ -250,7 +251,7 @@ fn endpoint_with_a_credential_of_another_cluster_is_never_registered() {
     let [gateway] = cluster.add_gateways();
     let connection = open_inbound_flow(&mut cluster);
     cluster.settings.keys.cluster_secret = Secret([9; 32]);
-    let impostors = [1, 2].map(|endpoint_id| cluster.add_backend(endpoint_id));
+    let foreign_backends = [1, 2].map(|endpoint_id| cluster.add_backend(endpoint_id));
     cluster.run_for(10 * SECOND);
     assert!(cluster.sum_counters().get_drop(DropReason::Unauthenticated) > 0);
     let controller = &cluster.get_gateway(gateway).unwrap().controller;
@@ -262,7 +263,7 @@ fn endpoint_with_a_credential_of_another_cluster_is_never_registered() {
     );
     open_flows(&mut cluster, connection.opener.process, SERVICE, 20);
     assert_eq!(
-        impostors.map(|process| count_flows(&cluster, process)),
+        foreign_backends.map(|process| count_flows(&cluster, process)),
         [0, 0]
     );
     exchange_all(&mut cluster, &[connection]);
@@ -276,7 +277,7 @@ fn gossip_and_directory_frames_need_the_peer_key() {
     cluster.wait_until_ready();
     let addresses = [peer, gateway].map(|process| get_control_address(&cluster, process));
     let mut false_peer = cluster.get_gateway(peer).unwrap().controller.get_info();
-    (false_peer.data_address, false_peer.control_address) = (STRANGER, STRANGER);
+    (false_peer.data_address, false_peer.control_address) = (UNKNOWN_ADDRESS, UNKNOWN_ADDRESS);
     let frames = [
         Frame::Gossip { message: b"forged" },
         Frame::PeerStatus {
@@ -287,7 +288,7 @@ fn gossip_and_directory_frames_need_the_peer_key() {
         },
         Frame::DirectoryRequest {
             token: 1,
-            requester: STRANGER,
+            requester: UNKNOWN_ADDRESS,
             first_id: EndpointId(0),
         },
     ];
@@ -314,7 +315,7 @@ fn gossip_and_directory_frames_need_the_peer_key() {
         cluster.sum_counters().get_drop(DropReason::Unauthenticated),
         9
     );
-    assert_eq!(count_bytes_to(&cluster, STRANGER), 0);
+    assert_eq!(count_bytes_to(&cluster, UNKNOWN_ADDRESS), 0);
     cluster.update_gateway(gateway, |gateway, _| {
         assert_eq!(gateway.controller.poll_gossip(), None);
         assert_eq!(gateway.controller.get_gateways().len(), 2);

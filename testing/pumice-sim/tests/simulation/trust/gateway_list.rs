@@ -44,7 +44,7 @@ fn forge_version(cluster: &TestCluster, hash: u64) -> u64 {
     u64::from(cluster.settings.keys.get_cluster_id()) << 32 | hash & u64::from(u32::MAX)
 }
 
-/// Injects a list that names only [`STRANGER`].
+/// Injects a list that names only [`UNKNOWN_ADDRESS`].
 fn inject_list(
     cluster: &mut TestCluster,
     (source, destination): (SocketAddr, SocketAddr),
@@ -52,8 +52,8 @@ fn inject_list(
     list_version: u64,
 ) {
     let entries = &encode(&GatewayInfo {
-        data_address: STRANGER,
-        control_address: STRANGER,
+        data_address: UNKNOWN_ADDRESS,
+        control_address: UNKNOWN_ADDRESS,
         lane_count: 1,
         state: GatewayState::Ready,
     });
@@ -67,7 +67,7 @@ fn inject_list(
     cluster.inject(0, Datagram::from_frame(source, destination, frame));
 }
 
-fn is_stranger_listed(cluster: &TestCluster, device: ProcessId) -> bool {
+fn is_unknown_address_listed(cluster: &TestCluster, device: ProcessId) -> bool {
     cluster
         .get_endpoint(device)
         .unwrap()
@@ -77,15 +77,15 @@ fn is_stranger_listed(cluster: &TestCluster, device: ProcessId) -> bool {
         > 1
 }
 
-/// Runs for `seconds`, while [`STRANGER`] answers every request, each time with a new version.
-fn run_with_stranger(cluster: &mut TestCluster, seconds: u64) {
+/// Runs for `seconds`, while [`UNKNOWN_ADDRESS`] answers every request, each time with a new version.
+fn run_with_unknown_sender(cluster: &mut TestCluster, seconds: u64) {
     for step in 0..seconds * 200 {
         cluster.run_for(SECOND / 200);
         for (_, request) in std::mem::take(&mut cluster.network.sent) {
             let (device, list_version) = (request.source, forge_version(cluster, step));
             for frame in request
                 .iter_frames()
-                .filter(|_| request.destination == STRANGER)
+                .filter(|_| request.destination == UNKNOWN_ADDRESS)
             {
                 match frame {
                     Frame::Probe { token, .. } => {
@@ -93,10 +93,10 @@ fn run_with_stranger(cluster: &mut TestCluster, seconds: u64) {
                             token,
                             list_version,
                         };
-                        cluster.inject(0, Datagram::from_frame(STRANGER, device, frame));
+                        cluster.inject(0, Datagram::from_frame(UNKNOWN_ADDRESS, device, frame));
                     }
                     Frame::ListRequest { token, .. } => {
-                        inject_list(cluster, (STRANGER, device), token, list_version)
+                        inject_list(cluster, (UNKNOWN_ADDRESS, device), token, list_version)
                     }
                     _ => {}
                 }
@@ -118,13 +118,13 @@ fn token_counts_only_for_its_address_its_request_and_its_time() {
         let (mut cluster, gateway, device) = create_device();
         let token = wait_for_token(&mut cluster, device, is_list);
         cluster.run_for(delay);
-        let source = if is_gateway { gateway } else { STRANGER };
+        let source = if is_gateway { gateway } else { UNKNOWN_ADDRESS };
         let addresses = (source, cluster.get_address(device));
         inject_list(&mut cluster, addresses, token, 1);
         cluster.run_for(1000);
         let status = cluster.get_endpoint(device).unwrap().stack.get_status();
         let actual = (
-            is_stranger_listed(&cluster, device),
+            is_unknown_address_listed(&cluster, device),
             status.counters.unauthenticated_count,
         );
         assert_eq!(actual, (is_accepted, u64::from(!is_accepted)), "{case:?}");
@@ -138,18 +138,18 @@ fn seed_replaces_a_forged_list_whose_gateway_keeps_answering() {
     cluster.run_for(SECOND);
     let addresses = (gateway, cluster.get_address(device));
     inject_list(&mut cluster, addresses, token, 1);
-    run_with_stranger(&mut cluster, 1);
-    assert!(is_stranger_listed(&cluster, device));
+    run_with_unknown_sender(&mut cluster, 1);
+    assert!(is_unknown_address_listed(&cluster, device));
 
     for _ in 0..10 {
-        run_with_stranger(&mut cluster, REFRESH_INTERVAL.as_secs());
+        run_with_unknown_sender(&mut cluster, REFRESH_INTERVAL.as_secs());
         open_flows(&mut cluster, device, SERVICE, 8);
         let is_captured = |datagram: &Datagram, frame: &Frame<'_>| {
-            datagram.destination == STRANGER && matches!(frame, Frame::Open { .. })
+            datagram.destination == UNKNOWN_ADDRESS && matches!(frame, Frame::Open { .. })
         };
         assert_eq!(count_frames(&cluster, is_captured), 0);
     }
-    assert!(!is_stranger_listed(&cluster, device));
+    assert!(!is_unknown_address_listed(&cluster, device));
 }
 
 #[test]
@@ -171,7 +171,7 @@ fn seed_replaces_a_forged_list_that_has_the_true_version() {
     drop(versions);
     inject_list(&mut cluster, addresses, token, version);
     cluster.run_for(SECOND);
-    assert!(is_stranger_listed(&cluster, device));
-    let elapsed = cluster.wait_until(|cluster| !is_stranger_listed(cluster, device));
+    assert!(is_unknown_address_listed(&cluster, device));
+    let elapsed = cluster.wait_until(|cluster| !is_unknown_address_listed(cluster, device));
     assert!(elapsed < 65 * SECOND, "elapsed = {elapsed} µs");
 }

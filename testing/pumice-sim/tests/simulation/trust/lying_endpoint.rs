@@ -142,8 +142,8 @@ fn copy_with_another_tag_and_key_check_is_repaired_or_its_flow_is_reset() {
 fn device_cannot_deny_the_flow_of_another_device() {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
-    let (victim, liar) = (open_inbound_flow(&mut cluster), cluster.add_device());
-    let addresses = [liar, gateway].map(|process| cluster.get_address(process));
+    let (victim, attacker) = (open_inbound_flow(&mut cluster), cluster.add_device());
+    let addresses = [attacker, gateway].map(|process| cluster.get_address(process));
     let session_id = cluster.get_flow(victim.opener).session_id.unwrap();
     for reason in [DenyReason::Unknown, DenyReason::Closed, DenyReason::Damaged] {
         clear_caches(&mut cluster, gateway);
@@ -223,9 +223,12 @@ fn outside_acceptor_completes_no_handshake_that_bypasses_the_gateways() {
     let mut segment = craft_syn(SERVER, 1);
     segment.destination = cluster.get_address(server);
     cluster.network.add_filter(FilterAction::Hold, |datagram| {
-        datagram.destination == STRANGER
+        datagram.destination == UNKNOWN_ADDRESS
     });
-    cluster.inject(0, forge_syn((STRANGER, segment.destination), &segment, 100));
+    cluster.inject(
+        0,
+        forge_syn((UNKNOWN_ADDRESS, segment.destination), &segment, 100),
+    );
     cluster.run_for(1);
     for reply in std::mem::take(&mut cluster.network.held) {
         for header in reply

@@ -19,9 +19,9 @@ use pumice_wire::{
 };
 
 /// An address that no process has, and that never answers.
-const STRANGER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 9, 0, 1)), 7000);
+const UNKNOWN_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 9, 0, 1)), 7000);
 
-/// One of many addresses like [`STRANGER`].
+/// One of many addresses like [`UNKNOWN_ADDRESS`].
 fn create_spoofed_address(index: usize) -> SocketAddr {
     SocketAddr::from((
         [10, 8, (index >> 8) as u8, index as u8],
@@ -41,8 +41,8 @@ fn craft_syn(destination: InnerAddress, nonce: u64) -> CraftedSegment {
         port: nonce as u16,
     };
     CraftedSegment {
-        source: STRANGER,
-        destination: STRANGER,
+        source: UNKNOWN_ADDRESS,
+        destination: UNKNOWN_ADDRESS,
         tuple: Tuple {
             source,
             destination,

@@ -38,7 +38,7 @@ fn replayed_heartbeats_neither_move_nor_revive_an_endpoint() {
         cluster.inject(
             0,
             Datagram {
-                source: STRANGER,
+                source: UNKNOWN_ADDRESS,
                 ..heartbeat.clone()
             },
         );
@@ -49,7 +49,7 @@ fn replayed_heartbeats_neither_move_nor_revive_an_endpoint() {
         .iter()
         .map(|heartbeat| heartbeat.bytes.len())
         .sum();
-    assert!(count_bytes_to(&cluster, STRANGER) <= replayed_length);
+    assert!(count_bytes_to(&cluster, UNKNOWN_ADDRESS) <= replayed_length);
 
     cluster.kill(backend);
     for second in 1..=10 {

@@ -4,7 +4,7 @@ use pumice_gateway::{DropReason, Event};
 use pumice_sim::{Connection, Datagram, Nat, NatKind, ProcessId, SECOND, TestCluster};
 use pumice_wire::{AddressClaim, AddressCounter, Backup, EndpointId, Frame, Nonce};
 
-use super::{STRANGER, copy_backup, count_bytes_to};
+use super::{UNKNOWN_ADDRESS, copy_backup, count_bytes_to};
 use crate::fixtures::*;
 
 /// A flow whose device has migrated once, and the challenge that a copy of its segment has drawn for the stranger.
@@ -19,17 +19,17 @@ fn draw_challenge() -> (TestCluster, ProcessId, Connection, AddressClaim) {
         [10, 7, 0, 1].into(),
     ));
     exchange_all(&mut cluster, &[connection]);
-    segment.source = STRANGER;
+    segment.source = UNKNOWN_ADDRESS;
     let datagram = segment.build_datagram(&[]);
     let sent_bytes = datagram.bytes.len();
     cluster.inject(0, datagram);
     cluster.run_for(SECOND);
-    assert!(count_bytes_to(&cluster, STRANGER) <= sent_bytes);
+    assert!(count_bytes_to(&cluster, UNKNOWN_ADDRESS) <= sent_bytes);
     let datagrams = cluster
         .network
         .sent
         .iter()
-        .filter(|(_, datagram)| datagram.destination == STRANGER);
+        .filter(|(_, datagram)| datagram.destination == UNKNOWN_ADDRESS);
     let frames = Vec::from_iter(datagrams.flat_map(|(_, datagram)| datagram.iter_frames()));
     let [
         Frame::AddressChallenge {
@@ -79,7 +79,7 @@ fn assert_device_keeps_flow(cluster: &mut TestCluster, gateway: ProcessId, conne
     clear_caches(cluster, gateway);
     assert!(transfer_all(cluster, vec![(connection.acceptor, connection.opener)]) < SECOND / 100);
     let leak_count = count_frames(cluster, |datagram, frame| {
-        datagram.destination == STRANGER && matches!(frame, Frame::Packet { .. })
+        datagram.destination == UNKNOWN_ADDRESS && matches!(frame, Frame::Packet { .. })
     });
     assert_eq!(leak_count, 0);
 }
@@ -91,7 +91,7 @@ fn forged_and_replayed_proofs_move_nothing() {
         cluster.inject(
             0,
             Datagram {
-                source: STRANGER,
+                source: UNKNOWN_ADDRESS,
                 ..proof
             },
         );
@@ -100,14 +100,18 @@ fn forged_and_replayed_proofs_move_nothing() {
         copy_backup(&mut cluster, connection.opener),
         cluster.get_address(gateway),
     );
-    for (address, backup) in [(None, &backup[..]), (None, &[]), (Some(STRANGER), &backup)] {
+    for (address, backup) in [
+        (None, &backup[..]),
+        (None, &[]),
+        (Some(UNKNOWN_ADDRESS), &backup),
+    ] {
         let frame = Frame::AddressProof {
             claim,
             tag: Nonce(0).compute_proof_tag(&claim),
             address,
             backup: Backup(backup),
         };
-        cluster.inject(0, Datagram::from_frame(STRANGER, destination, frame));
+        cluster.inject(0, Datagram::from_frame(UNKNOWN_ADDRESS, destination, frame));
     }
     assert_device_keeps_flow(&mut cluster, gateway, connection);
     let counters = cluster.sum_counters();
@@ -116,12 +120,12 @@ fn forged_and_replayed_proofs_move_nothing() {
 }
 
 #[test]
-fn device_proves_nothing_to_a_stranger() {
+fn device_proves_nothing_to_an_unknown_sender() {
     let (mut cluster, gateway, connection, claim) = draw_challenge();
     let device = cluster.get_address(connection.opener.process);
     cluster.inject(
         0,
-        Datagram::from_frame(STRANGER, device, build_challenge(claim)),
+        Datagram::from_frame(UNKNOWN_ADDRESS, device, build_challenge(claim)),
     );
     assert_device_keeps_flow(&mut cluster, gateway, connection);
     assert_eq!(list_proofs(&cluster).len(), 1);
@@ -145,7 +149,7 @@ fn device_undoes_a_forwarded_proof_by_itself() {
     let proof = list_proofs(&cluster).pop().unwrap();
     cluster.inject(
         0,
-        Datagram::from_frame(STRANGER, source, proof.iter_frames().next().unwrap()),
+        Datagram::from_frame(UNKNOWN_ADDRESS, source, proof.iter_frames().next().unwrap()),
     );
     assert_device_keeps_flow(&mut cluster, gateway, connection);
 }
@@ -161,7 +165,7 @@ fn only_the_holder_can_report_a_path_failure() {
         gateway,
         backup: Backup(&backup),
     };
-    cluster.inject(0, Datagram::from_frame(STRANGER, gateway, frame));
+    cluster.inject(0, Datagram::from_frame(UNKNOWN_ADDRESS, gateway, frame));
     cluster.run_for(SECOND);
     assert_eq!(
         cluster.sum_counters().get_drop(DropReason::Unauthenticated),
