@@ -293,6 +293,7 @@ impl Stack {
     }
 
     /// See [`Agent::set_backup`].
+    #[cfg(feature = "fault-injection")]
     pub fn set_backup(&mut self, id: FlowId, bytes: &[u8]) {
         self.agent.set_backup(id, bytes);
     }

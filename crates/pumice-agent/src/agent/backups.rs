@@ -37,6 +37,7 @@ impl Agent {
     }
 
     /// Overwrites a flow's backup without any check. Fault tests use it.
+    #[cfg(feature = "fault-injection")]
     pub fn set_backup(&mut self, id: FlowId, bytes: &[u8]) {
         if self.flows.get_by_id(id).is_some() {
             self.flows[id.index].backup.set_bytes(bytes);
