@@ -1,15 +1,12 @@
 //! How much new work a worker starts: recoveries, exchanges of idle flows and connections.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, SessionId};
 
-use crate::scheduler::Class;
+use crate::scheduler::{Class, SYN_TIMEOUT};
 
-/// How long a SYN waits in the queue before it is refused. An unanswered one keeps its slot half as long.
-pub(crate) const SYN_TIMEOUT: Duration = Duration::from_secs(4);
 /// A short connection brings about eight frames. So if a worker with unread input admits only one
 /// for this many frames, its sockets drain, while a bulk transfer sheds nothing.
 const FRAMES_PER_CONNECTION: u32 = 16;

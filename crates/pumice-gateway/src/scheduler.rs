@@ -17,8 +17,9 @@ use pumice_wire::{EndpointId, Instant};
 use self::holder::Holder;
 pub(crate) use self::holder::{Entry, HolderTiming, QUEUED_NOTICE_DELAY};
 use self::window::{LATE_INTERVAL, Window};
-use crate::admission::SYN_TIMEOUT;
 
+/// How long a SYN waits in the queue before it is refused. An unanswered one keeps its slot half as long.
+pub(crate) const SYN_TIMEOUT: Duration = Duration::from_secs(4);
 /// A holder's requests leave the queue in runs of its initial window, which fills their datagrams.
 const HOLDER_WINDOWS_PER_SHARED_WINDOW: u16 = 16;
 /// A queue delay that this many holders have in common is the gateway's own.

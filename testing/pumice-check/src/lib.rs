@@ -39,6 +39,9 @@ pub const SECOND: Micros = 1_000_000;
 /// The time of something that did not happen before the run ended.
 pub const NEVER: Micros = Micros::MAX / 4;
 
+/// The width of a timeline bin.
+const BIN_WIDTH: Micros = 100_000;
+
 /// Converts `duration` to [`Micros`], saturating at [`NEVER`].
 pub fn to_micros(duration: impl Into<std::time::Duration>) -> Micros {
     duration.into().as_micros().min(NEVER.into()) as Micros

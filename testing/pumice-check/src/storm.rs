@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::checker::faults::{FaultIndex, Span};
 use crate::histogram::to_millis;
-use crate::summary::BIN_WIDTH;
 use crate::{
-    Counter, Micros, NEVER, Operation, Role, SECOND, SampleRecord, Schedule, Summary, Target,
+    BIN_WIDTH, Counter, Micros, NEVER, Operation, Role, SECOND, SampleRecord, Schedule, Summary,
+    Target,
 };
 
 /// The span before a storm's fault whose rates are subtracted from the storm's.

@@ -9,10 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::checker::anonymous::AnonymousEvidence;
 use crate::histogram::to_millis;
 use crate::storm::Sample;
-use crate::{FlowCounts, FlowId, Histogram, Micros, RunLog, Side, Waiver};
+use crate::{BIN_WIDTH, FlowCounts, FlowId, Histogram, Micros, RunLog, Side, Waiver};
 
-/// The width of a timeline bin.
-pub(crate) const BIN_WIDTH: Micros = 100_000;
 /// Examples kept for each promise.
 pub(crate) const MAX_EXAMPLES: usize = 5;
 /// Broken flows that a summary names. Beyond it they are only counted, and a flow whose ends are on

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-use super::Class;
 use super::window::Window;
-use crate::admission::SYN_TIMEOUT;
+use super::{Class, SYN_TIMEOUT};
 use crate::digests::Digest;
 
 /// A request that has been queued this long draws `Queued`. A datagram to a device costs a third of a

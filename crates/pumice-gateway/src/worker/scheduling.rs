@@ -10,11 +10,10 @@ use super::Turn;
 use super::offer::Offer;
 use super::placement::Failure;
 use super::queries::{can_send_notice, get_reply_credit};
-use crate::admission::SYN_TIMEOUT;
 use crate::directory::Endpoint;
 use crate::record::{PacketKey, Side};
 use crate::recovery::{Purpose, Reservation, Source};
-use crate::scheduler::{Class, Entry, Overdue};
+use crate::scheduler::{Class, Entry, Overdue, SYN_TIMEOUT};
 use crate::{DropReason, Event};
 
 /// About 25 MB, and a second of a worker's highest rate. Further SYNs are refused.

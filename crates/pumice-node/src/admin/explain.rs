@@ -11,7 +11,8 @@ use pumice_io::read_clock;
 use pumice_wire::{EndpointId, RefuseReason, Tuple};
 use serde::{Deserialize, Serialize};
 
-use super::cluster::{ClusterStatus, collect_cluster};
+use super::cluster::collect_cluster;
+use super::cluster_status::ClusterStatus;
 use super::error::ApiError;
 use super::{AdminClient, AdminError};
 use crate::config::NodeConfig;

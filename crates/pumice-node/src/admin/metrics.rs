@@ -13,7 +13,8 @@ use axum::extract::State;
 use pumice_wire::{GatewayState, ServiceId};
 
 use self::descriptions::find_help;
-use super::cluster::{ClusterStatus, collect_cluster};
+use super::cluster::collect_cluster;
+use super::cluster_status::ClusterStatus;
 use super::error::ApiError;
 use super::scrape::Scrape;
 use crate::monitor::{Status, collect_status};

@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod cluster;
+mod cluster_status;
 mod error;
 mod explain;
 mod flows;
@@ -15,7 +16,7 @@ mod scrape;
 mod server;
 
 pub use client::{AdminClient, AdminError, fetch_status};
-pub use cluster::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
+pub use cluster_status::{ClusterStatus, EndpointEntry, GatewayEntry, ServiceEntry};
 pub use explain::{ExplainQuery, Explanation, Outcome};
 pub use flows::{FlowEntry, FlowPage, FlowQuery};
 pub use port_owner::PortOwner;

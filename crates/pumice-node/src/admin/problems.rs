@@ -1,6 +1,6 @@
 //! Combines the gateways' reports into the cluster's list of problems.
 
-use super::cluster::{ClusterStatus, GatewayEntry};
+use super::cluster_status::{ClusterStatus, GatewayEntry};
 use crate::config::SharedSettings;
 use crate::reports::{Problem, ProblemKind, ReportStore};
 

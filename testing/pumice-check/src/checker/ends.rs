@@ -4,8 +4,7 @@ use super::Checker;
 use super::losses::{ClassifiedEnd, Loss, LossKind};
 use crate::histogram::to_millis;
 use crate::storm::ADMISSION_BOUND;
-use crate::summary::BIN_WIDTH;
-use crate::{Action, EndRecord, NEVER, Operation, Outcome, Promise, Side, Sweep};
+use crate::{Action, BIN_WIDTH, EndRecord, NEVER, Operation, Outcome, Promise, Side, Sweep};
 
 impl Checker<'_> {
     pub(super) fn check_end(&mut self, end: &ClassifiedEnd) {

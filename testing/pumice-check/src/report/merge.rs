@@ -6,9 +6,9 @@ use crate::checker::faults::join_spans;
 use crate::checker::load::list_shortfalls;
 use crate::histogram::to_millis;
 use crate::storm::build_storm_report;
-use crate::summary::{BIN_WIDTH, ClassSummary, Latencies, MAX_EXAMPLES};
+use crate::summary::{ClassSummary, Latencies, MAX_EXAMPLES};
 use crate::{
-    ClassReport, EndpointUsage, FlowCounts, GatewayUsage, Operation, Promise, Report,
+    BIN_WIDTH, ClassReport, EndpointUsage, FlowCounts, GatewayUsage, Operation, Promise, Report,
     ReportedEvent, SECOND, Scenario, ScenarioError, Schedule, Summary, TimelineEntry, Violations,
 };
 

@@ -8,8 +8,8 @@ use pumice_io::read_clock;
 use pumice_wire::{EndpointId, Instant};
 use pumice_workload::{Host, HostId, Lifetime, Notice, Progress, SocketId, StrayDetector, Traffic};
 
+use super::recorder::Recorder;
 use super::socket::{HostSocket, ThreadIo};
-use super::worker::Recorder;
 use super::{Process, send_update};
 use crate::group_credential::{self, Enrollment};
 use crate::message::Update;

@@ -2,6 +2,7 @@
 
 mod host_slot;
 mod nat;
+mod recorder;
 mod socket;
 mod worker;
 

@@ -11,6 +11,7 @@ use pumice_wire::Instant;
 use pumice_workload::Traffic;
 
 use super::host_slot::{Buffers, HostSlot};
+use super::recorder::Recorder;
 use super::socket::{SocketKind, ThreadIo};
 use super::{Process, send_update};
 use crate::message::{Update, WorkerStatus};
@@ -29,30 +30,8 @@ const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(5);
 const BUSY_INTERVAL_FACTOR: u32 = 2;
 const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-const RECORD_BATCH_LENGTH: usize = 1024;
 /// The poller's token of the waker. A slot's token is its index.
 const WAKER_TOKEN: usize = usize::MAX;
-
-/// Passes records in batches to the thread that writes them.
-pub(super) struct Recorder {
-    batch: Vec<Record>,
-    sender: SyncSender<Vec<Record>>,
-}
-
-impl Recorder {
-    pub fn write_record(&mut self, record: Record) {
-        self.batch.push(record);
-        if self.batch.len() == RECORD_BATCH_LENGTH {
-            self.flush();
-        }
-    }
-
-    fn flush(&mut self) {
-        let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(RECORD_BATCH_LENGTH));
-        // If the writer has failed, it ends the process with its error.
-        let _ = self.sender.send(batch);
-    }
-}
 
 /// What the loop reads of a slot without touching it.
 #[derive(Clone, Copy)]
@@ -125,10 +104,7 @@ impl<'a> Worker<'a> {
             poller,
             buffers: Buffers {
                 io: ThreadIo::new(trunk, slots.len()),
-                recorder: Recorder {
-                    batch: Vec::new(),
-                    sender,
-                },
+                recorder: Recorder::new(sender),
             },
             slots,
             last_status: None,

@@ -1,0 +1,129 @@
+//! The types of the answer to `/cluster`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+
+use pumice_wire::{EndpointId, GatewayInfo};
+use serde::{Deserialize, Serialize};
+
+use crate::reports::{GatewaySummary, Problem, ProblemKind};
+
+/// The body of `/cluster`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The data address of the gateway that answered.
+    pub reporter: SocketAddr,
+    /// The gateways that are not down, by data address.
+    pub gateways: Vec<GatewayEntry>,
+    /// The configured services, by name.
+    pub services: Vec<ServiceEntry>,
+    /// The directory, by identifier.
+    pub endpoints: Vec<EndpointEntry>,
+    /// What any gateway has diagnosed, the most severe first.
+    pub problems: Vec<Problem>,
+}
+
+/// One gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GatewayEntry {
+    /// Its addresses and state.
+    #[serde(flatten)]
+    pub info: GatewayInfo,
+    /// Its latest figures. Absent during its first second as a member.
+    pub summary: Option<GatewaySummary>,
+    /// The seconds since `summary` arrived. Above 2, the gateway has missed a report.
+    pub summary_age_s: f64,
+}
+
+/// One service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceEntry {
+    /// Its name, in lower case.
+    pub name: String,
+    /// The inner addresses that clients connect to.
+    pub addresses: Vec<SocketAddr>,
+    /// The healthy endpoints in lease that take new flows.
+    pub active_backend_count: usize,
+    /// The other endpoints that may serve it and have not departed: unhealthy, draining or silent.
+    pub inactive_backend_count: usize,
+    /// The flows of this service that all those endpoints hold.
+    pub flow_count: u64,
+}
+
+/// One inside endpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndpointEntry {
+    /// The identifier in its credential.
+    pub endpoint_id: u32,
+    /// Its newest known incarnation, in hexadecimal.
+    pub incarnation: String,
+    /// `leased`, `lapsed` or `departed`.
+    pub state: String,
+    /// Whether `drained_endpoints` names it.
+    pub is_drained: bool,
+    /// Its UDP address.
+    pub underlay: SocketAddr,
+    /// The inner addresses in its credential.
+    pub inner_addresses: Vec<IpAddr>,
+    /// Its weight in each service that it may serve, before slow start. At 0 it takes no new flows.
+    pub weights: BTreeMap<String, u16>,
+    /// The services whose health check it fails.
+    pub unhealthy_services: BTreeSet<String>,
+    /// Whether it offers a service that is not in this gateway's configuration.
+    pub has_unknown_service: bool,
+    /// The flows in its latest heartbeat, idle ones included.
+    pub flow_count: u32,
+    /// The backups under each key in its latest heartbeat.
+    pub backup_counts: BTreeMap<u16, u32>,
+}
+
+impl GatewayEntry {
+    /// Whether it has missed two of its reports, which come once a second.
+    pub fn is_silent(&self) -> bool {
+        self.summary_age_s > 2.5
+    }
+}
+
+impl ClusterStatus {
+    /// Whether every member has recently reported the same shared settings and keys.
+    pub fn has_agreement(&self) -> bool {
+        let own_summary = self.get_reporter_summary();
+        self.gateways.iter().all(|entry| {
+            own_summary
+                .zip(entry.summary.as_ref())
+                .is_some_and(|(own, other)| {
+                    !entry.is_silent()
+                        && own.settings_hash == other.settings_hash
+                        && (own.sealing_key_id, &own.key_ids)
+                            == (other.sealing_key_id, &other.key_ids)
+                        && (other.problems.iter())
+                            .all(|problem| problem.kind != ProblemKind::WrongKeyFile)
+                })
+        })
+    }
+
+    /// The figures of the gateway that answered.
+    pub fn get_reporter_summary(&self) -> Option<&GatewaySummary> {
+        let is_reporter = |entry: &&GatewayEntry| entry.info.data_address == self.reporter;
+        self.gateways.iter().find(is_reporter)?.summary.as_ref()
+    }
+
+    /// The gateways whose shared settings differ from those of the one that answered.
+    pub fn iter_differing_gateways(&self) -> impl Iterator<Item = &GatewayEntry> {
+        let own_summary = self.get_reporter_summary();
+        self.gateways.iter().filter(move |entry| {
+            (own_summary.zip(entry.summary.as_ref()))
+                .is_some_and(|(own, other)| own.settings_hash != other.settings_hash)
+        })
+    }
+
+    pub(super) fn find_service(&self, address: SocketAddr) -> Option<&ServiceEntry> {
+        (self.services.iter()).find(|service| service.addresses.contains(&address))
+    }
+
+    pub(super) fn find_endpoint(&self, id: EndpointId) -> Option<&EndpointEntry> {
+        self.endpoints
+            .iter()
+            .find(|entry| entry.endpoint_id == id.0)
+    }
+}
