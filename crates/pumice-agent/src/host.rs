@@ -119,12 +119,13 @@ impl Host {
         let silence_start = (wait_start.max(self.gateways.heard_time)).max(self.report_time);
         let max_interval = user_timeout.saturating_sub(now - wait_start) / 2;
         let min_silence = match silence_start - wait_start {
-            // An overloaded cluster drops the SYNs of new hosts unread, and would read their probes.
+            // An overloaded cluster sheds new hosts' SYNs cheaply. Their probes would add load, so they
+            // search late.
             _ if self.connect_limiter.is_first_handshake_pending() => user_timeout / 2,
             Duration::ZERO => horizon
                 .min(4 * MIN_RESEND_INTERVAL)
                 .max(4 * self.get_queue_delay()),
-            // A gateway has spoken during this wait, so overload is likelier than death.
+            // A gateway was heard after `wait_start`, so overload is more likely than a failure.
             age => horizon.max(age),
         };
         let is_due = now - silence_start >= min_silence.min(max_interval.max(horizon))

@@ -20,7 +20,8 @@ use crate::link::Link;
 
 const MAX_PERIOD: Duration = Duration::from_secs(60);
 const LEASE_PERIOD_COUNT: u32 = 3;
-/// A dead rival that seems younger loses its lease before this many periods of `Fenced` have passed.
+/// The process is fenced after this many heartbeat periods of `Fenced` verdicts. That exceeds a lease, so a
+/// dead process with the same identity cannot fence it.
 const FENCE_PERIOD_COUNT: u32 = 4;
 /// A silent gateway that no list names is forgotten after this many periods.
 const RETENTION_PERIOD_COUNT: u32 = 10;
@@ -286,7 +287,8 @@ impl Registration {
             Verdict::Fenced => {
                 self.contested_until = now + lease.period * 2;
                 if !was_fenced {
-                    // The gateway dates this process by the nonce, and a fresh one may prove it younger.
+                    // The gateway bounds this process's start time with the heartbeat's nonce. A fresh
+                    // nonce narrows the bound, and may show that it started after the other process.
                     lease.expedite_heartbeat(now);
                 }
                 let fenced_since = *lease.fenced_since.get_or_insert(now);

@@ -119,7 +119,8 @@ impl SequenceTracker {
     fn learn_sequences(&mut self, received: &SegmentHeader) {
         if self.flags.contains(Flags::SEQUENCES_UNKNOWN) {
             self.flags.remove(Flags::SEQUENCES_UNKNOWN);
-            // Earlier data may be lost, and only a number below any window is sure to be old.
+            // Data before `received` may be lost, and must not be acknowledged. 2^30 is the largest window,
+            // so this number is certainly old.
             self.last_acknowledgment = received.sequence - (1 << 30);
         }
         if self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
@@ -269,7 +270,8 @@ impl SequenceTracker {
         if header.flags.contains(TcpFlags::RST) {
             return SentKind::Unanswered;
         }
-        // The agent's own segments only repeat its guess.
+        // Only the transport's segments confirm provisional sequence numbers. The agent's own probes and
+        // ACKs are built from them.
         if self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
             && (length > 0 || *header != self.build_probe() && *header != self.build_ack())
         {

@@ -113,7 +113,8 @@ impl Stack {
                 sockets.handle_delivery(now, &delivery);
             });
         self.sockets.sequence_mask = self.agent.random_mask as u32;
-        // Ends first: a flow that has closed must not fail on a later frame of the same datagram.
+        // Endings precede notices, so that a later frame of the same datagram cannot fail a flow that has
+        // closed.
         self.end_flows(now);
         self.handle_notices(now);
     }

@@ -6,7 +6,8 @@ use foldhash::fast::FixedState;
 use pumice_memory::hash_index::HashIndex;
 use pumice_wire::SessionId;
 
-/// A sender repeats its oldest segments, and later ones of its session would lengthen every lookup.
+/// Retransmissions repeat a session's oldest segments, so only those have digests. More would lengthen
+/// every lookup.
 const MAX_DIGESTS_PER_SESSION: usize = 4;
 
 /// Equal for a request and its retransmission.

@@ -23,7 +23,8 @@ pub(crate) use self::state::{
 };
 use crate::DropReason;
 
-/// Two directions and a denial of each. More come only from a sender that lies, and are dropped.
+/// One recovery for each direction, and one for each end's denial. Only forged frames cause more, and those
+/// are dropped.
 const MAX_RECOVERIES_PER_SESSION: usize = 4;
 /// About 190 full segments. TCP retransmits what a session sends beyond it.
 const MAX_BLOCKS_PER_RECOVERY: u32 = 2048;

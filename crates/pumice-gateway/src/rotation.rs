@@ -156,7 +156,7 @@ impl ClusterKeyReports {
                     RotationBlocker::OtherSealingKey(report.data_address, report.sealing_key_id)
                 }),
         );
-        // Until then the counts refer to another key, or no endpoint can have reported.
+        // While any of these blockers remains, the backup counts refer to another key or are incomplete.
         if !blockers.is_empty() {
             return blockers;
         }

@@ -40,7 +40,8 @@ impl Backoff {
         let Some(packet) = self.build_error() else {
             return;
         };
-        // The retransmission that one of these causes doubles the timeout once more.
+        // Each ICMP error undoes one doubling (RFC 6069). One extra covers the doubling after the
+        // retransmission that they trigger.
         for _ in 0..=self.doubling_count {
             let _ = queue.write_packet(&packet);
         }

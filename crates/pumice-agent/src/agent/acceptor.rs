@@ -24,7 +24,8 @@ impl Agent {
             .as_ref()
             .map(|credential| &credential.claims);
         self.listeners.insert(listener, claims)?;
-        // Heartbeats report a service's totals, so outbound flows must not take all the entries first.
+        // Reserves the service's entry in `statistics`, which heartbeats report, before outbound flows fill
+        // that table.
         let own_ips = claims
             .into_iter()
             .flat_map(|claims| claims.iter_addresses());
@@ -89,7 +90,8 @@ impl Agent {
                 return Err(DropReason::Unexpected);
             }
             let flow = &mut self.flows[index];
-            // The key of the first offer may have retired, and no gateway could verify its echo.
+            // Keeps the backup with the highest key id: if the stored one's key has retired, no gateway can
+            // verify the `Accept` that carries it.
             if flow.backup.get_key_id() < Some(key_id) {
                 self.key_usages
                     .store(&mut flow.backup, backup, Some(key_id));

@@ -25,7 +25,8 @@ const FIRST_REFRESH_DELAY: Duration = Duration::from_millis(500);
 const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// An idle device then sends and receives under 4 MB a month.
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(180);
-/// Behind a NAT, keepalives show when their gateway drains or fails, and take most of the 10 MB a month.
+/// Longer than [`IDLE_REFRESH_INTERVAL`], because NAT keepalives already detect a drained or failed
+/// gateway, and use most of an idle device's budget of 10 MB a month.
 const NAT_REFRESH_INTERVAL: Duration = Duration::from_secs(3600);
 /// A host without flows changes clusters after its own has been silent for twice this time.
 const CLUSTER_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -124,7 +125,8 @@ impl Agent {
                 let selector: u16 = self.rng.random();
                 let seed = (usize::from(selector).checked_rem(prober.seeds.len()))
                     .map(|index| prober.seeds[index]);
-                // Seeds may have been replaced long ago.
+                // A seed address may no longer have a gateway, so a listed gateway substitutes for an
+                // unusable `seed`.
                 let substitute = match seed.is_some_and(|seed| host.gateways.is_usable(seed.key)) {
                     true => None,
                     false => host
@@ -167,7 +169,8 @@ impl Agent {
         .filter_map(|address| self.io.codec.decode(arrival.now, kind, address, token))
         .find(|(host_index, _)| self.hosts.contains(*host_index as usize))
         .ok_or(DropReason::Unauthenticated)?;
-        // Another cluster cannot carry a flow that has a backup, so those get their whole timeout.
+        // A change of cluster loses every flow that has a backup, so with such flows it waits for
+        // `user_timeout`.
         let min_interval = match self.key_usages.get_report().is_empty() {
             true => CLUSTER_CHANGE_INTERVAL,
             false => self.config.user_timeout / 2,
@@ -293,7 +296,8 @@ impl Agent {
             host.gateways.suspect_all_gateways(now);
             prober.send_probe(arrival.sender.address);
         } else if is_due {
-            // A live gateway is delivering segments, so this silence is no storm.
+            // A gateway has just delivered a segment, so overload does not explain the missing answers, and
+            // the search starts at once.
             host.search.start(now, self.rng.random(), now);
         }
         self.schedule_host(host_index);

@@ -16,7 +16,7 @@ use crate::host::LOCAL_HOST;
 use crate::link::Target;
 use crate::{Ending, FlowError};
 
-/// Below the least MSS, less the longest TCP options.
+/// A lower bound on a full segment's payload: the minimum MSS minus the longest TCP options.
 const MIN_FULL_SEGMENT_LENGTH: usize = 1000;
 
 /// Why a frame was dropped.

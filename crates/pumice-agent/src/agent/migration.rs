@@ -22,12 +22,13 @@ impl Agent {
         let (now, flow) = (arrival.now, &mut self.flows[index]);
         let nonce = flow.return_path.get_nonce().ok_or(DropReason::Unexpected)?;
         let gateways = &self.hosts[flow.host_index as usize].gateways;
-        // Whoever receives a proof for its own cookie takes the flow, so only a gateway may.
+        // A proof moves the flow to the address of its cookie, so it is sent only to a listed gateway or
+        // the anycast address.
         let address = (self.config.anycast)
             .or_else(|| Some(gateways.get_list().find(arrival.key)?.address))
             .ok_or(DropReason::Unauthenticated)?;
-        // A proof has followed that segment. Otherwise each segment of a window would cause one, and
-        // two slow gateways would take the flow from each other forever.
+        // The challenge is for a segment that preceded the latest proof. Answering it would send a proof
+        // for each segment of a window, and two slow gateways would migrate the flow between them forever.
         if segment_counter != flow.address_counter {
             return Ok(());
         }
@@ -122,7 +123,8 @@ impl Agent {
         if !gateways.is_failed(key) {
             return gateways.get_target(key, flow.flow_key);
         }
-        // If only the path from here has failed, that gateway keeps answering the device's keepalives.
+        // If only this host's path to `gateway` has failed, the device's keepalives still succeed and it
+        // would never move. `PathFailure` reports that.
         let gateway =
             (self.registration.as_ref()?.find_gateway_address(key)).filter(|_| is_resend)?;
         let backup = flow.backup.get_intact(flow.session_id)?;

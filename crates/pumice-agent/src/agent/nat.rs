@@ -23,7 +23,7 @@ use crate::nat_keepalive::NatPresence;
 /// With the interval below, a host probes at most 25,600 flows a second.
 const PROBE_BATCH_LENGTH: u32 = 256;
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// How often a download is checked for a pause.
+/// The interval between checks for a download that has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Agent {
@@ -227,7 +227,8 @@ impl Agent {
             else {
                 continue;
             };
-            // A flow that awaits an answer finds its own way.
+            // A flow that awaits an answer has an `idle_time` of 0, because its resend timer handles a
+            // failure.
             let idle_time =
                 flow.sequences.get_idle_time(now) * u32::from(!flow.sequences.is_waiting());
             max_idle_time = max_idle_time.max(Some(idle_time));

@@ -36,9 +36,9 @@ impl Agent {
         token: u64,
     ) -> Result<FlowId, ConnectError> {
         debug_assert!(!self.endpoint_id.is_inside(), "a device has no credential");
-        // Separate hosts could not share a datagram.
+        // Real devices cannot share a datagram, so emulated ones do not bundle.
         self.io.link.stop_bundling();
-        // The agent's own host would be one device too many.
+        // `LOCAL_HOST` is not one of the emulated devices, so it must add no list refreshes to their load.
         self.hosts[LOCAL_HOST as usize].refresh_timer = RefreshTimer::STOPPED;
         let host_index = self.hosts.insert(Host::new(self.io.seeds.clone()));
         let result = self.open_host_flow(now, host_index as u32, tuple, token);
@@ -181,7 +181,8 @@ impl Agent {
             self.record_handshake_address(arrival, host_index, address_hash);
         }
         let flow = &mut self.flows[index];
-        // An answer through the gateway that the SYN last moved to says nothing about a queue.
+        // If the SYN timed out and its new gateway answered, the handshake's duration measures the failover
+        // and not queueing.
         let timer = &flow.resend_timer;
         let is_duration_valid = timer.timeout_count == 0
             || timer.reason == WaitReason::Queued
@@ -193,7 +194,8 @@ impl Agent {
         host.connect_limiter
             .handle_completion(arrival.now, duration);
         if is_first {
-            // A short connection that a queue delays should still end before the first fetch.
+            // Postpones the first list fetch in proportion to `duration`, so that under overload a short
+            // connection still ends before it.
             let host_index = flow.host_index;
             let delay = (16 * duration).min(self.get_refresh_interval(host_index));
             self.hosts[host_index as usize]

@@ -94,7 +94,8 @@ impl Agent {
             header,
             payload,
         };
-        // A migrated device's copy would hide that the holder has missed the new address.
+        // A migrated device attaches no backup: the gateway would skip its query, and not detect that the
+        // holder lacks the new address.
         let is_attached = self.config.attach_backup
             && (!flow.is_opener || flow.address_counter == AddressCounter::INITIAL)
             && expects_reply

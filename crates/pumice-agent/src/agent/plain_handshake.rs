@@ -53,7 +53,8 @@ impl Agent {
                     return Ok(());
                 }
                 None if !flow.window.is_known => {
-                    // The transport answers a stray ACK with its numbers, which this process lacks.
+                    // This process does not know the flow's sequence numbers. The transport's reply to an
+                    // unacceptable ACK contains them.
                     let header = SegmentHeader {
                         sequence: syn.header.sequence,
                         flags: TcpFlags::ACK,

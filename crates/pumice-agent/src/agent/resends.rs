@@ -33,7 +33,7 @@ impl Agent {
         let (id, host_index) = (flow.get_id(index), flow.host_index);
         let (timer, host) = (&mut flow.resend_timer, &mut self.hosts[host_index as usize]);
         let (gateways, wait_start) = (&host.gateways, timer.wait_start);
-        // A queue that delays the host's own requests delays this flow's answer too.
+        // While gateways are heard, no flow times out before twice the host's measured queue delay.
         let earliest_answer = wait_start + 2 * host.get_queue_delay();
         if now < earliest_answer && gateways.heard_time > wait_start {
             return timer.set_deadline(earliest_answer + Duration::from_millis(1));
@@ -46,7 +46,8 @@ impl Agent {
             _ => PathState::Silent,
         };
         let (is_first, reason) = (timer.timeout_count == 0, timer.reason);
-        // A plain peer may delay its ACK for as long as a peer takes to move.
+        // A plain peer's delayed ACK can exceed the base timeout, so the flow uses the longer wait of
+        // `WaitReason::Peer`.
         if is_plain && reason == WaitReason::Answer {
             timer.reason = WaitReason::Peer;
         }
@@ -179,7 +180,8 @@ impl Agent {
         if sequences.is_content_awaited() {
             return self.request_resend(index);
         }
-        // A TCP takes nothing from a probe, and answers nothing else that is empty.
+        // Both segments are needed: the peer's TCP answers the out-of-window probe but ignores its fields,
+        // and processes the empty in-window segment but does not answer it.
         let headers = [
             sequences.build_unconfirmed_segment(),
             Some(sequences.build_probe()),
@@ -260,7 +262,8 @@ impl Agent {
         let flow = &mut self.flows[index];
         self.hosts[flow.host_index as usize].report_time = arrival.now;
         let is_starting = arrival.header.flags.contains(DatagramFlags::NOT_READY);
-        // Under overload every gateway may say so, and later reports leave the move to the timer.
+        // Under overload every gateway may send `Unreachable`, so only the first moves the flow at once.
+        // After that the resend timer moves it.
         let is_first = !flow.can_resend()
             || flow
                 .resend_timer

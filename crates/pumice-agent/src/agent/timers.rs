@@ -183,7 +183,8 @@ impl Agent {
             .take_batch(KEEPALIVE_BATCH_LENGTH, self.flows.index_limit);
         for index in indexes {
             if let Some(flow) = self.flows.get_mut(index)
-                // A device behind a NAT counts its bytes, so its peer must not probe in the same pass.
+                // The peer of a device behind a NAT waits one more pass, so that the device does not pay
+                // for a keepalive from each end.
                 && let pass_count = KEEPALIVE_PASS_COUNT + u32::from(flow.return_path.get_peer_gateway().is_some())
                 && flow.sequences.get_idle_time(now) >= self.config.keepalive_interval / KEEPALIVE_PASS_COUNT * pass_count
                 && (flow.sequences.try_cancel_optional_probe() || !flow.sequences.is_waiting())

@@ -10,13 +10,16 @@ use super::cluster_identity::ClusterIdentity;
 use super::{Gateway, GatewayKey, GatewayList, Prober};
 use crate::host::Host;
 
-/// Gateways disagree on the list while gossip spreads, so each disagreement must not cost a fetch.
+/// The minimum time between two list fetches. Versions differ while gossip spreads, and each mismatch would
+/// otherwise cause one.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
-/// An unlisted gateway shows that the list is stale, and the last request may have gone to a dead one.
+/// The fetch interval after a frame from an unlisted gateway. The list is then stale, and the last request
+/// may have gone to a dead gateway.
 const UNLISTED_FETCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while no gateway is usable.
 const URGENT_FETCH_INTERVAL: Duration = Duration::from_millis(50);
-/// A version is only its sender's claim, so a seed's list is fetched again after this many refreshes.
+/// A list's version is not authenticated, so a seed's list is fetched again after this many refreshes even
+/// if the version is unchanged.
 const SEED_LIST_REFRESH_COUNT: u32 = 12;
 /// A gateway that the newest list omits stays in the view if it was heard this recently. The list
 /// may have come from a gateway that is partitioned from the others.

@@ -73,7 +73,8 @@ impl Controller {
         let uptime_micros = i128::from(heartbeat.uptime_millis) * 1000;
         let get_start = |instant: Instant| i128::from(instant.as_micros()) - uptime_micros;
         let mut precedence = heartbeat.precedence;
-        // A former incarnation is not new, even if it was suspended before it had a rank.
+        // A former incarnation that was suspended before it got a `rank` must not be ordered as a new
+        // process, so it gets one here.
         if (self.registry.directory.get_former_incarnations(endpoint_id))
             .contains(&trailer.incarnation)
         {
@@ -154,7 +155,8 @@ impl Controller {
         }
         let own_entry = (self.registry.entries.get(&endpoint_id))
             .filter(|entry| entry.endpoint.get_incarnation() == claimant.incarnation);
-        // A goodbye stays true for ever, so it needs no nonce. From another address it may be a clone's.
+        // A replayed goodbye is still true, so it needs no nonce. It counts only from the registered
+        // address, since a cloned VM has the same incarnation.
         if heartbeat.is_goodbye
             && own_entry.is_some_and(|entry| entry.endpoint.address == claimant.address)
         {
@@ -204,14 +206,16 @@ impl Controller {
         let was_leased = endpoint.is_leased(now);
         endpoint.lease_end.advance(lease_end);
         self.registry.changed_ids.push(endpoint_id);
-        // A backend whose lease rests on credit keeps its flows, but new ones prefer another.
+        // `overdue_at` excludes the lease's credit. After it the backend keeps its flows, but placement
+        // prefers other backends.
         let uncredited_end = issued_at + period * LEASE_PERIOD_COUNT;
         (endpoint.overdue_at).advance(uncredited_end.min(now + period * 3 / 2));
         let verdict = match must_raise_counter(endpoint) {
             true => Verdict::RaiseCounter,
             false => Verdict::Accepted,
         };
-        // Workers must not seal a flow of this endpoint before the keys that it remembers have counted.
+        // Checks the endpoint's `cluster_keys` before its lease is published, so that no worker seals its
+        // flows with a conflicting key.
         let own_keys = &self.key_reports.arbiter.keys;
         let conflict =
             (heartbeat.cluster_keys).and_then(|keys| own_keys.compare_with_summary(keys));

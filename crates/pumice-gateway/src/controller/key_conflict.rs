@@ -56,7 +56,8 @@ impl KeySet {
         }
         match self.find_key(other.key_id) {
             Some(key) => (key != other).then_some(KeyConflict::Different(other.key_id)),
-            // If this gateway has retired that key, it is the witness that is behind.
+            // A key id below `oldest_key_id` has been retired here, so the sender of `other` is out of date
+            // and there is no conflict.
             None => (other.key_id > self.summary.oldest_key_id)
                 .then_some(KeyConflict::Missing(other.key_id)),
         }
@@ -147,7 +148,8 @@ impl KeyArbiter {
         let witnesses = Vec::from_iter(peers.iter().copied().filter(|peer| peer.is_confirmed));
         let endpoints = endpoints.take(if witnesses.is_empty() { usize::MAX } else { 0 });
 
-        // A key may be about to retire once all seal with its successor, so only a lost vote reverts.
+        // An older key may be retired as soon as every gateway seals with its successor. So the current
+        // sealing key is kept unless the peers' keys conflict with it.
         let kept_key = (was_confirmed && self.find_peer_conflict(true, &witnesses).is_none())
             .then_some(self.keys.summary.sealing_key);
         let summaries = (witnesses.iter().map(|peer| peer.keys.summary)).chain(endpoints.clone());

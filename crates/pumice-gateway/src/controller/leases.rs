@@ -10,9 +10,11 @@ use super::{Controller, DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
 
 /// The heartbeats a second that the period allows, which is about 4% of a core.
 const MAX_HEARTBEAT_RATE: u32 = 2000;
-/// The challenges to an endpoint that does not answer, one a pass. It then has to speak first.
+/// The most challenges to an endpoint that does not answer, one for each lease check. After them the
+/// gateway waits for its heartbeat.
 const MAX_CHALLENGE_COUNT: u8 = 8;
-/// Fewer lapsed endpoints than this say more about them than about the gateway.
+/// The fewest lapsed leases from which a gateway may conclude that it is isolated. Fewer are more likely
+/// failures of those endpoints.
 const MIN_LOST_COUNT: u32 = 3;
 /// Without news from peers, an endpoint counts as lost for this many leases, and then as dead.
 const LOST_LEASE_COUNT: u32 = 10;
@@ -67,7 +69,8 @@ impl Controller {
                 EndpointState::Lapsed => {
                     lapsed_count += 1;
                     recently_lapsed_count += u32::from(is_recent);
-                    // The count, unlike the time, does not run out while this gateway is paused.
+                    // `challenge_count` is used instead of a deadline, because it does not advance while
+                    // this gateway is paused.
                     if entry.challenge_count == MAX_CHALLENGE_COUNT && entry.has_offers() {
                         withdrawn_ids.push(endpoint_id);
                     }
@@ -118,7 +121,8 @@ impl Controller {
             }
         };
         if self.is_isolated {
-            // Endpoints return one by one, as to a cold gateway. Becoming ready publishes this.
+            // After an isolation the directory refills gradually, as after a start. The change to `Ready`
+            // publishes `first_lease_end`.
             self.first_lease_end = now + self.get_lease_duration();
         }
     }

@@ -61,7 +61,8 @@ impl Peers {
     }
 
     pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
-        /// Above the datagrams of one turn, after which the runtime takes the summaries.
+        /// Exceeds the datagrams of one turn of the event loop. The runtime takes the summaries after each
+        /// turn.
         const MAX_SUMMARY_COUNT: usize = 512;
         if self.members.contains_key(&data_address) && self.summaries.len() < MAX_SUMMARY_COUNT {
             self.summaries.push((data_address, now, summary.to_vec()));

@@ -203,7 +203,8 @@ impl Registry {
             if policy.is_revoked(endpoint_id) {
                 self.remove(endpoint_id);
             } else if policy.is_credential_revoked(&entry.endpoint.credential) {
-                // Only the entry shows that the identifier is of the group, so it stays as evidence.
+                // Only the entry links `endpoint_id` to the revoked group, so it is kept as evidence for
+                // resets.
                 self.mark_departed(endpoint_id);
             } else if policy
                 .find_secret(entry.report.secret_fingerprint)

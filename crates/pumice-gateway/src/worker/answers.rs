@@ -48,7 +48,9 @@ impl<'a> Turn<'a> {
         }
         let (answer, reason) = match self.snapshot.open_backup(&contents) {
             Ok(record) if self.is_own_backup(&record.session, locator) => {
-                // If the entry is evicted before each denial returns, only a query leads to the reset.
+                // An attached backup of a denied session is ignored, so that the miss causes a query.
+                // Otherwise the entry could be evicted before each denial returns, and no reset would
+                // follow.
                 if self.is_denied_attachment(&record.session, locator) {
                     return Err(DropReason::StaleAnswer);
                 }
@@ -114,7 +116,8 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         let cause = cause.ok_or(DropReason::StaleAnswer)?;
-        // A denial goes to the gateway that delivered the segment, so its sender has no choice.
+        // A denial always returns to the gateway that delivered the segment. If `peer_id` has no lease
+        // here, only a relay can reach it.
         let peer = self.snapshot.directory.get_leased(self.now, peer_id);
         if peer_id.is_inside()
             && peer.is_none()
@@ -329,7 +332,7 @@ impl<'a> Turn<'a> {
                 })
             }
             Answer::Damaged => SenderCopy::Unverifiable,
-            // Unless it was asked, the holder's copy may still be under a known key.
+            // The holder's copy may be under a known key, so the sender's unknown key is only recorded.
             Answer::KeyNotKnownYet if recovery.phase == Phase::AskingSender => {
                 return self.update_recovery(id, |recovery| {
                     replace_value(&mut recovery.is_key_unknown, true)

@@ -47,7 +47,7 @@ impl Turn<'_> {
             gateway_key: MacKey([0; 16]),
         };
         let mut exchange_secret = None;
-        // A refusal has no keys, so a revoked credential takes nothing from the rate.
+        // A refusal needs no key exchange, so a revoked credential does not consume `enrollment_budget`.
         if let Some(claims) = claims.filter(|_| !is_revoked) {
             if !(self.state.enrollment_budget).try_acquire(self.now, ENROLLMENTS_PER_SECOND) {
                 return Err(DropReason::EnrollmentRate);

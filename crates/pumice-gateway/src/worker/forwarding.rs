@@ -39,7 +39,8 @@ impl<'a> Turn<'a> {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let (packet, key) = parse_packet(bytes)?;
-        // Data for an idle outside end costs a datagram, and its reply two more. So it is new work.
+        // Data for an idle outside endpoint starts an exchange of three datagrams, so `Usage::Active`
+        // subjects it to admission control.
         let usage = match get_usage(packet.get_flags()) {
             Usage::Open if !key.peer_id.is_inside() && !packet.payload.is_empty() => Usage::Active,
             usage => usage,

@@ -142,7 +142,8 @@ impl<'a> Turn<'a> {
         };
         let contents =
             (backup.parse().ok()).filter(|contents| contents.session_id == claim.session_id);
-        // The key of the holder's own copy is safe even for a gateway that may seal nothing else.
+        // With `echoed_address`, the backup keeps the holder's key id, which is safe even while this
+        // gateway has no agreed sealing key.
         let key_id = match echoed_address {
             Some(_) => contents.as_ref().map(|contents| contents.key_id),
             None => snapshot.key_agreement.get_sealing_key_id(),

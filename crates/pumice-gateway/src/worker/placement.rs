@@ -74,7 +74,7 @@ impl<'a> Turn<'a> {
         };
         let hasher = &snapshot.policy.placement_hasher;
         let flow_hash = match balancer.algorithm {
-            // Without the salt, a lost SYN does not cost the source its backend.
+            // The hash omits `salt`, so that a retransmitted SYN selects the same backend.
             Algorithm::SourceAffinity => match opener {
                 // The inner addresses of outside openers need not be unique.
                 Locator::Outside(underlay) => hasher.hash(&(opener_tuple.source.ip, underlay.ip())),
@@ -108,7 +108,7 @@ impl<'a> Turn<'a> {
             let first_id = Some(first.locator.get_endpoint_id());
             let previous_id = rejecter_id.filter(|_| rejecter_id != first_id);
             let select_other = |backend: &Backend| select_backend(backend, false, first_id);
-            // The cycle closes because a retransmitted SYN enters it at any backend.
+            // The search wraps around to `first`, because a retransmitted SYN can start it at any backend.
             return (balancer.pick_next(flow_hash, previous_id, select_other))
                 .or(previous_id.and(Some(first)))
                 .ok_or(Failure::Unreachable);
@@ -122,7 +122,8 @@ impl<'a> Turn<'a> {
         if !is_saturated(&first) || balancer.algorithm == Algorithm::SourceAffinity {
             return Ok(first);
         }
-        // With more than one further choice, the least loaded backend would get all that others shed.
+        // Only one alternative is tried. With more, the least loaded backend would receive every SYN that
+        // saturated backends shed.
         let second = pick_backend(false, Some(first.locator.get_endpoint_id()));
         Ok(second
             .filter(|second| !is_saturated(second))

@@ -51,7 +51,8 @@ impl<'a> Turn<'a> {
         }
         let id = match existing_id {
             Some(id) => id,
-            // A denial is repeated for each segment, so it needs no queue.
+            // The endpoint repeats its denial for each segment, so one that finds the window full is
+            // dropped and not queued.
             None if packet.is_none()
                 && !(self.state.scheduler).can_send(self.now, holder_id, Class::Inward) =>
             {
@@ -111,7 +112,7 @@ impl<'a> Turn<'a> {
             Phase::AskingHolder(holder_id),
             self.get_inside_route(holder),
         );
-        // A queue in the network may be as long as the storm.
+        // In a storm an answer can be queued for as long as the horizon, so `timeout` is at least that.
         let timeout = Horizon::from_flags(self.get_datagram_flags())
             .as_duration()
             .max(SILENCE_TIMEOUT);
@@ -134,7 +135,8 @@ impl<'a> Turn<'a> {
             self.state.scheduler.acquire_slot(now, holder_id);
             return self.send_query(id, phase, Some(&route), interval);
         }
-        // Unless a later query has its answer, this one may wait in a queue, so only one is repeated.
+        // An answer to a later query shows that this one was lost. Otherwise it may be queued, and the
+        // holder gets one repeated query in each `probe_interval`.
         let probe_interval = interval.min(timeout / MIN_QUERY_COUNT.into());
         let is_probe_due = now - timing.last_probe_at.max(recovery.queried_at) >= probe_interval;
         if is_probe_due {

@@ -81,7 +81,8 @@ impl<'a> Turn<'a> {
             self.send_cookie(&opener_route, record.nonce);
             return Ok(());
         }
-        // The SYN with a cookie repeats the search of the one without.
+        // A SYN that returns with a cookie has the same nonce but starts a new search, so `is_validated` is
+        // part of `search_id`.
         let search_id = Nonce(record.nonce.0 ^ u64::from(rejection.is_validated));
         if !(self.state.recent_searches).try_advance(self.now, search_id, rejection.attempt) {
             return Err(DropReason::StaleAnswer);

@@ -72,7 +72,8 @@ impl Turn<'_> {
             state.admission.charge_request(class);
             return Ok(false);
         }
-        // A flood can repeat the ids of ended sessions, so those get only a window that is idle.
+        // A flood can replay the ids of ended sessions, so a denied session is never queued. It gets a
+        // query only while the window has a free slot.
         if state.recoveries.was_denied(holder_id, session_id) {
             return Err(DropReason::RecoveryFull);
         }
@@ -240,7 +241,8 @@ impl Turn<'_> {
             self.release_syn_slot(acceptor_id, sent_at);
         }
         let mut last_session_id = None;
-        // Notices to inside senders share datagrams, and so cost a tenth.
+        // Notices to inside senders are bundled, so `max_count` datagrams may hold ten times as many
+        // notices.
         let max_outbox_length = self.state.outbox.len() + max_count;
         for _ in 0..10 * max_count {
             if self.state.outbox.len() >= max_outbox_length {

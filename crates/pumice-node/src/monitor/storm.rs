@@ -2,11 +2,12 @@
 
 use super::Status;
 
-/// No storm has fewer recoveries a second than this.
+/// The minimum recoveries a second that count as a storm.
 const MIN_STORM_RATE: f64 = 100.0;
-/// Nor fewer than this multiple of the usual rate.
+/// The minimum ratio of a storm's recovery rate to the baseline rate.
 const MIN_STORM_FACTOR: f64 = 4.0;
-/// The weight of one sample in the usual rate. A lasting rise is usual after about half a minute.
+/// The weight of one sample in the baseline rate. A sustained rise stops counting as a storm after about 30
+/// s.
 const SAMPLE_WEIGHT: f64 = 0.01;
 
 #[derive(Default)]

@@ -7,11 +7,11 @@ use crate::config::{NodeConfig, SharedSettings};
 use crate::reports::{GatewaySummary, MAX_REPORT_BYTES, Problem, ProblemKind, Report};
 use crate::runtime::{ControlLoop, Node, RequestError};
 
-/// No more fit a datagram.
+/// The most problems that fit in one report datagram.
 const MAX_PROBLEM_COUNT: usize = 8;
 /// The settings of about 90 services each second.
 const MAX_PAGES_PER_SAMPLE: usize = 16;
-/// Keeps a summary within one datagram. A rotation needs two keys.
+/// The most key ids that keep a summary within one datagram. A rotation needs two.
 const MAX_KEY_COUNT: usize = 32;
 
 pub(super) async fn build_summary(

@@ -22,7 +22,8 @@ const WORK_BUDGET: usize = 256;
 /// The longest that a heartbeat waits for the next turn. It adds to the round trip that an
 /// endpoint measures, so it stays below the 10 ms between an endpoint's probes.
 const BATCHED_TURN_TIME: Duration = Duration::from_millis(8);
-/// With fewer heartbeats a second, a turn would have too few to save a wake-up.
+/// The fewest endpoints for which heartbeats are batched. With fewer, a batch would be too small to save a
+/// wake-up.
 const MIN_BATCHED_ENDPOINT_COUNT: u32 = 500;
 
 /// The reloads since the start, by result.

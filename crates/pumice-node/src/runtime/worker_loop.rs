@@ -36,7 +36,8 @@ const RING_BUDGET_DIVISOR: usize = 8;
 /// The sessions of this many bundles fit the first-level cache. GRO makes a batch far longer.
 const PREFETCH_DATAGRAM_COUNT: usize = 32;
 
-/// While new misses can only join a queue, a wake-up for each batch of them would be wasted.
+/// The minimum turn length while new misses can only be queued, since waking for each batch of them would
+/// start no work.
 const QUEUEING_TURN_TIME: Duration = Duration::from_millis(1);
 
 /// Those of the data address and of the anycast address.

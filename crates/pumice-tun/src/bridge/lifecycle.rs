@@ -324,7 +324,7 @@ impl Bridge {
             self.count_state_file_error(&error);
         }
         self.schedule_check(id, Instant::MAX);
-        // A flow that has closed keeps that ending.
+        // `end_flow` does not replace the ending of a flow that has already closed.
         self.agent.end_flow(now, id, Ending::Aborted);
     }
 

@@ -14,8 +14,8 @@ use pumice_wire::Instant;
 
 /// Once a miss has waited this long, new connections get a bounded share of the worker.
 const BACKLOG_DELAY: Duration = Duration::from_millis(100);
-/// A miss that has waited this long draws `Queued`, ahead of its sender's second resend since. A notice
-/// costs the gateway as much as one resend does, so an earlier one would only lengthen the queue.
+/// A miss that has waited this long causes a `Queued` notice, which arrives before its sender's second
+/// resend. A notice costs the gateway as much as a resend, so an earlier one would only lengthen the queue.
 const NOTICE_DELAY: Duration = Duration::from_millis(600);
 /// A miss that will be served within this time is answered before that resend, and draws none.
 const MIN_REPORTED_WAIT: Duration = Duration::from_millis(150);
