@@ -19,3 +19,30 @@ Of 581 tests, 29 were gone, and 220 were new. No regression seed was removed. `s
 
 A second pass, to `47540fe`, found the waivers and the storms' limits unchanged, and seven more regression seeds. Unit tests followed two constants: a queued SYN is refused after 4 s for 3, and
 `Queued` postpones by a twelfth of `user_timeout` for a sixteenth. `longer_horizon_gives_fewer_timeouts` lost its demand that a 32 s horizon halves the timeouts. None holds a promise.
+
+## From `cc45dc8` on
+
+The same kind of reader, from the diffs.
+
+| change | verdict |
+|---|---|
+| `16f2ed4`: NAT seeds no longer excuse a lost last ACK. `df4bde3`: the short connections of `storm-nat` are behind NATs too. | Stricter. |
+| `a6b1803`: an unanswered device again sends under 20 frames in 10 s. | Stricter. It undoes the looser limit above. |
+| `a6b1803`: the storm beside a migrating flow has 30,000 flows for 20,000. | Stricter: the limit is unchanged. |
+| `a6b1803`: the table of stalls uses stored floors, one for all four variants of a row. | No test asserts on it. Its ratios are only as good as those constants, which `print_floors` measures. |
+| `df4bde3`: a push to an idle IPv6 device may take 64 s. | A new case with a weaker promise, which the manual states. IPv4 keeps 36 s. |
+| `df4bde3`: an idle device's traffic is counted with one gateway for four, and over 13 hours for 3. | **Looser in the list's size,** stricter in including its fetch. Three more entries every 13 hours are a few kB of the 10 MB. |
+| `df4bde3`: no forged `AddressUpdate` is sent to a device. | Accepted: the frame is gone. |
+| `912ac73`: a gateway hears an old process only after the current *incarnation*, where any lease of the identity sufficed. | **Looser, and accepted.** It is the stated assumption, which the old filter did not enforce. The seeds that it cures were not fixed in the product: a cold gateway that hears a clone first can still reset flows. |
+| `d75ce81`: a late lab host stops opening flows halfway between the sweep and the time limit. | Accepted. Those flows count as not offered, and so toward an invalid run. Every opened flow is checked as before. |
+| `affd2a5`: a simulated gateway with a backlog reads one SYN in a turn, for half a batch. | Accepted with a reservation. The real worker also reads fewer, but the model reads none while other input waits, so it is easier on established flows than the product. Only the lab tests that difference. |
+| `affd2a5`: `limits` answers all 1,500 queued misses. `54ca92b`: a burst of 4,500 for 2,500 overflows a ring. | As strict. |
+| `42975e3`: a gateway redirects, and does not refuse, a SYN that no backend accepts during its first lease. | Accepted. Both phases are asserted. |
+
+### The plain simulator's three relaxations
+
+| as first written | verdict then | since `961dc63` |
+|---|---|---|
+| A sender that has backed off gets 60 s more for its RST. | **Too wide.** Any error passed, a timeout too, and the 5 s were not measured. | As strict as the promise for a plain peer: an RST within 5 s of its next segment. An inside end gets 65 s, since its RST comes from the peer's TCP. |
+| A flow whose tuple was reused needs no RST, and may get one in `LAST-ACK`. | **Too wide.** It excused both ends and any error. | Accepted. Only the inside end is excused, and a live flow only for an RST after every byte and the FIN. TCP without a gateway does both. |
+| Runs with cookies wait 120 s before the last exchange. | **Too wide.** No reset was ever checked while cookies were valid. | Accepted with a reservation. Only a flow whose query was vetoed is excused, but then for good, although its next segment should draw the RST. |
