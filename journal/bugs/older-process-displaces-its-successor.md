@@ -14,3 +14,6 @@ Test: `routine_heartbeat_does_not_make_its_process_look_older`.
 **Not fixed, and now a stated assumption.** A gateway that hears the old process *before* the new one must take it for the holder. The docs blamed only partitions, but
 a gateway that has just started does the same (seeds 11958 and 13466). It sees a record with a higher counter, tells the old process to raise its own, and believes the next denial. From there
 this looks exactly like a successor whose clock was set back, for which P5 needs the raise: see [the model check](../model-check.md).
+
+**A second way** (seed 34208352). The old process had raised its counter, and its heartbeat then took 1.1 s. That interval overlapped the successor's, although the gateway had dated the old process exactly
+before it was displaced. An entry now keeps its predecessor's interval. Test: `displaced_process_does_not_return_by_a_delayed_heartbeat_with_a_raised_counter`.

@@ -80,7 +80,7 @@ impl Controller {
         {
             precedence.rank.get_or_insert(heartbeat.counter);
         }
-        let claimant = Claimant {
+        let mut claimant = Claimant {
             heartbeat: &heartbeat,
             credential: &credential,
             incarnation: trailer.incarnation,
@@ -100,6 +100,13 @@ impl Controller {
                 thresholds: heartbeat.thresholds.to_vec(),
             },
         };
+        // A delayed heartbeat dates its process so loosely that the counters would decide.
+        if let Some((incarnation, start_bounds)) =
+            (self.registry.entries.get(&endpoint_id)).and_then(|entry| entry.predecessor.as_ref())
+            && *incarnation == claimant.incarnation
+        {
+            claimant.report.narrow_start_bounds(start_bounds);
+        }
         if let Some(verdict) = self.judge_heartbeat(now, &claimant)? {
             self.send_ack(now, &claimant.get_receiver(), verdict, Some(&heartbeat));
         }
@@ -386,7 +393,7 @@ impl Controller {
             });
             self.service_bytes
                 .add_increases(&entry.report.offers, offers);
-            report.narrow_start_bounds(&entry.report);
+            report.narrow_start_bounds(&entry.report.start_bounds);
             endpoint.counter = endpoint.counter.max(old.counter);
             is_changed = (old.counter, old.address, &old.credential)
                 != (endpoint.counter, endpoint.address, &endpoint.credential);

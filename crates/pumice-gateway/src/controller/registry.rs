@@ -60,11 +60,11 @@ impl Report {
         self.proven_at <= other.proven_at && self.uptime_millis < other.uptime_millis
     }
 
-    /// Keeps what an `earlier` report of the same process proved. A routine heartbeat echoes a nonce
+    /// Keeps the `earlier` bounds of the same process. A routine heartbeat echoes a nonce
     /// that is a period old, so by itself it would let an older process pass for the younger one.
     /// Bounds that clock drift or a suspension has made disjoint are replaced.
-    pub fn narrow_start_bounds(&mut self, earlier: &Self) {
-        let (own, other) = (&self.start_bounds, &earlier.start_bounds);
+    pub fn narrow_start_bounds(&mut self, earlier: &RangeInclusive<i128>) {
+        let (own, other) = (&self.start_bounds, earlier);
         let intersection = *own.start().max(other.start())..=*own.end().min(other.end());
         if !intersection.is_empty() {
             self.start_bounds = intersection;
@@ -79,6 +79,8 @@ pub(super) struct Entry {
     pub challenge_count: u8,
     /// Until then, the latest challenge on behalf of another address may still be answered.
     pub challenge_deadline: Instant,
+    /// The incarnation that this one has displaced, and its start bounds. It may still run.
+    pub predecessor: Option<(Incarnation, RangeInclusive<i128>)>,
     /// What the balancers have of this endpoint.
     offers: Vec<ServiceOffer>,
     /// Whether the gateway saw what came before the next offers, and so knows when they began.
@@ -177,8 +179,18 @@ impl Registry {
         self.set_offers(endpoint_id, &[]);
         let endpoint = Arc::new(endpoint);
         self.directory.insert(Arc::clone(&endpoint));
+        let predecessor =
+            self.entries
+                .get(&endpoint_id)
+                .and_then(|old| match old.endpoint.get_incarnation() {
+                    incarnation if incarnation == endpoint.get_incarnation() => {
+                        old.predecessor.clone()
+                    }
+                    incarnation => Some((incarnation, old.report.start_bounds.clone())),
+                });
         let entry = Entry {
             endpoint,
+            predecessor,
             report,
             challenge_count: 0,
             challenge_deadline: Instant::ZERO,

@@ -121,6 +121,24 @@ fn delayed_heartbeat_does_not_make_its_process_look_younger() {
 }
 
 #[test]
+fn displaced_process_does_not_return_by_a_delayed_heartbeat_with_a_raised_counter() {
+    let mut gateway = Gateway::new(10, |_| {});
+    let mut old = Peer {
+        started_at: gateway.now,
+        ..Peer::create_inside(1)
+    };
+    gateway.register(&mut old);
+    gateway.advance(MILLISECOND * 300);
+    old.counter = 102;
+    let delayed = old.encode_heartbeat(gateway.now);
+    let mut new = old.create_successor(gateway.now, 101);
+    assert_eq!(gateway.register(&mut new), Verdict::Accepted);
+    gateway.advance(SECOND);
+    let output = gateway.send_control(old.address, &delayed);
+    assert_eq!(output.get_acks(&old)[0].verdict, Verdict::Fenced);
+}
+
+#[test]
 fn routine_heartbeat_does_not_make_its_process_look_older() {
     let mut gateway = Gateway::new(10, |_| {});
     let mut old = Peer {
