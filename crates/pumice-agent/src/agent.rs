@@ -356,6 +356,7 @@ impl Agent {
             tuple: flow.tuple,
             session_id: flow.has_session.then_some(flow.session_id),
             peer_id: flow.peer_id,
+            last_receive_time: flow.sequences.last_receive_time,
             plain_tuple: self
                 .plain
                 .get(id.index)

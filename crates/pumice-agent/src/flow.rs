@@ -46,6 +46,8 @@ pub struct FlowInfo {
     pub session_id: Option<SessionId>,
     /// The peer's identifier, or 0 if it is outside or not known yet.
     pub peer_id: EndpointId,
+    /// When the peer's latest segment arrived.
+    pub last_receive_time: Instant,
     /// If the peer is plain TCP: the tuple of the packets that it receives.
     pub plain_tuple: Option<Tuple>,
     /// The gateway that the flow currently uses.

@@ -70,7 +70,7 @@ pub(crate) enum SentKind {
 
 #[derive(Debug)]
 pub(crate) struct SequenceTracker {
-    last_receive_time: Instant,
+    pub last_receive_time: Instant,
     send_unacknowledged: SequenceNumber,
     send_next: SequenceNumber,
     last_acknowledgment: SequenceNumber,

@@ -280,6 +280,14 @@ impl<'a> Application<'a> {
         // A partial acknowledgement raises no event, but it releases further segments.
         self.update_acknowledged(stack, index, time);
         let flow = &mut self.flows[index];
+        if flow.is_fin_acknowledged
+            && let Some(info) = stack.get_flow_info(flow.handle)
+        {
+            // The answer to an earlier keepalive has raised no event.
+            let heard_at =
+                time.saturating_sub((now - info.last_receive_time).as_micros() as Micros);
+            flow.first_unanswered.take_if(|first| first.at < heard_at);
+        }
         flow.last_sent_at = time;
         for exchange in flow.iter_unacknowledged() {
             exchange.first_sent_at.get_or_insert(time);
