@@ -155,6 +155,16 @@ impl Registration {
         Some(self.leases.get(&key)?.info.data_address)
     }
 
+    /// The gateway to try when all leases have lapsed. It may have accepted a heartbeat whose answer
+    /// was lost, and a RST is sent only once.
+    pub fn find_last_heard_gateway(&self) -> Option<GatewayInfo> {
+        self.first_accepted_at?;
+        (self.leases.values())
+            .filter(|lease| lease.fenced_since.is_none())
+            .max_by_key(|lease| lease.last_heard)
+            .map(|lease| lease.info)
+    }
+
     /// Starts heartbeats to a gateway that may not know this incarnation.
     pub fn add_gateway(&mut self, now: Instant, info: GatewayInfo) {
         let key = GatewayKey::from_address(info.data_address);

@@ -30,7 +30,11 @@ impl Agent {
                     ..
                 },
             ) => Some(**target),
-            (None, _) => self.steer_segment(now, index, expects_reply),
+            (None, _) => self.steer_segment(now, index, expects_reply).or_else(|| {
+                let gateway = self.registration.as_ref()?.find_last_heard_gateway()?;
+                let (address, flow_key) = (gateway.data_address, self.flows[index].flow_key);
+                Some(Target::for_flow(address, gateway.lane_count, flow_key))
+            }),
         };
         self.counters.unroutable_count += u64::from(target.is_none());
         target
