@@ -19,11 +19,20 @@ struct ReceivedReport {
     expires_at: Instant,
 }
 
+fn may_have_old_backups(report: &KeyReport) -> bool {
+    !report.is_settled || report.old_backup_count > 0
+}
+
 impl ReceivedReport {
-    /// The ids under which the peer may open a backup that `own_keys` cannot.
-    fn iter_foreign_key_ids(&self, own_keys: &KeySet) -> impl Iterator<Item = KeyId> {
+    /// The ids under which the peer may open a backup that `own_keys` cannot. A retired key counts only
+    /// if this gateway too `may_see_old_backups`, because a dead peer's last report never learns better.
+    fn iter_foreign_key_ids(
+        &self,
+        own_keys: &KeySet,
+        may_see_old_backups: bool,
+    ) -> impl Iterator<Item = KeyId> {
         let report = &self.report;
-        let has_old_backups = !report.is_settled || report.old_backup_count > 0;
+        let has_old_backups = may_see_old_backups && may_have_old_backups(report);
         let is_foreign = move |key: &&KeyFingerprint| match own_keys.find_key(key.key_id) {
             Some(own_key) => own_key != **key && report.is_confirmed,
             None => key.key_id >= report.sealing_key_id || has_old_backups,
@@ -41,6 +50,8 @@ pub(super) struct KeyReports {
     /// This gateway's report, which goes with each `PeerStatus`. So a gateway with a wrong key
     /// learns of that before it has caught up.
     pub encoded_report: Vec<u8>,
+    /// Whether that report leaves open that an endpoint has a backup under an older key.
+    may_see_old_backups: bool,
     pub arbiter: KeyArbiter,
     pub agreement: KeyAgreement,
 }
@@ -58,6 +69,7 @@ impl KeyReports {
             last_disagreement_at: now,
             received: BTreeMap::new(),
             encoded_report: Vec::new(),
+            may_see_old_backups: true,
             arbiter: KeyArbiter::new(now, create_key_set(keys)),
             agreement: KeyAgreement::Shared {
                 sealing_key_id: keys.sealing_key_id,
@@ -199,7 +211,9 @@ impl Controller {
     }
 
     pub(super) fn refresh_key_report(&mut self, now: Instant) {
-        self.key_reports.encoded_report = encode(&self.build_key_report(now));
+        let report = self.build_key_report(now);
+        self.key_reports.may_see_old_backups = may_have_old_backups(&report);
+        self.key_reports.encoded_report = encode(&report);
     }
 
     pub(super) fn handle_key_report(
@@ -273,7 +287,12 @@ impl Controller {
             None => KeyAgreement::Shared {
                 sealing_key_id: reports.get_sealing_key_id(),
                 foreign_key_ids: (reports.received.values())
-                    .flat_map(|received| received.iter_foreign_key_ids(&reports.arbiter.keys))
+                    .flat_map(|received| {
+                        received.iter_foreign_key_ids(
+                            &reports.arbiter.keys,
+                            reports.may_see_old_backups,
+                        )
+                    })
                     .collect(),
             },
         };
