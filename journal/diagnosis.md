@@ -18,3 +18,17 @@ summary that gateways already exchange. So any gateway's `status` has every prob
   so heartbeats carry the totals and each gateway sums their increases. They are 32-bit counts of KiB, because the longest heartbeat has no room for 64 bits.
 - **A stranger with another cluster secret is not listed.** Its datagrams are unauthenticated, so anyone could make `status` fail.
 - **Differing settings are named by key,** since a hash said only that something differed among 40 files.
+
+## A server that accepts quickly and answers slowly
+
+In a later trial, one server of three slept 500 ms before each echo, and `status` listed nothing after 20 s: the kernel answers a handshake however slow the application is.
+The test had delayed the backend's link, which is the rarer fault.
+
+| option | verdict |
+|---|---|
+| Gateways time the responses | State for each flow on the forwarding path, and a flow's two directions may use different gateways. |
+| Time the health check | It is optional, and its path is usually the one that stays fast. |
+| **The backend's agent samples requests** | Chosen. It sees both directions for every kind of endpoint, and needs 32 slots for a service and nothing for a flow. The heartbeat grows by two bytes. |
+
+A median was the first thought, but a TLS connection has one fast response and one slow, so it would jump between the two. The culprit's upper quartile is compared with the typical backend's maximum instead.
+Samples start at least 250 ms apart, or a single pause of a busy server would fill the window. Unanswered requests do not count, because they cannot be told from one-way traffic.

@@ -266,6 +266,7 @@ local frames = {
             read_service_id, read_port, define_integer("weight", 2), define_integer("is_healthy", 1),
             define_integer("flow_count", 4),
             define_integer("received_kibibytes", 4), define_integer("sent_kibibytes", 4),
+            define_list(define_integer("response_time_bit_lengths", 1)),
         })),
         define_list(read_key_usage),
         define_list(read_threshold), define_rest("padding", "bytes"),

@@ -18,6 +18,7 @@ mod listeners;
 mod nat_keepalive;
 mod plain;
 mod registration;
+mod response_sampler;
 mod sequence_tracker;
 mod source_quotas;
 mod stack;

@@ -98,11 +98,10 @@ impl Listeners {
         )
     }
 
-    /// At most one offer for each service of the credential. Both functions take a local port.
+    /// At most one offer for each service of the credential. `count_flows` takes a local port.
     pub fn get_offers(
         &self,
         count_flows: impl Fn(u16) -> u32,
-        count_kibibytes: impl Fn(u16) -> (u32, u32),
     ) -> ArrayVec<ServiceOffer, MAX_SERVICES> {
         let create_offer = |(service_id, port)| ServiceOffer {
             service_id,
@@ -110,7 +109,8 @@ impl Listeners {
             weight: 0,
             is_healthy: false,
             flow_count: count_flows(port),
-            payload_kibibytes: count_kibibytes(port),
+            payload_kibibytes: (0, 0),
+            response_times: None,
         };
         let open_offers = self.entries.iter().filter_map(|entry| {
             Some(ServiceOffer {

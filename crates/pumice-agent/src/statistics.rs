@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use pumice_wire::InnerAddress;
+use pumice_wire::{Claims, InnerAddress, Instant, ServiceOffer};
 
 use crate::FlowError;
+use crate::response_sampler::ResponseSampler;
 
 /// A segment searches the services in order. Further ones share one entry.
 const MAX_SERVICE_COUNT: usize = 32;
@@ -27,6 +28,8 @@ pub struct ServiceCounts {
     pub received_reset_count: u64,
     /// Flows that a gateway refused or reset, or that timed out.
     pub failure_counts: Vec<(FlowError, u64)>,
+    /// Present on the address of a service's listener.
+    pub(crate) response_sampler: Option<Box<ResponseSampler>>,
 }
 
 /// What has happened to the flows on one gateway.
@@ -64,24 +67,19 @@ impl Statistics {
         &mut services[index]
     }
 
-    /// The payload that was received and sent on `addresses`, in KiB modulo 2^32.
-    pub(crate) fn count_kibibytes(
-        &self,
-        addresses: impl Iterator<Item = InnerAddress>,
-    ) -> (u32, u32) {
-        let (received_bytes, sent_bytes) = addresses
-            .filter_map(|address| {
-                self.services
-                    .iter()
-                    .find(|counts| counts.address == Some(address))
-            })
-            .fold((0, 0), |(received_bytes, sent_bytes), counts| {
-                (
-                    received_bytes + counts.received_bytes,
-                    sent_bytes + counts.sent_bytes,
-                )
-            });
-        ((received_bytes >> 10) as u32, (sent_bytes >> 10) as u32)
+    /// Writes into `offer` the figures of its port on the addresses of `claims`.
+    pub(crate) fn complete_offer(&self, now: Instant, claims: &Claims, offer: &mut ServiceOffer) {
+        let (port, mut received_bytes, mut sent_bytes) = (offer.port, 0, 0);
+        for ip in claims.iter_addresses() {
+            let address = Some(InnerAddress { ip, port });
+            if let Some(counts) = (self.services.iter()).find(|counts| counts.address == address) {
+                received_bytes += counts.received_bytes;
+                sent_bytes += counts.sent_bytes;
+                offer.response_times = (offer.response_times)
+                    .or_else(|| counts.response_sampler.as_ref()?.summarize_samples(now));
+            }
+        }
+        offer.payload_kibibytes = ((received_bytes >> 10) as u32, (sent_bytes >> 10) as u32);
     }
 
     pub(crate) fn get_gateway_mut(&mut self, address: SocketAddr) -> &mut GatewayCounts {

@@ -1,6 +1,7 @@
 //! The messages that maintain the directory and the gateway list.
 
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use core::time::Duration;
 
 use arrayvec::ArrayVec;
 
@@ -72,6 +73,33 @@ wire_struct! {
         /// The TCP payload that those flows have received and sent since the process started, in KiB
         /// modulo 2^32. With wider counts, the longest heartbeat would exceed a datagram.
         pub payload_kibibytes: (u32, u32),
+        /// How quickly its application has recently answered, if it had enough requests.
+        pub response_times: Option<ResponseTimes>,
+    }
+}
+
+wire_struct! {
+    /// The upper quartile and the maximum of some response times.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct ResponseTimes {
+        /// The bit length of each in milliseconds, at most 15. The quartile's is the high nibble.
+        pub bit_lengths: u8,
+    }
+}
+
+impl ResponseTimes {
+    /// Rounds both down to a power of two milliseconds, or to 0.
+    pub fn new(upper_quartile: Duration, maximum: Duration) -> Self {
+        let [high, low] = [upper_quartile, maximum]
+            .map(|time| (u128::BITS - time.as_millis().leading_zeros()).min(15) as u8);
+        Self {
+            bit_lengths: high << 4 | low,
+        }
+    }
+
+    /// The upper quartile and the maximum.
+    pub fn to_millis(self) -> [u32; 2] {
+        [self.bit_lengths >> 4, self.bit_lengths & 15].map(|bit_length| 1 << bit_length >> 1)
     }
 }
 

@@ -159,6 +159,7 @@ impl ScriptedBackend {
             is_healthy: true,
             flow_count: 0,
             payload_kibibytes: (0, 0),
+            response_times: None,
         };
         // A gateway echoes 0 only in a challenge that no heartbeat asked for.
         let uptime_millis = self.start.elapsed().as_millis().max(1) as u64;

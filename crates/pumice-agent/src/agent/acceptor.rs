@@ -31,7 +31,8 @@ impl Agent {
             .flat_map(|claims| claims.iter_addresses());
         for ip in own_ips.filter(|_| listener.service.is_some()) {
             let port = listener.address.port;
-            self.statistics.get_service_mut(InnerAddress { ip, port });
+            let counts = self.statistics.get_service_mut(InnerAddress { ip, port });
+            counts.response_sampler.get_or_insert_default();
         }
         self.announce_offers(now);
         // An outside acceptor answers only through listed gateways.

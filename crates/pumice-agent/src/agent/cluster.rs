@@ -137,20 +137,17 @@ impl Agent {
         let Some(registration) = &mut self.registration else {
             return;
         };
-        let claims = self.config.credential.as_ref().map(|own| &own.claims);
-        let count_kibibytes = |port| {
-            let own_ips = claims
-                .into_iter()
-                .flat_map(|claims| claims.iter_addresses());
-            (self.statistics).count_kibibytes(own_ips.map(|ip| InnerAddress { ip, port }))
-        };
+        let mut offers = (self.listeners).get_offers(|port| self.flows.count_accepted_flows(port));
+        if let Some(credential) = &self.config.credential {
+            for offer in &mut offers {
+                self.statistics
+                    .complete_offer(now, &credential.claims, offer);
+            }
+        }
         let heartbeat = Heartbeat {
             member: self.config.credential.as_ref().and_then(|own| own.member),
             flow_count: self.flows.active_count as u32,
-            offers: (self.listeners).get_offers(
-                |port| self.flows.count_accepted_flows(port),
-                count_kibibytes,
-            ),
+            offers,
             key_usages: self.key_usages.get_report(),
             thresholds: self.plain.thresholds.build_report(now),
             ..registration.build_heartbeat(now)

@@ -290,6 +290,13 @@ impl Agent {
         let payload = segment.packet.payload;
         let counts = self.statistics.get_service_mut(flow.get_service_address());
         counts.received_bytes += payload.len() as u64;
+        if let Some(sampler) = counts
+            .response_sampler
+            .as_mut()
+            .filter(|_| !payload.is_empty())
+        {
+            sampler.handle_received_payload(arrival.now, index, flow.session_id);
+        }
         counts.received_reset_count += u64::from(segment.header.flags.contains(TcpFlags::RST));
         if !flow.is_opener {
             let is_marked = has_nat_mark(segment.packet.as_bytes(), flow.tuple.source.ip.is_ipv4());

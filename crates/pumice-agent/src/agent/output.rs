@@ -60,9 +60,12 @@ impl Agent {
         let flow = &self.flows[index];
         let was_waiting = flow.sequences.is_waiting();
         let length = payload[0].len() + payload[1].len();
-        self.statistics
-            .get_service_mut(flow.get_service_address())
-            .sent_bytes += length as u64;
+        let counts = self.statistics.get_service_mut(flow.get_service_address());
+        counts.sent_bytes += length as u64;
+        if let Some(sampler) = &mut counts.response_sampler {
+            let is_last = header.flags.intersects(TcpFlags::FIN | TcpFlags::RST);
+            sampler.handle_sent_segment(now, (index, flow.session_id), length > 0, is_last);
+        }
         if was_waiting && flow.sequences.is_unrequested_retransmission(header, length) {
             self.yield_to_retransmission(now, index);
         }

@@ -10,6 +10,7 @@ use pumice_config::{ExistingFile, PortRange};
 use pumice_node::admin::ClusterStatus;
 use pumice_node::keys::{generate_keys, save_keys};
 use pumice_testbed::{FilterAction, LinkFilter, wait_for_value};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
 use crate::addresses::{Family, Network};
@@ -19,12 +20,15 @@ use crate::monitoring::{fetch_metrics, run_command, wait_for_log, wait_for_metri
 
 const MAX_DIAGNOSIS_TIME: Duration = Duration::from_secs(30);
 
-/// Opens 20 connections a second for at most two minutes, and keeps them.
+/// Opens 20 connections a second for at most two minutes, writes a byte to each, and keeps them.
 fn start_load(runtime: &Runtime, client: Endpoint) {
     runtime.spawn(async move {
         let mut tasks = tokio::task::JoinSet::new();
         for client in std::iter::repeat_n(client, 2400) {
-            tasks.spawn(async move { client.connect(SERVICE_ADDRESS).await });
+            tasks.spawn(async move {
+                let mut stream = client.connect(SERVICE_ADDRESS).await?;
+                stream.write_u8(1).await.map(|()| stream)
+            });
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     });
@@ -126,6 +130,31 @@ fn slow_backend() {
         r#"pumice_backend_handshake_seconds{endpoint_id="2"}"#,
         0.256,
     );
+}
+
+#[test]
+fn backend_that_accepts_quickly_and_answers_slowly() {
+    let (mut fixture, runtime) = (Fixture::start(2), create_runtime());
+    let _backends = [0, 1100].map(|delay_millis| {
+        let credential = fixture.issue_credential();
+        let backend = start_endpoint(&runtime, fixture.create_config(Some(&credential)));
+        let mut listener = backend.listen_service(SERVICE_NAME, 1).unwrap();
+        runtime.spawn(async move {
+            while let Ok(mut stream) = listener.accept().await {
+                tokio::spawn(async move {
+                    let request = stream.read_u8().await?;
+                    tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+                    stream.write_u8(request).await
+                });
+            }
+        });
+        backend
+    });
+    start_load(
+        &runtime,
+        start_endpoint(&runtime, fixture.create_config(None)),
+    );
+    assert_diagnosis(&fixture, "slow_backend", "endpoint 2");
 }
 
 #[test]
@@ -233,8 +262,6 @@ fn proxies_export_totals_for_each_service() {
 
 #[test]
 fn every_gateway_exports_the_bytes_of_a_service() {
-    use std::io::{Read, Write};
-
     let (mut fixture, server) = (Fixture::start(2), Server::bind());
     let _serve = fixture.spawn_serve(server.address, "");
     let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);

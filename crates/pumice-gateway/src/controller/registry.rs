@@ -105,9 +105,7 @@ impl Entry {
             claims: self.endpoint.credential.claims.clone(),
             state: self.get_state(now),
             flow_count: self.report.flow_count,
-            service_flow_counts: (self.report.offers.iter())
-                .map(|offer| (offer.service_id, offer.flow_count))
-                .collect(),
+            reported_offers: self.report.offers.clone(),
             offers: self.offers.clone(),
             key_usages: self.report.key_usages.clone(),
         }
@@ -329,6 +327,7 @@ impl Registry {
             // A changed count must not rebuild a balancer.
             .map(|&offer| ServiceOffer {
                 payload_kibibytes: (0, 0),
+                response_times: None,
                 flow_count: 0,
                 ..offer
             });

@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    Claims, EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceId,
-    ServiceOffer,
+    Claims, EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceOffer,
 };
 
 use super::Controller;
@@ -58,8 +57,8 @@ pub struct EndpointStatus {
     pub state: EndpointState,
     /// The flows in its latest heartbeat.
     pub flow_count: u32,
-    /// Those that it has accepted, for each service.
-    pub service_flow_counts: Vec<(ServiceId, u32)>,
+    /// The offers in its latest heartbeat, with their figures.
+    pub reported_offers: Vec<ServiceOffer>,
     /// The services for which it takes new flows. Their `flow_count` is 0.
     pub offers: Vec<ServiceOffer>,
     /// The sealing keys in its latest heartbeat.

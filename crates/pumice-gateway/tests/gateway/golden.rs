@@ -111,6 +111,7 @@ fn every_frame_type_has_its_bytes() {
             cluster_keys: Some(keys),
             offers: [ServiceOffer {
                 payload_kibibytes: (5, 6),
+                response_times: Some(pumice_wire::ResponseTimes { bit_lengths: 0x78 }),
                 service_id: ServiceId::from_name("Web"),
                 port: 8080,
                 weight: 100,
@@ -312,4 +313,22 @@ fn gateways_derive_the_same_peer_key_and_fingerprints() {
     assert_eq!(receiver.controller.poll_gossip().unwrap().1, b"swim");
     let fingerprint = create_settings().keys.iter_fingerprints().next().unwrap();
     read_golden(VERSION_1_BACKUPS, "fingerprint", &encode(&fingerprint));
+}
+
+#[test]
+fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
+    let datagram = hex::decode(find_golden(FRAMES, "type-19").unwrap()).unwrap();
+    let mut heartbeat = Heartbeat::read(&mut &datagram[11..]).unwrap();
+    let overhead = datagram.len() - encode(&heartbeat).len();
+    macro_rules! fill_lists {
+        ($($list:expr),*) => { $(while $list.try_push($list[0]).is_ok() {})* };
+    }
+    fill_lists!(
+        heartbeat.claims.services,
+        heartbeat.offers,
+        heartbeat.key_usages,
+        heartbeat.thresholds
+    );
+    // An IPv6 header and a UDP header take 48 bytes.
+    assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
 }

@@ -105,10 +105,18 @@ fn describe_endpoint(
             usize::from(!is_active && endpoint.state != EndpointState::Departed);
     }
     let mut has_unknown_service = false;
-    for (service_id, flow_count) in &endpoint.service_flow_counts {
-        match services.get_mut(service_id) {
-            Some(service) => service.flow_count += u64::from(*flow_count),
-            None => has_unknown_service = endpoint.state == EndpointState::Leased,
+    let mut response_millis = BTreeMap::new();
+    let is_leased = endpoint.state == EndpointState::Leased;
+    for offer in &endpoint.reported_offers {
+        match services.get_mut(&offer.service_id) {
+            Some(service) => {
+                service.flow_count += u64::from(offer.flow_count);
+                let is_backend = is_leased && claims.services.contains(&offer.service_id);
+                if let Some(times) = offer.response_times.filter(|_| is_backend) {
+                    response_millis.insert(service.name.clone(), times.to_millis());
+                }
+            }
+            None => has_unknown_service = is_leased,
         }
     }
     let state = match endpoint.state {
@@ -126,6 +134,7 @@ fn describe_endpoint(
         weights,
         unhealthy_services,
         has_unknown_service,
+        response_millis,
         flow_count: endpoint.flow_count,
         backup_counts: (endpoint.key_usages.iter())
             .map(|usage| (usage.key_id.0, usage.backup_count))

@@ -71,6 +71,10 @@ pub struct EndpointEntry {
     pub unhealthy_services: BTreeSet<String>,
     /// Whether it offers a service that is not in this gateway's configuration.
     pub has_unknown_service: bool,
+    /// For each service with enough recent requests, the upper quartile and the maximum of the
+    /// application's response times, rounded down to a power of two.
+    #[serde(default)]
+    pub response_millis: BTreeMap<String, [u32; 2]>,
     /// The flows in its latest heartbeat, idle ones included.
     pub flow_count: u32,
     /// The backups under each key in its latest heartbeat.

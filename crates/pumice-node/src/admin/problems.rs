@@ -1,5 +1,9 @@
 //! Combines the gateways' reports into the cluster's list of problems.
 
+use std::cmp::Reverse;
+
+use pumice_wire::EndpointId;
+
 use super::cluster_status::{ClusterStatus, GatewayEntry};
 use crate::config::SharedSettings;
 use crate::reports::{Problem, ProblemKind, ReportStore};
@@ -43,9 +47,33 @@ pub(super) fn find_problems(cluster: &ClusterStatus, reports: &ReportStore) -> V
             ),
         ));
     }
+    for service in &cluster.services {
+        problems.extend(find_slow_applications(cluster, &service.name));
+    }
     problems.sort_by_cached_key(|problem| (problem.kind, problem.subject.clone()));
     problems.dedup_by(|left, right| left.kind == right.kind && left.subject == right.subject);
     problems
+}
+
+/// Compares each backend's upper quartile with the typical backend's maximum, so that a service
+/// with both fast and slow requests rarely lists one by chance.
+fn find_slow_applications(cluster: &ClusterStatus, service_name: &str) -> Vec<Problem> {
+    const MIN_SLOW_MILLIS: u32 = 32;
+    const SLOW_FACTOR: u32 = 4;
+    let mut backends =
+        Vec::from_iter(cluster.endpoints.iter().filter_map(|entry| {
+            Some((entry.endpoint_id, *entry.response_millis.get(service_name)?))
+        }));
+    backends.sort_unstable_by_key(|&(_, [_, maximum])| Reverse(maximum));
+    let typical = (backends.get(backends.len() / 2)).map_or(0, |&(_, [_, maximum])| maximum);
+    backends.retain(|&(_, [quartile, _])| quartile >= MIN_SLOW_MILLIS.max(SLOW_FACTOR * typical));
+    Vec::from_iter(backends.into_iter().map(|(id, [quartile, _])| {
+        let detail = format!(
+            "a quarter of its responses for {service_name} take {quartile} ms or more, and all of the typical backend's take under {} ms",
+            (2 * typical).max(1)
+        );
+        Problem::for_endpoint(ProblemKind::SlowBackend, EndpointId(id), detail)
+    }))
 }
 
 fn find_differing_settings(cluster: &ClusterStatus, reports: &ReportStore) -> Vec<Problem> {
