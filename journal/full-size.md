@@ -173,3 +173,14 @@ This is inferred from the code and the tail's shape. It does not explain why the
 | the VM's own network driver, for the trunk | 2% | 11%, 11% |
 
 No function of the worker has more than 4%. The controller's share is heartbeats, and the driver's is the test bed's. The first two rows are not explained: the VMs differ, and so does the number of backends whose state must stay in the processor's cache.
+
+## With the early search: every run
+
+All use the trunk, and VMs whose memory was written once before the run. *Steal* is the share of a VM's time in which its cores were runnable and its host ran something else.
+
+| run | commit | verdict | refused | stall p50 / p99.9 / max | recovery max | cause, and what followed |
+|---|---|---|---|---|---|---|
+| `tenth-size`, twice | `cc45dc8` | passed | | 134 / 297 / 384; 139 / 251 / 373 | 282; 180 | The longest stalls fit one inflated round-trip sample at the open. A flow now takes the lesser of its first two samples. |
+| `zone-loss`, by SIGKILL | `affd2a5` with the change of `a6b1803` | **failed** P4 for 3 | 0 | 136 / not kept / 7,775 | 6,646 | The early search left 3 of the earlier 306 to 3,071. |
+| `full-size` | the same | void | | | | The VMs were released before its summaries were fetched. |
+| `full-size` | `a6b1803` | **failed** P4 for 297,676 and P5 for 6,709 | 174,501 | 159 / 942 / 2,996 | 2,976 | One backend VM ran for 644 CPU-seconds and waited 2,054 for its host, and two more waited almost as long as they ran. The listed violations are all in the sweep, which asks for 900,000 exchanges a second. Later runs measure steal first, and leave out the worst VMs. |

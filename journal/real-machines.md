@@ -58,6 +58,7 @@ The same schedule and VM sizes, with real one-flow devices and a checker that al
 |---|---|---|---|---|
 | `94f74c6` | **failed** P4 for 2 flows, both during the 5% loss at the gateways | 375,000 / 0 | 10 / 692 / 2,233 ms | 2,397 ms |
 | `f126b17` | passed | 375,000 / 0 | 12 / 746 / 1,639 ms | 2,527 ms |
+| `a6b1803` | **failed** P4 for 2 flows, by 56 and 79 ms, during that loss. One device VM lost half of its time to its host. | 375,000 / 0 | 26 / 1,196 / 1,948 ms | 2,046 ms |
 
 One run of each cannot tell the changes between them from chance.
 
