@@ -5,7 +5,7 @@
 
 use arrayvec::ArrayVec;
 
-use pumice_wire::{Datagram, SessionId};
+use pumice_wire::{Datagram, Frame, SessionId};
 
 /// The most flows of one pass. Their state then fits the second-level cache many times over.
 pub const BATCH_LENGTH: usize = 128;
@@ -27,23 +27,28 @@ pub fn prefetch_value<T>(value: &T) {
 }
 
 /// Calls `visit` with batches of the session ids that `datagrams` name, none of them verified.
-/// Consecutive frames of one session count once.
 pub fn visit_sessions<'a>(
     datagrams: impl Iterator<Item = &'a [u8]>,
-    mut visit: impl FnMut(&[SessionId]),
+    visit: impl FnMut(&[SessionId]),
+) {
+    visit_frame_keys(datagrams, Frame::peek_session_id, visit);
+}
+
+/// Calls `visit` with batches of the keys that `get_key` finds in the frames of `datagrams`.
+/// Consecutive frames with one key count once.
+pub fn visit_frame_keys<'a, Key: PartialEq>(
+    datagrams: impl Iterator<Item = &'a [u8]>,
+    get_key: impl Fn(&Frame<'a>) -> Option<Key>,
+    mut visit: impl FnMut(&[Key]),
 ) {
     let mut batch = ArrayVec::<_, BATCH_LENGTH>::new();
     for datagram in datagrams.flat_map(Datagram::parse) {
-        for session_id in datagram
-            .iter_frames()
-            .flatten()
-            .filter_map(|frame| frame.peek_session_id())
-        {
+        for key in (datagram.iter_frames().flatten()).filter_map(|frame| get_key(&frame)) {
             if batch.is_full() {
                 visit(&batch.take());
             }
-            if batch.last() != Some(&session_id) {
-                batch.push(session_id);
+            if batch.last() != Some(&key) {
+                batch.push(key);
             }
         }
     }

@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
 
+use arrayvec::ArrayVec;
 use hashbrown::HashTable;
+use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_wire::{
     InnerAddress, Instant, LinkToken, MacKey, PlainOffer, SessionId, SourceQuota, Tuple,
     hash_tuple, mix_bits,
@@ -62,11 +64,30 @@ impl PlainTable {
     /// The flow that sends packets with `outer_tuple`, and its index.
     #[inline]
     pub fn find(&self, outer_tuple: &Tuple) -> Option<(u32, &PlainFlow)> {
-        (self
-            .by_tuple
-            .iter_hash(hash_tuple(self.hash_seed, outer_tuple)))
-        .filter_map(|&index| Some((index, self.get(index)?)))
-        .find(|(_, flow)| flow.record.outer_tuple == *outer_tuple)
+        (self.by_tuple.iter_hash(self.hash_tuple(outer_tuple)))
+            .filter_map(|&index| Some((index, self.get(index)?)))
+            .find(|(_, flow)| flow.record.outer_tuple == *outer_tuple)
+    }
+
+    /// The key of [`Self::guess_indexes`] for the flow with `outer_tuple`.
+    #[inline]
+    pub fn hash_tuple(&self, outer_tuple: &Tuple) -> u64 {
+        hash_tuple(self.hash_seed, outer_tuple)
+    }
+
+    /// The likely indexes of the flows with at most [`BATCH_LENGTH`] `hashes`, found without reading a flow.
+    pub fn guess_indexes(&self, hashes: &[u64]) -> impl Iterator<Item = u32> {
+        let entries: ArrayVec<_, BATCH_LENGTH> = (hashes.iter())
+            .filter_map(|&hash| self.by_tuple.iter_hash(hash).next())
+            .inspect(|index| prefetch_value(*index))
+            .collect();
+        entries.into_iter().copied()
+    }
+
+    /// Starts to load the flows at `indexes`.
+    #[inline]
+    pub fn prefetch_flows(&self, indexes: impl Iterator<Item = u32>) {
+        (indexes.filter_map(|index| self.flows.get(index as usize))).for_each(prefetch_value);
     }
 
     /// Adds `flow`, whose outer tuple is free.

@@ -13,7 +13,7 @@ use super::{Turn, Worker};
 use crate::directory::Endpoint;
 use crate::plain::{HolderCache, LookupTable};
 use crate::record::Side;
-use crate::{DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
+use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
 /// A worker's state for plain peers.
 pub(super) struct PlainState {
@@ -202,11 +202,18 @@ impl<'a> Turn<'a> {
             }
             self.log_plain_flow(FlowEventKind::Opened, endpoint, side, packet.tuple);
             self.send_to_peer(packet.tuple, &header);
-            self.count_event(if side == Side::Opener {
-                Event::SynForwarded
-            } else {
-                Event::AcceptForwarded
-            });
+            if side == Side::Opener {
+                self.count_event(Event::SynForwarded);
+                return Ok(());
+            }
+            self.count_event(Event::AcceptForwarded);
+            self.record_result(
+                CONNECTED,
+                packet.tuple.reverse(),
+                packet.tuple.destination.into(),
+            );
+            (self.state.statistics)
+                .update_backend(token.endpoint_id, |counts| counts.accept_count += 1);
             return Ok(());
         }
         if let Some(kind) = FlowEventKind::from_flags(flags, side) {

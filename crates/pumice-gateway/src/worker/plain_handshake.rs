@@ -9,6 +9,7 @@ use super::Turn;
 use super::input::{Input, Sender};
 use super::placement::Failure;
 use crate::balancer::Backend;
+use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::plain::{FlowHashes, is_routable};
 use crate::snapshot::BalancerKey;
@@ -68,6 +69,11 @@ impl<'a> Turn<'a> {
             Ok(placement) => placement,
             Err(Failure::Refused(reason)) => {
                 self.state.counters.count_refusal(reason);
+                self.record_result(
+                    ("refusal", REFUSAL_LABELS[reason as usize]),
+                    tuple,
+                    tuple.source.into(),
+                );
                 if let Some(reset) = header
                     .build_reset_reply()
                     .filter(|_| reason != RefuseReason::Overloaded)
@@ -126,6 +132,10 @@ impl<'a> Turn<'a> {
                 },
             );
         };
+        if reason == RejectReason::NotListening {
+            (self.state.statistics)
+                .update_backend(rejecter_id, |counts| counts.not_listening_count += 1);
+        }
         let (backend, offer) = (self.admit_backend_retry(reason, attempt, tuple.destination))
             .then(|| self.place_plain_flow(tuple, Some(rejecter_id)))
             .flatten()
