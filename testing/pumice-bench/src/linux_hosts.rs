@@ -3,5 +3,6 @@
 mod balancer;
 mod exchanges;
 pub mod failover;
+mod flood;
 mod network;
 pub mod programs;

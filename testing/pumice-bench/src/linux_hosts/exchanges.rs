@@ -1,6 +1,6 @@
 //! The client and server processes of the failover benchmark, which exchange 100-byte messages.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::Ipv4Addr;
@@ -111,8 +111,9 @@ struct Client {
     events: Events,
     /// Each with its outstanding request and that request's due time.
     flows: Vec<(Flow, Option<(Message, Instant)>)>,
-    /// The indexes of the flows whose handshake is incomplete.
-    connecting_indexes: HashSet<usize>,
+    /// The start of each incomplete handshake, by the index of its flow.
+    connect_times: HashMap<usize, Instant>,
+    max_connect_time: Duration,
     /// The flows that await a handshake or a response.
     pending_count: usize,
     last_response_time: Instant,
@@ -161,7 +162,7 @@ impl Client {
         );
         let flow = Flow::register(stream, &self.poll, index, Interest::WRITABLE);
         self.flows.push((flow, None));
-        self.connecting_indexes.insert(index);
+        self.connect_times.insert(index, read_clock());
         self.pending_count += 1;
     }
 
@@ -172,7 +173,9 @@ impl Client {
         for event in &self.events {
             let (flow, request) = &mut self.flows[event.token().0];
             if event.is_writable() {
-                self.connecting_indexes.remove(&event.token().0);
+                let connect_time =
+                    read_clock() - self.connect_times.remove(&event.token().0).unwrap();
+                self.max_connect_time = self.max_connect_time.max(connect_time);
                 self.poll
                     .registry()
                     .reregister(&mut flow.stream, event.token(), Interest::READABLE)
@@ -204,7 +207,8 @@ pub fn run_client(options: &ClientOptions) {
         poll: Poll::new().unwrap(),
         events: Events::with_capacity(BATCH_LENGTH),
         flows: Vec::new(),
-        connecting_indexes: HashSet::new(),
+        connect_times: HashMap::new(),
+        max_connect_time: Duration::ZERO,
         pending_count: 0,
         last_response_time: Instant::ZERO,
         stalls: Vec::new(),
@@ -229,7 +233,7 @@ pub fn run_client(options: &ClientOptions) {
     let late_ramp = (Instant::from_micros(late_micros), late_duration);
     client.run_schedule(options.late_count, late_ramp, FAULT_LEAD_TIME, open_flow);
     // A flow that is not established takes no part. One that awaits its first response sends nothing more.
-    for &index in &client.connecting_indexes {
+    for &index in client.connect_times.keys() {
         let stream = &mut client.flows[index].0.stream;
         client.poll.registry().deregister(stream).unwrap();
         client.pending_count -= 1;
@@ -237,7 +241,7 @@ pub fn run_client(options: &ClientOptions) {
     order.retain(|index| {
         let flow = client.flows.get(*index);
         flow.is_some_and(|(_, request)| request.is_none())
-            && !client.connecting_indexes.contains(index)
+            && !client.connect_times.contains_key(index)
     });
     order.truncate(options.sender_count);
     let window = (Instant::from_micros(start_micros), WINDOW);
@@ -247,6 +251,7 @@ pub fn run_client(options: &ClientOptions) {
         client.pending_count += 1;
     };
     let stalls = client.run_schedule(order.len(), window, RESPONSE_TIMEOUT, send);
+    println!("connect: {}", client.max_connect_time.as_millis());
     println!("broken: {}", client.pending_count);
     println!("end: {}", client.last_response_time.as_micros());
     let stalls: Vec<_> = stalls

@@ -13,6 +13,7 @@ use pumice_wire::Instant;
 
 use super::balancer::{PumiceCluster, start_linux_nat};
 use super::exchanges::{ClientOptions, FAULT_LEAD_TIME, run_client, run_server};
+use super::flood::{Flood, FloodKind};
 use super::network::{Host, Network};
 use crate::comparison::{compare_cases, name_cases};
 use crate::contenders::{format_standby_command, read_external_count};
@@ -56,6 +57,9 @@ struct Arguments {
     /// Open the last flows right up to the fault
     #[arg(long)]
     late_flows: bool,
+    /// Send the service 100,000 such segments a second from forged sources, on up to two further cores
+    #[arg(long, value_enum)]
+    flood: Option<FloodKind>,
     /// Let the gateway keep running
     #[arg(long)]
     no_fault: bool,
@@ -126,6 +130,8 @@ pub fn run(program: &Path) {
         "broken",
         "stall p50, ms",
         "p99.9",
+        "max",
+        "connect max, ms",
         "retransmissions",
         "host CPU, ms",
         "gateway CPU, ms",
@@ -152,7 +158,7 @@ fn measure_storm(
     arguments: &Arguments,
     case: Case,
     sender_count: usize,
-) -> [f64; 8] {
+) -> [f64; 10] {
     let all_cores = get_affinity().unwrap();
     let cores = all_cores.get(..arguments.gateway_cores + arguments.host_cores);
     let cores = cores.expect("--gateway-cores and --host-cores exceed the available cores");
@@ -182,6 +188,8 @@ fn measure_storm(
         arguments.connection_rate,
         start_path.display()
     );
+    let flood_cores = &all_cores[cores.len()..all_cores.len().min(cores.len() + 2)];
+    let flood = (arguments.flood).map(|kind| Flood::start(&network, kind, flood_cores));
     let clients = start_role(&network.clients, &role);
     if !arguments.no_fault {
         balancer.prepare_standby(&network, early_count * host_count);
@@ -203,6 +211,7 @@ fn measure_storm(
         balancer.fail_first_gateway(&network, start_time);
     }
     let (mut stalls, mut end_time, mut broken_count) = (Vec::new(), start_time, 0.0);
+    let mut connect_millis: f64 = 0.0;
     for client in &clients {
         let line = client.wait_for_line("stalls:");
         stalls.extend(
@@ -210,9 +219,13 @@ fn measure_storm(
                 .map(|micros| micros.parse::<f64>().unwrap() / 1e3),
         );
         broken_count += client.wait_for_line("broken: ").parse::<f64>().unwrap();
+        connect_millis = connect_millis.max(client.wait_for_line("connect: ").parse().unwrap());
         end_time = end_time.max(Instant::from_micros(
             client.wait_for_line("end: ").parse().unwrap(),
         ));
+    }
+    if let Some(flood) = flood {
+        eprintln!("the flood had {:.0} packets a second", flood.stop());
     }
     let retransmission_count = count_retransmissions() - old_retransmission_count;
     let busy_cores = profiler.collect_samples(&network, start_time, end_time);
@@ -236,6 +249,8 @@ fn measure_storm(
         broken_count,
         get_quantile(0.5),
         get_quantile(0.999),
+        stalls.last().copied().unwrap_or(f64::NAN),
+        connect_millis,
         retransmission_count as f64,
         sum_cpu_millis(host_cores),
         sum_cpu_millis(gateway_cores),
@@ -388,14 +403,16 @@ impl Profiler {
         self.process.send_signal(Signal::TERM);
         self.process.wait_for_exit();
         let [start, end] = [start_time, end_time].map(|time| time.as_micros() as f64 / 1e6);
-        for (keys, min_percent) in [("comm", 0.2), ("comm,sym", 0.15)]
-            .into_iter()
-            .filter(|_| self.prints_profile)
-        {
-            eprintln!("{}", network.router.run(&format!(
-                "perf report --quiet --input {} --time {start:.6},{end:.6} --sort {keys} --percent-limit {min_percent}",
-                self.path
-            )));
+        let hosts = [&network.gateways[0], &network.clients[0]];
+        for host in hosts.into_iter().filter(|_| self.prints_profile) {
+            let cores = Vec::from_iter(host.cores.iter().map(usize::to_string)).join(",");
+            for keys in ["comm", "sym"] {
+                let report = network.router.run(&format!(
+                    "perf report --quiet --input {} --time {start:.6},{end:.6} --cpu {cores} --sort {keys} --percent-limit 0.5",
+                    self.path
+                ));
+                eprintln!("cores {cores}:\n{}", report.trim_end());
+            }
         }
         let text = network.router.run(&format!(
             "perf script --input {} --fields cpu,ip,sym --time {start:.6},{end:.6}",

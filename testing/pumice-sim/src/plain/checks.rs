@@ -166,8 +166,6 @@ impl PlainRun {
             Ok("lost stream")
         } else if log.error.is_none() && stream.is_shut_down && !is_waiting {
             Ok("lost stream with nothing to send")
-        } else if stream.is_superseded && !is_peer {
-            Ok("lost stream on a reused tuple")
         } else if is_vetoed_by_cookie {
             Ok("lost stream with a cookie's veto")
         } else {

@@ -38,7 +38,7 @@ struct Stream {
     is_inbound: bool,
     tuple: Option<Tuple>,
     /// Whether a later connection has the tuple. As without a gateway, that may end this one with an
-    /// RST in LAST-ACK, or hide from its inside end that its peer has rebooted.
+    /// RST in LAST-ACK.
     is_superseded: bool,
     /// Whether a possible acceptor was killed before the tag was read.
     may_be_orphaned: bool,
