@@ -6,7 +6,6 @@ mod sockets;
 
 use std::net::SocketAddr;
 
-use pumice_memory::prefetch::{prefetch_value, visit_sessions};
 use pumice_wire::{Credential, Incarnation, InnerAddress, Instant, Origin, ServiceId, SessionId};
 
 use self::sockets::Sockets;
@@ -87,11 +86,7 @@ impl Stack {
         mut prefetch_token: impl FnMut(u64),
     ) {
         let flows = &self.agent.flows;
-        visit_sessions(datagrams, |session_ids| {
-            let indexes = flows.guess_indexes(session_ids);
-            indexes
-                .iter()
-                .for_each(|index| prefetch_value(&flows[*index]));
+        self.agent.prefetch_frames(datagrams, |indexes| {
             self.sockets.prefetch_sockets(indexes.iter().copied());
             self.agent.prefetch_hosts(indexes.iter().copied());
             indexes

@@ -7,13 +7,14 @@ mod egress;
 mod holder_cache;
 mod holder_index;
 mod lookups;
+mod miss_queue;
 
 pub(crate) use census::{Census, CensusMember};
 pub(crate) use egress::{EgressConflicts, is_routable, validate_egress_rules};
 pub use egress::{EgressError, EgressRule, PortBlock};
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex};
-pub(crate) use lookups::{Evidence, Lookup, LookupTable, Step};
+pub(crate) use lookups::{Arrival, Evidence, Lookup, LookupTable, Step};
 
 /// What the controller publishes about plain peers.
 #[derive(Default)]

@@ -9,11 +9,14 @@
 //! lookup, so a stray one cannot block its tuple.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hashbrown::HashMap;
 use pumice_wire::{Claim, EndpointId, Instant, SegmentSummary};
 use slab::Slab;
+
+use super::miss_queue::MissQueue;
 
 /// Every lookup is visited this often. Its timeouts are at visits 1, 2, 4, 8 and 16.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,6 +32,22 @@ const MAX_EVIDENCE_TICKS: u8 = 100;
 /// Stray segments end up awaiting evidence. Beyond this many they get no RST, so that a flood
 /// neither fills the table nor is reflected at its full rate.
 const MAX_AWAITING_COUNT: usize = 16_384;
+/// The bounds of the window: the lookups that may have had neither an answer nor a visit.
+const WINDOW_RANGE: RangeInclusive<usize> = 256..=4096;
+/// The window shrinks for each answer that takes this much longer than its sender's fastest, and grows for
+/// any other. So the backlog stays in the [`MissQueue`], and no TCP times out on a queue elsewhere.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// A segment that a pause or a queue has held this long is dropped: without timestamps, a flow at
+/// 10 Gbit/s reuses a sequence number after 3.4 s.
+pub(super) const MAX_SEGMENT_AGE: Duration = Duration::from_secs(2);
+
+/// How a plain peer's packet has reached the gateway.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub time: Instant,
+    /// Whether it came from another gateway.
+    pub is_relayed: bool,
+}
 
 /// What the unanimous denial of a segment would prove now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +86,9 @@ pub(crate) struct Lookup {
     /// The segment, or an ICMP error about its connection.
     pub packet: Box<[u8]>,
     pub arrived_at: Instant,
+    visited_at: Instant,
+    /// Whether it has a slot of the window.
+    is_unanswered: bool,
     /// The endpoint that this gateway took for the holder.
     pub former_holder_id: Option<EndpointId>,
     /// Whether a peer gateway may get the packet if no candidate claims it.
@@ -94,14 +116,16 @@ impl Lookup {
         segment: SegmentSummary,
         packet: &[u8],
         former_holder_id: Option<EndpointId>,
-        is_relayable: bool,
+        arrival: Arrival,
     ) -> Self {
         Self {
             segment,
             packet: packet.into(),
-            arrived_at: now,
+            arrived_at: arrival.time,
+            visited_at: now,
+            is_unanswered: true,
             former_holder_id,
-            is_relayable,
+            is_relayable: !arrival.is_relayed,
             first_id: None,
             pending_ids: Vec::new(),
             remaining_ids: None,
@@ -112,6 +136,11 @@ impl Lookup {
             first_serial: 0,
             last_serial: 0,
         }
+    }
+
+    /// Whether the worker has been paused for too long to deliver the packet.
+    pub fn is_expired(&self, now: Instant) -> bool {
+        now - self.visited_at >= MAX_SEGMENT_AGE
     }
 
     /// Starts a round with `candidate_ids`, the most likely holder last.
@@ -141,15 +170,19 @@ struct AnswerProgress {
     serial: Option<u32>,
     answered_at: Instant,
     probed_at: Instant,
+    min_delay: Option<Duration>,
 }
 
 /// One worker's lookups, by an id that queries and answers carry: a serial number and an index.
 pub(crate) struct LookupTable {
+    pub misses: MissQueue,
     lookups: Slab<Lookup>,
     /// One entry for each lookup, in order of time, and those of recently ended ones.
     ticks: VecDeque<(Instant, u64)>,
     progress: HashMap<EndpointId, AnswerProgress>,
     next_serial: u32,
+    unanswered_count: usize,
+    window: usize,
     awaiting_count: usize,
     used_bytes: usize,
     max_bytes: usize,
@@ -158,11 +191,14 @@ pub(crate) struct LookupTable {
 impl LookupTable {
     pub fn new(max_bytes: usize, seed: u64) -> Self {
         Self {
+            misses: MissQueue::new(max_bytes, seed),
             lookups: Slab::new(),
             ticks: VecDeque::new(),
             progress: HashMap::new(),
             // An answer to an earlier process must not match.
             next_serial: seed as u32,
+            unanswered_count: 0,
+            window: *WINDOW_RANGE.start(),
             awaiting_count: 0,
             used_bytes: 0,
             max_bytes,
@@ -170,11 +206,23 @@ impl LookupTable {
     }
 
     pub fn len(&self) -> usize {
-        self.lookups.len()
+        self.lookups.len() + self.misses.len()
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.used_bytes
+        self.used_bytes + self.misses.get_used_bytes()
+    }
+
+    /// Whether a miss may start its lookup now.
+    pub fn is_window_open(&self) -> bool {
+        self.unanswered_count < self.window
+    }
+
+    /// Frees the slot of the lookup `id` in the window, if it has one, and returns the lookup.
+    fn release_slot(&mut self, id: u64) -> Option<&mut Lookup> {
+        let was_unanswered = std::mem::take(&mut self.get_mut(id)?.is_unanswered);
+        self.unanswered_count -= usize::from(was_unanswered);
+        self.get_mut(id)
     }
 
     pub fn is_half_full(&self) -> bool {
@@ -189,7 +237,8 @@ impl LookupTable {
         (lookup.first_serial, lookup.last_serial) = (self.next_serial, self.next_serial);
         let id = u64::from(self.next_serial) << 32 | self.lookups.vacant_key() as u64;
         self.ticks
-            .push_back((lookup.arrived_at + TICK_INTERVAL, id));
+            .push_back((lookup.visited_at + TICK_INTERVAL, id));
+        self.unanswered_count += 1;
         self.lookups.insert(lookup);
         Some(id)
     }
@@ -226,9 +275,21 @@ impl LookupTable {
         id: u64,
         endpoint_id: EndpointId,
     ) -> Option<&mut Lookup> {
+        let delay = (self.get_mut(id).filter(|lookup| lookup.is_unanswered))
+            .map(|lookup| now - lookup.visited_at);
         let progress = self.progress.entry(endpoint_id).or_default();
         (progress.serial, progress.answered_at) = (Some((id >> 32) as u32), now);
-        (self.get_mut(id)).filter(|lookup| lookup.pending_ids.contains(&endpoint_id))
+        if let Some(delay) = delay {
+            let min_delay = delay.min(progress.min_delay.unwrap_or(delay));
+            progress.min_delay = Some(min_delay);
+            // A window that nothing waits for has not been tested.
+            let window = match delay - min_delay < MAX_QUEUE_DELAY {
+                true => self.window + usize::from(self.misses.len() > 0),
+                false => self.window - 1,
+            };
+            self.window = window.clamp(*WINDOW_RANGE.start(), *WINDOW_RANGE.end());
+        }
+        (self.release_slot(id)).filter(|lookup| lookup.pending_ids.contains(&endpoint_id))
     }
 
     /// The pending candidates of the lookup `id` to query again, and the number of further ones to query.
@@ -253,7 +314,7 @@ impl LookupTable {
     }
 
     pub fn remove(&mut self, id: u64) -> Option<Lookup> {
-        self.get_mut(id)?;
+        self.release_slot(id)?;
         let lookup = self.lookups.remove(id as u32 as usize);
         self.used_bytes -= lookup.get_size();
         self.awaiting_count -= usize::from(lookup.stage == Stage::AwaitingEvidence);
@@ -270,17 +331,21 @@ impl LookupTable {
         if self.get_mut(id).is_some() {
             self.ticks.push_back((now + TICK_INTERVAL, id));
         } else if self.ticks.is_empty() {
+            self.window = *WINDOW_RANGE.start();
             // Frees the memory of a storm.
             (self.lookups, self.ticks, self.progress) = Default::default();
         }
         Some(id)
     }
 
-    pub fn handle_tick(&mut self, id: u64, evidence: Evidence) -> Step {
-        let Some(lookup) = self.get_mut(id) else {
+    pub fn handle_tick(&mut self, now: Instant, id: u64, evidence: Evidence) -> Step {
+        let Some(lookup) = self.release_slot(id) else {
             return Step::Wait;
         };
-        lookup.tick_count += 1;
+        if lookup.is_expired(now) {
+            return Step::Drop;
+        }
+        (lookup.visited_at, lookup.tick_count) = (now, lookup.tick_count + 1);
         match (lookup.stage, evidence) {
             (Stage::AwaitingEvidence, Evidence::Complete | Evidence::Conclusive) => {
                 // Thresholds and incarnations may have changed, so every candidate is asked anew.

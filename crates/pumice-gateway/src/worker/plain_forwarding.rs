@@ -11,7 +11,7 @@ use pumice_wire::{
 use super::input::{Input, Sender};
 use super::{Turn, Worker};
 use crate::directory::Endpoint;
-use crate::plain::{HolderCache, LookupTable};
+use crate::plain::{Arrival, HolderCache, LookupTable};
 use crate::record::Side;
 use crate::{CONNECTED, DropReason, Event, FlowEventKind, FlowLogMode, Locator, Session};
 
@@ -37,7 +37,11 @@ impl PlainState {
 impl Worker {
     /// Handles one IP packet that was routed to a service or egress address. Any `bytes` are safe.
     pub fn handle_plain_packet(&mut self, now: Instant, bytes: &[u8]) {
-        if let Err(reason) = self.start_turn(now).handle_peer_packet(bytes, false) {
+        let arrival = Arrival {
+            time: now,
+            is_relayed: false,
+        };
+        if let Err(reason) = self.start_turn(now).handle_peer_packet(bytes, arrival) {
             self.state.counters.count_drop(reason);
         }
     }
@@ -71,7 +75,13 @@ impl<'a> Turn<'a> {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         match (input.sender, self.state.config.holder_timeout) {
-            (Sender::Gateway, Some(_)) => self.handle_peer_packet(bytes, true),
+            (Sender::Gateway, Some(_)) => self.handle_peer_packet(
+                bytes,
+                Arrival {
+                    time: self.now,
+                    is_relayed: true,
+                },
+            ),
             _ => Err(DropReason::Unauthenticated),
         }
     }
@@ -85,17 +95,21 @@ impl<'a> Turn<'a> {
     }
 
     #[inline]
-    fn handle_peer_packet(&mut self, bytes: &[u8], is_relayed: bool) -> Result<(), DropReason> {
+    pub(super) fn handle_peer_packet(
+        &mut self,
+        bytes: &[u8],
+        arrival: Arrival,
+    ) -> Result<(), DropReason> {
         let packet = match Packet::parse(bytes) {
             Err(ParseError::UnsupportedPacket) => {
                 let segment = IcmpError::parse(bytes)?.get_summary();
                 let holder_id = self.find_likely_holder(&segment.tuple)?;
-                return self.start_lookup(segment, bytes, holder_id, is_relayed);
+                return self.start_lookup(segment, bytes, holder_id, arrival);
             }
             result => result?,
         };
         match packet.get_flags() & (TcpFlags::SYN | TcpFlags::ACK | TcpFlags::RST) {
-            TcpFlags::SYN => return self.offer_plain_syn(bytes, None, is_relayed),
+            TcpFlags::SYN => return self.offer_plain_syn(bytes, None, arrival.is_relayed),
             flags if flags.is_empty() => return Err(DropReason::UnexpectedFlags),
             _ if bytes.len() > get_max_plain_packet_length(self.state.config.path_mtu) => {
                 return Err(DropReason::Oversized);
@@ -105,11 +119,21 @@ impl<'a> Turn<'a> {
         let holder_id = self.find_likely_holder(&packet.tuple)?;
         match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
             // A returned packet could be relayed again, so a relayed one needs a claim first.
-            Some(holder) if !is_relayed => {
+            Some(holder) if !arrival.is_relayed => {
                 self.forward_to_holder(holder, &packet);
                 Ok(())
             }
-            _ => self.look_up_packet(&packet, holder_id, is_relayed),
+            None if !arrival.is_relayed && !self.state.plain.lookups.is_window_open() => {
+                packet.verify_checksums()?;
+                (self.state.plain.lookups.misses).push(
+                    self.now,
+                    &packet,
+                    &packet.parse_header()?,
+                )?;
+                self.count_event(Event::QueryQueued);
+                Ok(())
+            }
+            _ => self.look_up_packet(&packet, holder_id, arrival),
         }
     }
 
@@ -144,11 +168,11 @@ impl<'a> Turn<'a> {
         &mut self,
         packet: &Packet<'_>,
         holder_id: Option<EndpointId>,
-        is_relayed: bool,
+        arrival: Arrival,
     ) -> Result<(), DropReason> {
         packet.verify_checksums()?;
         let segment = SegmentSummary::new(packet.tuple, &packet.parse_header()?);
-        self.start_lookup(segment, packet.as_bytes(), holder_id, is_relayed)
+        self.start_lookup(segment, packet.as_bytes(), holder_id, arrival)
     }
 
     #[inline]
@@ -171,7 +195,14 @@ impl<'a> Turn<'a> {
         let packet = Packet::parse(bytes)?;
         self.authorize_sender(source, token, &packet.tuple.reverse())?;
         self.count_event(Event::PacketReturned);
-        self.look_up_packet(&packet, Some(token.endpoint_id), false)
+        self.look_up_packet(
+            &packet,
+            Some(token.endpoint_id),
+            Arrival {
+                time: self.now,
+                is_relayed: false,
+            },
+        )
     }
 
     /// Handles a packet of an inside endpoint for its plain peer.

@@ -9,7 +9,7 @@ use pumice_wire::{
 use super::Turn;
 use super::input::{Input, Sender};
 use crate::directory::Endpoint;
-use crate::plain::{Evidence, Lookup, Step};
+use crate::plain::{Arrival, Evidence, Lookup, Step};
 use crate::{DropReason, Event};
 
 impl<'a> Turn<'a> {
@@ -19,10 +19,10 @@ impl<'a> Turn<'a> {
         segment: SegmentSummary,
         packet: &[u8],
         holder_id: Option<EndpointId>,
-        is_relayed: bool,
+        arrival: Arrival,
     ) -> Result<(), DropReason> {
         self.count_event(Event::CacheMiss);
-        let lookup = Lookup::new(self.now, segment, packet, holder_id, !is_relayed);
+        let lookup = Lookup::new(self.now, segment, packet, holder_id, arrival);
         let id = self
             .state
             .plain
@@ -46,6 +46,17 @@ impl<'a> Turn<'a> {
         let Sender::Inside(endpoint) = input.sender else {
             return Err(DropReason::Unauthenticated);
         };
+        let result = self.apply_claim(endpoint, id, claim);
+        self.start_queued_lookups();
+        result
+    }
+
+    fn apply_claim(
+        &mut self,
+        endpoint: &'a Endpoint,
+        id: u64,
+        claim: Claim,
+    ) -> Result<(), DropReason> {
         let lookups = &mut self.state.plain.lookups;
         // The other candidates of a finished lookup still answer.
         let Some(lookup) = lookups.record_answer(self.now, id, endpoint.get_id()) else {
@@ -56,7 +67,9 @@ impl<'a> Turn<'a> {
             self.take_step(id, step);
             return Ok(());
         }
-        let lookup = lookups.remove(id).ok_or(DropReason::StaleAnswer)?;
+        let lookup = (lookups.remove(id))
+            .filter(|lookup| !lookup.is_expired(self.now))
+            .ok_or(DropReason::StaleAnswer)?;
         self.state
             .plain
             .holders
@@ -82,11 +95,31 @@ impl<'a> Turn<'a> {
     pub(super) fn handle_lookup_ticks(&mut self, max_count: usize) {
         for _ in 0..max_count {
             let Some(id) = self.state.plain.lookups.poll_tick(self.now) else {
-                return;
+                break;
             };
             let evidence = self.assess_evidence(id);
-            let step = self.state.plain.lookups.handle_tick(id, evidence);
+            let step = self.state.plain.lookups.handle_tick(self.now, id, evidence);
             self.take_step(id, step);
+        }
+        self.start_queued_lookups();
+    }
+
+    fn start_queued_lookups(&mut self) {
+        while self.state.plain.lookups.is_window_open()
+            && let Some(miss) = self.state.plain.lookups.misses.pop(self.now)
+        {
+            let result = miss.and_then(|(time, packet)| {
+                self.handle_peer_packet(
+                    &packet,
+                    Arrival {
+                        time,
+                        is_relayed: false,
+                    },
+                )
+            });
+            if let Err(reason) = result {
+                self.state.counters.count_drop(reason);
+            }
         }
     }
 

@@ -15,8 +15,8 @@ use pumice_wire::{Instant, get_max_plain_packet_length};
 
 use crate::config::NodeConfig;
 
-/// The packets of one turn.
-const READ_BUDGET: usize = 1024;
+/// The packets of one turn. A storm's backlog belongs in the worker's queue, where hits bypass it.
+const READ_BUDGET: usize = 8192;
 /// A worker takes a turn at least this often, so that it can tell a pause from idleness.
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
 /// Packets that have waited this long are discarded: without timestamps, a flow at 10 Gbit/s

@@ -15,6 +15,9 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 /// A datagram takes one unit of a work budget, and one more for each this many bytes, which is
 /// about one small inner packet.
 const BYTES_PER_WORK_UNIT: usize = 128;
+/// A ring's packets of plain peers are mostly misses, which must move to the worker's queue before the
+/// ring overflows. The worker paces their lookups itself.
+const PLAIN_PACKETS_PER_WORK_UNIT: usize = 32;
 const SEND_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The datagrams of one thread.
@@ -80,13 +83,18 @@ impl SocketIo {
             // Read after the call, so that a pause of the process cannot leave a lease looking valid.
             let now = read_clock();
             handle_batch(now, &self.receive_batch);
-            let mut work = 0;
-            for (_, payload) in self.receive_batch.iter() {
+            let (mut work, mut plain_count) = (0, 0);
+            for (source, payload) in self.receive_batch.iter() {
                 self.counters.received_count += 1;
-                work += 1 + payload.len() / BYTES_PER_WORK_UNIT;
+                match source.port() {
+                    0 => plain_count += 1,
+                    _ => work += 1 + payload.len() / BYTES_PER_WORK_UNIT,
+                }
             }
             // Messages count too, or a flood of empty ones would never end the turn.
-            work_budget = work_budget.saturating_sub(work.max(message_count));
+            work = work.max(message_count.saturating_sub(plain_count))
+                + plain_count.div_ceil(PLAIN_PACKETS_PER_WORK_UNIT);
+            work_budget = work_budget.saturating_sub(work);
             if !self.receive_batch.is_full() {
                 return Ok(false);
             }
