@@ -117,6 +117,29 @@ impl Namespace {
         self.run(&format!("ethtool --offload {device} gro on"));
     }
 
+    /// Creates a host at `10.9.subnet.2` and `fd09:subnet::2`, with strict reverse-path filtering, whose
+    /// default routes lead to this namespace's `device`.
+    pub fn add_host(&self, device: &str, subnet: usize) -> Self {
+        let host = Self::create(device);
+        let [near, far] = [1, 2].map(|number| {
+            [
+                format!("10.9.{subnet}.{number}/24"),
+                format!("fd09:{subnet}::{number}/64"),
+            ]
+        });
+        self.connect(
+            device,
+            &[&near[0], &near[1]],
+            &host,
+            "eth0",
+            &[&far[0], &far[1]],
+        );
+        host.run(&format!("ip route add default via 10.9.{subnet}.1"));
+        host.run(&format!("ip route add default via fd09:{subnet}::1"));
+        host.set_sysctl("net/ipv4/conf/all/rp_filter", "1");
+        host
+    }
+
     /// Joins this namespace and `peer` with a veth pair. Each address has a prefix length.
     pub fn connect(
         &self,

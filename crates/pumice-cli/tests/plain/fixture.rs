@@ -267,24 +267,7 @@ fn get_gateway_ip(index: usize) -> String {
 }
 
 fn add_host(router: &Namespace, subnet: usize) -> Namespace {
-    let (host, link) = (Namespace::create("host"), format!("link{subnet}"));
-    let [near, far] = [1, 2].map(|number| {
-        [
-            format!("10.9.{subnet}.{number}/24"),
-            format!("fd09:{subnet}::{number}/64"),
-        ]
-    });
-    router.connect(
-        &link,
-        &[&near[0], &near[1]],
-        &host,
-        "eth0",
-        &[&far[0], &far[1]],
-    );
-    host.run(&format!("ip route add default via 10.9.{subnet}.1"));
-    host.run(&format!("ip route add default via fd09:{subnet}::1"));
-    host.set_sysctl("net/ipv4/conf/all/rp_filter", "1");
-    host
+    router.add_host(&format!("link{subnet}"), subnet)
 }
 
 /// Starts a server that sends `id` and the client's address in a line, and then echoes.

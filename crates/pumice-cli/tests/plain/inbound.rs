@@ -152,6 +152,22 @@ fn paused_backend_keeps_its_flows_and_a_restarted_one_has_them_reset() {
 }
 
 #[test]
+fn gateway_that_is_cut_off_from_the_backend_relays_its_flows() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let backend = site.add_echo_backend(1, HostKind::Tun);
+    site.route_through(&[0]);
+    let mut connections = open_connections(&site, 10);
+    backend.namespace.run("ip route add blackhole 10.9.10.2");
+    wait_until("the lease has lapsed at the first gateway", || {
+        site.fetch_status(0).gauges["directory.leased_endpoints"] == 0
+    });
+    connections.extend(open_connections(&site, 10));
+    assert_echoes(&connections);
+}
+
+#[test]
 fn gateway_that_never_saw_a_lost_flow_resets_it() {
     let Some(mut site) = Site::start_with(&[], "holder_timeout = '3s'") else {
         return;

@@ -88,6 +88,26 @@ fn hosts_use_their_own_ports_and_survive_the_death_of_every_gateway() {
 }
 
 #[test]
+fn host_reaches_any_server_by_a_default_route() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let host = site.add_inside_host(
+        2,
+        "agent --state-file 2.state --route 0.0.0.0/0 --route ::/0",
+    );
+    let connections =
+        SERVERS.map(|address| EchoConnection::open(&host.namespace, address).unwrap());
+    let sources = connections
+        .each_ref()
+        .map(|connection| connection.observed_source.ip().to_string());
+    assert_eq!(sources, ["198.51.100.9", "2001:db8:3::2"]);
+    site.replace_gateways();
+    assert_echoes(&connections);
+}
+
+#[test]
 fn server_is_reset_after_its_client_has_restarted() {
     let Some(site) = Site::start(&[]) else {
         return;

@@ -51,26 +51,7 @@ impl Network {
         let router = Namespace::create("router");
         router.enable_forwarding();
         let hosts = [(1, "client"), (2, "backend"), (3, "gateways")];
-        let [client, backend, gateways] = hosts.map(|(subnet, name)| {
-            let host = Namespace::create(name);
-            let [near, far] = [1, 2].map(|number| {
-                [
-                    format!("10.9.{subnet}.{number}/24"),
-                    format!("fd09:{subnet}::{number}/64"),
-                ]
-            });
-            router.connect(
-                name,
-                &[&near[0], &near[1]],
-                &host,
-                "eth0",
-                &[&far[0], &far[1]],
-            );
-            host.run(&format!("ip route add default via 10.9.{subnet}.1"));
-            host.run(&format!("ip route add default via fd09:{subnet}::1"));
-            host.set_sysctl("net/ipv4/conf/all/rp_filter", "1");
-            host
-        });
+        let [client, backend, gateways] = hosts.map(|(subnet, name)| router.add_host(name, subnet));
         let mut template = LocalCluster::create_template();
         template.listen = "10.9.3.2:0".parse().unwrap();
         template.services.push(ServiceConfig::new(
