@@ -93,7 +93,7 @@ fn host_reaches_any_server_by_a_default_route() {
         return;
     };
     start_echo_server(&site.peer, 0);
-    let host = site.add_inside_host(
+    let mut host = site.add_inside_host(
         2,
         "agent --state-file 2.state --route 0.0.0.0/0 --route ::/0",
     );
@@ -105,6 +105,27 @@ fn host_reaches_any_server_by_a_default_route() {
     assert_eq!(sources, ["198.51.100.9", "2001:db8:3::2"]);
     site.replace_gateways();
     assert_echoes(&connections);
+
+    // The host's own server, and its own subnet, are reached directly.
+    start_echo_server(&host.namespace, 2);
+    start_echo_server(&site.router, 3);
+    for (address, neighbour, expected_source) in [
+        ("10.9.22.2:8000", "10.9.22.1:8000", "10.9.22.2"),
+        ("[fd09:22::2]:8000", "[fd09:22::1]:8000", "fd09:22::2"),
+    ] {
+        assert_eq!(site.connect(address).server_id, 2);
+        let connection = EchoConnection::open(&host.namespace, neighbour).unwrap();
+        assert_eq!(connection.observed_source.ip().to_string(), expected_source);
+    }
+    drop(connections);
+    host.process.kill();
+    let cleanup = format!("{PROGRAM} agent cleanup --state-file 2.state");
+    site.start_program(&host.namespace, &cleanup)
+        .wait_for_success();
+    for version in ["-4", "-6"] {
+        let rules = host.namespace.run(&format!("ip {version} rule"));
+        assert!(!rules.contains("tcp") && !rules.contains("goto"), "{rules}");
+    }
 }
 
 #[test]

@@ -103,6 +103,8 @@ impl Device {
                 .routes
                 .iter()
                 .filter(|prefix| prefix.addr().is_ipv4() == ip.is_ipv4())
+                // A default route consists of policy rules.
+                .filter(|prefix| prefix.prefix_len() > 0)
             {
                 let mut route = self.build_route(settings, prefix, MAIN_TABLE);
                 route.attributes.push(RouteAttribute::PrefSource(ip.into()));

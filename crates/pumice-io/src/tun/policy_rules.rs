@@ -4,10 +4,12 @@ use std::io;
 
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP};
-use netlink_packet_route::AddressFamily;
 use netlink_packet_route::RouteNetlinkMessage::{self, DelRule, GetRule, NewRule};
 use netlink_packet_route::route::RouteProtocol;
-use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
+use netlink_packet_route::rule::{
+    RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange,
+};
+use netlink_packet_route::{AddressFamily, IpProtocol};
 
 use super::device::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
 use super::netlink::Netlink;
@@ -15,6 +17,22 @@ use super::netlink::Netlink;
 /// Directly before the main table's rule. A rule that is added without a priority, as `wg-quick`
 /// does, takes the one below the lowest in use, so a fixed low priority would leave it no room.
 const DEFAULT_PRIORITY: u32 = 32_765;
+
+/// The source ports that a rule can select.
+const SOURCE_PORTS: RulePortRange = RulePortRange::new(1, u16::MAX - 1);
+
+/// The three consecutive rules of a default route, which precede the address rule. A route in the main
+/// table would also take the agent's datagrams, other UDP, and the replies of the host's own servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DefaultRouteStep {
+    /// Skips the other two for a packet with a source port. Only `connect` routes without one, and
+    /// the device's address that it then gets selects the address rule.
+    SkipBoundSockets,
+    /// Uses the main table for TCP, without its default route.
+    UseSpecificRoutes,
+    /// Uses the device's table for TCP.
+    UseDevice,
+}
 
 /// The fields of a rule that the agent sets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +43,7 @@ struct Rule {
     table: u32,
     /// systemd-networkd deletes every rule that it did not add, unless its protocol is `kernel`.
     has_kernel_protocol: bool,
+    default_route_step: Option<DefaultRouteStep>,
 }
 
 impl Rule {
@@ -42,6 +61,15 @@ impl Rule {
                 _ => {}
             }
         }
+        let has_attribute = |attribute| message.attributes.contains(&attribute);
+        let is_tcp = has_attribute(RuleAttribute::IpProtocol(IpProtocol::Tcp));
+        rule.default_route_step = match rule.table {
+            _ if !rule.has_kernel_protocol => None,
+            MAIN_TABLE if is_tcp => Some(DefaultRouteStep::UseSpecificRoutes),
+            FIRST_TABLE.. if is_tcp => Some(DefaultRouteStep::UseDevice),
+            _ => has_attribute(RuleAttribute::SourcePortRange(SOURCE_PORTS))
+                .then_some(DefaultRouteStep::SkipBoundSockets),
+        };
         rule
     }
 
@@ -53,6 +81,21 @@ impl Rule {
             RuleAttribute::Table(self.table),
             RuleAttribute::Protocol(RouteProtocol::Kernel),
         ];
+        let tcp = RuleAttribute::IpProtocol(IpProtocol::Tcp);
+        message.attributes.extend(match self.default_route_step {
+            Some(DefaultRouteStep::SkipBoundSockets) => {
+                message.header.action = RuleAction::Goto;
+                vec![
+                    RuleAttribute::SourcePortRange(SOURCE_PORTS),
+                    RuleAttribute::Goto(self.priority + 3),
+                ]
+            }
+            Some(DefaultRouteStep::UseSpecificRoutes) => {
+                vec![tcp, RuleAttribute::SuppressPrefixLen(0)]
+            }
+            Some(DefaultRouteStep::UseDevice) => vec![tcp],
+            None => Vec::new(),
+        });
         if let Some(prefix) = self.source {
             message.header.src_len = prefix.prefix_len();
             message
@@ -71,6 +114,17 @@ impl Rule {
     /// Whether some agent has added this rule for an inner address.
     fn is_address_rule(&self) -> bool {
         self.table >= FIRST_TABLE && self.source.is_some()
+    }
+
+    /// Whether this rule is part of the default route through `table`, in a list of `rules`.
+    fn is_default_route_rule(&self, rules: &[(Self, RuleMessage)], table: u32) -> bool {
+        self.default_route_step.is_some_and(|step| {
+            rules.iter().any(|(last, _)| {
+                (last.table, last.default_route_step) == (table, Some(DefaultRouteStep::UseDevice))
+                    && last.priority
+                        == self.priority + (DefaultRouteStep::UseDevice as u32 - step as u32)
+            })
+        })
     }
 
     /// The prefix for which some agent has added this rule, if one has.
@@ -112,7 +166,7 @@ fn choose_priority(rules: &[(Rule, RuleMessage)], settings: &DeviceSettings) -> 
         message.header.flags.contains(RuleFlags::Invert) || is_source_matched && !has_other_selector
     };
     (rules.iter().filter(can_match))
-        .filter(|(rule, _)| !rule.is_address_rule())
+        .filter(|(rule, _)| !rule.is_address_rule() && rule.default_route_step.is_none())
         .map(|(rule, _)| rule.priority.saturating_sub(1))
         .filter(|priority| *priority > min_priority)
         .fold(DEFAULT_PRIORITY, u32::min)
@@ -138,7 +192,7 @@ pub(super) fn update_rules(
             has_kernel_protocol: true,
             ..Rule::default()
         };
-        let expected_rules: Vec<_> = (settings.routes.iter())
+        let mut expected_rules: Vec<_> = (settings.routes.iter())
             .filter(|prefix| get_family(prefix.addr()) == family && prefix.prefix_len() > 0)
             .filter(|_| priority < DEFAULT_PRIORITY)
             .map(|prefix| Rule {
@@ -151,6 +205,21 @@ pub(super) fn update_rules(
                 ..base
             }])
             .collect();
+        if settings.routes.contains(&IpNet::new_assert(ip, 0).trunc()) {
+            use DefaultRouteStep::{SkipBoundSockets, UseDevice, UseSpecificRoutes};
+            // The last rule is added last, so that it never takes the host's own subnets.
+            let steps = [
+                (SkipBoundSockets, 0),
+                (UseSpecificRoutes, MAIN_TABLE),
+                (UseDevice, table),
+            ];
+            expected_rules.extend(steps.map(|(step, table)| Rule {
+                priority: priority.saturating_sub(3) + step as u32,
+                table,
+                default_route_step: Some(step),
+                ..base
+            }));
+        }
         for expected in &expected_rules {
             if rules.iter().all(|(rule, _)| rule != expected) {
                 netlink.apply_change(
@@ -161,8 +230,9 @@ pub(super) fn update_rules(
                 added_count += 1;
             }
         }
-        for (rule, message) in rules {
+        for (rule, message) in rules.iter().cloned() {
             let is_own = rule.is_address_rule() && rule.source == source
+                || rule.is_default_route_rule(&rules, table)
                 || rule
                     .get_routed_prefix()
                     .is_some_and(|prefix| settings.routes.contains(&prefix));
@@ -180,8 +250,10 @@ pub(super) fn delete_rules(
     table: u32,
     routes: &[IpNet],
 ) -> io::Result<()> {
-    for (rule, message) in list_rules(netlink)? {
+    let rules = list_rules(netlink)?;
+    for (rule, message) in rules.iter().cloned() {
         if rule.table == table
+            || rule.is_default_route_rule(&rules, table)
             || rule
                 .get_routed_prefix()
                 .is_some_and(|prefix| routes.contains(&prefix))
