@@ -1,11 +1,12 @@
 //! SYN cookies (RFC 4987, 3.6), below the transport so that both kinds of TCP get them.
 //!
 //! ```text
-//! MAC of tuple, options and epoch (11) | the same with the client's sequence number (16) | options (5)
+//! the client's ISN modulo 2¹⁵, encrypted (15) | MAC of tuple, ISN, options and epoch (12) | options (5)
 //! ```
 //!
-//! The first MAC recognizes a later segment whose predecessors were lost. Its client is
-//! established, so it must not be reset, and the segment must not open the flow either.
+//! The ISN's bits give a segment's exact offset in the client's first window. So a later segment whose
+//! predecessors were lost never opens the flow without them, and never draws an RST. The MAC selects
+//! the keystream, as in SIV (RFC 5297), so a forgery must guess all 27 bits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,7 +40,11 @@ const WINDOW_SCALES: [Option<u8>; 8] = [
 const SACK_BIT: u32 = 1 << 3;
 const FULL_SEGMENT_BIT: u32 = 1 << 4;
 const OPTIONS_MASK: u32 = (1 << 5) - 1;
-const SEQUENCE_MAC_MASK: u32 = 0xffff << 5;
+const MAC_MASK: u32 = 0xfff << 5;
+const SEQUENCE_SHIFT: u32 = 17;
+/// The offset from the client's ISN of an ACK that follows its SYN, a full window and its FIN.
+const MAX_OFFSET: u32 = COOKIE_WINDOW as u32 + 2;
+const _: () = assert!(MAX_OFFSET <= u32::MAX >> SEQUENCE_SHIFT);
 
 /// What a segment proves.
 pub(crate) enum CookieMatch {
@@ -112,17 +117,18 @@ impl CookieJar {
         segment_limit: u16,
     ) -> Option<CookieMatch> {
         let offer = self.find_offer(now, &segment.tuple)?;
-        let (cookie, sequence) = (
-            segment.acknowledgment?.wrapping_sub(1),
-            segment.sequence.wrapping_sub(1),
-        );
-        let difference = [get_epoch(now), get_epoch(now).wrapping_sub(1)]
-            .into_iter()
-            .map(|epoch| {
-                cookie ^ self.compute_cookie(epoch, &segment.tuple, sequence, cookie & OPTIONS_MASK)
-            })
-            .min()
-            .filter(|difference| difference & !SEQUENCE_MAC_MASK == 0)?;
+        let (cookie, tuple) = (segment.acknowledgment?.wrapping_sub(1), &segment.tuple);
+        let epochs = [get_epoch(now), get_epoch(now).wrapping_sub(1)];
+        let offsets = epochs.into_iter().filter_map(|epoch| {
+            let sequence_bits = self.apply_keystream(epoch, tuple, cookie) >> SEQUENCE_SHIFT;
+            let offset = segment.sequence.wrapping_sub(sequence_bits) & u32::MAX >> SEQUENCE_SHIFT;
+            let sequence = segment.sequence.wrapping_sub(offset);
+            (offset <= MAX_OFFSET
+                && cookie == self.compute_cookie(epoch, tuple, sequence, cookie & OPTIONS_MASK))
+            .then_some(offset)
+        });
+        let offset = offsets.min_by_key(|&offset| offset != 1)?;
+        let sequence = segment.sequence.wrapping_sub(offset);
         let syn = SegmentHeader {
             sequence: SequenceNumber(sequence),
             flags: TcpFlags::SYN,
@@ -136,7 +142,7 @@ impl CookieJar {
             sack_permitted: cookie & SACK_BIT != 0,
             ..SegmentHeader::default()
         };
-        Some(if difference == 0 {
+        Some(if offset == 1 {
             CookieMatch::First(offer, syn)
         } else {
             CookieMatch::Later
@@ -149,17 +155,73 @@ impl CookieJar {
     }
 
     fn compute_cookie(&self, epoch: u64, tuple: &Tuple, sequence: u32, options: u32) -> u32 {
-        let compute_mac = |sequence: Option<u32>| {
-            let mut message = [0; 56];
-            ((epoch, options), (sequence, *tuple)).write(&mut &mut message[..]);
-            self.key.compute_hash(&message) as u32
-        };
-        compute_mac(None) & !(SEQUENCE_MAC_MASK | OPTIONS_MASK)
-            | compute_mac(Some(sequence)) & SEQUENCE_MAC_MASK
-            | options
+        let mac = self.compute_mac(epoch, tuple, Some(sequence), options) & MAC_MASK;
+        self.apply_keystream(epoch, tuple, sequence << SEQUENCE_SHIFT | mac | options)
+    }
+
+    /// Encrypts or decrypts the ISN's bits in `cookie`.
+    fn apply_keystream(&self, epoch: u64, tuple: &Tuple, cookie: u32) -> u32 {
+        let nonce = cookie & (MAC_MASK | OPTIONS_MASK);
+        cookie ^ self.compute_mac(epoch, tuple, None, nonce) << SEQUENCE_SHIFT
+    }
+
+    fn compute_mac(&self, epoch: u64, tuple: &Tuple, sequence: Option<u32>, bits: u32) -> u32 {
+        let mut message = [0; 56];
+        ((epoch, bits), (sequence, *tuple)).write(&mut &mut message[..]);
+        self.key.compute_hash(&message) as u32
     }
 }
 
 fn get_epoch(now: Instant) -> u64 {
     now.as_millis() / EPOCH_LENGTH.as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use pumice_wire::{FlowHashKind, ServiceId, Threshold};
+
+    use super::*;
+
+    #[test]
+    fn every_segment_of_the_first_window_is_recognized_and_only_the_first_opens_the_flow() {
+        let mut jar = CookieJar::new(MacKey([7; 16]));
+        let address = SocketAddr::from(([192, 0, 2, 1], 80)).into();
+        let tuple = Tuple {
+            source: address,
+            destination: address,
+        };
+        let offer = PlainOffer {
+            attempt: 0,
+            port: 80,
+            threshold: Threshold {
+                service_id: ServiceId::from_name("web"),
+                kind: FlowHashKind::Tuple,
+                max_draw: 0,
+            },
+            quota: None,
+        };
+        for initial_sequence in (0..40).map(|index| u32::MAX - index * 1001) {
+            let syn = SegmentHeader {
+                sequence: SequenceNumber(initial_sequence),
+                ..SegmentHeader::default()
+            };
+            let syn_ack = jar.issue_cookie(Instant::ZERO, offer, &tuple, &syn, 1400);
+            for offset in 0..=u32::from(syn_ack.window) + 2 {
+                let segment = SegmentSummary {
+                    tuple,
+                    sequence: (syn.sequence + offset).0,
+                    acknowledgment: Some((syn_ack.sequence + 1).0),
+                };
+                let result = jar.check_cookie(Instant::ZERO + EPOCH_LENGTH, &segment, 1400);
+                let is_first = result.map(|result| matches!(result, CookieMatch::First(..)));
+                assert_eq!(
+                    is_first,
+                    Some(offset == 1),
+                    "offset {offset} from ISN {initial_sequence}"
+                );
+            }
+        }
+    }
 }
