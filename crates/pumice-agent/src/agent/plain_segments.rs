@@ -73,9 +73,16 @@ impl Agent {
             }
             _ if flow.is_aborted() => segment.header.build_reset_reply(),
             _ if flags.contains(TcpFlags::SYN) => plain.build_challenge_ack(),
-            Match::Distant if is_reset && plain.handshake.is_none() => plain.build_challenge_ack(),
-            // The gateway's entry may be that of an earlier connection.
-            Match::Distant => return self.handle_unclaimed_segment(arrival, segment, deliver),
+            Match::Distant => {
+                if is_reset
+                    && plain.handshake.is_none()
+                    && let Some(challenge) = plain.build_challenge_ack()
+                {
+                    self.push_plain_reply(arrival.sender, outer_tuple, &challenge);
+                }
+                // Another endpoint may hold another connection on the tuple.
+                return self.handle_unclaimed_segment(arrival, segment, deliver);
+            }
             relation => {
                 if flow
                     .sequences
