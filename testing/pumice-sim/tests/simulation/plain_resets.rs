@@ -1,58 +1,15 @@
 //! Orders of faults that must not reset or stall a plain peer, and that seeds rarely reach.
 
-use std::cell::Cell;
-use std::net::SocketAddr;
-use std::rc::Rc;
-use std::time::Duration;
-
 use pumice_agent::FlowError;
 use pumice_check::SECOND;
-use pumice_gateway::{EgressRule, Event};
-use pumice_sim::{ANYCAST, End, FilterAction, ProcessId, RuleId, SERVER, SERVICE, TestCluster};
-use pumice_wire::InnerAddress;
+use pumice_gateway::Event;
+use pumice_sim::{End, ProcessId, RuleId, SERVICE};
+
+use crate::plain_site::Site;
 
 const CLIENT_PORT: u16 = 5000;
 
-/// Two gateways with a `holder_timeout` of 60 s, and a plain peer whose router starts with the first.
-struct Site {
-    cluster: TestCluster,
-    gateways: [ProcessId; 2],
-    peer: ProcessId,
-    next_hop: Rc<Cell<SocketAddr>>,
-}
-
 impl Site {
-    fn new() -> Self {
-        let mut cluster = TestCluster::new();
-        cluster.gateway_config.holder_timeout = Some(Duration::from_secs(60));
-        cluster.settings.egress_rules = vec![EgressRule {
-            inner: "172.16.0.0/25".parse().unwrap(),
-            public: "192.0.2.128/31".parse().unwrap(),
-            ports: 1024..=2047,
-            destinations: None,
-            is_draining: false,
-        }];
-        let gateways = cluster.add_gateways();
-        let next_hop = Rc::new(Cell::new(cluster.get_address(gateways[0])));
-        let route = next_hop.clone();
-        cluster
-            .network
-            .add_rule(move |datagram| match datagram.destination {
-                ANYCAST => FilterAction::Redirect(route.get()),
-                _ => FilterAction::Pass,
-            });
-        Self {
-            peer: cluster.add_plain_peer(0),
-            cluster,
-            gateways,
-            next_hop,
-        }
-    }
-
-    fn route_through(&self, gateway_index: usize) {
-        (self.next_hop).set(self.cluster.get_address(self.gateways[gateway_index]));
-    }
-
     /// Returns the peer's end, and that of `backend`, which must be its first.
     fn open_flow(&mut self, backend: ProcessId) -> (End, End) {
         let opener = self.cluster.start_connect(self.peer, CLIENT_PORT, SERVICE);
@@ -167,12 +124,9 @@ fn gateway_relays_the_flows_of_an_endpoint_that_it_cannot_reach() {
     site.cluster.cut_link(site.gateways[0], host);
     site.cluster.run_for(10 * SECOND);
 
-    let peer = site.cluster.get_endpoint(site.peer).unwrap();
-    let ip = peer.claims.get_address_for(SERVICE.ip).unwrap();
+    let server_address = site.get_server_address();
     let inbound_opener = site.cluster.start_connect(site.peer, 0, SERVICE);
-    let outbound_opener = site
-        .cluster
-        .start_connect(host, 0, InnerAddress { ip, ..SERVER });
+    let outbound_opener = site.cluster.start_connect(host, 0, server_address);
     site.cluster.run_for(SECOND);
     let find_acceptor = |process| End { process, index: 2 };
     let flows = [
