@@ -129,7 +129,10 @@ impl TunConfig {
         }
         for route in &self.routes {
             let mut gateways = agent.seeds.iter().chain(&agent.anycast);
-            if let Some(gateway) = gateways.find(|gateway| route.contains(&gateway.ip())) {
+            // A default route takes only TCP, and so none of the agent's datagrams.
+            if route.prefix_len() > 0
+                && let Some(gateway) = gateways.find(|gateway| route.contains(&gateway.ip()))
+            {
                 return fail(format!("route {route} contains the gateway {gateway}"));
             } else if find_source(addresses, route).is_none() {
                 return fail(format!(
