@@ -43,12 +43,6 @@ impl HolderCache {
         }
     }
 
-    /// Starts to load the bucket of `tuple`.
-    #[inline]
-    pub(crate) fn prefetch_bucket(&self, tuple: &Tuple) {
-        pumice_memory::prefetch::prefetch_value(self.locate_bucket(tuple).0);
-    }
-
     #[inline]
     pub(crate) fn find_holder(&self, tuple: &Tuple) -> Option<EndpointId> {
         Some(self.find_slot(tuple)?.0)

@@ -183,7 +183,6 @@ pub(crate) struct LookupTable {
     next_serial: u32,
     unanswered_count: usize,
     window: usize,
-    pub guess_count: usize,
     awaiting_count: usize,
     used_bytes: usize,
     max_bytes: usize,
@@ -199,9 +198,8 @@ impl LookupTable {
             // An answer to an earlier process must not match.
             next_serial: seed as u32,
             unanswered_count: 0,
-            window: *KM,
+            window: *WINDOW_RANGE.start(),
             awaiting_count: 0,
-            guess_count: 0,
             used_bytes: 0,
             max_bytes,
         }
@@ -215,14 +213,9 @@ impl LookupTable {
         self.used_bytes + self.misses.get_used_bytes()
     }
 
-    /// The queued misses, and the lookups in the window.
-    pub fn count_unanswered(&self) -> usize {
-        self.unanswered_count + self.misses.len()
-    }
-
     /// Whether a miss may start its lookup now.
     pub fn is_window_open(&self) -> bool {
-        self.unanswered_count < self.window.max(*KW)
+        self.unanswered_count < self.window
     }
 
     /// Frees the slot of the lookup `id` in the window, if it has one, and returns the lookup.
@@ -232,7 +225,6 @@ impl LookupTable {
         self.get_mut(id)
     }
 
-    pub fn grant(&mut self) { self.guess_count = (self.guess_count + *KG).min(*KG * 64); }
     pub fn is_half_full(&self) -> bool {
         self.used_bytes > self.max_bytes / 2
     }
@@ -291,11 +283,11 @@ impl LookupTable {
             let min_delay = delay.min(progress.min_delay.unwrap_or(delay));
             progress.min_delay = Some(min_delay);
             // A window that nothing waits for has not been tested.
-            let window = match delay - min_delay < Duration::from_millis(*KD as u64) {
+            let window = match delay - min_delay < MAX_QUEUE_DELAY {
                 true => self.window + usize::from(self.misses.len() > 0),
                 false => self.window - 1,
             };
-            self.window = window.clamp(*KM, 4096 / (*KG+1));
+            self.window = window.clamp(*WINDOW_RANGE.start(), *WINDOW_RANGE.end());
         }
         (self.release_slot(id)).filter(|lookup| lookup.pending_ids.contains(&endpoint_id))
     }
@@ -339,7 +331,7 @@ impl LookupTable {
         if self.get_mut(id).is_some() {
             self.ticks.push_back((now + TICK_INTERVAL, id));
         } else if self.ticks.is_empty() {
-            self.window = *KM;
+            self.window = *WINDOW_RANGE.start();
             // Frees the memory of a storm.
             (self.lookups, self.ticks, self.progress) = Default::default();
         }
@@ -393,7 +385,3 @@ impl LookupTable {
         }
     }
 }
-static KW: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KW").map_or(0, |v| v.parse().unwrap()));
-static KD: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KD").map_or(30, |v| v.parse().unwrap()));
-static KM: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KM").map_or(256, |v| v.parse().unwrap()));
-static KG: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KG").map_or(0, |v| v.parse().unwrap()));

@@ -46,19 +46,6 @@ impl Worker {
         }
     }
 
-    /// Starts to load the holder of `bytes`, a packet that [`Self::handle_plain_packet`] gets soon.
-    #[inline]
-    pub fn prefetch_holder(&self, bytes: &[u8]) {
-        if let Ok(packet) = Packet::parse(bytes) {
-            self.state.plain.holders.prefetch_bucket(&packet.tuple);
-        }
-    }
-
-    /// The segments of plain peers that await a holder's first answer.
-    pub fn count_plain_misses(&self) -> usize {
-        self.state.plain.lookups.count_unanswered()
-    }
-
     /// Passes this turn's IP packets for plain peers to `send`.
     pub fn drain_plain_packets(&mut self, mut send: impl FnMut(&[u8])) {
         let PlainState {
@@ -129,12 +116,7 @@ impl<'a> Turn<'a> {
             }
             _ => {}
         }
-        let mut holder_id = self.find_likely_holder(&packet.tuple)?;
-        if (*KF > 0 || self.state.plain.lookups.guess_count > 0 && self.state.plain.lookups.is_window_open()) && holder_id.is_none() && let Some((_, id)) = self.iter_candidates(&packet.tuple).min() {
-            self.state.plain.holders.insert(&packet.tuple, id);
-            holder_id = Some(id);
- self.state.plain.lookups.guess_count = self.state.plain.lookups.guess_count.saturating_sub(1);
-        }
+        let holder_id = self.find_likely_holder(&packet.tuple)?;
         match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
             // A returned packet could be relayed again, so a relayed one needs a claim first.
             Some(holder) if !arrival.is_relayed => {
@@ -363,4 +345,3 @@ impl<'a> Turn<'a> {
         self.state.flow_events.push(kind, &session);
     }
 }
-static KF: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KF").map_or(0, |v| v.parse().unwrap()));

@@ -74,7 +74,6 @@ impl<'a> Turn<'a> {
             .plain
             .holders
             .insert(&lookup.segment.tuple, endpoint.get_id());
-        if lookup.remaining_ids.is_none() { self.state.plain.lookups.grant(); }
         self.count_event(Event::SessionRecovered);
         self.state
             .recovery_latency
@@ -221,7 +220,7 @@ impl<'a> Turn<'a> {
         }
     }
 
-    pub(super) fn iter_candidates(&self, tuple: &Tuple) -> impl Iterator<Item = (u32, EndpointId)> + use<'a> {
+    fn iter_candidates(&self, tuple: &Tuple) -> impl Iterator<Item = (u32, EndpointId)> + use<'a> {
         let (snapshot, hashes) = (self.snapshot, self.compute_flow_hashes(tuple));
         let service = snapshot.policy.find_service(tuple.destination);
         service.into_iter().flat_map(move |service| {

@@ -212,9 +212,6 @@ fn handle_batch(
     now: Instant,
     batch: &ReceiveBatch,
 ) {
-    for (_, packet) in batch.iter().filter(|(source, _)| source.port() == 0) {
-        worker.prefetch_holder(packet);
-    }
     let (mut payloads, mut prefetched_count) = (batch.iter().map(|(_, payload)| payload), 0);
     for (index, (source, payload)) in batch.iter().enumerate() {
         if index == prefetched_count {
@@ -278,9 +275,6 @@ impl EventLoop for WorkerLoop {
         if self.get_queued_miss_count() > 0 {
             min_turn_time = min_turn_time.max(QUEUEING_TURN_TIME);
         }
-        if self.worker.count_plain_misses() >= 16 {
-            min_turn_time = min_turn_time.max(Duration::from_micros(*KT as u64));
-        }
         let has_backlog = has_input || self.worker.get_deadline() == Some(Instant::ZERO);
         if !has_backlog && !min_turn_time.is_zero() {
             std::thread::sleep((turn_start + min_turn_time) - read_clock());
@@ -288,4 +282,3 @@ impl EventLoop for WorkerLoop {
         Ok(())
     }
 }
-static KT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KT").map_or(0, |v| v.parse().unwrap()));
