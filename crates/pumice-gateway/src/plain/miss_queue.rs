@@ -11,10 +11,10 @@ use pumice_wire::{Instant, Packet, SegmentHeader, hash_tuple, mix_bits};
 use super::lookups::MAX_SEGMENT_AGE;
 use crate::DropReason;
 
-struct Miss {
-    arrived_at: Instant,
+pub(crate) struct Miss {
+    pub arrived_at: Instant,
     digest: u64,
-    packet: Box<[u8]>,
+    pub packet: Box<[u8]>,
 }
 
 pub(crate) struct MissQueue {
@@ -80,9 +80,9 @@ impl MissQueue {
         Ok(())
     }
 
-    /// Removes the oldest packet, and returns it with the time of its arrival. It is an error if its
+    /// Removes the oldest miss. It is an error if its
     /// latest copy is older than [`MAX_SEGMENT_AGE`].
-    pub fn pop(&mut self, now: Instant) -> Option<Result<(Instant, Box<[u8]>), DropReason>> {
+    pub fn pop(&mut self, now: Instant) -> Option<Result<Miss, DropReason>> {
         let miss = self.misses.pop_front()?;
         let copy_time = self.copy_times.remove(&miss.digest)?;
         self.used_bytes -= get_size(&miss.packet);
@@ -91,7 +91,7 @@ impl MissQueue {
             (self.misses, self.copy_times) = Default::default();
         }
         Some(match now - copy_time < MAX_SEGMENT_AGE {
-            true => Ok((miss.arrived_at, miss.packet)),
+            true => Ok(miss),
             false => Err(DropReason::RecoveryFailed),
         })
     }
@@ -139,7 +139,7 @@ mod tests {
             push(queue, later, 2),
             Err(DropReason::SpuriousRetransmission)
         );
-        let results = std::iter::from_fn(|| Some(queue.pop(later)?.map(|(time, _)| time)));
+        let results = std::iter::from_fn(|| Some(queue.pop(later)?.map(|miss| miss.arrived_at)));
         assert_eq!(
             Vec::from_iter(results),
             [Err(DropReason::RecoveryFailed), Ok(start)]

@@ -108,11 +108,11 @@ impl<'a> Turn<'a> {
         while self.state.plain.lookups.is_window_open()
             && let Some(miss) = self.state.plain.lookups.misses.pop(self.now)
         {
-            let result = miss.and_then(|(time, packet)| {
+            let result = miss.and_then(|miss| {
                 self.handle_peer_packet(
-                    &packet,
+                    &miss.packet,
                     Arrival {
-                        time,
+                        time: miss.arrived_at,
                         is_relayed: false,
                     },
                 )
