@@ -106,7 +106,11 @@ impl<V: FlowValue> FlowTable<V> {
     #[inline]
     pub fn iter_chain(&self, key: u64) -> impl Iterator<Item = ChainLink> {
         let skip_end = |link| Some(link).filter(|&link| link != ChainLink::END);
-        let first_link = skip_end(self.load_head(key).find_link(key));
+        // Most gateways use one of their two tables, and a head of the other would be a cache miss.
+        let first_link = match self.is_empty() {
+            true => None,
+            false => skip_end(self.load_head(key).find_link(key)),
+        };
         std::iter::successors(first_link, move |&link| {
             skip_end(self.get_slot(link).get_next())
         })
@@ -114,7 +118,7 @@ impl<V: FlowValue> FlowTable<V> {
 
     /// Starts to load the first slot of the chain of each of `keys`.
     pub fn prefetch_chains(&self, keys: impl Iterator<Item = u64> + Clone) {
-        if self.get_length(0) + self.get_length(1) == 0 {
+        if self.is_empty() {
             return;
         }
         (keys.clone()).for_each(|key| prefetch_value(self.get_head(key)));
@@ -160,6 +164,11 @@ impl<V: FlowValue> FlowTable<V> {
                 self.root.chunks.remove_chunk(index);
             }
         }
+    }
+
+    #[inline]
+    fn is_empty(&self) -> bool {
+        self.get_length(0) + self.get_length(1) == 0
     }
 
     #[inline]

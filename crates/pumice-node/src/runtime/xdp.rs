@@ -3,6 +3,7 @@
 mod flow_store;
 mod miss_queue;
 mod recoveries;
+mod slot_window;
 
 use std::io;
 use std::net::SocketAddr;

@@ -1,7 +1,7 @@
 //! The misses that wait for a slot of the recovery table, as raw datagrams in the order of arrival.
 //!
 //! A storm arrives several times faster than it is recovered, and the rings are short. So a miss
-//! costs only one copy until its turn comes. `journal/miss-path.md` has the figures.
+//! costs only one copy until its turn comes. `journal/miss-queue.md` has the figures.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -9,16 +9,19 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
+use bytes::{Bytes, BytesMut};
 use pumice_io::{ReceiveBatch, read_clock};
 use pumice_wire::Instant;
 
 /// Once a miss has waited this long, new connections get a bounded share of the worker.
 const BACKLOG_DELAY: Duration = Duration::from_millis(100);
-/// A miss that has waited this long causes a `Queued` notice, which arrives before its sender's second
-/// resend. A notice costs the gateway as much as a resend, so an earlier one would only lengthen the queue.
-const NOTICE_DELAY: Duration = Duration::from_millis(600);
-/// A miss that will be served within this time is answered before that resend, and draws none.
-const MIN_REPORTED_WAIT: Duration = Duration::from_millis(150);
+/// The sender of a miss that has waited this long gets `Queued`, before it probes the gateways at 1.1 to 1.6 s.
+/// A notice costs the gateway more than a resend does, so an earlier one would only lengthen the queue.
+const NOTICE_DELAY: Duration = Duration::from_millis(900);
+/// A miss that will be served within this time is mostly answered before those probes, and gets no notice.
+const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
+/// Datagrams share allocations of this size, since glibc grows a thread's heap with one system call for each.
+const BLOCK_BYTES: usize = 64 << 10;
 
 /// One of the program's rings, and the misses that have been taken from it.
 pub(in crate::runtime) struct ReceiveRing {
@@ -62,11 +65,15 @@ impl AsFd for ReceiveRing {
 pub(super) struct Miss {
     pub source: SocketAddr,
     pub arrived_at: Instant,
-    pub datagram: Box<[u8]>,
+    pub datagram: Bytes,
 }
 
 pub(super) struct MissQueue {
     misses: VecDeque<Miss>,
+    /// The unused rest of the newest allocation.
+    block: BytesMut,
+    /// The misses since [`Self::take_arrival_count`].
+    arrival_count: usize,
     /// The memory that further misses may take.
     free_bytes: usize,
     /// The misses at the front that [`Self::poll_notice`] has passed.
@@ -79,6 +86,8 @@ impl MissQueue {
     pub fn new(max_bytes: usize) -> Self {
         Self {
             misses: VecDeque::new(),
+            block: BytesMut::new(),
+            arrival_count: 0,
             free_bytes: max_bytes,
             notified_count: 0,
             backlog: (Instant::ZERO, 0),
@@ -87,6 +96,11 @@ impl MissQueue {
 
     pub fn len(&self) -> usize {
         self.misses.len()
+    }
+
+    /// The misses that were appended since the last call.
+    pub fn take_arrival_count(&mut self) -> usize {
+        std::mem::take(&mut self.arrival_count)
     }
 
     pub fn iter_misses(&self, range: Range<usize>) -> impl Iterator<Item = &Miss> {
@@ -102,11 +116,16 @@ impl MissQueue {
         if self.misses.is_empty() {
             self.backlog = (now, 0);
         }
+        if self.block.capacity() < datagram.len() {
+            self.block = BytesMut::with_capacity(BLOCK_BYTES);
+        }
+        self.block.extend_from_slice(datagram);
         self.free_bytes = free_bytes;
+        self.arrival_count += 1;
         self.misses.push_back(Miss {
             source,
             arrived_at: now,
-            datagram: datagram.into(),
+            datagram: self.block.split().freeze(),
         });
         true
     }
@@ -197,18 +216,18 @@ mod tests {
 
     #[test]
     fn each_miss_with_a_long_wait_draws_one_notice() {
-        let mut queue = create_queue(16);
+        let mut queue = create_queue(11);
         let poll_notice = |queue: &mut MissQueue, millis| {
             let (miss, wait) = queue.poll_notice(get_instant(millis))?;
             Some((miss.datagram[0], wait.as_millis()))
         };
-        queue.serve_misses(0..10, |_| true);
-        assert_eq!(poll_notice(&mut queue, 599), None);
-        // At 60 ms for each miss, the first three are served within `MIN_REPORTED_WAIT`.
-        assert_eq!(poll_notice(&mut queue, 600), Some((13, 180)));
+        queue.serve_misses(0..5, |_| true);
+        assert_eq!(poll_notice(&mut queue, 899), None);
+        // At 180 ms for each miss, the first three are served within `MIN_REPORTED_WAIT`.
+        assert_eq!(poll_notice(&mut queue, 900), Some((8, 540)));
         queue.serve_misses(0..2, |_| true);
-        assert_eq!(poll_notice(&mut queue, 1200), Some((14, 200)));
-        assert_eq!(poll_notice(&mut queue, 1200), Some((15, 300)));
-        assert_eq!(poll_notice(&mut queue, 1200), None);
+        assert_eq!(poll_notice(&mut queue, 2100), Some((9, 600)));
+        assert_eq!(poll_notice(&mut queue, 2100), Some((10, 900)));
+        assert_eq!(poll_notice(&mut queue, 2100), None);
     }
 }

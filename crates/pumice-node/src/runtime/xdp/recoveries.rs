@@ -20,6 +20,7 @@ use pumice_xdp::{
 
 use super::flow_store::read_session;
 use super::miss_queue::{Miss, MissQueue, ReceiveRing};
+use super::slot_window::SlotWindow;
 
 /// The program recovers flows for this long after the worker has last seen a backup or an entry.
 const PERMIT_DURATION: Duration = Duration::from_millis(100);
@@ -32,14 +33,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 /// With this many recoveries of its own the worker withholds the permit.
 const MAX_WORKER_RECOVERY_COUNT: usize = 4096;
-/// The worker parks misses until this many slots are in use. An eighth of the buckets are then full.
-const MAX_USED_SLOT_COUNT: usize = 2560;
+/// A search for timeouts reads every parked slot, which the program may be writing on another core.
+const TIMEOUT_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 /// A holder with this many parked packets gets further queries through the worker's scheduler.
 const MAX_HOLDER_QUERY_COUNT: u64 = 1024;
 /// About 0.5 ms of sending, in one turn.
 const MAX_NOTICE_COUNT: usize = 256;
 /// The start of a slot, with the parked datagram of a short request.
 const PREFETCHED_SLOT_BYTES: usize = 320;
+/// The start of a slot, with the entry of an IPv4 flow and its latency.
+const PREFETCHED_ENTRY_BYTES: usize = 72;
 
 /// One worker's access to its [`RecoveryTable`].
 pub(in crate::runtime) struct ProgramRecoveries {
@@ -47,8 +50,8 @@ pub(in crate::runtime) struct ProgramRecoveries {
     permit_end: Instant,
     poll_at: Option<Instant>,
     has_activity: bool,
-    /// At the last poll, plus the misses that the worker has served since.
-    used_slot_count: usize,
+    window: SlotWindow,
+    timeout_scan_at: Instant,
     /// The parked sessions whose backups are in the current datagram.
     answered: Vec<SessionId>,
 }
@@ -70,7 +73,8 @@ impl ProgramRecoveries {
             permit_end: Instant::ZERO,
             poll_at: None,
             has_activity: false,
-            used_slot_count: 0,
+            window: SlotWindow::default(),
+            timeout_scan_at: Instant::ZERO,
             answered: Vec::new(),
         }
     }
@@ -126,9 +130,16 @@ impl ProgramRecoveries {
             None => self.has_activity || has_misses(rings),
         };
         if is_due {
-            let adopted_count;
-            (self.used_slot_count, adopted_count) = self.table.take_due_slots(worker, now);
+            if now >= self.timeout_scan_at {
+                self.timeout_scan_at = now + TIMEOUT_SCAN_INTERVAL;
+                self.table.take_expired_packets(worker, now);
+            }
+            let (used_count, adopted_count) = self.table.take_entries(worker, now);
             self.has_activity |= adopted_count > 0;
+            let arrival_count = (rings.iter_mut())
+                .map(|ring| ring.misses.take_arrival_count())
+                .sum();
+            self.window.record_poll(now, used_count, arrival_count);
         }
         // Behind routers, the priority ring has the replies to packets that have already waited at another gateway.
         for ring in rings.iter_mut() {
@@ -146,7 +157,7 @@ impl ProgramRecoveries {
             self.permit_end = now + PERMIT_DURATION;
         }
         (self.table.get().permit_end_nanos).store(self.permit_end.as_micros() * 1000, Relaxed);
-        let is_in_use = self.used_slot_count > 0 || has_misses;
+        let is_in_use = self.window.has_used_slots() || has_misses;
         self.poll_at = (is_in_use || now < self.permit_end + PERMIT_GRACE_PERIOD)
             .then_some(now + POLL_INTERVAL);
         if self.poll_at.is_none() {
@@ -156,15 +167,13 @@ impl ProgramRecoveries {
 
     /// Starts the recoveries of the oldest misses, and tells the senders of those that are left to wait.
     fn serve_misses(&mut self, worker: &mut Worker, queue: &mut MissQueue, now: Instant) {
-        let mut start = 0;
-        while let free_count = MAX_USED_SLOT_COUNT.saturating_sub(self.used_slot_count)
-            && let length @ 1.. = (queue.len() - start).min(free_count).min(BATCH_LENGTH)
-        {
+        let (mut start, refill_count) = (0, self.window.reserve_slots(queue.len()));
+        for offset in (0..refill_count).step_by(BATCH_LENGTH) {
+            let length = BATCH_LENGTH.min(refill_count - offset);
             let range = start..start + length;
             worker.prefetch_sessions(queue.iter_misses(range.clone()).map(|miss| &*miss.datagram));
             let serve_miss = |miss: &Miss| self.table.serve_miss(worker, now, miss);
             start += length - queue.serve_misses(range, serve_miss);
-            self.used_slot_count += length;
         }
         for _ in 0..MAX_NOTICE_COUNT {
             let Some((miss, wait)) = queue.poll_notice(now) else {
@@ -223,19 +232,28 @@ impl LaneTable {
         true
     }
 
-    /// Gives `worker` every entry and each packet that has timed out. Returns the number of slots
-    /// that stay in use, and that of the entries.
-    fn take_due_slots(&self, worker: &mut Worker, now: Instant) -> (usize, usize) {
-        let (table, mut used_count, mut recovered) = (self.get(), 0, Vec::new());
+    /// Gives `worker` each parked packet that has timed out.
+    fn take_expired_packets(&self, worker: &mut Worker, now: Instant) {
+        let table = self.get();
         for (index, phase, session_bits) in table.iter_used_slots() {
-            if phase == Phase::Recovered {
-                recovered.push((index, session_bits));
-            } else if now - read_query_time(table.get_slot(index)) >= ANSWER_TIMEOUT
+            if phase == Phase::Parked
+                && now - read_query_time(table.get_slot(index)) >= ANSWER_TIMEOUT
                 && let Some(lock) = table.lock_index(index, session_bits, Phase::Parked)
             {
                 self.release_datagram(lock, |source, datagram, _| {
                     worker.handle_datagram(now, source, datagram)
                 });
+            }
+        }
+    }
+
+    /// Gives `worker` every entry. Returns the number of slots that stay in use, and that of the entries.
+    fn take_entries(&self, worker: &mut Worker, now: Instant) -> (usize, usize) {
+        let (table, mut used_count, mut recovered) = (self.get(), 0, Vec::new());
+        for (index, phase, session_bits) in table.iter_used_slots() {
+            if phase == Phase::Recovered {
+                prefetch_bytes(table.get_slot(index), PREFETCHED_ENTRY_BYTES);
+                recovered.push((index, session_bits));
             } else {
                 used_count += 1;
             }
