@@ -82,6 +82,7 @@ pub fn check_record(record: &Record, delay_limit: Millis) -> Verdict {
                 .push((rule, format!("flow {index}: {flow:?}")));
         }
     }
+    (0..record.rotation_count).for_each(|_| checker.count_case("key rotations"));
     checker.check_tuples();
     checker.check_processes();
     checker.verdict

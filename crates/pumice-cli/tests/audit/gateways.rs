@@ -127,7 +127,7 @@ impl Cluster {
         self.add_gateways(run, GATEWAY_COUNT);
     }
 
-    fn signal_gateway(&mut self, run: &Run, index: usize, signal: Signal) {
+    pub fn signal_gateway(&mut self, run: &Run, index: usize, signal: Signal) {
         let Gateway { number, process } = &mut self.gateways[index];
         run.recorder
             .log_fault(format!("{signal:?} to gateway {number}"));

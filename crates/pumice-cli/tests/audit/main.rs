@@ -6,7 +6,7 @@
 //! It needs root, `ethtool`, `nft` and `tc`. `cargo test` runs the short form. The long form is
 //!
 //! ```sh
-//! PUMICE_AUDIT_SEEDS=0..40 cargo test --release -p pumice-cli --test audit -- --ignored --nocapture
+//! PUMICE_AUDIT_SEEDS=0..60 cargo test --release -p pumice-cli --test audit -- --ignored --nocapture
 //! ```
 //!
 //! `PUMICE_AUDIT_PROGRAM` is the absolute path of another `pumice` binary to check.
@@ -19,6 +19,7 @@ mod gateways;
 mod network;
 mod programs;
 mod record;
+mod rotation;
 mod router;
 mod run;
 mod script;
@@ -62,7 +63,7 @@ fn promises_hold_in_long_routed_runs() {
 }
 
 fn read_seeds() -> Range<u64> {
-    let text = std::env::var("PUMICE_AUDIT_SEEDS").unwrap_or("0..40".to_owned());
+    let text = std::env::var("PUMICE_AUDIT_SEEDS").unwrap_or("0..60".to_owned());
     let bounds = text
         .split_once("..")
         .map(|(start, end)| (start.parse(), end.parse()));

@@ -124,6 +124,8 @@ pub struct Record {
     pub process_errors: Vec<String>,
     /// The packets that XDP programs had forwarded when their gateways were killed.
     pub xdp_packet_count: u64,
+    /// The key rotations that reached their last phase.
+    pub rotation_count: usize,
     /// The last time at which any program read a byte or ended.
     pub progress_time: Millis,
     /// The most that one of the run's own threads overslept. It excuses no violation, but tells a

@@ -24,11 +24,14 @@ use crate::programs::run_client;
 use crate::record::{
     End, Flow, Millis, Outcome, Record, Recorder, Transport, USER_TIMEOUT, sleep_millis,
 };
+use crate::rotation::advance_rotation;
 use crate::router::{maintain_routes, rebind_nat};
 use crate::script::Script;
 use crate::topology::{Hosts, Role, Topology};
 
 const FLOWS_PER_SECOND: u64 = 30;
+/// Routed seeds from this one on rotate the keys, and never lose them.
+const FIRST_ROTATION_SEED: u64 = 40;
 /// After the last fault and the last step, a run ends when no program has progressed for this long.
 const QUIET_PERIOD: Millis = 15_000;
 
@@ -91,7 +94,7 @@ impl Run {
         self.save_output(name, process);
     }
 
-    fn save_output(&self, name: &str, process: &Process) {
+    pub fn save_output(&self, name: &str, process: &Process) {
         let path = self.directory.join("processes.log");
         let mut file = File::options()
             .create(true)
@@ -202,6 +205,7 @@ pub fn run_seed(topology: Topology, seed: u64, duration: Millis, directory: &Pat
         ..Record::default()
     };
 
+    let has_rotations = topology == Topology::Routed && seed >= FIRST_ROTATION_SEED;
     let hosts = Hosts::new(topology);
     prepare_network(&hosts.router);
     let _namespace_guard = hosts.router.enter();
@@ -222,7 +226,7 @@ pub fn run_seed(topology: Topology, seed: u64, duration: Millis, directory: &Pat
         openers: Mutex::default(),
         discovery_lock: RwLock::default(),
         has_state_loss: topology == Topology::Loopback || seed & 4 != 0,
-        key_loss_time: (seed % 5 == 4).then_some(duration / 3),
+        key_loss_time: (seed % 5 == 4 && !has_rotations).then_some(duration / 3),
     };
     run.spawn_pumice("init .").wait_for_success();
     run.cluster.lock().unwrap().start(run);
@@ -276,6 +280,9 @@ pub fn run_seed(topology: Topology, seed: u64, duration: Millis, directory: &Pat
             spawn_injector(3000, |run, random, endpoints| {
                 inject_endpoint_fault(run, random, &mut endpoints.lock().unwrap());
             });
+        }
+        if has_rotations {
+            spawn_injector(600, |run, random, _| advance_rotation(run, random));
         }
         if topology == Topology::Routed {
             spawn_injector(8000, |run, random, _| rebind_nat(run, random));
