@@ -1,4 +1,6 @@
 //! Converts between trunk packets and the frames of one of a gateway's interfaces.
+//!
+//! Each direction has its own thread, since one thread is no faster than a gateway's core.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -13,11 +15,11 @@ use etherparse::{
     EtherType, Ethernet2Header, IpNumber, Ipv4Header, Ipv4Slice, UdpHeader, UdpSlice,
 };
 use pumice_check::TrunkUsage;
-use pumice_io::{FrameBuffer, FrameInjector, FrameReceiver, read_clock};
-use pumice_wire::Packet;
+use pumice_io::{FrameBuffer, FrameInjector, FrameReceiver, ReceiveBatch, read_clock};
+use pumice_wire::{Instant, Packet};
 use pumice_workload::{is_plain_peer_datagram, unwrap_plain_packets, wrap_plain_packet};
 
-use super::thread::Forwarder;
+use super::thread::{Forwarder, RECEIVE_BATCH_LENGTH};
 use super::{PlainRoutes, TrunkPacket, TrunkSocket};
 
 pub(super) const GATEWAY_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
@@ -32,16 +34,31 @@ const RING_POLL_INTERVAL: Duration = Duration::from_micros(120);
 const RING_TIMEOUT: Duration = Duration::from_secs(1);
 const TIME_TO_LIVE: u8 = 64;
 
-pub(super) struct Adapter {
+/// Gives the gateway the trunk's packets as frames.
+pub(super) struct InputAdapter {
+    socket: TrunkSocket,
+    batch: ReceiveBatch,
+    ring: ReceiveRing,
+    has_plain_peers: bool,
+    /// While it is false, packets for the gateway are discarded.
+    is_gateway_running: Arc<AtomicBool>,
+}
+
+/// Gives the trunk the gateway's frames as packets.
+pub(super) struct OutputAdapter {
+    pub socket: TrunkSocket,
+    pub receiver: FrameReceiver,
     pub plain_routes: PlainRoutes,
     /// The source of the datagrams that stand for packets to plain peers.
     pub gateway_address: SocketAddrV4,
+    pub frame_count: u64,
+}
+
+/// The producer's side of the receive ring of a gateway's interface.
+pub(super) struct ReceiveRing {
     injector: FrameInjector,
-    receiver: FrameReceiver,
     /// `statistics/rx_packets` of the gateway's interface: the frames that have left its ring.
     received_counter: File,
-    /// While it is false, packets for the gateway are discarded.
-    is_gateway_running: Arc<AtomicBool>,
     frame: FrameBuffer,
     injected_count: u64,
     /// The `injected_count` at which the ring may be full.
@@ -49,20 +66,11 @@ pub(super) struct Adapter {
     frame_count: u64,
 }
 
-impl Adapter {
-    pub fn new(
-        injector: FrameInjector,
-        receiver: FrameReceiver,
-        received_counter: File,
-        is_gateway_running: Arc<AtomicBool>,
-    ) -> Self {
+impl ReceiveRing {
+    pub fn new(injector: FrameInjector, received_counter: File) -> Self {
         Self {
-            plain_routes: PlainRoutes(Vec::new()),
-            gateway_address: SocketAddrV4::new(0.into(), 0),
             injector,
-            receiver,
             received_counter,
-            is_gateway_running,
             frame: [0; _],
             injected_count: 0,
             injection_limit: 0,
@@ -70,32 +78,31 @@ impl Adapter {
         }
     }
 
-    /// Injects the first `length` bytes of the frame buffer, unless the frame did not fit.
-    fn inject_frame(&mut self, socket: &mut TrunkSocket, length: Option<usize>) -> io::Result<()> {
-        let Some(length) = length else {
+    /// Injects the frame whose length `fill_frame` returns, unless the frame did not fit.
+    fn inject_frame(
+        &mut self,
+        fill_frame: impl FnOnce(&mut [u8]) -> Option<usize>,
+    ) -> io::Result<()> {
+        let Some(length) = fill_frame(&mut self.frame) else {
             return Ok(());
         };
         if self.injected_count >= self.injection_limit {
-            self.wait_for_ring_space(socket)?;
+            self.wait_for_ring_space()?;
         }
         self.injected_count += 1;
         self.frame_count += 1;
         self.injector.inject_frame(&self.frame, length)
     }
 
-    /// Forwards the gateway's output until its receive ring has room.
-    fn wait_for_ring_space(&mut self, socket: &mut TrunkSocket) -> io::Result<()> {
+    fn wait_for_ring_space(&mut self) -> io::Result<()> {
         let deadline = read_clock() + RING_TIMEOUT;
         loop {
-            self.read_source(socket);
-            let now = read_clock();
-            socket.send_due(now);
             let mut text = [0; 24];
             let length = self.received_counter.read_at(&mut text, 0)?;
             let received_count: u64 = (String::from_utf8_lossy(&text[..length]).trim().parse())
                 .map_err(io::Error::other)?;
             self.injection_limit = received_count + RING_CAPACITY;
-            if now > deadline {
+            if read_clock() > deadline {
                 self.injected_count = received_count;
             }
             if self.injected_count < self.injection_limit {
@@ -106,30 +113,60 @@ impl Adapter {
     }
 }
 
-impl Forwarder for Adapter {
-    fn forward_packet(
-        &mut self,
-        socket: &mut TrunkSocket,
-        packet: TrunkPacket<'_>,
-    ) -> io::Result<()> {
-        if !self.is_gateway_running.load(Ordering::Relaxed) {
-            return Ok(());
+impl InputAdapter {
+    pub fn new(
+        socket: TrunkSocket,
+        ring: ReceiveRing,
+        has_plain_peers: bool,
+        is_gateway_running: Arc<AtomicBool>,
+    ) -> Self {
+        Self {
+            socket,
+            batch: ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH),
+            ring,
+            has_plain_peers,
+            is_gateway_running,
         }
-        if self.plain_routes.0.is_empty() || !is_plain_peer_datagram(packet.payload) {
-            let length = write_frame(&mut self.frame, packet);
-            return self.inject_frame(socket, length);
+    }
+}
+
+impl Forwarder for InputAdapter {
+    fn get_source(&self) -> BorrowedFd<'_> {
+        self.socket.socket.as_fd()
+    }
+
+    fn forward_batch(&mut self) -> io::Result<Option<Instant>> {
+        let ring = &mut self.ring;
+        for packet in self.socket.receive_packets(&mut self.batch)? {
+            if !self.is_gateway_running.load(Ordering::Relaxed) {
+                break;
+            }
+            if self.has_plain_peers && is_plain_peer_datagram(packet.payload) {
+                for packet in unwrap_plain_packets(packet.payload) {
+                    ring.inject_frame(|frame| write_parts(frame, &[&packet]))?;
+                }
+            } else {
+                ring.inject_frame(|frame| write_frame(frame, packet))?;
+            }
         }
-        unwrap_plain_packets(packet.payload).try_for_each(|packet| {
-            let length = write_parts(&mut self.frame, &[&packet]);
-            self.inject_frame(socket, length)
+        Ok((!self.batch.is_full()).then_some(Instant::MAX))
+    }
+
+    fn get_usage(&self) -> io::Result<TrunkUsage> {
+        Ok(TrunkUsage {
+            frames: self.ring.frame_count,
+            ..self.socket.get_usage()
         })
     }
+}
 
-    fn get_source(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.receiver.as_fd())
+impl Forwarder for OutputAdapter {
+    fn get_source(&self) -> BorrowedFd<'_> {
+        self.receiver.as_fd()
     }
 
-    fn read_source(&mut self, socket: &mut TrunkSocket) {
+    fn forward_batch(&mut self) -> io::Result<Option<Instant>> {
+        let socket = &mut self.socket;
         let mut datagram = Vec::new();
         self.frame_count += self.receiver.receive_frames(|frame| {
             if let Some(packet) = parse_frame(frame) {
@@ -146,6 +183,7 @@ impl Forwarder for Adapter {
                 });
             }
         }) as u64;
+        Ok(Some(socket.send_due(read_clock())))
     }
 
     fn get_usage(&self) -> io::Result<TrunkUsage> {

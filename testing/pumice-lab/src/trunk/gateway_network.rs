@@ -18,7 +18,7 @@ use pumice_testbed::cpu::{CpuMeter, list_napi_threads};
 use pumice_testbed::{Namespace, NamespaceGuard};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
-use super::adapter::{Adapter, GATEWAY_MAC, ROUTER_MAC};
+use super::adapter::{GATEWAY_MAC, InputAdapter, OutputAdapter, ROUTER_MAC, ReceiveRing};
 use super::topology::NODE_PREFIX_LENGTH;
 use super::{NodeAddress, PlainRoutes, Topology, TrunkSocket, TrunkThread};
 use crate::Placement;
@@ -59,17 +59,28 @@ impl GatewayNetwork {
         let plain_routes = PlainRoutes::new(placement);
         let mut adapters = Vec::new();
         for (queue, interface) in interfaces.iter().enumerate() {
-            let mut adapter = (namespace
-                .call(|| create_adapter(interface, queue, &is_gateway_running)))
-            .with_context(|| format!("cannot create the gateway interface {interface}"))?;
-            adapter.plain_routes = plain_routes.clone();
-            adapter.gateway_address = NodeAddress {
-                node,
-                socket_number: 0,
-            }
-            .into();
-            let socket = TrunkSocket::bind_node(topology, node, queue)?;
-            adapters.push(TrunkThread::start("trunk-adapter", socket, adapter)?);
+            let (ring, receiver) = (namespace.call(|| create_interface(interface, queue)))
+                .with_context(|| format!("cannot create the gateway interface {interface}"))?;
+            let mut socket = TrunkSocket::bind_node(topology, node, queue)?;
+            let output = OutputAdapter {
+                socket: socket.split_sender(),
+                receiver,
+                plain_routes: plain_routes.clone(),
+                gateway_address: SocketAddrV4::from(NodeAddress {
+                    node,
+                    socket_number: 0,
+                }),
+                frame_count: 0,
+            };
+            let has_plain_peers = !plain_routes.0.is_empty();
+            let input = InputAdapter::new(
+                socket,
+                ring,
+                has_plain_peers,
+                Arc::clone(&is_gateway_running),
+            );
+            adapters.push(TrunkThread::start("trunk-input", input)?);
+            adapters.push(TrunkThread::start("trunk-output", output)?);
         }
         namespace.call(|| add_routes(topology, node, &interfaces))?;
         namespace.enable_forwarding();
@@ -125,11 +136,7 @@ pub(crate) fn list_interfaces(topology: &Topology, node: usize) -> Vec<String> {
 }
 
 /// Creates `interface`, its peer and a TAP device in the calling thread's namespace.
-fn create_adapter(
-    interface: &str,
-    queue: usize,
-    is_gateway_running: &Arc<AtomicBool>,
-) -> anyhow::Result<Adapter> {
+fn create_interface(interface: &str, queue: usize) -> anyhow::Result<(ReceiveRing, FrameReceiver)> {
     let (peer, tap) = (format!("peer{queue}"), format!("tap{queue}"));
     let [gateway_mac, router_mac] =
         [GATEWAY_MAC, ROUTER_MAC].map(|mac| mac.map(|byte| format!("{byte:02x}")).join(":"));
@@ -157,12 +164,7 @@ fn create_adapter(
             .with_context(|| format!("cannot set {name}"))?;
     }
     let received_counter = File::open(format!("{directory}/statistics/rx_packets"))?;
-    Ok(Adapter::new(
-        injector,
-        receiver,
-        received_counter,
-        Arc::clone(is_gateway_running),
-    ))
+    Ok((ReceiveRing::new(injector, received_counter), receiver))
 }
 
 /// Gives the gateway `node` its address, and a route to each other node through the interface on

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -42,7 +43,7 @@ struct SenderStatistics {
 }
 
 pub(crate) struct TrunkSocket {
-    pub socket: UdpSocket,
+    pub socket: Arc<UdpSocket>,
     send_batch: SendBatch,
     datagram_bytes: usize,
     next_hops: Vec<NextHop>,
@@ -103,6 +104,7 @@ impl TrunkSocket {
         });
         Ok(Self {
             socket: UdpSocket::bind(local_address, socket_options)
+                .map(Arc::new)
                 .with_context(|| format!("cannot bind {local_address} for the trunk"))?,
             send_batch: SendBatch::new(),
             datagram_bytes: options.datagram_bytes.into(),
@@ -110,6 +112,18 @@ impl TrunkSocket {
             next_hops,
             senders: HashMap::new(),
         })
+    }
+
+    /// Returns the sending half, for another thread. `self` then only receives.
+    pub(super) fn split_sender(&mut self) -> Self {
+        Self {
+            socket: Arc::clone(&self.socket),
+            send_batch: SendBatch::new(),
+            datagram_bytes: self.datagram_bytes,
+            next_hops: std::mem::take(&mut self.next_hops),
+            routes: std::mem::take(&mut self.routes),
+            senders: HashMap::new(),
+        }
     }
 
     /// Queues `packet` until [`Self::send_due`]. A packet for no node of the run is discarded.

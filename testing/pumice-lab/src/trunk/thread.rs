@@ -10,57 +10,57 @@ use anyhow::{Context, anyhow};
 use pumice_check::TrunkUsage;
 use pumice_io::{ReceiveBatch, Waker, read_clock, set_realtime_priority, wait_readable};
 use pumice_testbed::cpu::CpuMeter;
+use pumice_wire::Instant;
 
-use super::{Topology, TrunkPacket, TrunkSocket};
+use super::{Topology, TrunkSocket};
 
 /// The least time between two wake-ups. While a thread sleeps for it, no sender pays for waking it.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(500);
-const RECEIVE_BATCH_LENGTH: usize = 32;
+pub(super) const RECEIVE_BATCH_LENGTH: usize = 32;
 
 /// What a trunk thread does with packets.
 pub(super) trait Forwarder: Send + 'static {
-    /// Takes a packet that has arrived on `socket`.
-    fn forward_packet(
-        &mut self,
-        socket: &mut TrunkSocket,
-        packet: TrunkPacket<'_>,
-    ) -> io::Result<()>;
+    /// Returns the descriptor that is readable while packets are queued.
+    fn get_source(&self) -> BorrowedFd<'_>;
 
-    /// Returns a second source of packets, if there is one.
-    fn get_source(&self) -> Option<BorrowedFd<'_>> {
-        None
-    }
+    /// Forwards one batch. Returns when output is next due, or `None` if more input may be queued.
+    fn forward_batch(&mut self) -> io::Result<Option<Instant>>;
 
-    /// Queues the packets of that source on `socket`.
-    fn read_source(&mut self, _socket: &mut TrunkSocket) {}
-
-    /// Returns the counts that the socket does not have.
-    fn get_usage(&self) -> io::Result<TrunkUsage> {
-        Ok(TrunkUsage::default())
-    }
+    /// Returns its counts so far.
+    fn get_usage(&self) -> io::Result<TrunkUsage>;
 }
 
 /// Repacks the packets of a machine's endpoint threads by gateway, and those of gateways by thread.
-struct Relay;
+struct Relay {
+    socket: TrunkSocket,
+    batch: ReceiveBatch,
+}
 
 impl Forwarder for Relay {
-    fn forward_packet(
-        &mut self,
-        socket: &mut TrunkSocket,
-        packet: TrunkPacket<'_>,
-    ) -> io::Result<()> {
-        socket.push_packet(packet);
-        Ok(())
+    fn get_source(&self) -> BorrowedFd<'_> {
+        self.socket.socket.as_fd()
+    }
+
+    fn forward_batch(&mut self) -> io::Result<Option<Instant>> {
+        for packet in self.socket.receive_packets(&mut self.batch)? {
+            self.socket.push_packet(packet);
+        }
+        let deadline = self.socket.send_due(read_clock());
+        Ok((!self.batch.is_full()).then_some(deadline))
+    }
+
+    fn get_usage(&self) -> io::Result<TrunkUsage> {
+        Ok(self.socket.get_usage())
     }
 }
 
 /// Starts the relay of `machine`.
 pub(crate) fn start_relay(topology: &Topology, machine: usize) -> anyhow::Result<TrunkThread> {
-    Ok(TrunkThread::start(
-        "trunk-relay",
-        TrunkSocket::bind_relay(topology, machine)?,
-        Relay,
-    )?)
+    let relay = Relay {
+        socket: TrunkSocket::bind_relay(topology, machine)?,
+        batch: ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH),
+    };
+    Ok(TrunkThread::start("trunk-relay", relay)?)
 }
 
 /// Dropping it stops the thread.
@@ -70,15 +70,11 @@ pub(crate) struct TrunkThread {
 }
 
 impl TrunkThread {
-    pub(super) fn start(
-        name: &str,
-        socket: TrunkSocket,
-        forwarder: impl Forwarder,
-    ) -> io::Result<Self> {
+    pub(super) fn start(name: &str, forwarder: impl Forwarder) -> io::Result<Self> {
         let stop_waker = Arc::new(Waker::new()?);
         let shared_waker = Arc::clone(&stop_waker);
         let handle = (thread::Builder::new().name(name.into()))
-            .spawn(move || forward_until_woken(socket, forwarder, &shared_waker))?;
+            .spawn(move || forward_until_woken(forwarder, &shared_waker))?;
         Ok(Self {
             stop_waker,
             handle: Some(handle),
@@ -102,34 +98,24 @@ impl Drop for TrunkThread {
 }
 
 fn forward_until_woken(
-    mut socket: TrunkSocket,
     mut forwarder: impl Forwarder,
     stop_waker: &Waker,
 ) -> io::Result<TrunkUsage> {
     // The thread stands for hardware, which waits for no time slice. A relay may lack the privilege.
     let _ = set_realtime_priority(0);
     let cpu_meter = CpuMeter::start([rustix::thread::gettid().as_raw_pid().cast_unsigned()]);
-    let mut batch = ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH);
     let mut is_stopped = false;
     while !is_stopped {
         let woke_at = read_clock();
-        for packet in socket.receive_packets(&mut batch)? {
-            forwarder.forward_packet(&mut socket, packet)?;
-        }
-        forwarder.read_source(&mut socket);
-        let deadline = socket.send_due(read_clock());
-        if !batch.is_full() {
+        let deadline = forwarder.forward_batch()?;
+        if deadline.is_some() {
             thread::sleep(woke_at + MIN_WAKE_INTERVAL - read_clock());
         }
-        let sources = [
-            Some(stop_waker.as_fd()),
-            Some(socket.socket.as_fd()),
-            forwarder.get_source(),
-        ];
-        [is_stopped, ..] = wait_readable(sources, Some(deadline - read_clock()))?;
+        let timeout = deadline.map_or(Duration::ZERO, |deadline| deadline - read_clock());
+        [is_stopped, _] =
+            wait_readable([stop_waker.as_fd(), forwarder.get_source()], Some(timeout))?;
     }
-    let mut usage = socket.get_usage();
-    usage.add(&forwarder.get_usage()?);
+    let mut usage = forwarder.get_usage()?;
     usage.cpu_s = cpu_meter.read_seconds();
     Ok(usage)
 }
