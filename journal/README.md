@@ -41,6 +41,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [bundling](bundling.md) | What do bundles and batching gain, and cost? |
 | [xdp](xdp.md) | How are cache hits forwarded in the driver? |
 | [miss-path](miss-path.md) | How does a miss come to cost less than twice a hit? |
+| [miss-queue](miss-queue.md) | How do two cores with XDP absorb a whole storm? |
 | [benchmark-method](benchmark-method.md) | How are the peers of the cost benchmarks set up? |
 | [backup-seal](backup-seal.md) | Which cipher can the XDP program open? |
 | [monitoring](monitoring.md) | How is a gateway observed without slowing its workers? |

@@ -91,4 +91,4 @@ and the worker's largest item, cache lookups, 4%. With the buffer, the two cores
 
 Those VMs had not touched their memory beforehand. On one that had, `f126b17` took 2,988 to 3,446 ms in [three runs](storm-runs.md#runs-at-f126b17).
 
-The next thing to try is a queue of raw misses that feeds the program instead of the worker.
+[A queue of raw misses that feeds the program](miss-queue.md) came next.
