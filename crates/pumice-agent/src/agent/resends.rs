@@ -72,6 +72,12 @@ impl Agent {
                 return self.flows[index].resend_timer.reason = WaitReason::Gateway;
             }
         }
+        if reason == WaitReason::Gateway
+            && host.gateways.heard_time > wait_start
+            && !flow.is_opening()
+        {
+            flow.resend_timer.handle_search_result(now);
+        }
         // Behind routers a host cannot tell a dead gateway from a queue.
         let is_free = is_first && (path != PathState::Heard || !is_steered)
             || reason == WaitReason::Budget
@@ -87,19 +93,16 @@ impl Agent {
         self.resend_segment(now, index);
     }
 
-    /// Returns the two tokens of an answered resend to the budget.
-    pub(super) fn resume_deferred_flows(&mut self, now: Instant) {
-        for _ in 0..2 {
-            let (flows, mut resumed_index) = (&self.flows, None);
-            self.resend_budget.return_token(|id| {
-                resumed_index = (flows.get_by_id(id))
-                    .filter(|flow| flow.resend_timer.reason == WaitReason::Budget)
-                    .map(|_| id.index);
-                resumed_index.is_some()
+    /// Returns `token_count` tokens to the budget, and resumes the deferred flows that take them.
+    pub(super) fn resume_deferred_flows(&mut self, now: Instant, token_count: u8) {
+        for _ in 0..token_count {
+            let resumed_id = self.resend_budget.return_token(now, |&id| {
+                (self.flows.get_by_id(id))
+                    .is_some_and(|flow| flow.resend_timer.reason == WaitReason::Budget)
             });
-            if let Some(index) = resumed_index {
-                self.flows[index].resend_timer.set_deadline(now);
-                self.schedule_flow(index);
+            if let Some(id) = resumed_id {
+                self.flows[id.index].resend_timer.set_deadline(now);
+                self.schedule_flow(id.index);
             }
         }
     }

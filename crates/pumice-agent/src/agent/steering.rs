@@ -190,9 +190,9 @@ impl Agent {
                 }
                 flow.gateway_epoch = gateways.epoch;
                 self.expedite_refresh(arrival.now, host_index);
-                if !was_deferred {
-                    self.resume_deferred_flows(arrival.now);
-                }
+            }
+            if !self.resend_budget.is_full() && !was_deferred {
+                self.resume_deferred_flows(arrival.now, 1 + u8::from(was_late));
             }
         }
         let flow = &self.flows[index];

@@ -43,6 +43,7 @@ impl Agent {
                 .as_ref()
                 .map(|registration| registration.deadline),
             Some(self.host_timers.get_deadline()),
+            Some(self.resend_budget.deadline),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
             self.plain.get_deadline(),
@@ -97,6 +98,9 @@ impl Agent {
             {
                 self.handle_host_timeout(now, host_index);
             }
+        }
+        if self.resend_budget.deadline <= now {
+            self.resume_deferred_flows(now, 2);
         }
         if is_due(self.reseal.scan.deadline) {
             self.reseal_backups(now);

@@ -1,20 +1,23 @@
 //! Paces the resends of a host with many flows by their answers.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use pumice_wire::Instant;
 
-/// The tokens that a host gets each second without any answer.
+use super::MIN_RESEND_INTERVAL;
+
 const CAPACITY: u32 = 8;
+/// A host with at most this many flows needs no tokens. It cannot flood a path, and has too few answers to return them.
+const MAX_UNPACED_FLOW_COUNT: usize = 64;
 
 /// A token bucket. A flow's first move is free, and any other resend takes a token or waits for one.
-/// An answered resend returns two, so resends double each round trip on a path that has returned, and
-/// nearly stop while they only lengthen a queue. `T` names a flow.
+/// Answers return tokens, so resends double each round trip on a path that has returned, and nearly
+/// stop while they only lengthen a queue. `T` names a flow.
 #[derive(Debug)]
 pub(crate) struct ResendBudget<T> {
     spent_count: u32,
-    refill_time: Instant,
+    /// When tokens return without any answer, or [`Instant::MAX`] while the bucket is full.
+    pub deadline: Instant,
     deferred_flows: VecDeque<T>,
 }
 
@@ -22,16 +25,22 @@ impl<T> ResendBudget<T> {
     pub fn new() -> Self {
         Self {
             spent_count: 0,
-            refill_time: Instant::ZERO,
+            deadline: Instant::MAX,
             deferred_flows: VecDeque::new(),
         }
     }
 
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.spent_count == 0
+    }
+
     /// Takes a token, or queues `flow` and returns false. The host has `flow_count` flows.
     pub fn try_spend(&mut self, now: Instant, flow: T, flow_count: usize) -> bool {
-        if now - self.refill_time >= Duration::from_secs(1) {
-            (self.spent_count, self.refill_time) = (0, now);
+        if flow_count <= MAX_UNPACED_FLOW_COUNT {
+            return true;
         }
+        self.deadline = self.deadline.min(now + MIN_RESEND_INTERVAL);
         let has_token = self.spent_count < CAPACITY;
         self.spent_count += u32::from(has_token);
         if !has_token {
@@ -44,10 +53,14 @@ impl<T> ResendBudget<T> {
         has_token
     }
 
-    /// Returns one token. `try_resume` is called with queued flows, oldest first, until one takes it.
-    pub fn return_token(&mut self, try_resume: impl FnMut(T) -> bool) {
-        if !std::iter::from_fn(|| self.deferred_flows.pop_front()).any(try_resume) {
-            self.spent_count = self.spent_count.saturating_sub(1);
-        }
+    /// Returns one token. The oldest queued flow that still `is_deferred` takes it, and is the result.
+    pub fn return_token(&mut self, now: Instant, is_deferred: impl FnMut(&T) -> bool) -> Option<T> {
+        let flow = std::iter::from_fn(|| self.deferred_flows.pop_front()).find(is_deferred);
+        self.spent_count = self.spent_count.saturating_sub(flow.is_none().into());
+        self.deadline = match self.is_full() {
+            true => Instant::MAX,
+            false => now + MIN_RESEND_INTERVAL,
+        };
+        flow
     }
 }

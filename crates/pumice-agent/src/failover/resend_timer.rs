@@ -71,7 +71,7 @@ pub(crate) struct ResendTimer {
     pub wait_start: Instant,
     /// The next timeout, counted from `wait_start`.
     deadline_millis: u32,
-    /// When `Unreachable` last restarted the backoff, counted from `wait_start`. 0 until then.
+    /// When a gateway's answer last restarted the backoff, counted from `wait_start`. 0 until then.
     contact_millis: u32,
     /// 0 before the first sample.
     round_trip_micros: u32,
@@ -218,6 +218,13 @@ impl ResendTimer {
             .max(min_interval.mul_f32(1.0 + input.jitter / 8.0));
         (self.reason, self.is_sample_valid) = (reason, false);
         self.set_deadline(now + interval);
+    }
+
+    /// Restarts the backoff when the first search of a wait has found a gateway, since P4's bound begins then.
+    pub fn handle_search_result(&mut self, now: Instant) {
+        if self.contact_millis == 0 {
+            (self.contact_millis, self.timeout_count) = (self.get_age_millis(now), 1);
+        }
     }
 
     /// Restarts the backoff at the first `Unreachable`, and at each from a gateway that `is_starting` and so

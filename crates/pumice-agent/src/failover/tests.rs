@@ -168,20 +168,27 @@ fn ambiguous_answers_raise_the_base_timeout_in_steps_up_to_a_second() {
 }
 
 #[test]
-fn budget_defers_resends_until_a_token_returns_or_a_second_passes() {
+fn budget_defers_resends_until_a_token_returns() {
     let mut budget = ResendBudget::new();
     let spent_flows = (0..12).filter(|&flow| budget.try_spend(to_instant(1000), flow, 100));
     assert_eq!(spent_flows.count(), 8);
-    let mut offered_flows = Vec::new();
-    for _ in 0..3 {
-        budget.return_token(|flow| {
-            offered_flows.push(flow);
-            flow % 2 == 1
-        });
-    }
-    assert_eq!(offered_flows, [8, 9, 10, 11]);
-    let results = [1500, 1500, 2000].map(|millis| budget.try_spend(to_instant(millis), 0, 100));
-    assert_eq!(results, [true, false, true]);
+    assert!(budget.try_spend(to_instant(1000), 12, 64));
+    assert_eq!(budget.deadline, to_instant(1250));
+    let mut return_token = |()| budget.return_token(to_instant(1100), |flow| flow % 2 == 1);
+    assert_eq!([(); 2].map(&mut return_token), [Some(9), Some(11)]);
+    assert_eq!([(); 8].map(&mut return_token), [None; 8]);
+    assert!(budget.is_full() && budget.deadline == Instant::MAX);
+}
+
+#[test]
+fn only_the_first_search_result_restarts_the_backoff() {
+    let mut timer = create_timer();
+    let intervals = [1500, 5000].map(to_instant).map(|now| {
+        timer.handle_search_result(now);
+        timer.back_off(now, build_input(16_000, 0.0));
+        (timer.get_deadline() - now).as_millis()
+    });
+    assert_eq!(intervals, [250, 7000]);
 }
 
 #[test]

@@ -20,6 +20,7 @@ const SINGLE_LOSS: Storm = Storm {
     initiator: Initiator::Alternate,
     min_horizon: 8 * SECOND,
     backend_jitter: 0,
+    loss_permille: 0,
     burst_time: SECOND / 5,
     connection_rate: 2000,
     exchange_rate: 0,
@@ -79,7 +80,17 @@ fn storm_whose_queue_outlasts_every_lease_breaks_no_flow() {
 
 #[test]
 fn zone_loss_without_overload_has_a_short_tail() {
+    check_zone_loss_tail(0);
+}
+
+#[test]
+fn zone_loss_on_a_lossy_network_has_a_short_tail() {
+    check_zone_loss_tail(5);
+}
+
+fn check_zone_loss_tail(loss_permille: u32) {
     let storm = Storm {
+        loss_permille,
         bottleneck: Bottleneck::None,
         // Two workers for 315,000 flows.
         min_horizon: 16 * SECOND,

@@ -12,6 +12,8 @@ use pumice_sim::{
     Connection, End, FilterAction, Micros, ProcessId, Processor, SECOND, SERVICE, TestCluster,
 };
 use pumice_wire::{Frame, Horizon, SessionId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixtures::Router;
 
@@ -61,6 +63,8 @@ pub struct Storm {
     pub min_horizon: Micros,
     /// The longest random delay of what a backend sends.
     pub backend_jitter: Micros,
+    /// Of a thousand datagrams after the kill, the network drops this many.
+    pub loss_permille: u32,
     pub burst_time: Micros,
     /// Short connections a second, before, during and after the storm.
     pub connection_rate: u64,
@@ -344,6 +348,10 @@ impl Storm {
                 }
                 model.route_around(self.victim_count);
                 traffic = model.record_traffic(&connections);
+                let mut random = ChaCha8Rng::seed_from_u64(0);
+                (model.cluster.network).add_filter(FilterAction::Drop, move |_| {
+                    random.random_ratio(self.loss_permille, 1000)
+                });
             } else if now == kill_time + 2 * SECOND {
                 model.cluster.update_membership();
             }
