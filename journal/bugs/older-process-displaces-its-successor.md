@@ -17,3 +17,11 @@ this looks exactly like a successor whose clock was set back, for which P5 needs
 
 **A second way** (seed 34208352). The old process had raised its counter, and its heartbeat then took 1.1 s. That interval overlapped the successor's, although the gateway had dated the old process exactly
 before it was displaced. An entry now keeps its predecessor's interval. Test: `displaced_process_does_not_return_by_a_delayed_heartbeat_with_a_raised_counter`.
+
+**A third way** (the independent check, seed 6). A gateway that had fenced the old process was paused for 4.7 s. When it resumed, the successor's lease had lapsed, and the old process's heartbeat was 2 ms ahead.
+It was served, and denied two live flows. A clone could do the same. A lapsed lease says as much about the gateway as about the endpoint, so a process that would lose now replaces a lapsed one only
+after four unanswered challenges, as in a move. Test: `gateway_that_resumes_after_a_lease_does_not_serve_the_process_that_it_had_fenced`.
+
+**A fourth way** (seeds 40871345 and 40788335, the only losses of a flow in two million). The old process's *first* valid heartbeat was late, so the counters decided, and the gateway listed the live successor as former.
+The successor won its entry back, but the list had gone to a peer, which reset its flows without asking anyone. The counters may still decide who is served, since that can be undone. An incarnation now
+becomes former only if the start intervals are disjoint. Test: `late_first_heartbeat_of_a_dead_predecessor_resets_no_flow_of_its_successor`.

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Credential, Datagram, Heartbeat, Incarnation, Instant, MAX_NONCE_CREDIT_MILLIS, Verdict,
+    Credential, Datagram, EndpointId, Heartbeat, Incarnation, Instant, MAX_NONCE_CREDIT_MILLIS,
+    Verdict,
 };
 
 use super::acks::Receiver;
@@ -17,12 +18,12 @@ use crate::directory::{Endpoint, create_signer};
 use crate::keys::derive_credential;
 use crate::{DropReason, Event};
 
-/// An incarnation in lease moves to a new address after this many challenges to the old one have
-/// had no answer. An answer shows that a clone sends from the new one.
-const MOVE_CHALLENGE_COUNT: u8 = 4;
+/// A process that would lose to the registered one takes its place after this many challenges to that
+/// one have had no answer. An answer shows that the claimant is a clone or a predecessor.
+const CONTEST_CHALLENGE_COUNT: u8 = 4;
 /// Each challenge waits this long. Otherwise duplicates, or the heartbeats that queued up during a
 /// pause of the gateway, would use up all challenges before any answer could arrive.
-const MOVE_CHALLENGE_TIMEOUT: Duration = Duration::from_millis(40);
+const CONTEST_CHALLENGE_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// An authenticated heartbeat and where it came from.
 struct Claimant<'a> {
@@ -149,7 +150,7 @@ impl Controller {
         });
     }
 
-    /// Applies a heartbeat. There is no verdict while the claimant's former address is challenged.
+    /// Applies a heartbeat. There is no verdict while the registered process is challenged.
     fn judge_heartbeat(
         &mut self,
         now: Instant,
@@ -256,51 +257,63 @@ impl Controller {
                 false => self.evaluate_move(now, claimant),
             };
         }
-        Some(
-            if is_leased
-                && !claimant
-                    .get_contender()
-                    .is_successor_of(&rival.get_contender(now))
-            {
-                Verdict::Fenced
-            } else if claimant.heartbeat.counter <= rival.endpoint.counter {
-                Verdict::RaiseCounter
-            } else {
-                Verdict::Accepted
-            },
-        )
+        let is_counter_low = claimant.heartbeat.counter <= rival.endpoint.counter;
+        if !(claimant.get_contender()).is_successor_of(&rival.get_contender(now)) {
+            if is_leased {
+                return Some(Verdict::Fenced);
+            }
+            if !self.confirm_silence(now, endpoint_id) {
+                return None;
+            }
+        }
+        Some(match is_counter_low {
+            true => Verdict::RaiseCounter,
+            false => Verdict::Accepted,
+        })
+    }
+
+    /// Whether the registered process of `endpoint_id` has departed, or has left several challenges on a
+    /// claimant's behalf unanswered. Otherwise this sends the next one. A lapsed lease is not enough, because this gateway
+    /// may have been paused or cut off.
+    fn confirm_silence(&mut self, now: Instant, endpoint_id: EndpointId) -> bool {
+        let entry = self.registry.entries.get_mut(&endpoint_id);
+        let Some(entry) = entry.filter(|entry| !entry.endpoint.is_departed) else {
+            return true;
+        };
+        if now < entry.contest_deadline {
+            return false;
+        }
+        if entry.contest_count >= CONTEST_CHALLENGE_COUNT {
+            return true;
+        }
+        entry.contest_count += 1;
+        entry.contest_deadline = now + CONTEST_CHALLENGE_TIMEOUT;
+        let receiver = Receiver::for_endpoint(&entry.endpoint);
+        self.send_ack(now, &receiver, Verdict::Challenge, None);
+        false
     }
 
     /// Judges a heartbeat of the registered incarnation from another address than the registered one.
     /// The process may have moved, the heartbeat may precede a move, or a VM may have been cloned.
     fn evaluate_move(&mut self, now: Instant, claimant: &Claimant<'_>) -> Option<Verdict> {
         let heartbeat = claimant.heartbeat;
-        let entry = (self.registry.entries).get_mut(&heartbeat.claims.endpoint_id)?;
-        if !entry.endpoint.is_leased(now)
-            || (claimant.get_contender()).outranks_copy(&entry.get_contender(now))
-        {
-            return Some(match claimant.report.proven_at > entry.report.proven_at {
-                true => Verdict::Accepted,
-                false => Verdict::Challenge,
-            });
+        let endpoint_id = heartbeat.claims.endpoint_id;
+        let entry = self.registry.entries.get(&endpoint_id)?;
+        let is_leased = entry.endpoint.is_leased(now);
+        let outranks_entry = (claimant.get_contender()).outranks_copy(&entry.get_contender(now));
+        if (outranks_entry || !is_leased) && claimant.report.proven_at <= entry.report.proven_at {
+            return Some(Verdict::Challenge);
+        }
+        if outranks_entry {
+            return Some(Verdict::Accepted);
         }
         let moved_at_millis = heartbeat.precedence.moved_at_millis;
         let time_since_move =
             Duration::from_millis(heartbeat.uptime_millis.saturating_sub(moved_at_millis));
-        if now - entry.report.proven_at < time_since_move {
+        if is_leased && now - entry.report.proven_at < time_since_move {
             return Some(Verdict::Fenced);
         }
-        if now < entry.challenge_deadline {
-            return None;
-        }
-        if entry.challenge_count >= MOVE_CHALLENGE_COUNT {
-            return Some(Verdict::Accepted);
-        }
-        entry.challenge_count += 1;
-        entry.challenge_deadline = now + MOVE_CHALLENGE_TIMEOUT;
-        let receiver = Receiver::for_endpoint(&entry.endpoint);
-        self.send_ack(now, &receiver, Verdict::Challenge, None);
-        None
+        (self.confirm_silence(now, endpoint_id)).then_some(Verdict::Accepted)
     }
 
     /// Settles who holds the claimant's inner addresses. Returns whether that is the claimant.
@@ -327,7 +340,7 @@ impl Controller {
     ) -> Result<(), DropReason> {
         let endpoint_id = claimant.heartbeat.claims.endpoint_id;
         if let Some(old) = self.registry.entries.get(&endpoint_id) {
-            if (claimant.get_contender()).is_successor_of(&old.get_contender(now)) {
+            if (claimant.get_contender()).is_proven_successor_of(&old.get_contender(now)) {
                 let incarnation = old.endpoint.get_incarnation();
                 (self.registry).add_former_incarnations(endpoint_id, &[incarnation]);
             }
@@ -379,7 +392,7 @@ impl Controller {
             && entry.endpoint.get_incarnation() == claimant.incarnation
         {
             let old = &entry.endpoint;
-            entry.challenge_count = 0;
+            (entry.challenge_count, entry.contest_count) = (0, 0);
             entry.report.period = report.period;
             if old.address == claimant.address {
                 if report.is_earlier_than(&entry.report) {

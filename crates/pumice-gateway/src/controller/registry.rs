@@ -77,8 +77,10 @@ pub(super) struct Entry {
     pub report: Report,
     /// The unsolicited challenges since the latest heartbeat.
     pub challenge_count: u8,
-    /// Until then, the latest challenge on behalf of another address may still be answered.
-    pub challenge_deadline: Instant,
+    /// The challenges since then on behalf of another process or address.
+    pub contest_count: u8,
+    /// Until then, the latest of those may still be answered.
+    pub contest_deadline: Instant,
     /// The incarnation that this one has displaced, and its start bounds. It may still run.
     pub predecessor: Option<(Incarnation, RangeInclusive<i128>)>,
     /// What the balancers have of this endpoint.
@@ -191,7 +193,8 @@ impl Registry {
             predecessor,
             report,
             challenge_count: 0,
-            challenge_deadline: Instant::ZERO,
+            contest_count: 0,
+            contest_deadline: Instant::ZERO,
             offers: Vec::new(),
             has_offer_history: false,
         };

@@ -39,6 +39,14 @@ impl Contender {
         }
     }
 
+    /// Whether it succeeds `other` whatever the counters say. Only then may the flows of `other` be reset
+    /// without asking a process, because a later heartbeat can overturn the order of the counters.
+    pub fn is_proven_successor_of(&self, other: &Self) -> bool {
+        let (own_bounds, other_bounds) = (&self.start_bounds, &other.start_bounds);
+        self.is_successor_of(other)
+            && (own_bounds.start() > other_bounds.end() || own_bounds.end() < other_bounds.start())
+    }
+
     /// Whether this process has the lower uptime only because its clock stopped with its VM. Had it
     /// started while `other` held a lease, gateways would have raised its rank above that one's.
     fn was_suspended_before(&self, other: &Self) -> bool {

@@ -93,10 +93,18 @@ fn younger_process_wins_and_needs_the_higher_counter() {
     old.counter = 1000;
     assert_eq!(gateway.register(&mut old), Verdict::Fenced);
     gateway.advance(SECOND * 3);
+    assert_eq!(gateway.send_heartbeat(&mut old).verdict, Verdict::Challenge);
+    for _ in 0..4 {
+        let heartbeat = old.encode_heartbeat(gateway.now);
+        let output = gateway.send_control(old.address, &heartbeat);
+        assert!(output.get_acks(&old).is_empty());
+        assert_eq!(output.get_acks(&new)[0].verdict, Verdict::Challenge);
+        gateway.advance(MILLISECOND * 40);
+    }
     assert_eq!(
         gateway.register(&mut old),
         Verdict::Accepted,
-        "the younger process's lease has ended"
+        "the younger process's lease has ended, and it answers no challenge"
     );
 }
 

@@ -168,6 +168,68 @@ fn heartbeats_that_queue_up_at_a_paused_gateway_do_not_move_an_endpoint_to_its_c
 }
 
 #[test]
+fn gateway_that_resumes_after_a_lease_does_not_serve_the_process_that_it_had_fenced() {
+    for is_clone in [false, true] {
+        let (mut cluster, [gateway, other], first, _) = create_cluster(5 * SECOND);
+        cluster.kill(other);
+        let (winner, loser) = match is_clone {
+            true => {
+                let address = NEW_ADDRESS.parse().unwrap();
+                (
+                    first,
+                    take_snapshot(5 * SECOND).resume(&mut cluster, address),
+                )
+            }
+            false => (cluster.add_backend(1), first),
+        };
+        let [winner_address, loser_address] = [winner, loser].map(|id| cluster.get_address(id));
+        cluster.run_for(2 * SECOND);
+        cluster.set_paused(gateway, true);
+        cluster.run_for(5 * SECOND);
+        (cluster.network).add_filter(FilterAction::Delay(SECOND / 10), move |datagram| {
+            datagram.source == winner_address
+        });
+        cluster.set_paused(gateway, false);
+        let end = cluster.now() + 5 * SECOND;
+        while cluster.run_step(end) {
+            assert_ne!(lookup_backend(&cluster, gateway), Some(loser_address));
+        }
+        assert_eq!(lookup_backend(&cluster, gateway), Some(winner_address));
+    }
+}
+
+#[test]
+fn late_first_heartbeat_of_a_dead_predecessor_resets_no_flow_of_its_successor() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let first = cluster.add_backend(1);
+    let address = cluster.get_address(first);
+    cluster.wait_until(|cluster| {
+        count_frames(cluster, |_, frame| {
+            matches!(frame, Frame::HeartbeatAck { .. })
+        }) > 0
+    });
+    (cluster.network).add_filter(FilterAction::Delay(2 * SECOND), move |datagram| {
+        datagram.source == address
+    });
+    cluster.run_for(SECOND / 10);
+    cluster.kill(first);
+    cluster.wall_clock_millis -= 5000;
+    let successor = cluster.add_backend(1);
+    cluster.run_for(SECOND / 2);
+    let flow = cluster.connect(device, SERVICE);
+    let cut = cluster.cut_link(successor, gateway);
+    cluster.wait_until(|cluster| lookup_backend(cluster, gateway) == Some(address));
+    cluster.send(flow.opener, b"late");
+    cluster.run_for(5 * SECOND);
+    cluster.network.remove_rule(cut);
+    assert_no_reset(&cluster);
+    cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received.ends_with(b"late"));
+}
+
+#[test]
 fn original_that_resumes_never_fences_the_copy_that_has_replaced_it() {
     for has_restarted_gateways in [false, true] {
         let (mut cluster, gateways, original, device) = create_cluster(60 * SECOND);
