@@ -60,3 +60,14 @@ Six seeds above 20,000,000 showed five more causes.
 Delaying only the resealing was tried first for 20414572. It saved the established flows and lost one that opened under the wrong key.
 The price of the full fix: the *right* file looks the same there, so a last gateway forwards established flows but opens none for those two minutes, or until it restarts.
 At first that wait followed every kind of conflict and outlasted the peer's confirmation, which blocked new flows after a correct rotation in seed 20009956.
+
+**The last gateway has only a retired key.** Sealing nothing lost no flow, but refused all 50 connections that were made while its peer restarted.
+
+| option | verdict |
+|---|---|
+| Drop the SYNs, so that openers retry | It helps only if the peer returns within their timeout. |
+| Peers send it the current key | Whoever has an old file could then fetch every later key, and peers may all be down. |
+| **Seal under a key that derives from the cluster secret** | Chosen. Every flow has an inside end, whose credential proves that this secret is in use. Its id is 0, so the resealing of a rotation moves those backups to the current key, and `retire` waits for them. |
+
+A file from the first phase of a secret's rotation has two secrets, and the endpoints may prove the other one. Such a gateway still opens nothing.
+The price: retiring a sealing key alone does not stop the thief of a key file from forging backups. That thief could already issue credentials, and rotating the secret ends both.

@@ -13,6 +13,10 @@ use crate::keys::KeyedHasher;
 use crate::record::Record;
 use crate::{ClusterKeys, DropReason, Secret};
 
+/// The id of the key that derives from the cluster secret, with which a gateway seals after the cluster
+/// has retired its own keys. It is below every other id, so holders have such backups resealed.
+pub(crate) const FALLBACK_KEY_ID: KeyId = KeyId(0);
+
 /// Room for any backup.
 pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
 
@@ -66,6 +70,8 @@ pub(crate) struct Sealer {
     check_key: MacKey,
     /// Each key, and the cipher that opens its version 1 backups.
     keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
+    /// The key with [`FALLBACK_KEY_ID`] of each accepted secret, first that of the cluster secret.
+    fallback_keys: Vec<SealingKey>,
 }
 
 impl Sealer {
@@ -78,6 +84,10 @@ impl Sealer {
             record_hasher: keys.hash_secret.derive_hasher("pumice v1 session id"),
             check_key: keys.hash_secret.derive_session_check_key(),
             keys: keys.sealing_keys.iter().map(expand_key).collect(),
+            fallback_keys: (keys.iter_secrets())
+                .map(|secret| secret.derive_secret("pumice v2 fallback key"))
+                .map(|secret| secret.derive_sealing_key())
+                .collect(),
         }
     }
 
@@ -97,7 +107,10 @@ impl Sealer {
         record: &Record,
         buffer: &'a mut BackupBuffer,
     ) -> Option<Backup<'a>> {
-        let (key, _) = self.keys.get(&key_id)?;
+        let key = match key_id {
+            FALLBACK_KEY_ID => self.fallback_keys.first()?,
+            _ => &self.keys.get(&key_id)?.0,
+        };
         let mut plaintext = [0; MAX_BACKUP_LENGTH];
         record.write(&mut plaintext.as_mut_slice());
         let contents = BackupContents {
@@ -115,23 +128,37 @@ impl Sealer {
         if contents.version > BACKUP_VERSION || is_newer_key {
             return Err(OpenError::NotKnownYet);
         }
-        let (key, old_cipher) = (self.keys.get(&contents.key_id)).ok_or(OpenError::Unverifiable)?;
         let mut buffer = [0; MAX_BACKUP_LENGTH];
+        if contents.key_id == FALLBACK_KEY_ID {
+            // A fallback key that is not among these was retired with its secret.
+            return (self.fallback_keys.iter())
+                .find_map(|key| {
+                    let plaintext = key.open_backup(contents.write_body(&mut buffer)).ok()?;
+                    read_record(contents, plaintext)
+                })
+                .ok_or(OpenError::Unverifiable);
+        }
+        let (key, old_cipher) = (self.keys.get(&contents.key_id)).ok_or(OpenError::Unverifiable)?;
         let body = contents.write_body(&mut buffer);
-        let mut plaintext = match contents.version {
+        let plaintext = match contents.version {
             1 => open_version_1(old_cipher, body).ok_or(OpenError::Unverifiable)?,
             _ => key.open_backup(body)?,
         };
-        let mut record = Record::read(&mut plaintext).or(Err(OpenError::Unverifiable))?;
-        record.session.session_id = contents.session_id;
-        record.session.address_counter = contents.address_counter;
-        Ok(record)
+        read_record(contents, plaintext).ok_or(OpenError::Unverifiable)
     }
 
     /// Whether `key_id` is one of this gateway's keys.
     pub fn has_key(&self, key_id: KeyId) -> bool {
         self.keys.contains_key(&key_id)
     }
+}
+
+#[inline]
+fn read_record(contents: &BackupContents<'_>, mut plaintext: &[u8]) -> Option<Record> {
+    let mut record = Record::read(&mut plaintext).ok()?;
+    record.session.session_id = contents.session_id;
+    record.session.address_counter = contents.address_counter;
+    Some(record)
 }
 
 /// Like [`SealingKey::open_backup`]. The version and the key id are the associated data, and the

@@ -118,6 +118,8 @@ pub struct OutsideRoute {
 pub enum SettingsError {
     #[error("sealing key id {0} is not among the sealing keys")]
     MissingSealingKey(KeyId),
+    #[error("sealing key id 0 is reserved; ids start at 1")]
+    ReservedKeyId,
     #[error("public_ports must be a non-empty range above 0")]
     InvalidPorts,
     #[error("service address {0} is listed twice")]
@@ -187,6 +189,13 @@ impl Settings {
         let sealing_key_id = self.keys.sealing_key_id;
         if !self.keys.sealing_keys.contains_key(&sealing_key_id) {
             return Err(SettingsError::MissingSealingKey(sealing_key_id));
+        }
+        if self
+            .keys
+            .sealing_keys
+            .contains_key(&crate::sealer::FALLBACK_KEY_ID)
+        {
+            return Err(SettingsError::ReservedKeyId);
         }
         if self.public_ports.is_empty() || self.public_ports.contains(&0) {
             return Err(SettingsError::InvalidPorts);

@@ -16,7 +16,7 @@ use crate::gateway_list::GatewayList;
 use crate::plain::PlainSnapshot;
 use crate::policy::Policy;
 use crate::record::Record;
-use crate::sealer::{BackupBuffer, OpenError};
+use crate::sealer::{BackupBuffer, FALLBACK_KEY_ID, OpenError};
 
 wire_struct! {
     /// A service and the IP version of its flows.
@@ -30,8 +30,11 @@ wire_struct! {
 /// Whether a gateway's keys are the cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum KeyAgreement {
-    /// The key file is wrong, so the gateway seals nothing and no failed seal is evidence.
-    Conflict,
+    /// The key file is wrong, so the gateway seals with none of its keys and no failed seal is evidence.
+    Conflict {
+        /// Whether it opens flows under [`FALLBACK_KEY_ID`].
+        has_fallback: bool,
+    },
     Shared {
         /// The newest activated key that the other gateways have too.
         sealing_key_id: KeyId,
@@ -43,7 +46,7 @@ pub(crate) enum KeyAgreement {
 impl KeyAgreement {
     pub fn get_sealing_key_id(&self) -> Option<KeyId> {
         match *self {
-            Self::Conflict => None,
+            Self::Conflict { .. } => None,
             Self::Shared { sealing_key_id, .. } => Some(sealing_key_id),
         }
     }
@@ -83,18 +86,22 @@ impl Snapshot {
         self.state == GatewayState::Ready && now >= self.first_lease_end
     }
 
-    /// Whether other gateways can open what this one seals.
-    pub fn can_seal(&self) -> bool {
-        self.key_agreement != KeyAgreement::Conflict
+    /// Whether this gateway's key file is the cluster's.
+    pub fn has_shared_keys(&self) -> bool {
+        matches!(self.key_agreement, KeyAgreement::Shared { .. })
     }
 
-    /// Seals `record`, unless the key file is wrong.
+    /// Seals `record`, if this gateway has a key that the others have too.
     pub fn seal_backup<'a>(
         &self,
         record: &Record,
         buffer: &'a mut BackupBuffer,
     ) -> Option<Backup<'a>> {
-        (self.policy.sealer).seal(self.key_agreement.get_sealing_key_id()?, record, buffer)
+        let key_id = match self.key_agreement {
+            KeyAgreement::Shared { sealing_key_id, .. } => sealing_key_id,
+            KeyAgreement::Conflict { has_fallback } => has_fallback.then_some(FALLBACK_KEY_ID)?,
+        };
+        self.policy.sealer.seal(key_id, record, buffer)
     }
 }
 

@@ -110,7 +110,7 @@ impl Controller {
         cluster
     }
 
-    /// How this gateway's keys differ from the cluster's. It then seals nothing and is not ready.
+    /// How this gateway's keys differ from the cluster's. It then seals with none of them, and is not ready.
     pub fn get_key_conflict(&self) -> Option<KeyConflict> {
         self.key_reports.arbiter.conflict
     }
@@ -283,7 +283,11 @@ impl Controller {
             .filter_map(|entry| entry.report.cluster_keys);
         (reports.arbiter).update(now, was_confirmed, &peers, endpoints);
         let agreement = match reports.arbiter.conflict {
-            Some(_) => KeyAgreement::Conflict,
+            // Each flow's inside end proves that a secret is in use. Of two, that may be the other one.
+            Some(conflict) => KeyAgreement::Conflict {
+                has_fallback: matches!(conflict, KeyConflict::Retired(_))
+                    && self.policy.settings.keys.standby_secret.is_none(),
+            },
             None => KeyAgreement::Shared {
                 sealing_key_id: reports.get_sealing_key_id(),
                 foreign_key_ids: (reports.received.values())

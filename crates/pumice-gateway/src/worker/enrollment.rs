@@ -24,7 +24,7 @@ impl Turn<'_> {
         mut encoded_claims: &[u8],
     ) -> Result<(), DropReason> {
         // A gateway with the wrong key file may still have a secret that the cluster has retired.
-        if !self.snapshot.can_seal() {
+        if !self.snapshot.has_shared_keys() {
             return Err(DropReason::UnknownKey);
         }
         let (policy, group_claims) = (

@@ -131,7 +131,7 @@ impl<'a> Turn<'a> {
         let Some(holder) = snapshot
             .directory
             .get_leased(self.now, claim.holder_id)
-            .filter(|_| snapshot.can_seal() || self.find_relay(&input.source).is_none())
+            .filter(|_| snapshot.has_shared_keys() || self.find_relay(&input.source).is_none())
         else {
             input.needs_relay = true;
             if echoed_address.is_none() && self.find_relay(&input.source).is_none() {

@@ -15,6 +15,7 @@ use super::endpoints::{LoadEndpoint, ProcessStart};
 use super::network::{Disturbance, FaultyNetwork};
 use super::script::{Generator, Script, Step};
 use super::stale_nodes::WrongKeyFile;
+use super::stale_nodes::create_rotated_keys;
 use crate::{Cluster, ProcessId};
 
 /// Something that the driver does at a set time.
@@ -171,7 +172,7 @@ impl<'a> Run<'a> {
             plan,
             tally,
             cluster,
-            settings: create_settings(script, plan, ClusterKeys::from_seed(generator.draw_seed())),
+            settings: create_settings(script, plan, create_rotated_keys(generator.draw_seed())),
             generator,
             instances: BTreeMap::new(),
             history: History::new(RunLog {

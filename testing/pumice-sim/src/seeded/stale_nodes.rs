@@ -63,6 +63,16 @@ impl StaleNode {
     }
 }
 
+/// The keys of a cluster that has retired key 1.
+pub fn create_rotated_keys(seed: [u8; 32]) -> ClusterKeys {
+    let mut keys = ClusterKeys::from_seed(seed);
+    keys.sealing_key_id = KeyId(2);
+    keys.sealing_keys = (keys.sealing_keys.into_values())
+        .map(|key| (KeyId(2), key))
+        .collect();
+    keys
+}
+
 impl Script {
     /// Adds the seed's stale node to `window`, after the cluster's first second.
     pub fn add_stale_node(&mut self, generator: &mut Generator, window: &Range<Micros>) {
@@ -131,8 +141,8 @@ impl Run<'_> {
                 (keys.sealing_keys).insert(keys.sealing_key_id, Secret([0; 32]));
             }
             Some((_, WrongKeyFile::RetiredKey)) => {
-                keys.sealing_key_id = KeyId(0);
-                keys.sealing_keys = [(KeyId(0), Secret([0; 32]))].into();
+                keys.sealing_key_id = KeyId(1);
+                keys.sealing_keys = [(KeyId(1), Secret([0; 32]))].into();
             }
         }
         settings

@@ -1,8 +1,8 @@
 //! A gateway that returns with an old or wrong key file stays out, and costs no flow.
 
-use pumice_gateway::{ClusterKeys, KeyConflict, Secret, UnreadyCause};
-use pumice_sim::{ProcessId, SECOND, SERVICE, TestCluster};
-use pumice_wire::{Frame, GatewayState, KeyId};
+use pumice_gateway::{ClusterKeys, KeyConflict, Secret, StandbySecret, UnreadyCause};
+use pumice_sim::{End, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::{Backup, Frame, GatewayState, KeyId};
 
 use crate::fixtures::*;
 
@@ -20,6 +20,12 @@ fn reload_gateway(cluster: &mut TestCluster, gateway: ProcessId) {
     cluster.update_gateway(gateway, |gateway, now| {
         gateway.controller.replace_settings(now, settings).unwrap()
     });
+}
+
+fn get_backup_key_id(cluster: &mut TestCluster, end: End) -> KeyId {
+    cluster.update_flow(end, |stack, flow, _| {
+        Backup(stack.get_backup(flow)).parse().unwrap().key_id
+    })
 }
 
 fn get_cause(cluster: &TestCluster, gateway: ProcessId) -> Option<UnreadyCause> {
@@ -165,14 +171,44 @@ fn no_flow_opens_under_a_retired_key_while_every_peer_is_down() {
         cluster.run_for(20 * SECOND);
         let conflict = UnreadyCause::KeyConflict(KeyConflict::Retired(KeyId(1)));
         assert_eq!(get_cause(&cluster, stale), Some(conflict));
-        assert_eq!(cluster.get_flow(opener).session_id, None);
+        let flow = cluster.finish_connect(opener);
+        exchange_all(&mut cluster, &[flow]);
+        assert_eq!(get_backup_key_id(&mut cluster, flow.acceptor), KeyId(0));
 
+        cluster.kill(stale);
         set_keys(&mut cluster, &[20], 2);
         cluster.restart_gateway(peer);
-        let flow = cluster.finish_connect(opener);
-        cluster.kill(stale);
         exchange_all(&mut cluster, &[flow]);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(get_backup_key_id(&mut cluster, flow.acceptor), KeyId(2));
     }
+}
+
+#[test]
+fn no_flow_opens_under_the_fallback_key_of_a_retired_secret() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[20], 2);
+    let [stale, peer] = cluster.add_gateways();
+    let device = open_inbound_flow(&mut cluster).opener.process;
+    cluster.kill(peer);
+    let current_keys = cluster.settings.keys.clone();
+    // The file of the rotation's first phase.
+    set_keys(&mut cluster, &[10, 20], 1);
+    let keys = &mut cluster.settings.keys;
+    let next_secret = std::mem::replace(&mut keys.cluster_secret, Secret([9; 32]));
+    keys.standby_secret = Some(StandbySecret::Next(next_secret));
+    let stale = cluster.restart_gateway(stale);
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    cluster.run_for(20 * SECOND);
+    let conflict = UnreadyCause::KeyConflict(KeyConflict::Retired(KeyId(1)));
+    assert_eq!(get_cause(&cluster, stale), Some(conflict));
+    assert_eq!(cluster.get_flow(opener).session_id, None);
+
+    cluster.settings.keys = current_keys;
+    cluster.restart_gateway(peer);
+    let flow = cluster.finish_connect(opener);
+    cluster.kill(stale);
+    exchange_all(&mut cluster, &[flow]);
 }
 
 #[test]
