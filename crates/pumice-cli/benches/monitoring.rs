@@ -50,6 +50,8 @@ impl Setup {
     fn start(flow_log: Option<FlowLogConfig>) -> Self {
         let mut fixture = Fixture::start_with(1, |config| {
             config.flow_log = flow_log;
+            // Polling would count as CPU time of the flows.
+            config.busy_poll = Duration::ZERO.into();
             config.public.addresses = vec!["100.64.0.0/22".to_owned().try_into().unwrap()];
         });
         let (runtime, credential) = (create_runtime(), fixture.issue_credential());
