@@ -140,8 +140,12 @@ impl Run {
             let is_awaiting_timeout = |end: &End, peer: &End| {
                 let exit_time = record.incarnations[peer.incarnation_index].exit_time;
                 let mut write_times = end.write_times.values();
+                let is_plain =
+                    record.incarnations[end.incarnation_index].transport == Transport::Plain;
                 is_pending(end)
-                    && exit_time.is_some_and(|exit_time| write_times.any(|time| *time > exit_time))
+                    && (is_plain && end.sent_length > peer.received_length
+                        || exit_time
+                            .is_some_and(|exit_time| write_times.any(|time| *time > exit_time)))
             };
             let needs_timeout = record.flows.iter().any(|flow| match &flow.ends[..] {
                 [client, server] => {
