@@ -22,10 +22,11 @@ use self::window::{LATE_INTERVAL, Window};
 pub(crate) const SYN_TIMEOUT: Duration = Duration::from_secs(4);
 /// A holder's requests leave the queue in runs of its initial window, which fills their datagrams.
 const HOLDER_WINDOWS_PER_SHARED_WINDOW: u16 = 16;
-/// A queue delay that this many holders have in common is the gateway's own.
+/// A queue delay that this many holders share is attributed to the gateway or its link.
 const RECENT_HOLDER_COUNT: usize = 8;
 
-/// Replies keep up with the requests of two other classes, and those still get a quarter of the worker.
+/// The scheduling weight of the class that holds replies. It serves the replies to two other classes, which
+/// each have a weight of 1.
 const REPLY_WEIGHT: usize = 3;
 
 /// The kind of a request. SYNs go last. A class with under a third of the queued packets gets

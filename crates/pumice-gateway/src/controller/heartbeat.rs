@@ -108,7 +108,7 @@ impl Controller {
         {
             claimant.report.narrow_start_bounds(start_bounds);
         }
-        if let Some(verdict) = self.judge_heartbeat(now, &claimant)? {
+        if let Some(verdict) = self.evaluate_heartbeat(now, &claimant)? {
             self.send_ack(now, &claimant.get_receiver(), verdict, Some(&heartbeat));
         }
         Ok(())
@@ -151,7 +151,7 @@ impl Controller {
     }
 
     /// Applies a heartbeat. There is no verdict while the registered process is challenged.
-    fn judge_heartbeat(
+    fn evaluate_heartbeat(
         &mut self,
         now: Instant,
         claimant: &Claimant<'_>,

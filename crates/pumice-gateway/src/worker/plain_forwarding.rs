@@ -118,7 +118,8 @@ impl<'a> Turn<'a> {
         }
         let holder_id = self.find_likely_holder(&packet.tuple)?;
         match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
-            // A returned packet could be relayed again, so a relayed one needs a claim first.
+            // A relayed packet is forwarded only after its holder has claimed it. A wrong holder would
+            // return it, and it could be relayed in a loop.
             Some(holder) if !arrival.is_relayed => {
                 self.forward_to_holder(holder, &packet);
                 Ok(())

@@ -97,7 +97,7 @@ impl<'a> Turn<'a> {
             let Some(id) = self.state.plain.lookups.poll_tick(self.now) else {
                 break;
             };
-            let evidence = self.assess_evidence(id);
+            let evidence = self.evaluate_evidence(id);
             let step = self.state.plain.lookups.handle_tick(self.now, id, evidence);
             self.take_step(id, step);
         }
@@ -165,7 +165,7 @@ impl<'a> Turn<'a> {
             let (source, packet) = (lookup.segment.tuple.source, lookup.packet.clone());
             self.relay_plain_packet(source, &packet);
         }
-        let evidence = self.assess_evidence(id);
+        let evidence = self.evaluate_evidence(id);
         let step = self.state.plain.lookups.finish_round(id, evidence);
         self.take_step(id, step);
     }
@@ -254,7 +254,7 @@ impl<'a> Turn<'a> {
 
     /// An endpoint that is silent, or that a cold gateway has not heard, may hold any flow, on any
     /// tuple. That is ruled out only by the sequence numbers of a connection whose holder has ended.
-    fn assess_evidence(&mut self, id: u64) -> Evidence {
+    fn evaluate_evidence(&mut self, id: u64) -> Evidence {
         let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
         let state = &mut self.state.plain;
         // Evidence counts only after every answer. An RST or an ICMP error never draws an RST.
