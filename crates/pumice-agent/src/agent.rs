@@ -5,6 +5,7 @@ mod backups;
 mod closing;
 mod cluster;
 mod discovery;
+mod flows;
 mod input;
 mod migration;
 mod nat;
@@ -21,11 +22,10 @@ mod timers;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pumice_wire::{
     DEFAULT_PATH_MTU, DatagramHeader, EndpointId, Incarnation, Instant, MacKey, Origin,
-    SegmentHeader, SessionId, Signer, Tuple,
+    SegmentHeader, Signer, Tuple,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,9 +33,8 @@ use slab::Slab;
 
 pub use self::restore::{Identity, SavedFlow, SavedPhase};
 use crate::backup_store::KeyUsages;
-use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, RefreshTimer, TokenCodec};
+use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec};
 use crate::failover::ResendBudget;
-use crate::flow::{Flow, Phase};
 use crate::flow_table::FlowTable;
 use crate::host::{Host, LOCAL_HOST};
 use crate::link::{Link, Target};
@@ -46,12 +45,7 @@ use crate::source_quotas::SourceQuotas;
 use crate::statistics::Statistics;
 use crate::timer_queue::TimerQueue;
 use crate::tombstones::Tombstones;
-use crate::{
-    AgentConfig, AgentState, Counters, Ending, FlowError, FlowId, FlowInfo, Status, Transmit,
-};
-
-/// How long an ended flow keeps its tuple and backup, so that its last segments can be recovered.
-const LINGER: Duration = Duration::from_secs(1);
+use crate::{AgentConfig, AgentState, Counters, FlowError, FlowId, Status, Transmit};
 
 /// A segment for the transport.
 #[derive(Clone, Copy, Debug)]
@@ -331,162 +325,6 @@ impl Agent {
     /// Passes the pending datagrams to `send`, unless there are none.
     pub fn flush(&mut self, send: impl FnOnce(&mut dyn Iterator<Item = Transmit<'_>>)) {
         self.io.link.flush(send);
-    }
-
-    /// The flow with this session id or, while it is opening, this nonce.
-    pub fn find_flow(&self, session_id: SessionId) -> Option<FlowId> {
-        let index = self.flows.find_by_session(session_id)?;
-        Some(self.flows[index].get_id(index))
-    }
-
-    /// The flow that holds `tuple`, whose source is the local end.
-    pub fn find_flow_by_tuple(&self, tuple: &Tuple) -> Option<FlowId> {
-        let index = self.flows.find_by_tuple(tuple)?;
-        Some(self.flows[index].get_id(index))
-    }
-
-    /// The addresses and identifiers of a flow.
-    pub fn get_flow_info(&self, id: FlowId) -> Option<FlowInfo> {
-        let flow = self.flows.get_by_id(id)?;
-        let gateway = self.hosts[flow.host_index as usize]
-            .gateways
-            .get_list()
-            .find(flow.gateway);
-        Some(FlowInfo {
-            tuple: flow.tuple,
-            session_id: flow.has_session.then_some(flow.session_id),
-            peer_id: flow.peer_id,
-            last_receive_time: flow.sequences.last_receive_time,
-            plain_tuple: self
-                .plain
-                .get(id.index)
-                .map(|plain| plain.record.outer_tuple),
-            gateway: self
-                .config
-                .anycast
-                .or(gateway.map(|gateway| gateway.address)),
-        })
-    }
-
-    /// The application's token for a flow.
-    #[inline]
-    pub fn get_token(&self, id: FlowId) -> Option<u64> {
-        self.flows.get_by_id(id).map(|flow| flow.token)
-    }
-
-    /// Sets the value that the flow's events and traces carry.
-    pub fn set_token(&mut self, id: FlowId, token: u64) {
-        if self.flows.get_by_id(id).is_some() {
-            self.flows[id.index].token = token;
-        }
-    }
-
-    /// Reports that the application has closed the flow. Once its FIN is acknowledged, it waits at
-    /// most `user_timeout` for the peer's.
-    pub fn orphan_flow(&mut self, id: FlowId) {
-        if self.flows.get_by_id(id).is_some() {
-            self.flows[id.index].sequences.mark_orphan();
-            self.schedule_flow(id.index);
-        }
-    }
-
-    /// Whether the flow has sent something that its peer has not answered.
-    pub fn is_awaiting_answer(&self, id: FlowId) -> bool {
-        (self.flows.get_by_id(id)).is_some_and(|flow| flow.sequences.is_answer_required())
-    }
-
-    /// Reports that the connection is gone. [`NoticeKind::Expired`] follows after the linger.
-    pub fn end_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
-        self.set_ending(now, id, ending, now + LINGER);
-    }
-
-    /// Reports that the connection has ended but still occupies its tuple, until [`Self::end_flow`].
-    pub fn hold_flow(&mut self, now: Instant, id: FlowId, ending: Ending) {
-        self.set_ending(now, id, ending, Instant::MAX);
-    }
-
-    fn set_ending(&mut self, now: Instant, id: FlowId, ending: Ending, deadline: Instant) {
-        let ending = match self.flows.get_by_id(id).map(|flow| &flow.phase) {
-            None | Some(Phase::Expired) => return,
-            Some(Phase::Ended { ending, .. }) => *ending,
-            Some(_) if ending == Ending::Aborted => ending,
-            Some(_) => {
-                self.handle_close(now, id.index);
-                ending
-            }
-        };
-        self.set_phase(id.index, Phase::Ended { ending, deadline });
-        self.schedule_flow(id.index);
-    }
-
-    /// Drops a flow in any phase, with its tuple and backup, and sends nothing.
-    pub fn remove_flow(&mut self, id: FlowId) {
-        if let Some(host_index) = self.flows.get_by_id(id).map(|flow| flow.host_index) {
-            self.expire_flow(id.index);
-            self.schedule_flow(id.index);
-            self.flows.remove(id.index);
-            if host_index != LOCAL_HOST {
-                let mut host = self.hosts.remove(host_index as usize);
-                self.host_timers
-                    .schedule(&mut host.timer, host_index, Instant::MAX);
-            }
-        }
-    }
-
-    fn insert_flow(&mut self, now: Instant, flow: Flow) -> FlowId {
-        self.start_keepalive_scan(now);
-        self.statistics
-            .get_service_mut(flow.get_service_address())
-            .connection_count += 1;
-        self.has_accepted_flow |= !flow.is_opener;
-        self.flows.insert(flow)
-    }
-
-    fn set_phase(&mut self, index: u32, phase: Phase) {
-        let flow = &mut self.flows[index];
-        let host = &mut self.hosts[flow.host_index as usize];
-        host.connect_limiter.handshake_count -= u32::from(flow.is_opening());
-        match phase {
-            Phase::Established => flow.is_peer_connected = true,
-            // An emulated device is a process that leaves when its connection ends.
-            _ if flow.host_index != LOCAL_HOST => host.refresh_timer = RefreshTimer::STOPPED,
-            _ => {}
-        }
-        match phase {
-            Phase::Established => self.quotas.validate_flow(index),
-            _ => _ = self.quotas.remove_flow(index),
-        }
-        self.flows.set_phase(index, phase);
-    }
-
-    fn expire_flow(&mut self, index: u32) {
-        if !matches!(self.flows[index].phase, Phase::Expired) {
-            self.expire_plain_flow(index);
-            self.key_usages.delete(&mut self.flows[index].backup);
-            self.set_phase(index, Phase::Expired);
-        }
-    }
-
-    /// Fails an active flow. It keeps its tuple until the transport ends it.
-    fn fail_flow(&mut self, index: u32, error: FlowError) {
-        if self.flows[index].is_active() {
-            let phase = Phase::Ended {
-                ending: Ending::Aborted,
-                deadline: Instant::MAX,
-            };
-            self.set_phase(index, phase);
-            self.flows[index].is_peer_connected = false;
-            (self
-                .statistics
-                .get_service_mut(self.flows[index].get_service_address()))
-            .count_failure(error);
-            self.notify(index, NoticeKind::Failed(error));
-        }
-    }
-
-    fn notify(&mut self, index: u32, kind: NoticeKind) {
-        let flow = self.flows[index].get_id(index);
-        self.notices.push_back(Notice { flow, kind });
     }
 
     #[inline]
