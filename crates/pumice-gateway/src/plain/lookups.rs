@@ -16,7 +16,7 @@ use hashbrown::HashMap;
 use pumice_wire::{Claim, EndpointId, Instant, SegmentSummary};
 use slab::Slab;
 
-use super::miss_queue::MissQueue;
+use super::miss_queue::{MAX_SEGMENT_AGE, MissQueue};
 
 /// Every lookup is visited this often. Its timeouts are at visits 1, 2, 4, 8 and 16.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,9 +37,6 @@ const WINDOW_RANGE: RangeInclusive<usize> = 256..=4096;
 /// The window shrinks for each answer that takes this much longer than its sender's fastest, and grows for
 /// any other. So the backlog stays in the [`MissQueue`], and no TCP times out on a queue elsewhere.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
-/// A segment that a pause or a queue has held this long is dropped: without timestamps, a flow at
-/// 10 Gbit/s reuses a sequence number after 3.4 s.
-pub(super) const MAX_SEGMENT_AGE: Duration = Duration::from_secs(2);
 
 /// How a plain peer's packet has reached the gateway.
 #[derive(Clone, Copy)]

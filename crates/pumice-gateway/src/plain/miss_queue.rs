@@ -4,12 +4,16 @@
 //! copy would cost a lookup or a delivery, and then an ACK. Here it costs one hash lookup.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use pumice_wire::{Instant, Packet, SegmentHeader, hash_tuple, mix_bits};
 
-use super::lookups::MAX_SEGMENT_AGE;
 use crate::DropReason;
+
+/// A segment that a pause or a queue has held this long is dropped: without timestamps, a flow at
+/// 10 Gbit/s reuses a sequence number after 3.4 s.
+pub(super) const MAX_SEGMENT_AGE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Miss {
     pub arrived_at: Instant,

@@ -6,7 +6,6 @@ use std::os::fd::AsRawFd;
 
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
-use netlink_packet_route::AddressFamily;
 use netlink_packet_route::RouteNetlinkMessage::{
     self, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewQdisc, NewRoute,
 };
@@ -19,29 +18,14 @@ use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
 use super::netlink::Netlink;
 use super::policy_rules::{delete_rules, update_rules};
+use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
 use crate::socket::check_result;
 
-/// A device's routing table has this number plus the device's index.
-pub(super) const FIRST_TABLE: u32 = 0x5055_0000;
-pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// Packets that wait for the agent: the most that every kernel accepts. The agent cannot resend a
 /// packet that it never read, so each one dropped here costs a retransmission timeout.
 const QUEUE_LENGTH: u32 = 32_767;
 
 const MIN_IPV6_MTU: u16 = 1280;
-
-/// The expected configuration of a device.
-#[derive(Clone, Debug)]
-pub struct DeviceSettings {
-    /// The MTU of the device, which IPv6 needs to be at least 1,280.
-    pub mtu: u16,
-    /// The MTU of its IPv4 routes.
-    pub ipv4_mtu: u16,
-    /// At most one of each IP version. Every packet from one to another host uses the device.
-    pub addresses: Vec<IpAddr>,
-    /// The prefixes, without host bits, that the main table routes through the device.
-    pub routes: Vec<IpNet>,
-}
 
 /// A network device, as it was when it was found. Every change outlives this value.
 pub struct Device {
@@ -240,13 +224,6 @@ impl Device {
                 )]));
         }
         route
-    }
-}
-
-pub(super) fn get_family(ip: IpAddr) -> AddressFamily {
-    match ip {
-        IpAddr::V4(_) => AddressFamily::Inet,
-        IpAddr::V6(_) => AddressFamily::Inet6,
     }
 }
 

@@ -6,10 +6,10 @@ mod device;
 mod netlink;
 mod policy_rules;
 mod queue;
+mod settings;
 mod socket_diagnostics;
 
-pub use device::{
-    Device, DeviceSettings, HostAddress, RoutingMonitor, get_namespace_cookie, list_host_addresses,
-};
+pub use device::{Device, HostAddress, RoutingMonitor, get_namespace_cookie, list_host_addresses};
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
+pub use settings::DeviceSettings;
 pub use socket_diagnostics::{SocketDiagnostics, SocketInfo, SocketState};

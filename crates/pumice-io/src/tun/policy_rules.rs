@@ -11,8 +11,8 @@ use netlink_packet_route::rule::{
 };
 use netlink_packet_route::{AddressFamily, IpProtocol};
 
-use super::device::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
 use super::netlink::Netlink;
+use super::settings::{DeviceSettings, FIRST_TABLE, MAIN_TABLE, get_family};
 
 /// Directly before the main table's rule. A rule that is added without a priority, as `wg-quick`
 /// does, takes the one below the lowest in use, so a fixed low priority would leave it no room.
