@@ -46,7 +46,8 @@ Four smaller changes were judged only by their share of a profile of the two cor
 | scanning for timeouts every 20 ms, not 3 | `poll_table` | 2.0 | 1.3 |
 | 64 KiB blocks for the datagrams | `_int_malloc` | 1.3 | 0.3 |
 
-The program also loads a frame's second and third cache line at its start. In the burst, `memmove` fell from 5.9 to 0.6%, but the entry point rose from 2.7 to 6.4, so most of that wait only moved.
+That commit also had the program load a frame's second and third cache line at its start. In the burst, `memmove` fell from 5.9 to 0.6%, but the entry point rose from 2.7 to 6.4, so most of that wait only moved.
+Forwarding did not gain either: 993,000, 1,124,000 and 1,142,000 packets a CPU-second, alternating with 1,143,000, 1,152,000 and 1,098,000 at `a6b1803`. So the loads were removed again.
 
 ## What remains
 

@@ -56,7 +56,6 @@ pub fn pumice_ipv6(context: XdpContext) -> u32 {
 
 #[inline(always)]
 fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
-    prefetch_frame(context);
     if Underlay::<IS_IPV4>::parse(context).is_none() {
         return plain::handle_peer_frame::<IS_IPV4>(context);
     }
@@ -93,18 +92,6 @@ fn handle_frame<const IS_IPV4: bool>(context: &XdpContext) -> u32 {
         return xdp_action::XDP_DROP;
     }
     dispatch.action
-}
-
-/// Starts to load the frame's second and third cache line beside its first. BPF has no prefetch instruction.
-#[inline(always)]
-fn prefetch_frame(context: &XdpContext) {
-    for offset in [64, 128] {
-        let address = context.data() + offset;
-        if hide_value(address + 1) <= context.data_end() {
-            // SAFETY: the byte is within the frame.
-            unsafe { (address as *const u8).read_volatile() };
-        }
-    }
 }
 
 /// The lane of the worker that handles datagrams with `lane`.
