@@ -54,6 +54,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [adaptive-polling](adaptive-polling.md) | Why is the proxy pair's round trip slow, and when should a process poll? |
 | [tun-accept](tun-accept.md) | How does a flow survive a full accept queue, or a SYN that Linux forgets? |
 | [tun-speed](tun-speed.md) | Why did TUN hosts take twice as long as conntrackd in a storm? |
+| [tc-program](tc-program.md) | Should the kernel carry the TUN agent's established flows? |
 | [tun-agent](tun-agent.md) | What changes when Linux's TCP runs above the agent? |
 | [agent-state-file](agent-state-file.md) | How does the TUN agent restart without ending a connection? |
 

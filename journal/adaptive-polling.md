@@ -82,7 +82,7 @@ The opposite extreme was seen too. While the host took CPU time from the VM, a s
 | process | default | why |
 |---|---|---|
 | `connect`, `serve`, `agent` | 500 µs | It takes 14% to 52% off the round trip wherever it polls. The cost is 7% to 120% more CPU time there, and none at lower rates. It is a close call, decided by the 32 clients and the TUN agent. |
-| gateway | off | It gains as much again, but a loaded worker would always show a whole core, which hides its spare capacity. |
+| gateway | off | It gains as much again, but a loaded worker would always show a whole core, which hides its spare capacity. Since `3c5c0e8` it [polls while it has few peers](tun-speed.md#one-client). |
 | library | off | It already matches HAProxy, and would spin the program's own runtime. |
 
 This trades CPU for latency, and HAProxy's own `busy-polling` was not measured. Where wake-ups are cheap, as on bare metal, the gain should be smaller and the cost larger; that was not measured either.

@@ -43,16 +43,61 @@ Each row turns one change off and leaves the others on.
 
 **XDP gateways were ten times slower:** a p99.9 of 10.6 s in two runs, and a third failed to open its flows. They ask for one packet a datagram, and the benchmark gave them one receive queue.
 The agent now bundles anyway while it takes long turns. With a queue for each core, at a seventh of the size on a busy machine, that alone took the p99.9 from 2,407 and 3,405 ms to 896 and 1,433.
-XDP gateways are still slower than sockets in this storm, and the cause of the rest is not known.
+At `6823981` they still took 2,230 ms (worst 2,377), against 1,392 (1,550) on sockets and the peer's 1,686 (1,742), on a VM whose host was short of CPU. Two more causes were found.
+The benchmark's veth dropped up to 18% of the frames at its ring of 256 (`a620f21`). And retransmissions ended the long turns, so half of the datagrams had one packet (`1d2efde`).
+The runs that timed these two separately were lost. With both, XDP is level with sockets or ahead.
 
-## The tc program was not built
+The other design, [a tc program](tc-program.md), was built later and lost.
 
-It would carry established flows in the kernel, with a datagram for each packet. So its best case is plain Linux's cost plus encapsulation, and the agents already use 1.0 to 1.2 times the peer's host CPU
-in the saturated storm (20.3, 22.3 and 20.8 s against 20.7, 19.4 and 17.7). It would gain at light load, where wake-ups make ours 1.6 to 2.3 times, and for a single client's round trip.
-It would also be a second data path, which must still notice a silent gateway.
+## Every run at `2650894`
+
+This commit also has the host's resend budget. No flow broke.
+
+| senders | p99.9, ms: peer | sockets | XDP | host CPU, s: peer | sockets | XDP |
+|---|---|---|---|---|---|---|
+| 10,000 | 214, 214, 214 | 47, 50, 49 | 51, 55, 45 | 1.5, 1.5, 1.6 | 3.0, 3.1, 3.1 | 3.3, 3.2, 3.4 |
+| 50,000 | 219, 217, 221 | 97, 82, 88 | 80, 77, 89 | 3.4, 3.1, 3.3 | 3.9, 3.9, 4.1 | 4.1, 4.0, 4.1 |
+| 50,000, no fault | 4, 5, 40 | 21, 27, 19 | 20, 16, 17 | 3.2, 3.4, 3.5 | 3.9, 4.0, 4.0 | 4.0, 4.0, 4.0 |
+| 200,000 | 1,260, 1,193, 1,460 | 1,063, 746, 1,126 | 920, 740, 828 | 18.2, 18.4, 18.7 | 21.1, 16.1, 24.3 | 19.0, 16.1, 18.3 |
+
+On sockets the CPU time of the last row follows its retransmissions: 258,000, 29,000 and 363,000. The peer has 559,000 to 586,000.
+
+## One client
+
+A round trip passes three processes where HAProxy is one. With a sleeping gateway one Redis client made 4,198, 4,392 and 4,050 requests a second, and with a polling one 5,787, 6,262 and 5,476.
+So a worker polls by default while it has few peers (`3c5c0e8`).
+
+**Roofline.** Tracepoints divide a polled round trip of 175 µs into 72 for waking Redis and its client, 28 for their own work, 18 for the veths and the router, and 57 for six crossings of a Pumice process.
+A crossing is a `ppoll`, a read and a write of data from another core's cache. HAProxy takes 167 to 223 µs, so user space can only be level with it. XDP removes two crossings, and the tc program four.
+
+**Polling could fail to start.** On a busy VM the same trace had a median of 150 to 200 µs in some periods and 450 to 660 in others, in which all three processes slept at every packet.
+Their wake-ups made the gaps longer than the 500 µs below which polling starts. Since `1323f44` the limit is three times as long until 8 polls have succeeded. Traffic that polling does not shorten then fails a poll and backs off.
+
+| requests/s, alternating | before | after | HAProxy |
+|---|---|---|---|
+| 8 cores of a busy VM | 1,169, 4,346, 5,013, 5,249, 5,219 | 1,704, 5,063, 5,814, 6,250, 6,435 | 3,911, 5,255, 4,361, 4,188, 4,225 |
+| a quiet VM | 5,107, 4,823, 5,871 | 5,324, 4,789, 5,858 | 4,484, 4,914, 6,006 beside the first; 5,552, 4,948, 5,506 beside the second |
+
+It gains 16% or more in each pair on the busy VM, and nothing on the quiet one. There the proxy pair's CPU time for a round trip stayed within its noise: 349 to 454 µs before and 369 to 454 after with pauses of 0.3 ms,
+and 378 to 476 against 382 to 461 for 32 clients with pauses of 16 ms.
+
+## Beside 0.1.0
+
+`--bench stream` and `--bench monitoring` gave worse figures than those published for `8a788f8`: 11.0 Gbit/s through the library for 14.1, and 9.1 µs to open a flow for 7.1 to 7.6.
+Those were from another VM, so the two commits ran alternately on 8 cores of a busy one.
+
+| | `8a788f8` | `6bb2ea9` with `1323f44` |
+|---|---|---|
+| library, Gbit/s | 6.5, 6.7, 3.5 | 6.1, 4.3, 5.8 |
+| its CPU s/GiB | 2.91, 2.85, 2.51 | 3.09, 3.23, 3.40 |
+| proxy pair, Gbit/s | 5.4, 4.3, 2.5 | 4.5, 3.9, 5.2 |
+| its CPU s/GiB | 4.83, 4.28, 4.66 | 5.26, 4.88, 4.94 |
+| gateway µs to open a flow | 9.3, 8.8, 9.1 | 9.9, 10.4, 9.5 |
+| the same under `perf` | 9.6, 9.1, 9.0 | 10.5, 11.1, 11.2 |
+
+The rates overlap, and the CPU times are about a tenth higher. Profiles show no single cause: a stream makes as many transmissions for each byte, and no function has a tenth of the time of opening flows. It was not recovered.
 
 ## Left open
 
-- 200,000 retransmissions remain in the saturated storm, caused by queues longer than TCP's minimum timeout. A higher `rto_min` on the device's routes should remove them, but would slow real loss recovery. It was not tried.
-- One Redis client is slower than through HAProxy unless the gateway polls or uses XDP, because a round trip passes three processes for one.
-- The last series ran while the VM's host withheld 54 to 184 s of CPU in each group of five runs. Its spread is much wider than the table's; [Performance](../docs/performance.md) has both.
+- Up to 363,000 retransmissions remain in the saturated storm, caused by queues longer than TCP's minimum timeout. A higher `rto_min` on the device's routes should remove them, but would slow real loss recovery. It was not tried.
+- One stream through an XDP gateway reaches a third of HAProxy's rate on veth.
