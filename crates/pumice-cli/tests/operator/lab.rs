@@ -152,7 +152,7 @@ fn replace_group(host_count: u64, seconds_per_batch: u64) {
     let (batch_length, duration) = (host_count / 10, 6 + 10 * seconds_per_batch);
     let mut scenario = format!(
         r#"duration = "{duration}s"
-        cluster = {{ gateways = 4, backends = {host_count}, endpoints_per_process = {host_count}, group_credential = true, user_timeout = "10s" }}
+        cluster = {{ gateways = 4, backends = {host_count}, endpoints_per_process = 6000, group_credential = true, user_timeout = "10s" }}
         flows = [
             {{ name = "long", direction = "inbound", count = {}, interval = "2s", initiator = "alternate" }},
             {{ name = "short", direction = "inbound", rate = {host_count} }},
