@@ -44,3 +44,20 @@ The figures are of the test profile on a busy 32-core VM.
 
 On two cores, connections were refused as overloaded and the test failed. Two earlier failures were of its drain. Dropping a listener reset 60 connections that it had not accepted yet, as a kernel's listener would.
 Waiting for every handshake instead timed out twice: a repeated SYN can leave a half-open flow at a second backend for minutes.
+
+## Under the checker
+
+`cluster.group_credential` makes the lab's backends enroll with the library's code. The scenario of `promises_hold_while_a_group_of_three_thousand_is_replaced` has 138,000 flows,
+of which about 26,000 end with their backend. These runs are of `6bb2ea9`, on cores reserved in a 32-core VM.
+
+| conditions | runs | refused | longest stall | verdict |
+|---|---|---|---|---|
+| 8 cores, test profile, all new hosts on one thread | 4 | 8,300 to 18,700 | 3.4 s in the last | P4 missed by 520 to 10,351 flows |
+| three threads, release, while the hypervisor took about half of the VM's CPU time | 3 | 276 to 3,330 | 2.4 to 4.7 s | P4 missed by 2 to 2,236; P6 once |
+| the same, test profile | 1 | 42,127 | 10.9 s | P4 and P6 missed |
+| **three threads, release, no stolen time** | 4 | 0 | 0.36 to 0.47 s | **all held** |
+| the same with a credential for each host | 1 | 0 | 0.42 s | all held |
+| 3 cores, test profile | 1 | 51,429 | 11.3 s | P4 and P6 missed; 16 flows reached the scenario's `user_timeout` of 10 s (P1) |
+
+A fifth run, of the test itself at `dbf1232`, passed too. The first row looked like a fault of enrollment, because the listed stalls were all at new hosts. But `endpoints_per_process = 3000` had put those in a second process with one thread, and `top` showed it at 98%.
+The last row was run to see the P6 reports. The five that the checker prints were segments that reached a drained host's address after the checker's time bound. No address is reused here, so no process could accept them.

@@ -1,4 +1,4 @@
-# Upgrading from protocol 1 to 2 under traffic
+# Upgrading from protocol 1 under traffic
 
 Version 2 refuses version 1 datagrams but opens its stored data. The changelog did not say so, and the manual's advice, one gateway at a time, would have left
 every endpoint without a gateway after the last restart. So the steps were written from a trial.
@@ -26,3 +26,19 @@ No flow saw a wrong byte, a false end of stream or a hang. Idle TUN flows saw no
 - **0.1.0 rejects the key `access`,** and the new build refuses outside clients without it. So a gateway's file and binary must change together.
 - **The two versions are two clusters.** The first new gateway became ready alone after 2 s, and `pumice status` showed only it. It then carried all the load, so a real upgrade should move half of them.
 - Mixed versions behind one anycast address, and a return to 0.1.0, were not tried.
+
+## From 0.1.0 to protocol 3
+
+The changelog's steps were followed from `a584a08` to `dbf1232`, with four gateways: two, then the backends, the clients and the other two. The endpoints, flows and final kill were as above.
+
+| from the first backend's restart to the TUN client's | TUN to TUN | longest stall | flows through a proxy |
+|---|---|---|---|
+| 2.5 s | 166 of 166 continue | 2.4 s | all 134 reset |
+| 2.5 s | 151 of 151 | 2.7 s | all 149 reset |
+| 2.6 s | 165 of 165 | 2.5 s | all 135 reset |
+| 32.5 s | 158 of 158 | 32.7 s | all 142 reset |
+
+The first backend restored 84 to 100 flows from its old state file, and lost no slot. Upgrading the first two gateways stalled no flow for more than 0.1 s. Afterwards, 60 of 60 new connections worked in each run.
+
+Four earlier runs to `6bb2ea9`, while the hypervisor took about half of the VM's CPU time, had stalls of 3.0 to 3.8 s and 38.4 s, and no failed TUN flow. One of them accounted for only 288 flows.
+The script's threads shared a counter without a lock, so it was corrected and all four were repeated.

@@ -199,7 +199,7 @@ fn promises_hold_while_a_group_is_replaced() {
 }
 
 #[test]
-#[ignore = "needs about eight cores"]
+#[ignore = "needs eight idle cores and --release"]
 fn promises_hold_while_a_group_of_three_thousand_is_replaced() {
     replace_group(3000, 2);
 }
