@@ -263,8 +263,19 @@ impl Agent {
             registration.expedite_heartbeat(arrival.now, arrival.key);
         }
         let flow = &mut self.flows[index];
-        self.hosts[flow.host_index as usize].report_time = arrival.now;
+        let (host, timer) = (
+            &mut self.hosts[flow.host_index as usize],
+            &flow.resend_timer,
+        );
+        host.report_time = arrival.now;
         let is_starting = arrival.header.flags.contains(DatagramFlags::NOT_READY);
+        // A storm's queue can outlast the peer's lease at every gateway. Their reports then come
+        // late, and a resend would only lengthen that queue.
+        let is_late = flow.gateway != arrival.key || timer.reason == WaitReason::Queued;
+        let may_be_storm = arrival.now - timer.wait_start < host.get_horizon();
+        if flow.can_resend() && is_late && may_be_storm && !is_starting {
+            return Ok(());
+        }
         // Under overload every gateway may send `Unreachable`, so only the first moves the flow at once.
         // After that the resend timer moves it.
         let is_first = !flow.can_resend()

@@ -101,6 +101,19 @@ fn list_cases() -> Vec<(String, Storm, Micros)> {
 }
 
 #[test]
+fn lapsed_leases_do_not_sustain_a_storm_behind_deep_queues() {
+    let storm = Storm {
+        max_queue_delay: 10 * SECOND,
+        ..create_storm(Bottleneck::Links, (1, 4))
+    };
+    let outcome = spread_burst(storm, 230_000, 9_200_000).run_to_end();
+    assert!(
+        outcome.broken_count == 0 && outcome.max_stall < 60 * SECOND,
+        "{outcome:?}"
+    );
+}
+
+#[test]
 #[ignore = "measures the floors of `list_cases`, in about 15 CPU-minutes"]
 fn print_floors() {
     let cases = list_cases().into_par_iter().with_max_len(1);
