@@ -91,13 +91,20 @@ impl LossLog {
     ) {
         let (ends, lease) = (&history.ends, history.log.lease);
         // What a failed gateway would have lost anyway exempts nothing.
-        self.losses.retain(|loss| {
-            (plan.find_gateway(loss.destination)).is_none_or(|gateway| {
+        let futile_losses = self.losses.extract_if(.., |loss| {
+            (plan.find_gateway(loss.destination)).is_some_and(|gateway| {
                 [loss.span.start, loss.span.end]
                     .iter()
-                    .any(|&at| plan.routes.is_live(gateway, at))
+                    .all(|&at| !plan.routes.is_live(gateway, at))
             })
         });
+        let mut futile_sends = Vec::from_iter(
+            futile_losses.map(|loss| (loss.span.start, loss.source.ip(), loss.sessions)),
+        );
+        futile_sends.extend(
+            (unbound.iter())
+                .map(|(at, datagram)| (*at, datagram.source.ip(), datagram.list_sessions())),
+        );
         let mut add_drops = |waiver, drops: &mut dyn Iterator<Item = (Micros, SessionId)>| {
             (history.drops).extend(drops.map(|(at, SessionId(session))| DropRecord {
                 session,
@@ -117,7 +124,10 @@ impl LossLog {
             Waiver::UnheardHolder,
             &mut self.iter_unreachable_holders(plan, ends, lease),
         );
-        add_drops(Waiver::LostProbe, &mut self.iter_failed_searches(unbound));
+        add_drops(
+            Waiver::LostProbe,
+            &mut self.iter_failed_searches(&futile_sends),
+        );
         for at in iter_long_blackholes(plan) {
             add_drops(
                 Waiver::RouterBlackhole,
@@ -156,21 +166,18 @@ impl LossLog {
         })
     }
 
-    /// Yields the packets sent to a dead gateway just after the loss of their sender's probe of a
-    /// live one.
+    /// Yields those of `futile_sends`, which went to a dead gateway, that left just after the loss of
+    /// their sender's probe of a live one.
     fn iter_failed_searches(
         &self,
-        unbound: &[(Micros, Datagram)],
+        futile_sends: &[(Micros, IpAddr, Vec<SessionId>)],
     ) -> impl Iterator<Item = (Micros, SessionId)> {
-        let failed_searches = unbound.iter().filter(|(at, datagram)| {
-            self.losses.iter().any(|loss| {
-                loss.is_probe
-                    && loss.is_recent(*at, PROBE_MEMORY)
-                    && loss.has_host(datagram.source.ip())
+        let failed_searches = futile_sends.iter().filter(|(at, sender, _)| {
+            (self.losses.iter()).any(|loss| {
+                loss.is_probe && loss.is_recent(*at, PROBE_MEMORY) && loss.has_host(*sender)
             })
         });
-        failed_searches
-            .flat_map(|(at, datagram)| datagram.list_sessions().into_iter().map(|id| (*at, id)))
+        failed_searches.flat_map(|(at, _, sessions)| sessions.iter().map(|&id| (*at, id)))
     }
 }
 
