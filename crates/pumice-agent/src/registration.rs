@@ -113,6 +113,18 @@ impl Registration {
         }
     }
 
+    /// Lists the gateway `key`, which has delivered a segment and so has accepted a heartbeat whose
+    /// answer was lost. After a lease without an answer or progress, it may be a late duplicate.
+    pub fn infer_acceptance(&mut self, now: Instant, key: GatewayKey) {
+        if let Some(lease) = self.leases.get_mut(&key)
+            && (lease.accepted_until, lease.fenced_since) == (None, None)
+            && now - lease.last_answered.max(lease.last_progress)
+                < lease.period * LEASE_PERIOD_COUNT
+        {
+            (lease.accepted_until, self.is_list_stale) = (Some(now), true);
+        }
+    }
+
     /// Whether gateways have accepted this endpoint, and none of them has an address for `service`.
     pub fn is_service_unknown(&self, service: ServiceId) -> bool {
         let leases = self

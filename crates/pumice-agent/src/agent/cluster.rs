@@ -157,7 +157,7 @@ impl Agent {
         self.update_inside_list(now);
     }
 
-    fn update_inside_list(&mut self, now: Instant) {
+    pub(super) fn update_inside_list(&mut self, now: Instant) {
         if let Some(registration) = self
             .registration
             .as_mut()

@@ -285,7 +285,9 @@ impl Agent {
     ) {
         let now = arrival.now;
         if let Some(registration) = &mut self.registration {
-            return registration.expedite_heartbeat(now, arrival.key);
+            registration.expedite_heartbeat(now, arrival.key);
+            registration.infer_acceptance(now, arrival.key);
+            return self.update_inside_list(now);
         }
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(now, host_index);

@@ -7,7 +7,8 @@ use std::rc::Rc;
 use pumice_agent::FlowError;
 use pumice_gateway::EndpointState;
 use pumice_sim::{Datagram, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
-use pumice_wire::{Frame, RefuseReason};
+use pumice_wire::codec::Field;
+use pumice_wire::{Frame, HeartbeatAck, RefuseReason, Verdict};
 
 use crate::fixtures::*;
 
@@ -119,4 +120,29 @@ fn gateway_that_hears_no_backend_lets_a_peer_serve_until_none_has_one() {
         assert_eq!(error, FlowError::Refused(RefuseReason::NoBackend));
         assert!(cluster.now() - start < SECOND / 10);
     }
+}
+
+#[test]
+fn backend_answers_through_a_gateway_whose_acceptance_it_has_not_heard() {
+    let mut cluster = TestCluster::new();
+    let [first] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    let first_address = cluster.get_address(first);
+    let is_acceptance = |frame: Frame<'_>| match frame {
+        Frame::HeartbeatAck { mut body } => {
+            HeartbeatAck::read(&mut body).unwrap().verdict == Verdict::Accepted
+        }
+        _ => false,
+    };
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source != first_address && datagram.iter_frames().any(is_acceptance)
+    });
+    cluster.add_gateways::<1>();
+    cluster.run_for(SECOND / 2);
+    cluster.update_stack(flow.opener.process, |stack, now| {
+        stack.refresh_gateways(now)
+    });
+    cluster.run_for(SECOND / 2);
+    cluster.kill(first);
+    assert!(exchange_all(&mut cluster, &[flow]) < 2 * SECOND);
 }
