@@ -5,9 +5,39 @@
 When a storm exceeded the survivors' rate, endpoints multiplied the work, and then left flows asleep after the queue had gone. The rules had grown one failing seed at a time, to 2,900 lines with
 four overload detectors and a mode for large clusters. [Architecture](../docs/architecture.md#failover-and-overload) describes their replacement, and [query-window](query-window.md) its gateway half.
 
-## What each rule gained
+## What each mechanism gains alone
 
-Each row is one change, measured in the simulator's congestion model when it was made. The rows have different baselines, and the finished design was not measured with each rule removed.
+Each row disables one rule of the agent at `5981681`, by a local edit. The first five columns are [storms](#stalls-over-the-floor) 20 times shorter than their floor, as the longest stall in floors / packets a flow.
+Devices send first, unless the column says otherwise. *Tail* is the longest stall of `zone_loss_on_a_lossy_network_has_a_short_tail`, and *host* that of `overloaded_outside_host_sheds_its_own_connections`.
+Each cell is one run. Unrelated edits move a maximum by up to a third, so only the bold cells are evidence.
+
+| without | gateway CPU, 1 of 40 | links, 50 ms queues | links, 10 s queues | the same, backends first | backend CPU, backends first | tail, s | host, s |
+|---|---|---|---|---|---|---|---|
+| nothing | 2.4 / 11 | 4.1 / 10 | 6.7 / 20 | 1.1 / 4 | 1.3 / 6 | 2.4 | 11.9 |
+| the horizon (always 250 ms) | **2.3 / 88** | **4.5 / 26** | **15.7 / 82** | 1.1 / 4 | 1.0 / 6 | 1.2 | **21.0** |
+| dropping TCP's retransmissions | 2.9 / 14 | **2.7 / 15** | **12.3 / 51** | **1.8 / 8** | **1.8 / 10** | 2.2 | 13.6 |
+| waiting after `Queued` | **4.3 / 12** | 5.6 / 12 | **11.1 / 40** | **1.7 / 6** | 1.3 / 6 | 2.2 | 11.9 |
+| ignoring a late `Unreachable` | 2.4 / 11 | 5.6 / 10 | **21.8 / 83** | 1.1 / 4 | 1.3 / 6 | 2.4 | 11.9 |
+| `Search` | 2.0 / 8 | 4.7 / 8 | 5.4 / 17 | 1.1 / 4 | 1.6 / 6 | **56.7** | 11.9 |
+| searching before the horizon | 2.0 / 8 | 4.6 / 9 | 5.3 / 16 | 1.1 / 4 | 1.6 / 6 | **21.6** | 11.9 |
+| restarting the backoff at a search's result | **5.2 / 11** | 3.7 / 10 | 6.8 / 20 | 1.1 / 4 | 1.6 / 6 | **19.8** | 11.9 |
+| the 667 ms bound | 2.9 / 9 | 4.6 / 11 | 5.3 / 17 | 1.1 / 4 | 1.1 / 6 | **3.3** | 8.9 |
+| `ConnectLimiter` | 2.4 / 11 | 4.1 / 10 | 6.7 / 20 | 1.1 / 4 | 1.3 / 6 | 2.4 | **149.8, 28 flows lost** |
+| waiting while the gateway is heard or the peer moves | **3.9 / 14** | **6.1 / 11** | 7.6 / 21 | 1.2 / 4 | 1.4 / 6 | 2.2 | **17.0** |
+| `GatewayHealth`'s probes | 2.0 / 11 | 3.9 / 10 | 5.4 / 16 | 1.2 / 4 | 1.2 / 6 | 2.4 | **16.9** |
+| the host's queue delay | 2.2 / 11 | 4.1 / 10 | 6.4 / 19 | 1.1 / 4 | 1.2 / 6 | 2.4 | 15.3 |
+| `ResendBudget` | 2.4 / 11 | 5.5 / 11 | 6.9 / 21 | 1.4 / 5 | 1.6 / 7 | 2.2 | 7.5 |
+| counting TCP's retransmission as a resend | 2.0 / 12 | 3.7 / 11 | 6.1 / 18 | 1.1 / 4 | 1.1 / 6 | 2.3 | 12.3 |
+| the longer timeout after a handshake | 2.1 / 11 | 3.3 / 10 | 5.4 / 17 | 1.1 / 4 | 1.8 / 6 | 2.1 | 11.9 |
+
+- Every row passed the same 2,000 seeds, so seeds do not protect these rules. The congestion tests do.
+- The last two rows gain nothing in these cases, and are the first candidates for removal. They were written for routers and for busy links, which the table lacks.
+- `ResendBudget` saves one or two packets a flow at busy hosts, and caused one of the bugs below. It is the next candidate.
+- The horizon and the early search pull in opposite directions: without the horizon, the tail halves and overload costs up to eight times the packets.
+
+## What each rule gained when it was added
+
+These rows have different baselines.
 
 | rule | case | without | with |
 |---|---|---|---|
@@ -26,8 +56,16 @@ Each row is one change, measured in the simulator's congestion model when it was
 - **A heartbeat measures the host's queue.** It has priority, so it hid the delay that probes had found. The estimate now falls slowly.
 - **Every long round trip is a queue.** After a pause of all gateways for 2 s, the next failover took 2 s. Another probe now checks each jump, and a duplicate answer gives no sample.
 - **A new flow can stay where its last SYN went.** An earlier SYN may be the one that was answered, and the first request then goes to a dead gateway. The flow follows its `Accept`.
-
-A resend window for each host was planned and not built. The round-trip bound on timeouts took its role.
+- **Finding a survivor ends the tail.** `a6b1803` searches after 1 s, with at most 11 probes. On 62 VMs, 3 of 4.2 million flows still missed P4, with up to 6.6 s, and the lossless model showed nothing.
+  With 1% loss it did: a device kept its backoff after the search, so one lost datagram cost 3 s, and the next attempt, which ignores health, 6 s more. `15c7da1` restarts the backoff, and the model's longest
+  recovery fell from 9.5 to 1.9 s. The next run on VMs had 1.8 s.
+- **A SYN can restart its backoff too.** At twice the gateways' capacity, completed connections then fell from 47,600 to 23,700, and 40,800 timed out. Only established flows restart.
+- **Answered resends return enough tokens.** In `a6b1803` nothing else resumed a deferred flow. A host with a few flows then waited beside a working gateway, which failed about 45 of 2 million seeds,
+  and probably delayed a message after a partition and two under 5% loss. Now every answer and a timer return tokens, and a host with at most 64 flows needs none.
+- **`Unreachable` means that another gateway is better.** A link queue of 2 s lapses the leases at all of them. Each report cancelled the wait after `Queued`, and the resends kept the queue for 101 s.
+  Ignoring late reports gives 30 s. Also taking a late `Queued` as a sample of the queue delay gave 21 s, but it would lengthen the timeouts of a flow that has only met a slow backend, so it is not in.
+- **A busy host that hears answers can resend every 250 ms.** With a tenth of the round trips lost, the longest of 30,000 stalls fell from 1.3 to 1.1 s. But an overloaded host hears answers too: behind a full link its longest stall
+  rose from 3.2 to 13.4 s, and it completed 24,600 connections in place of 30,300. Five narrower conditions all failed that test, so none was committed.
 
 ## Stalls over the floor
 

@@ -28,6 +28,7 @@ fn device_finds_the_last_survivor_of_forty_within_one_and_a_half_horizons() {
             }
         }
         let stall = time_request(&mut cluster, connection);
+        println!("survivor_index = {survivor_index}, stall = {stall} µs");
         assert!(stall < 12_300_000, "stall = {stall} µs");
     }
 }
