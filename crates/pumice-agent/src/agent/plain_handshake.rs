@@ -43,7 +43,17 @@ impl Agent {
         {
             // A client that has restarted answers either reply with an RST, and then repeats its SYN.
             let reply = match &flow.handshake {
-                Some(handshake) if handshake.syn_ack.is_some() => handshake.syn_ack.clone(),
+                Some(handshake) if handshake.syn_ack.is_some() => {
+                    // An echo of the first SYN would add the outage to the client's round-trip time.
+                    handshake.syn_ack.clone().map(|mut syn_ack| {
+                        if let (Some(own), Some(peer)) =
+                            (&mut syn_ack.timestamps, syn.header.timestamps)
+                        {
+                            own.echo = peer.value;
+                        }
+                        syn_ack
+                    })
+                }
                 Some(handshake) => {
                     let syn = PlainSegment {
                         header: handshake.syn.clone(),

@@ -6,6 +6,8 @@ use std::time::Duration;
 use pumice_agent::FlowError;
 use pumice_gateway::DropReason;
 use pumice_sim::{ANYCAST, Connection, End, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::Packet;
+use pumice_workload::unwrap_plain_packets;
 
 use crate::fixtures::{count_flows, exchange_all, get_public_address};
 use crate::plain_site::Site;
@@ -417,4 +419,41 @@ fn full_size_segments_fit_the_minimum_mtu_during_recovery() {
             .max();
         assert!(max_length <= Some(pumice_wire::get_datagram_limit(1280)));
     });
+}
+
+#[test]
+fn syn_ack_echoes_the_timestamp_of_a_repeated_syn() {
+    let mut site = Site::new();
+    site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    for gateway in site.gateways {
+        site.cluster.cut_link(gateway, site.peer);
+    }
+    let cluster = &mut site.cluster;
+    cluster.start_connect(site.peer, 0, SERVICE);
+    cluster.run_for(SECOND / 100);
+    cluster.network.sent.clear();
+    cluster.wait_until(|cluster| {
+        cluster
+            .network
+            .sent
+            .iter()
+            .any(|(_, datagram)| datagram.destination == ANYCAST)
+    });
+    cluster
+        .network
+        .sent
+        .retain(|(_, datagram)| datagram.destination == ANYCAST);
+    cluster.run_for(SECOND / 100);
+    let packets = (cluster.network.sent.iter())
+        .flat_map(|(_, datagram)| unwrap_plain_packets(&datagram.bytes));
+    let timestamps = Vec::from_iter(packets.map(|bytes| {
+        Packet::parse(&bytes)
+            .unwrap()
+            .parse_header()
+            .unwrap()
+            .timestamps
+            .unwrap()
+    }));
+    assert_eq!(timestamps.last().unwrap().echo, timestamps[0].value);
 }
