@@ -6,7 +6,7 @@ use pumice_agent::FlowError;
 use pumice_check::{Micros, SECOND};
 use pumice_wire::Tuple;
 
-use super::router::parse_tuple;
+use super::router::{is_reset, parse_tuple};
 use super::{HOLDER_TIMEOUT, PlainRun, TAG_LENGTH};
 use crate::{End, ProcessId};
 
@@ -91,7 +91,9 @@ impl PlainRun {
             let now = self.cluster.now();
             self.cluster.run_for(POLL_INTERVAL);
             for datagram in std::mem::take(&mut self.router.borrow_mut().history) {
-                send_times.entry(parse_tuple(&datagram)).or_insert(now);
+                if !is_reset(&datagram) {
+                    send_times.entry(parse_tuple(&datagram)).or_insert(now);
+                }
             }
             // One foreign segment in 4,096 passes for a cookie connection's. The bound then starts again
             // at the retransmission.

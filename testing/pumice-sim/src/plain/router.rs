@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 
-use pumice_wire::{Claim, Frame, Packet, Tuple, hash_tuple};
+use pumice_wire::{Claim, Frame, Packet, TcpFlags, Tuple, hash_tuple};
 use pumice_workload::{iter_frames, unwrap_plain_packets};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -91,4 +91,11 @@ impl Router {
 pub(super) fn parse_tuple(datagram: &Datagram) -> Option<Tuple> {
     let packet = unwrap_plain_packets(&datagram.bytes).next()?;
     Some(Packet::parse(&packet).ok()?.tuple)
+}
+
+/// Whether a plain peer's `datagram` has only RSTs, which nothing answers.
+pub(super) fn is_reset(datagram: &Datagram) -> bool {
+    unwrap_plain_packets(&datagram.bytes).all(|bytes| {
+        Packet::parse(&bytes).is_ok_and(|packet| packet.get_flags().contains(TcpFlags::RST))
+    })
 }
