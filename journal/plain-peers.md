@@ -10,7 +10,7 @@ sequence numbers, after any scaling. It must also reset a lost flow and never a 
 | The gateway, as for agents, with the backup at the inside end | Each flow needs a public tuple, a seal and a session, and misses in both directions. The backend sees a pool address. |
 | **The inside agent** | Chosen. Toward the peer the gateway only checks the source address and strips headers, so that direction never misses. From the peer it needs only the holder's id. The backend sees the real client. |
 
-The cache entry is therefore a hint of 8 bytes: a 31-bit fingerprint, a bit that says "confirmed", and the id. Workers and XDP share it with single stores. A wrong hint is harmless, because an agent returns a segment that it does not claim.
+The cache entry is therefore a hint of 8 bytes, a fingerprint and the id, and a 4-byte tag of the holder's `SND.NXT` and incarnation. Workers and XDP share it with single stores. A wrong hint is harmless, because an agent returns a segment that it does not claim.
 The price is that `pumice flows` cannot list these flows.
 
 ## Finding the holder
@@ -24,7 +24,7 @@ The price is that `pumice flows` cannot list these flows.
 | **Thresholds** | Chosen. Each backend reports the worst rendezvous draw among its flows. That bounds the candidates with no history at any gateway. |
 
 A miss sends a query with the header's numbers, and holds the segment. Forwarding first would save a round trip when the first candidate is right, but would show a client's payload to wrong backends.
-It may explain part of the gap to conntrackd below. Outbound flows need no search: a port block names its owner.
+It is [measured below](#storms). Outbound flows need no search: a port block names its owner.
 
 ## When to reset
 
@@ -33,44 +33,58 @@ The [five rules](../docs/plain-peers.md#when-a-flow-is-reset) come from a model 
 **Wrong guess.** The first version kept a silent backend's last threshold, multiplied by four, so that most lost flows could still be reset. The model and one seed both refuted it:
 while silent to this gateway, the backend can accept a flow with any draw through another. A silent backend now vetoes every RST of its service until `holder_timeout`.
 
+**Second wrong guess.** An entry whose holder had ended waived the rules for its whole tuple, and so could reset a later connection on it. Since `36ea80a` the segment must match the entry's tag.
+
 Gateways compare digests of their endpoint lists instead of passing on silent backends' thresholds. It is less code, and it errs toward a late RST.
 
 ## SYN floods
 
 Cookies are made in the agent, below the transport, so that the library, the proxy and the TUN agent share them. A valid cookie replays the SYN to the transport, and the agent then shifts the sequence numbers.
 
-100,000 forged packets a second for 10 s, beside a loop of `curl`. These are single runs of a development build on a busy machine:
+The first cookie told a connection's first segment from a later one by a 16-bit MAC. Review showed that once in 65,536 a later segment would open the flow without its lost predecessors.
+Since `c07d1b7` it carries 15 encrypted bits of the client's ISN, so the offset is exact. Adding the ISN, as Linux does, was rejected: a segment from midstream whose two numbers had advanced in proportion would pass.
 
-| gateway | flood | failed requests | slowest | gateway's peak memory |
-|---|---|---|---|---|
-| TUN | SYN | 0 | 0.06 s | 50 MB |
-| TUN | ACK | 0 | 0.09 s | 57 MB |
-| XDP | SYN | 0 | 1.04 s | 138 MB |
-| XDP | ACK | 0 | 1.14 s | 176 MB |
+With 3 gateway cores and 8 backends, half of the [published setup](../docs/performance.md#peers-without-an-agent), one run under the full SYN flood had a connect of 4.2 s.
 
-The backend stayed at 20 MB. The second on XDP is probably one lost SYN; its cause was not traced.
+## Storms
 
-## First storms
+The first comparison had 30,000 Linux connections on ten busy cores: 848 ms at p99.9 with XDP, 2,671 through the TUN device, and 285 for conntrackd.
+A plain peer retransmits after 200 ms whatever the gateway does, and each copy cost a lookup, a delivery and an ACK. `4619a9f` queues each miss once, behind a window that follows the answers' delay.
 
-30,000 connections of Linux's TCP on ten shared cores of the same busy machine, one run each. No flow broke.
+The variants are in `40cfeca`, and `0f6d3ae` removes them. Each figure is one run on 16 cores of a shared VM, where one variant varies by 30%, so only the factors of two are certain.
+The first column has 100,000 Linux senders on 3 gateway cores; conntrackd gave 1,101 and 1,475 there.
 
-| | stall, 99.9th percentile | gateway's memory |
+| variant | stall p99.9, ms | `storm-plain-per-core`: recovery p50, max; µs a flow |
 |---|---|---|
-| nftables with conntrackd | 285 ms | 19 MB |
-| Pumice, XDP | 848 ms | 182 MB |
-| Pumice, TUN | 2,671 ms | 56 MB |
+| **window of 256 to 4,096, for a delay of 30 ms** | 1,294 to 1,780 in seven runs | 154, 317; 9.5 |
+| a fixed window of 4,096 | 3,103; 3,128 | |
+| at least 64, for 5 ms | 942; 1,078; 1,345; 1,403 | 224, 455; 11.1 |
+| turns of 2 ms; of 5 ms | 1,596 and 1,771; 1,474 and 1,495 | |
+| forward every miss to its best candidate, with no query | 2,720; 2,770 | 44, 275; 7.0 |
+| the same for seven of eight, paced by the eighth's query | 975; 1,006 (for 5 ms) | 87, 266; 7.1 |
 
-`scenarios/storm-plain.toml` passed at a tenth of its size, with 40 backends added before the kill: 158,000 flows, none broken, and a longest stall of 579 ms.
-At full size, with a load average of 100 on the 32 cores, only 596,000 of its 1,260,000 flows had opened at the kill. That run was stopped after 150 s without a verdict.
+The last row is the best overall, but its runs on the left fell in a fast period of the VM, and it meets no further target. A wrong guess at a backend that has just crashed would also stall a healthy flow for a lease, which breaks P4.
+Prefetching the holder's bucket showed no gain.
+
+**Roofline with Linux hosts.** conntrackd's gateway takes 7.4 CPU-seconds for 600,000 segments, 540,000 retransmissions and the ACKs of those: at most 6.5 µs each, mostly in the veth and its interrupts.
+Three segments a flow at that price are 650 ms on 6 cores, which is past TCP's timeout, so every contender pays for retransmissions. Pumice's 9.5 CPU-seconds on 6 cores are its whole stall.
+In one half-size profile of its cores, 14% was interrupts to other processors, 11% softirq entry, 4% the program's lookup, 3% the worker's, and 3% idle. The queue and the answers took 3%.
+
+**Roofline in the lab.** `storm-plain` needs 7.4 µs a flow, or 185 ms on 12 workers. The same machine's generator ran 53 to 99 ms late and its trunk delayed frames by up to 224 ms, so most of the 527 ms is not the gateways'.
+With the same load for each core and a punctual generator, p99.9 is 99 to 108 ms. The maximum stays above 200 ms, and was 206 even with 1,500 flows, so a few exchanges wait for one TCP timeout. Their lost packet was not traced.
+One run before the queue, at `f126b17`, had a maximum of 413 ms at 6.1 µs, so the queue gains nothing in this scenario.
 
 A copy of the candidate scan takes 0.2 µs for 30 backends, 4.0 µs for 3,000 and 38 µs for 30,000. At the last size, 300,000 misses would need 11 CPU-seconds.
 
 ## What the simulator found
 
-Failing seeds in successive sweeps: 32 of 300, 26 of 1,000, 6 of 2,000, and about 20 of 30,000. The [bugs](bugs/plain-peers.md) are listed apart. Other failures were the check's own, and it was relaxed in three ways:
+Failing seeds in successive sweeps: 32 of 300, 26 of 1,000, 6 of 2,000, and about 20 of 30,000. The [bugs](bugs/plain-peers.md) are listed apart. The check was first relaxed for whole runs; `961dc63` and `0945cca` narrowed that to these:
 
-- A sender that has backed off gets 60 s more for its RST, since the bound starts at its next segment.
-- A flow whose tuple a later connection has taken needs no RST, and may get one in `LAST-ACK`.
-- Runs with cookies wait 120 s before the last exchange. Until then one segment in 1,024 passes for a cookie connection's, and its RST is vetoed.
+- The RST's 5 s start at the peer's next segment, once `holder_timeout` has passed since the faults.
+- A flow whose tuple a later connection has taken may get an RST in `LAST-ACK`, as without a gateway.
+- A cookie's veto restarts the 5 s, and a peer that is vetoed until its own timeout is excused. A cookie has no further bits. The echoed timestamp could rule most vetoes out, but a query does not carry it.
 
-At `e5fa173`, none of the first 100,000 seeds fails. The 1,000 seeds of `cargo test` caught three of four planted faults. They missed an RST despite a silent backend, which now has a scripted test.
+The stricter check failed 3 of 100,000 seeds, by one bug (`53fdda4`). At `e7e5432`, a million seeds had 15.4 million live and 3.4 million lost flows. Eight failed, each with a lost flow that was vetoed until its timeout:
+the check took the peer's parting RST for a next segment, and so missed the last exemption. They pass with that corrected; the million was not repeated.
+
+The 1,000 seeds of `cargo test` caught three of four planted faults. They missed an RST despite a silent backend, which now has a scripted test.

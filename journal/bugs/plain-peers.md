@@ -11,6 +11,9 @@ Without a session id, sequence numbers alone tell two connections on one tuple a
 | A flow stalled for ever. | seeds | A stale hint named a backend for which the numbers were distant, and it dropped them. | It returns them, which starts a lookup. |
 | A lost flow was never reset. | seeds | Another flow vetoed acknowledgments far behind its own, where it had never sent. | A veto covers only bytes that were sent. |
 | A cookie connection was never accepted. | a seed | A late copy of the SYN had opened a second handshake on its tuple. | A valid cookie displaces a half-open flow. |
+| A backend's lost flow was never reset. | 3 of 100,000 seeds | The peer's RST lay in the window of another backend's connection on the tuple, which only challenged it. | That backend also returns it. |
+| After a slow connect, one loss stalled a client for 7.6 s. | the independent check | Probably this: a repeated SYN-ACK echoed the first SYN's timestamp. | It echoes the repeated SYN's. |
+| A default route was refused. | a test with real processes | It would have taken the agent's own datagrams. | Policy rules take only new TCP connections. |
 | A peer timed out after a complete exchange. | a seed | The lost last ACK covered data too. The peer resent that data, and the tombstone answered only FINs. | It answers data as well. |
 
 The last one appeared only after other changes, on seed 955 of the plain range, which had passed before.
