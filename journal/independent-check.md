@@ -241,3 +241,30 @@ The causes, found later:
 
 Of 43 scripted reproductions of faults of `a584a08`, 42 pass on `47540fe`. The other needs connections to open while the only gateway has a retired key. With a healthy gateway back after 5 s,
 none of its 50 flows is reset, but the last one opens only after 12.5, 13.2 and 21.8 s in three runs, which exceeds that script's 10 s.
+
+## Key rotation, and the last runs
+
+The list of promises lacked one of the manual's: no key rotation breaks a connection. Routed seeds from 40 on now rotate the sealing key, half the time with the cluster secret, while all other faults continue.
+Still not checked: anycast for agents, group credentials, IPv6, storms, and a running inside endpoint that changes its address.
+
+Release builds with XDP, 20 seeds at a time in one process each, on a shared 32-core VM at a load average of 10 to 110:
+
+| build | loopback 0 to 39 | routed 0 to 39 | routed, with rotations |
+|---|---|---|---|
+| `8a43048` | 38 | 40 | |
+| `7bcf882` | | | 76 of 80, with 75 complete rotations |
+| `15c7da1`, only the seeds that had failed | 2 of 2 | | 6 of 7 runs |
+| `3ff7730` | 38 | 38 | 19 of 20 |
+| **`cccf10e`** | **40** | **40** | **20 of 20** |
+
+The last two builds differ by one unrelated fix, so the clean run is partly luck of timing. It had 78,443 flows, and its longest delay was 1,713 ms.
+
+| seed | seen | cause | state |
+|---|---|---|---|
+| loopback 6 | **Two live flows were reset.** | After a pause beyond a lease, a gateway registered a process that it had already fenced, 2 ms before its successor. | Fixed in `90061b1` |
+| loopback 5 | A message took 3.1 s, as in two earlier runs. | Probably its flow kept its backoff after a partition. | It took 69 ms at `15c7da1`. |
+| loopback 14, 22 | **A server read the end of an empty stream, not a reset.** | `serve` was killed as it connected. It set `SO_LINGER` only after the connect. | Open. No byte is lost. |
+| routed 7, 55 | Resets came up to 17 s after `user_timeout`. | A restarted TUN agent starts that timeout again. | Open. The manual now says so, and the check keeps its limit. |
+| routed 90 | A plain client took 7.6 s to repeat a segment. | Probably its 4 s handshake: the SYN-ACK echoed the first SYN's timestamp, which inflates the client's round-trip time. | That echo is fixed in `d72fda6`. |
+| routed 31, 51, 72 | A plain flow's message took 2.3 to 3.9 s beyond the retransmission that the check expects. | Unknown. The machine was starved, with gateways taking seconds to start, which may have raised Linux's timeout. | Open; the limit stays |
+| routed 67 | Three plain flows were unfinished. | Probably the check's own: it ended at about 48 s, and by calculation their next retransmission was due at 53 s. | `c625526` waits for a plain peer with undelivered bytes. No rule changed. It has had no second reader. |

@@ -38,6 +38,11 @@ The same kind of reader, from the diffs.
 | `affd2a5`: a simulated gateway with a backlog reads one SYN in a turn, for half a batch. | Accepted with a reservation. The real worker also reads fewer, but the model reads none while other input waits, so it is easier on established flows than the product. Only the lab tests that difference. |
 | `affd2a5`: `limits` answers all 1,500 queued misses. `54ca92b`: a burst of 4,500 for 2,500 overflows a ring. | As strict. |
 | `42975e3`: a gateway redirects, and does not refuse, a SYN that no backend accepts during its first lease. | Accepted. Both phases are asserted. |
+| `fb47f70`: a flow's wait ends when its keepalive is answered after its FIN. | Accepted. The time comes from the stack's last received segment, and the FIN's ACK shows that no data waits. |
+| `a260daf`: a gateway whose only key is retired now opens a flow, where the test demanded that it opens none. | Accepted, as a change of the product. The test still shows that no backup is under the retired key, and adds the recovery and the reseal. |
+| `ec2cdc4`: the waiver for lost probes also covers a segment to a dead gateway that a partition dropped first. | **Looser, and accepted.** It is the documented rule, and still needs a lost probe of a live gateway. Its three seeds were not fixed in the product. |
+| `1c152b7`: a plain peer's own RST does not start the 5 s for a reset. | Accepted: nothing may answer an RST. |
+| `b4cf8a4`: a second metric may lack a series in the test of the alert rules. `63efdfb`: a replaced group's hosts use more threads. | As strict. |
 
 ### The plain simulator's three relaxations
 
@@ -46,3 +51,5 @@ The same kind of reader, from the diffs.
 | A sender that has backed off gets 60 s more for its RST. | **Too wide.** Any error passed, a timeout too, and the 5 s were not measured. | As strict as the promise for a plain peer: an RST within 5 s of its next segment. An inside end gets 65 s, since its RST comes from the peer's TCP. |
 | A flow whose tuple was reused needs no RST, and may get one in `LAST-ACK`. | **Too wide.** It excused both ends and any error. | Accepted. Only the inside end is excused, and a live flow only for an RST after every byte and the FIN. TCP without a gateway does both. |
 | Runs with cookies wait 120 s before the last exchange. | **Too wide.** No reset was ever checked while cookies were valid. | Accepted with a reservation. Only a flow whose query was vetoed is excused, but then for good, although its next segment should draw the RST. |
+
+`5ef4939` then removed the excuse for the inside end, and `0945cca` demands the RST again at the segment after a veto. Only a flow that times out before that segment is excused.
