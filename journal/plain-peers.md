@@ -74,6 +74,9 @@ In one half-size profile of its cores, 14% was interrupts to other processors, 1
 With the same load for each core and a punctual generator, p99.9 is 99 to 108 ms. The maximum stays above 200 ms, and was 206 even with 1,500 flows, so a few exchanges wait for one TCP timeout. Their lost packet was not traced.
 One run before the queue, at `f126b17`, had a maximum of 413 ms at 6.1 µs, so the queue gains nothing in this scenario.
 
+`storm-plain-scaled` needs over 140 s even at a tenth of its size, probably because cold gateways reset some lost flows only after `holder_timeout`. The limit of 100 s for its full-size runs was a wrong guess.
+A fourth, on a starved VM, had opened about a third of its flows at the kill, and was also stopped.
+
 A copy of the candidate scan takes 0.2 µs for 30 backends, 4.0 µs for 3,000 and 38 µs for 30,000. At the last size, 300,000 misses would need 11 CPU-seconds.
 
 ## What the simulator found
