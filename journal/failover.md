@@ -69,6 +69,9 @@ These rows have different baselines.
 
 ## Stalls over the floor
 
+[Performance](../docs/performance.md#simulated-storms) has the current table, in which no run loses a flow. This one precedes `a6b1803`, which also changed the model, so the two differ by more than the agent.
+The current table gives each row one floor, near the middle of the range below. A partial new bisection at `5981681` gave floors within a third of those for ten cases, and an implausible 0.2 s for an outside host's CPU.
+
 The **floor** is the shortest span over which the same burst builds no queue. Each row has eight runs at `5f55465`: both kinds of steering, both initiators, and bursts 2 and 20 times shorter than the floor.
 Stalls are less 300 ms, and in floors. The targets were no lost flow, and with up to a third dead 2 floors at p99, 3 at most, and 7 packets.
 
@@ -90,8 +93,11 @@ Floors were measured at `e1e7c95`. `cargo test -p pumice-sim --test simulation p
 
 ## Unsolved
 
-- Slow backends and full links still lose flows, as above.
-- The tail with many gateways dead: a flow searches only at the horizon, and a host's first connect never does.
-- `scenarios/surge.toml` is not clearly faster than before. Behind routers each exchange misses at two gateways, and `Queued` underestimates the wait three to five times.
-- When every process lacks CPU, resends still multiply. At a load average of 65 on 32 cores, a storm of 75,000 flows cost 80 packets a flow and stalled for 11 s. At 40 it cost 4.7 and stalled for 1.2 s.
-- The mechanisms have about 2,300 lines and 37 constants, or 3,400 and 57 with discovery and sequence tracking. The target was 1,500 and 30.
+- One-flow devices send five copies in the first 2 s, which P4 needs when gateways are dead, and which only lengthen a link's queue. That causes most misses of the packet and stall targets.
+- In a lasting overload, established flows miss P4 when a gateway dies, and a SYN that is dropped unread waits up to 83 s.
+- When every process lacks CPU, resends multiplied at `5f55465`: at a load average of 65 on 32 cores, a storm of 75,000 flows cost 80 packets a flow and stalled for 11 s. That was not measured again.
+- `one-machine-zone-loss` has no verdict. One run at `4f2423b` on 32 cores reached the checker, which had not finished at the run's time limit of 470 s.
+- A device whose seeds are names wakes for DNS every 30 s.
+- The lab's endpoints grow by 2.7 kB for each device (peak resident set with 20,000 and 220,000 devices, 40 gateways). That includes the backend's end and the generator. A device alone, whose target is 1.5 kB,
+  was not measured. The larger run had a load average near 100 on 32 cores, and 55,600 flows missed P4; the reported ones were in its final sweep.
+- The mechanisms have 2,550 lines and 30 named constants, without tests, discovery and sequence tracking: 1,670 lines in the agent and 880 in the gateway. The target was 1,500 and 30, and many factors are unnamed.
