@@ -70,7 +70,7 @@ These rows have different baselines.
 ## Stalls over the floor
 
 [Performance](../docs/performance.md#simulated-storms) has the current table, in which no run loses a flow. This one precedes `a6b1803`, which also changed the model, so the two differ by more than the agent.
-The current table gives each row one floor, near the middle of the range below. A partial new bisection at `5981681` gave floors within a third of those for ten cases, and an implausible 0.2 s for an outside host's CPU.
+The current table gives each row one floor, near the middle of the range below. A partial new bisection at `5981681` gave floors within 40% of those for 24 of the 36 cases (lower when backends send first), and an implausible 0.2 s for an outside host's CPU.
 
 The **floor** is the shortest span over which the same burst builds no queue. Each row has eight runs at `5f55465`: both kinds of steering, both initiators, and bursts 2 and 20 times shorter than the floor.
 Stalls are less 300 ms, and in floors. The targets were no lost flow, and with up to a third dead 2 floors at p99, 3 at most, and 7 packets.
