@@ -184,3 +184,4 @@ All use the trunk, and VMs whose memory was written once before the run. *Steal*
 | `zone-loss`, by SIGKILL | `affd2a5` with the change of `a6b1803` | **failed** P4 for 3 | 0 | 136 / not kept / 7,775 | 6,646 | The early search left 3 of the earlier 306 to 3,071. |
 | `full-size` | the same | void | | | | The VMs were released before its summaries were fetched. |
 | `full-size` | `a6b1803` | **failed** P4 for 297,676 and P5 for 6,709 | 174,501 | 159 / 942 / 2,996 | 2,976 | One backend VM ran for 644 CPU-seconds and waited 2,054 for its host, and two more waited almost as long as they ran. The listed violations are all in the sweep, which asks for 900,000 exchanges a second. Later runs measure steal first, and leave out the worst VMs. |
+| `full-size`, a device host limited to 1 core | `a6b1803` | P1 held; **failed** P4 for 640,866 and P5 for 21; invalid | 0 | 97 / 24,904 / 46,611 | 26,279 | It had used 2 cores. Each of the 15,784 listed violations is a flow of that host, and the other seven device hosts recorded none. It fell 157 s behind, and left 3.1 million connections unopened. |
