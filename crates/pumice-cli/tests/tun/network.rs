@@ -18,7 +18,7 @@ fn transfer_over_narrow_link(listen: &str, path_mtu: u16) -> Option<u64> {
     network.client.run("ip link set eth0 mtu 1280");
     let agents = network.start_agents();
     let listener = network.listen();
-    let transfers = [(SERVICE_IPV4, 123), (SERVICE_IPV6, 143)].map(|(address, overhead)| {
+    let transfers = [(SERVICE_IPV4, 127), (SERVICE_IPV6, 147)].map(|(address, overhead)| {
         let (client, server) = network.open_pair(&listener, address);
         for stream in [&client, &server] {
             let segment_size = SockRef::from(stream).tcp_mss().unwrap();
