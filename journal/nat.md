@@ -116,5 +116,7 @@ The earlier 9.37 MB came from a window of 3 h, which held one TCP keepalive wher
 
 ## Open
 
+- **Seed 4000138807 loses a flow,** one of 100,000. The device's gateway is cut off for good from the backend *and* from its peers, so `PathFailure` cannot reach it, and it keeps answering keepalives.
+  It could stop answering when it has lost its peers and an endpoint, but the last survivor of a zone looks the same, and its devices would then never notice a rebinding. Not built.
 - **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without. This was not measured again.
 - **The XDP program migrates nothing.** A challenged flow goes to a worker.

@@ -138,13 +138,30 @@ the promise keeps its limit of a minute, and the 5 s are only what the seeds nee
 - Registration was first timed by the endpoint's count of gateways, which still counted a dead one. It is now read from the wire.
 - A seed that passes after a fix proves little, because the fix changes its timing. Seed 814926 passed after the wrong fix.
 
+## From 84 in a million to 11
+
+| sweep | failing seeds | of them P1 |
+|---|---|---|
+| a million from 20,000,000 at `df85a09` | 66 | 9 |
+| a million from 30,000,000 at `b9ad577` | 84 | 4, all [clones](bugs/clone-registers-before-the-original.md) |
+| two million from 40,000,000, with `a6b1803` and `2650894` | 61 | 2: [a successor listed as former](bugs/older-process-displaces-its-successor.md) |
+| a million from 42,000,000, with `15c7da1`, `90061b1` and `4f2423b` | 11 | 0 |
+
+The 61 were classified by printing, for each seed, only its late session's datagrams during the wait. The fixes were not swept one by one.
+
+| kind | seeds | fix |
+|---|---|---|
+| A host with a dozen flows spent its eight resend tokens on a dead or starting gateway. Flows then sent nothing for 1.3 to 2 s beside a working one. | about 45, judged by that gap | A host with at most 64 flows needs no token (`15c7da1`). |
+| A new gateway delivered a backend's segments, but its acceptances were lost, so the backend answered through the dead one. | 2 | A delivery lists the gateway (`4f2423b`). |
+| A wrong verdict. A device was cut off from every gateway. The exemption for lost probes counted only segments that *arrived* at a dead gateway, and the partition dropped these first. | 3 | It counts those that were sent, as documented. It excused 100 waits in a million seeds, against 21 in 200,000 before. |
+
 ## Open
 
-A million seeds from 20,000,000 at `df85a09` had 66 failures, nine of them of P1. Eight of those are fixed: six with a wrong key file, and two with one-way partitions behind routers.
-A fresh million from 30,000,000 at `b9ad577` then had 84. The checker and the faults are stricter than at `45812b5`, where none failed.
-
-| promise | seeds | examples | cause |
-|---|---|---|---|
-| P1 | 4 | 30299174, 30760029, 30760090, 30869951 | All have a cloned backend. In 20632260, the one that was traced, the clone registers first and accepts a flow, which the original denies. |
-| P5, late | 45 | 30692412, 30565862 | Three earlier seeds that were over 10 s late had [a backup that looks like another key's](backup-seal.md). These are not traced. |
-| P4 | 35 | 30570751, 30517151 | Not traced. |
+| seeds | late by | cause |
+|---|---|---|
+| 42733099, 42016794, 42494983, 42405515 | 0.02 to 1.8 s (P5) | The holder denies the session, but the gateway cannot reset it yet and answers `Unreachable`, as when a successor must first raise its counter. The sender backs off. Holding the recovery until the gateway can decide should cure it. |
+| 42793175, 42106827 | 0.04 s (P5), 0.5 s (P4) | The only survivor is starting and answers `Unreachable`. The device then tries dead gateways three or four times before it returns. |
+| 42043757, 42870000 | 0.6 s (P5), 0.2 s (P4) | The only gateway is replaced while control traffic is delayed, and the sender finds the new one late. |
+| 42972611 | 0.07 s (P4) | Routers send the flow to a gateway whose queries to the holder are lost. |
+| 42693612 | 0.7 s (P4) | The flow's server has moved, and duplicates are seconds late. Not traced further. |
+| 42574569 | 11 s (P5) | A backend is replaced and then moved while a gateway is isolated. Gateways keep answering `Unreachable`. Not traced further. |

@@ -61,7 +61,8 @@ Delaying only the resealing was tried first for 20414572. It saved the establish
 The price of the full fix: the *right* file looks the same there, so a last gateway forwards established flows but opens none for those two minutes, or until it restarts.
 At first that wait followed every kind of conflict and outlasted the peer's confirmation, which blocked new flows after a correct rotation in seed 20009956.
 
-**The last gateway has only a retired key.** Sealing nothing lost no flow, but refused all 50 connections that were made while its peer restarted.
+**The last gateway has only a retired key.** Sealing nothing lost no flow, but connections that were made while its peer was down timed out.
+The reproduction showed refusals instead, which were long blamed on the keys. They had another cause: its configuration for the restarted gateway lacked `access = "public"`.
 
 | option | verdict |
 |---|---|
