@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pumice_memory::prefetch::prefetch_value;
+use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
 use pumice_tcp::{Config, Connection, Events, State};
 use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, get_max_segment_size};
 use rand::Rng;
@@ -378,8 +378,21 @@ impl Sockets {
 
     /// Passes every pending segment to `agent`, and restarts the senders' timers.
     pub fn send_segments(&mut self, now: Instant, agent: &mut Agent) {
-        agent.prefetch_flows(self.dirty_ids.iter().map(|id| id.index));
-        for id in self.dirty_ids.drain(..) {
+        let mut dirty_ids = std::mem::take(&mut self.dirty_ids);
+        // The state of a long turn's flows has left the processor's cache again.
+        for batch in dirty_ids.chunks(BATCH_LENGTH / 4) {
+            let indexes = batch.iter().map(|id| id.index);
+            self.prefetch_sockets(indexes.clone());
+            agent.prefetch_flows(indexes);
+            self.send_batch(now, agent, batch);
+        }
+        dirty_ids.clear();
+        self.dirty_ids = dirty_ids;
+    }
+
+    #[inline]
+    fn send_batch(&mut self, now: Instant, agent: &mut Agent, ids: &[FlowId]) {
+        for &id in ids {
             let socket = self.sockets[id.get_index()].as_mut();
             let Some(socket) = socket.filter(|socket| socket.serial == id.serial) else {
                 continue;
