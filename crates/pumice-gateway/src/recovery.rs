@@ -43,10 +43,10 @@ pub(crate) struct RecoveryId {
     serial: u32,
 }
 
-/// The share of the limits that a queued packet takes.
-pub(crate) struct Reservation {
+/// A packet that is held without a recovery, and counts against the limits as if it had one.
+pub(crate) struct ParkedPacket {
     accounts: Accounts,
-    block_count: u32,
+    blocks: PacketQueue,
 }
 
 /// What grows in a storm and is released after it.
@@ -83,7 +83,7 @@ impl RecoveryTable {
         }
     }
 
-    /// The recoveries in progress, and the reservations.
+    /// The recoveries in progress, and the parked packets.
     pub fn len(&self) -> usize {
         self.recovery_quota.total_usage
     }
@@ -92,22 +92,16 @@ impl RecoveryTable {
         self.len() * 100 >= self.recovery_quota.limit * SHEDDING_PERCENT
     }
 
-    /// The packets that are held or have a reservation, and their memory.
-    pub fn count_packets(&self) -> (usize, usize) {
-        let reserved_count = self.len() - self.storage.recoveries.len();
-        (
-            reserved_count + self.storage.held_packets.get_packet_count(),
-            self.block_quota.total_usage * BLOCK_SIZE,
-        )
+    pub fn get_held_packets(&self) -> &HeldPackets {
+        &self.storage.held_packets
     }
 
-    /// Charges a `packet` that waits outside the table as if it had a recovery.
-    pub fn reserve(
+    pub fn park_packet(
         &mut self,
         holder_id: EndpointId,
         source: &Source,
         packet: &Packet<'_>,
-    ) -> Result<Reservation, DropReason> {
+    ) -> Result<ParkedPacket, DropReason> {
         let accounts = self.get_accounts(holder_id, source);
         let block_count = HeldPackets::count_blocks(packet.as_bytes());
         if !self.recovery_quota.try_charge(accounts, 1) {
@@ -117,15 +111,25 @@ impl RecoveryTable {
             self.recovery_quota.refund(accounts, 1);
             return Err(DropReason::HoldFull);
         }
-        Ok(Reservation {
-            accounts,
-            block_count,
-        })
+        let mut blocks = PacketQueue::default();
+        (self.storage.held_packets).push(&mut blocks, packet.as_bytes());
+        Ok(ParkedPacket { accounts, blocks })
     }
 
-    pub fn release(&mut self, reservation: Reservation) {
-        self.recovery_quota.refund(reservation.accounts, 1);
-        (self.block_quota).refund(reservation.accounts, reservation.block_count);
+    /// Starts to load `packet`.
+    pub fn prefetch_packet(&self, packet: &ParkedPacket) {
+        self.storage.held_packets.prefetch_queue(&packet.blocks);
+    }
+
+    /// Moves `packet` to the end of `output`.
+    pub fn unpark_packet(&mut self, mut packet: ParkedPacket, output: &mut Vec<u8>) {
+        self.refund_quotas(packet.accounts, &packet.blocks);
+        self.storage.held_packets.pop(&mut packet.blocks, output);
+    }
+
+    fn refund_quotas(&mut self, accounts: Accounts, packets: &PacketQueue) {
+        self.recovery_quota.refund(accounts, 1);
+        self.block_quota.refund(accounts, packets.block_count);
     }
 
     fn get_accounts(&self, holder_id: EndpointId, source: &Source) -> Accounts {
@@ -222,10 +226,7 @@ impl RecoveryTable {
         {
             entry.remove();
         }
-        self.release(Reservation {
-            accounts: recovery.accounts,
-            block_count: recovery.packets.block_count,
-        });
+        self.refund_quotas(recovery.accounts, &recovery.packets);
         Some(recovery)
     }
 
@@ -303,14 +304,14 @@ impl RecoveryTable {
     pub fn get_deadline(&self) -> Option<Instant> {
         match self.storage.timers.peek() {
             Some(&Reverse((deadline, _))) if !self.storage.recoveries.is_empty() => Some(deadline),
-            _ => self.storage.release_at,
+            _ => self.storage.release_at.filter(|_| self.len() == 0),
         }
     }
 
     /// Takes one recovery whose timer is due.
     pub fn poll_expired(&mut self, now: Instant) -> Option<RecoveryId> {
         self.discard_stale_timers();
-        if self.storage.recoveries.is_empty()
+        if self.len() == 0
             && self
                 .storage
                 .release_at

@@ -80,6 +80,7 @@ struct WorkerState {
     scheduler: Scheduler<Request>,
     /// Reused for the requests on their way out of the scheduler.
     run: Vec<Entry<Request>>,
+    queued_packet_buffer: Vec<u8>,
     digests: DigestSet,
     rate_meter: RateMeter,
     admission: AdmissionController,
@@ -124,6 +125,7 @@ impl Worker {
             cache: SessionCache::new(cache_capacity, config.cache_idle_timeout, seed),
             scheduler: Scheduler::new(config.initial_query_window, 2 * config.max_endpoint_count),
             run: Vec::new(),
+            queued_packet_buffer: Vec::new(),
             digests: DigestSet::new(seed),
             rate_meter,
             admission: AdmissionController::new(config.initial_query_window / 4),
@@ -242,8 +244,8 @@ impl Worker {
         self.state.scheduler.is_overloaded(now) || self.state.recoveries.is_nearly_full()
     }
 
-    /// Makes the worker refuse every new connection, for fault injection.
-    #[doc(hidden)]
+    /// Makes the worker refuse every new connection.
+    #[cfg(feature = "fault-injection")]
     pub fn set_refusing(&mut self, is_refusing: bool) {
         self.state.is_refusing = is_refusing;
     }
@@ -265,13 +267,13 @@ impl Worker {
 
     /// The current size of the tables. It takes time linear in the cache's shard count.
     pub fn get_gauges(&self) -> WorkerGauges {
-        let (packet_count, packet_bytes) = self.state.recoveries.count_packets();
+        let held_packets = self.state.recoveries.get_held_packets();
         WorkerGauges {
             cached_flow_count: self.state.cache.len(),
             cache_bytes: self.state.cache.get_allocated_bytes(),
             recovery_count: self.state.recoveries.len() + self.state.plain.lookups.len(),
-            held_packet_count: packet_count + self.state.plain.lookups.len(),
-            held_bytes: packet_bytes + self.state.plain.lookups.get_used_bytes(),
+            held_packet_count: held_packets.get_packet_count() + self.state.plain.lookups.len(),
+            held_bytes: held_packets.get_used_bytes() + self.state.plain.lookups.get_used_bytes(),
         }
     }
 

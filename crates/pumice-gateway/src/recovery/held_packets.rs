@@ -37,6 +37,10 @@ impl HeldPackets {
         self.packet_count
     }
 
+    pub fn get_used_bytes(&self) -> usize {
+        self.blocks.len() * BLOCK_SIZE
+    }
+
     /// Starts to load the first and the last block of `queue`.
     pub(super) fn prefetch_queue(&self, queue: &PacketQueue) {
         let indexes = [queue.first_index, queue.last_index];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_bytes};
+use pumice_memory::prefetch::BATCH_LENGTH;
 use pumice_wire::{EndpointId, Frame, Instant, Packet, RefuseReason, SessionId, TcpFlags};
 
 use super::Turn;
@@ -12,7 +12,7 @@ use super::placement::Failure;
 use super::queries::{can_send_notice, get_reply_credit};
 use crate::directory::Endpoint;
 use crate::record::{PacketKey, Side};
-use crate::recovery::{Purpose, Reservation, Source};
+use crate::recovery::{ParkedPacket, Purpose, Source};
 use crate::scheduler::{Class, Entry, Overdue, SYN_TIMEOUT};
 use crate::{DropReason, Event};
 
@@ -26,8 +26,7 @@ pub(super) enum Request {
         source: Source,
         session_id: SessionId,
         expects_notice: bool,
-        reservation: Reservation,
-        bytes: Box<[u8]>,
+        packet: ParkedPacket,
     },
     Syn(Box<Offer>),
 }
@@ -81,8 +80,7 @@ impl Turn<'_> {
             source: *source,
             session_id,
             expects_notice,
-            reservation: state.recoveries.reserve(holder_id, source, packet)?,
-            bytes: packet.as_bytes().into(),
+            packet: state.recoveries.park_packet(holder_id, source, packet)?,
         };
         state.digests.insert(digest);
         state.scheduler.enqueue(
@@ -167,9 +165,9 @@ impl Turn<'_> {
     fn prefetch_run(&self, run: &[Entry<Request>]) {
         let session_ids = run.iter().filter_map(|entry| match &entry.request {
             Request::Packet {
-                session_id, bytes, ..
+                session_id, packet, ..
             } => {
-                prefetch_bytes(&bytes[0], bytes.len());
+                self.state.recoveries.prefetch_packet(packet);
                 self.state.digests.prefetch(*session_id);
                 Some(*session_id)
             }
@@ -182,14 +180,13 @@ impl Turn<'_> {
     fn start_request(&mut self, entry: Entry<Request>) -> Result<(), DropReason> {
         self.state.digests.remove(entry.digest);
         match entry.request {
-            Request::Packet {
-                source,
-                reservation,
-                bytes,
-                ..
-            } => {
-                self.state.recoveries.release(reservation);
-                self.resume_packet(&source, &bytes, entry.arrived_at)
+            Request::Packet { source, packet, .. } => {
+                let mut bytes = std::mem::take(&mut self.state.queued_packet_buffer);
+                bytes.clear();
+                self.state.recoveries.unpark_packet(packet, &mut bytes);
+                let result = self.resume_packet(&source, &bytes, entry.arrived_at);
+                self.state.queued_packet_buffer = bytes;
+                result
             }
             Request::Syn(offer) => {
                 (self.start_offer(&offer)).or(Err(DropReason::ReceiverUnreachable))

@@ -205,13 +205,6 @@ fn refusals_name_their_reason() {
             create_refusal(reason)
         );
     }
-    gateway.worker.set_refusing(true);
-    assert_eq!(
-        gateway
-            .send_open(&device, 1, SERVICE)
-            .get_only_frame(&device),
-        create_refusal(RefuseReason::Overloaded)
-    );
 }
 
 #[test]
