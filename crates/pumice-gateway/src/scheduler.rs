@@ -25,6 +25,11 @@ const HOLDER_WINDOWS_PER_SHARED_WINDOW: u16 = 16;
 /// A queue delay that this many holders share is attributed to the gateway or its link.
 const RECENT_HOLDER_COUNT: usize = 8;
 
+/// This many queued SYNs are half a second of a worker's highest rate, and more than a storm defers.
+const OVERLOAD_SYN_COUNT: usize = 1 << 14;
+/// An overloaded worker keeps its queue of SYNs this short, so none draws `Queued` or is resent.
+const OVERLOAD_SYN_DELAY: Duration = Duration::from_millis(50);
+
 /// The scheduling weight of the class that holds replies. It serves the replies to two other classes, which
 /// each have a weight of 1.
 const REPLY_WEIGHT: usize = 3;
@@ -304,6 +309,18 @@ impl<T> Scheduler<T> {
         self.iter_ready_classes()
             .filter(|&class| class != Class::Syn)
             .max_by_key(|&class| self.get_queued_count(class))
+    }
+
+    /// Call it when a turn has started all that it can. Returns whether the next turn should refuse SYNs
+    /// on arrival, because too many wait for the worker or its link. That costs a tenth of a connection.
+    pub fn update_overload(&mut self, now: Instant) -> bool {
+        let syns = &self.backlogs[Class::Syn as usize];
+        let should_shed = (self.is_overloaded(now) || syns.queued_count >= OVERLOAD_SYN_COUNT)
+            && (syns.ready_holders.peek()).is_some_and(|item| now - item.0.0 >= OVERLOAD_SYN_DELAY);
+        if should_shed {
+            self.overloaded_until = self.overloaded_until.max(now + SYN_TIMEOUT / 4);
+        }
+        should_shed
     }
 
     /// Whether a SYN has just been refused for its wait.

@@ -99,6 +99,8 @@ struct WorkerState {
     recent_searches: rejection::RecentSearches,
     /// Limits the key exchanges with the hosts of groups.
     enrollment_budget: TokenBucket,
+    /// The latest result of [`Scheduler::update_overload`].
+    is_shedding: bool,
     is_refusing: bool,
 }
 
@@ -149,6 +151,7 @@ impl Worker {
             backend_retry_budget: TokenBucket::default(),
             recent_searches: Default::default(),
             enrollment_budget: TokenBucket::default(),
+            is_shedding: false,
             is_refusing: false,
         };
         Self { subscriber, state }

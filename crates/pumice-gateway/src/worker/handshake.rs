@@ -162,7 +162,7 @@ impl<'a> Turn<'a> {
         if !is_permitted {
             return Err(Failure::Refused(RefuseReason::Forbidden));
         }
-        if self.state.is_refusing || self.state.recoveries.is_nearly_full() {
+        if self.state.is_shedding || self.state.is_refusing || self.state.recoveries.is_nearly_full() {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         Ok(())

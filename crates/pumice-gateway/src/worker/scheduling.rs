@@ -153,6 +153,7 @@ impl Turn<'_> {
         let state = &mut *self.state;
         state.run = run;
         state.admission.finish_turn();
+        state.is_shedding = state.scheduler.update_overload(self.now);
         (state.rate_meter).record_turn(
             self.now,
             state
