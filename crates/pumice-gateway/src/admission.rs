@@ -1,15 +1,22 @@
 //! How much new work a worker starts: recoveries, exchanges of idle flows and connections.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant, SessionId};
 
-use crate::scheduler::{Class, SYN_TIMEOUT};
+use crate::scheduler::{Class, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
 
 /// A short connection brings about eight frames. So if a worker with unread input admits only one
 /// for this many frames, its sockets drain, while a bulk transfer sheds nothing.
 const FRAMES_PER_CONNECTION: u32 = 16;
+/// More queued SYNs than a storm defers. If the oldest has drawn `Queued` too, the worker starts to shed.
+const SHEDDING_SYN_COUNT: usize = 8192;
+/// Each refusal prolongs the shedding by this much, so it ends below 1,000 refusals a second.
+const SHEDDING_TIME_PER_REFUSAL: Duration = Duration::from_millis(1);
+/// The shedding ends at most this long after the overload.
+const MAX_SHEDDING_TIME: Duration = Duration::from_secs(1);
 
 /// Finishes the work that has begun before it starts more, and tracks the SYNs that hold a slot.
 pub(crate) struct AdmissionController {
@@ -18,6 +25,10 @@ pub(crate) struct AdmissionController {
     max_request_count: u32,
     /// `None` while the latest turn has left no input unread.
     frame_credit: Option<u32>,
+    /// Whether the latest turn has left SYNs that wait only for the worker or its link.
+    has_syn_backlog: bool,
+    /// Until then, a SYN that cannot start at once is refused.
+    shedding_until: Instant,
     /// From the first of the recently dropped SYN-ACKs until a second after the last.
     accept_drop_span: Range<Instant>,
     /// When each SYN that holds a slot was sent, and to whom.
@@ -33,6 +44,8 @@ impl AdmissionController {
             request_count: 0,
             max_request_count: max_request_count.max(1).into(),
             frame_credit: None,
+            has_syn_backlog: false,
+            shedding_until: Instant::ZERO,
             accept_drop_span: Instant::ZERO..Instant::ZERO,
             sent_syns: HashMap::new(),
             oldest_sent_at: Instant::ZERO,
@@ -50,6 +63,37 @@ impl AdmissionController {
 
     pub fn finish_turn(&mut self) {
         self.request_count = 0;
+    }
+
+    /// Records the `syn_count` SYNs that a turn has left queued. `oldest_at` is `None` if they all
+    /// wait for their acceptors.
+    pub fn record_syn_backlog(
+        &mut self,
+        now: Instant,
+        syn_count: usize,
+        oldest_at: Option<Instant>,
+    ) {
+        self.has_syn_backlog = oldest_at.is_some();
+        if syn_count >= SHEDDING_SYN_COUNT && now - oldest_at.unwrap_or(now) >= QUEUED_NOTICE_DELAY
+        {
+            self.shedding_until = now + MAX_SHEDDING_TIME;
+        }
+    }
+
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        now < self.shedding_until
+    }
+
+    /// Returns whether a new SYN must be refused before it is placed. In a lasting overload, queueing it
+    /// would cost several times as much, and dropping it would draw resends and probes.
+    pub fn try_shed_syn(&mut self, now: Instant) -> bool {
+        let should_shed =
+            self.is_shedding(now) && (self.has_syn_backlog || self.get_allowance(Class::Syn) == 0);
+        if should_shed {
+            self.shedding_until =
+                (self.shedding_until + SHEDDING_TIME_PER_REFUSAL).min(now + MAX_SHEDDING_TIME);
+        }
+        should_shed
     }
 
     #[inline]
@@ -158,6 +202,38 @@ mod tests {
         let expected = (get_instant(500), EndpointId(2));
         assert_eq!(admission.take_unanswered(get_instant(2500)), [expected]);
         assert_eq!(admission.get_deadline(), None);
+    }
+
+    #[test]
+    fn only_a_long_and_old_queue_starts_the_shedding() {
+        let now = get_instant(200);
+        for (syn_count, oldest_millis, expected) in [
+            (8192, Some(0), true),
+            (8191, Some(0), false),
+            (60_000, Some(1), false),
+            (60_000, None, false),
+        ] {
+            let mut admission = AdmissionController::new(256);
+            admission.record_syn_backlog(now, syn_count, oldest_millis.map(get_instant));
+            assert_eq!(admission.try_shed_syn(now), expected, "{syn_count}");
+        }
+    }
+
+    #[test]
+    fn shedding_refuses_only_the_excess_and_ends_when_that_is_rare() {
+        let mut admission = AdmissionController::new(1);
+        admission.record_syn_backlog(get_instant(200), 8192, Some(Instant::ZERO));
+        admission.record_syn_backlog(get_instant(200), 0, None);
+        assert!(!admission.try_shed_syn(get_instant(200)));
+        admission.charge_request(Class::Syn);
+        assert!((200..5000).all(|millis| admission.try_shed_syn(get_instant(millis))));
+        let rare_times = (5000..9000).step_by(100).map(get_instant);
+        assert_eq!(
+            rare_times
+                .filter(|&now| admission.try_shed_syn(now))
+                .count(),
+            11
+        );
     }
 
     #[test]

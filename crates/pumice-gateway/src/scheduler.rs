@@ -311,16 +311,9 @@ impl<T> Scheduler<T> {
             .max_by_key(|&class| self.get_queued_count(class))
     }
 
-    /// Call it when a turn has started all that it can. Returns whether the next turn should refuse SYNs
-    /// on arrival, because too many wait for the worker or its link. That costs a tenth of a connection.
-    pub fn update_overload(&mut self, now: Instant) -> bool {
-        let syns = &self.backlogs[Class::Syn as usize];
-        let should_shed = (self.is_overloaded(now) || syns.queued_count >= OVERLOAD_SYN_COUNT)
-            && (syns.ready_holders.peek()).is_some_and(|item| now - item.0.0 >= OVERLOAD_SYN_DELAY);
-        if should_shed {
-            self.overloaded_until = self.overloaded_until.max(now + SYN_TIMEOUT / 4);
-        }
-        should_shed
+    /// When the oldest SYN arrived, of those that wait only for the worker or its link.
+    pub fn get_oldest_syn_time(&self) -> Option<Instant> {
+        (self.backlogs[Class::Syn as usize].ready_holders.peek()).map(|item| item.0.0)
     }
 
     /// Whether a SYN has just been refused for its wait.

@@ -99,8 +99,6 @@ struct WorkerState {
     recent_searches: rejection::RecentSearches,
     /// Limits the key exchanges with the hosts of groups.
     enrollment_budget: TokenBucket,
-    /// The latest result of [`Scheduler::update_overload`].
-    is_shedding: bool,
     is_refusing: bool,
 }
 
@@ -151,7 +149,6 @@ impl Worker {
             backend_retry_budget: TokenBucket::default(),
             recent_searches: Default::default(),
             enrollment_budget: TokenBucket::default(),
-            is_shedding: false,
             is_refusing: false,
         };
         Self { subscriber, state }
@@ -244,7 +241,9 @@ impl Worker {
 
     /// Whether a lasting backlog makes the worker refuse some new connections.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.state.scheduler.is_overloaded(now) || self.state.recoveries.is_nearly_full()
+        self.state.scheduler.is_overloaded(now)
+            || self.state.admission.is_shedding(now)
+            || self.state.recoveries.is_nearly_full()
     }
 
     /// Makes the worker refuse every new connection.

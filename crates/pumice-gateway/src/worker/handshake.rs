@@ -127,7 +127,7 @@ impl<'a> Turn<'a> {
 
     /// The locator of the sender of a SYN, if it may open a flow with `tuple` now.
     fn admit_opener(
-        &self,
+        &mut self,
         input: &Input<'_>,
         tuple: Tuple,
         option: SessionOption,
@@ -143,7 +143,7 @@ impl<'a> Turn<'a> {
 
     /// `endpoint` is the opener if it is inside, and `claimed_id` is the identifier in its SYN.
     pub(super) fn check_admission(
-        &self,
+        &mut self,
         endpoint: Option<&Endpoint>,
         tuple: Tuple,
         claimed_id: EndpointId,
@@ -162,7 +162,10 @@ impl<'a> Turn<'a> {
         if !is_permitted {
             return Err(Failure::Refused(RefuseReason::Forbidden));
         }
-        if self.state.is_shedding || self.state.is_refusing || self.state.recoveries.is_nearly_full() {
+        if self.state.is_refusing
+            || self.state.recoveries.is_nearly_full()
+            || self.state.admission.try_shed_syn(self.now)
+        {
             return Err(Failure::Refused(RefuseReason::Overloaded));
         }
         Ok(())

@@ -31,7 +31,7 @@ impl Worker {
         opener_id: EndpointId,
         underlay_ip: IpAddr,
     ) -> Prediction {
-        let turn = self.start_turn(now);
+        let mut turn = self.start_turn(now);
         let endpoint = turn.snapshot.directory.get(opener_id);
         let opener = match endpoint {
             Some(endpoint) => endpoint.get_locator(),

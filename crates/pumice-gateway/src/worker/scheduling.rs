@@ -153,7 +153,11 @@ impl Turn<'_> {
         let state = &mut *self.state;
         state.run = run;
         state.admission.finish_turn();
-        state.is_shedding = state.scheduler.update_overload(self.now);
+        state.admission.record_syn_backlog(
+            self.now,
+            state.scheduler.get_queued_count(Class::Syn),
+            state.scheduler.get_oldest_syn_time(),
+        );
         (state.rate_meter).record_turn(
             self.now,
             state

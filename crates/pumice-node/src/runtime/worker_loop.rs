@@ -30,8 +30,8 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 /// budget they fit that of the next turns.
 const OPENING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 4;
 
-/// A ring gets this fraction of its class's budget. A worker may have only a quarter of its core beside the
-/// receive threads, and in a long turn its output would wait and its rings would overflow.
+/// A ring of established flows gets this fraction of its class's budget. A worker may have only a quarter of its
+/// core beside the receive threads, and in a long turn its output would wait and its rings would overflow.
 const RING_BUDGET_DIVISOR: usize = 8;
 /// The sessions of this many bundles fit the first-level cache. GRO makes a batch far longer.
 const PREFETCH_DATAGRAM_COUNT: usize = 32;
@@ -187,7 +187,9 @@ impl WorkerLoop {
                 work_budget = 1;
             }
             if let Some(rings) = &mut self.rings {
-                work_budget = work_budget.div_ceil(RING_BUDGET_DIVISOR);
+                if class != OPENING_CLASS {
+                    work_budget /= RING_BUDGET_DIVISOR;
+                }
                 has_input |= self
                     .io
                     .receive(&mut rings[class], work_budget, |now, batch| {
