@@ -239,6 +239,11 @@ impl Worker {
         self.state.scheduler.get_backlogged_class().is_some()
     }
 
+    /// Whether the worker refuses the SYNs that it cannot start at once.
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        self.state.admission.is_shedding(now)
+    }
+
     /// Whether a lasting backlog makes the worker refuse some new connections.
     pub fn is_overloaded(&self, now: Instant) -> bool {
         self.state.scheduler.is_overloaded(now)

@@ -169,8 +169,9 @@ impl WorkerLoop {
     }
 
     /// Serves the rings and the `readable` sockets, and returns whether more may be queued.
-    fn receive_input(&mut self, readable: &[bool]) -> io::Result<bool> {
+    fn receive_input(&mut self, now: Instant, readable: &[bool]) -> io::Result<bool> {
         let has_backlog = self.worker.has_backlog();
+        let is_shedding = self.worker.is_shedding(now);
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
         let mut handle = |plain_queue: Option<&mut PlainQueue>, now, batch: &ReceiveBatch| {
             handle_batch(
@@ -182,8 +183,11 @@ impl WorkerLoop {
             )
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
-            // While established flows wait, new connections get one batch.
-            if class == OPENING_CLASS && (has_input || has_backlog) {
+            if class == OPENING_CLASS && is_shedding {
+                // The opener of a dropped SYN sends about 15 more datagrams, and a refused one none.
+                work_budget = OUTSIDE_WORK_BUDGET;
+            } else if class == OPENING_CLASS && has_backlog {
+                // While established flows wait, new connections get one batch.
                 work_budget = 1;
             }
             if let Some(rings) = &mut self.rings {
@@ -232,7 +236,7 @@ impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
         let turn_start = read_clock();
-        let mut has_input = self.receive_input(&readable)?;
+        let mut has_input = self.receive_input(turn_start, &readable)?;
         if let Some(queue) = &mut self.plain_queue {
             has_input |= queue.receive_packets(&mut self.worker)?;
         }
