@@ -2,7 +2,7 @@
 //!
 //! Each request brings several more packets, so pacing requests paces all the work of a storm. The
 //! excess waits here, where a duplicate costs nothing, and not in a link or a socket, where it
-//! would delay established flows. `journal/deep-queue.md` has the measurements.
+//! would delay established flows. `journal/query-window.md` has the measurements.
 
 mod holder;
 mod window;
@@ -24,11 +24,6 @@ pub(crate) const SYN_TIMEOUT: Duration = Duration::from_secs(4);
 const HOLDER_WINDOWS_PER_SHARED_WINDOW: u16 = 16;
 /// A queue delay that this many holders share is attributed to the gateway or its link.
 const RECENT_HOLDER_COUNT: usize = 8;
-
-/// This many queued SYNs are half a second of a worker's highest rate, and more than a storm defers.
-const OVERLOAD_SYN_COUNT: usize = 1 << 14;
-/// An overloaded worker keeps its queue of SYNs this short, so none draws `Queued` or is resent.
-const OVERLOAD_SYN_DELAY: Duration = Duration::from_millis(50);
 
 /// The scheduling weight of the class that holds replies. It serves the replies to two other classes, which
 /// each have a weight of 1.
