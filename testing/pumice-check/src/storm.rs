@@ -1,12 +1,12 @@
 //! The cost of a storm: when counters are sampled, and the `storm` keys of the report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 
 use serde::{Deserialize, Serialize};
 
 use crate::checker::faults::{FaultIndex, Span};
-use crate::histogram::to_millis;
+use crate::histogram::{Histogram, to_millis};
 use crate::{
     BIN_WIDTH, Counter, Micros, NEVER, Operation, Role, SECOND, SampleRecord, Schedule, Summary,
     Target,
@@ -35,6 +35,10 @@ pub struct StormReport {
     /// From the storm's end to the end of the last 100 ms in which over 1% of the scheduled
     /// connections were not established within 1 s.
     pub admission_recovery_ms: f64,
+    /// The p99.9 of the bystanders that were due in the 2 s before the burst.
+    pub bystander_before_ms: f64,
+    /// The same for those that were due during the storm, or its first 2 s.
+    pub bystander_during_ms: f64,
 }
 
 /// The increases of all counters between two sample times.
@@ -76,6 +80,17 @@ impl Schedule {
             next_time = (times.filter(|&time| time > after)).fold(next_time, Micros::min);
         }
         next_time
+    }
+
+    /// Returns the timeline's bins within [`BASELINE_LENGTH`] of the start of a burst.
+    pub(crate) fn list_bins_near_bursts(&self) -> BTreeSet<u64> {
+        (self.events().iter())
+            .filter(|event| matches!(event.operation, Operation::Burst(_)))
+            .flat_map(|event| {
+                event.at.saturating_sub(BASELINE_LENGTH) / BIN_WIDTH
+                    ..(event.at + BASELINE_LENGTH).div_ceil(BIN_WIDTH)
+            })
+            .collect()
     }
 
     /// Returns the span that ends with the last gateway event up to the time of the burst
@@ -125,11 +140,24 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
     let last_unadmitted_bin =
         (summary.timeline.iter()).rfind(|(_, bin)| bin.admitted * 100 < bin.attempted * 99);
     let admitted_from = last_unadmitted_bin.map_or(0, |(index, _)| (index + 1) * BIN_WIDTH);
+    let compute_bystander_p999 = |start: Micros, end: Micros| {
+        let mut latencies = Histogram::default();
+        for (_, bin) in (summary.bystanders).range(start / BIN_WIDTH..end / BIN_WIDTH) {
+            latencies.merge(bin);
+        }
+        latencies.get_percentiles().p999
+    };
+    let bystander_end = (span.end.min(span.start + BASELINE_LENGTH)).next_multiple_of(BIN_WIDTH);
     StormReport {
         flows: burst.flow_count,
         gateway_cpu_us_per_flow: compute_excess(&sum_survivors),
         packets_per_flow: compute_excess(&|sample| sample.sent_packets),
         generator_lateness_ms: to_millis(burst.max_lateness),
         admission_recovery_ms: to_millis(admitted_from.saturating_sub(span.end)),
+        bystander_before_ms: compute_bystander_p999(
+            span.start.saturating_sub(BASELINE_LENGTH),
+            span.start,
+        ),
+        bystander_during_ms: compute_bystander_p999(span.start, bystander_end),
     }
 }

@@ -205,6 +205,8 @@ pub struct Summary {
     pub(crate) timeline: BTreeMap<u64, Bin>,
     /// By index into the schedule's events.
     pub(crate) bursts: BTreeMap<u32, BurstSummary>,
+    /// The latencies of bystanders near a burst, by the bin of their scheduled time.
+    pub(crate) bystanders: BTreeMap<u64, Histogram>,
     /// By sample time.
     pub(crate) samples: BTreeMap<Micros, Sample>,
     pub(crate) broken_flows: BTreeMap<FlowId, PromiseSet>,
@@ -226,6 +228,7 @@ impl Summary {
             log,
             timeline: BTreeMap::new(),
             bursts: BTreeMap::new(),
+            bystanders: BTreeMap::new(),
             samples: BTreeMap::new(),
             broken_flows: BTreeMap::new(),
             unlisted_violations: [0; 6],
@@ -326,6 +329,9 @@ impl Summary {
         }
         for (index, burst) in other.bursts {
             self.bursts.entry(index).or_default().merge(burst);
+        }
+        for (index, latencies) in other.bystanders {
+            self.bystanders.entry(index).or_default().merge(&latencies);
         }
         for (at, sample) in other.samples {
             self.samples.entry(at).or_default().merge(sample);

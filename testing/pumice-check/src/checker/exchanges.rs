@@ -3,7 +3,7 @@
 use super::losses::ClassifiedEnd;
 use super::{Checker, RECOVERY_BOUND};
 use crate::summary::BurstSummary;
-use crate::{ExchangeKind, ExchangeRecord, Promise, to_micros};
+use crate::{BIN_WIDTH, ExchangeKind, ExchangeRecord, Promise, to_micros};
 
 impl Checker<'_> {
     /// `exchanges` are in order of completion, unfinished ones last.
@@ -48,6 +48,10 @@ impl Checker<'_> {
                 bin.longest_stall = bin.longest_stall.max(latency);
             } else {
                 latencies.bystander.record(latency);
+                let bin = exchange.scheduled_at / BIN_WIDTH;
+                if self.bystander_bins.contains(&bin) {
+                    (self.summary.bystanders.entry(bin).or_default()).record(latency);
+                }
             }
         }
     }

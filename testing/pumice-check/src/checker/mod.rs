@@ -15,6 +15,8 @@ mod misdeliveries;
 mod recoveries;
 mod tuples;
 
+use std::collections::BTreeSet;
+
 use std::collections::HashMap;
 
 use faults::FaultIndex;
@@ -50,6 +52,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         is_single_host: history.log.host_count == 1,
         faults: &FaultIndex::new(&history.log),
         bursts: load::list_unconditional_bursts(&schedule),
+        bystander_bins: schedule.list_bins_near_bursts(),
         schedule: &schedule,
         drops: &history.drops,
         windows: &history.windows,
@@ -125,6 +128,8 @@ struct Checker<'a> {
     /// Sorted by flow and side.
     late_acknowledgements: &'a [LateAcknowledgementRecord],
     bursts: Vec<load::UnconditionalBurst<'a>>,
+    /// The keys that [`Summary::bystanders`] may have.
+    bystander_bins: BTreeSet<u64>,
     user_timeout: Micros,
     /// Whether every record of the run is in this history.
     is_single_host: bool,

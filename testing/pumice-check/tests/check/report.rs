@@ -149,6 +149,14 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
         .unwrap();
     let end = run.get_end(refused_flow, Side::Opener);
     (end.established_at, end.outcome) = (None, Outcome::Refused);
+    for (start_ms, latency_ms) in [(2000, 90), (4000, 30), (5000, 45), (5300, 90)] {
+        let bystander = (run.0.exchanges.iter_mut())
+            .find(|exchange| {
+                exchange.flow.class() == 1 && exchange.scheduled_at >= start_ms * MILLISECOND
+            })
+            .unwrap();
+        bystander.completed_at = Some(bystander.scheduled_at + latency_ms * MILLISECOND);
+    }
     let admitted_from_ms = (refused_at / MILLISECOND / 100 + 1) * 100;
     let expected = StormReport {
         flows: 1,
@@ -156,6 +164,8 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
         packets_per_flow: 4.0,
         generator_lateness_ms: 7.0,
         admission_recovery_ms: (admitted_from_ms - 5250) as f64,
+        bystander_before_ms: 30.0,
+        bystander_during_ms: 45.0,
     };
     assert_eq!(run.check_alone().storm, expected);
 }
