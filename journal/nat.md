@@ -114,9 +114,25 @@ The earlier 9.37 MB came from a window of 3 h, which held one TCP keepalive wher
 | Behind routers, the proof reaches another gateway than the held segment (P4). | 1 | The device resends there. Resending after every proof looped while proofs failed, so it does so only after the first. |
 | The checker took an optional probe for a segment that must end in a reset. | 1 | Its trace no longer says so. |
 
+## A gateway that `PathFailure` cannot reach
+
+Seed 4000138807, one of 100,000, lost a flow. The device's gateway was cut off for good from the backend *and* from its peer. It kept answering keepalives, and only it passed the NAT.
+That is the ordinary partition between two zones: both stay reachable from outside. Only the gateway knows which holders it has lost, and only the device knows which it needs.
+
+| option | verdict |
+|---|---|
+| An isolated gateway stops answering. | The last survivor of a zone looks the same, and its devices would never notice a rebinding. |
+| It marks its answers, and the device tries another gateway. | It misses a zone with two gateways, which still hear each other, and a gateway that restarts inside the partition. |
+| Each keepalive names one holder, in the unused field. | Free, but twelve holders take 336 s, and `user_timeout` is 120. |
+| Each keepalive names all holders. | 4.4 MB a month for twelve. |
+| The reply counts lapsed leases, and a change makes every flow probe. | One crashed backend would cost a recovery for every idle flow of the cluster. |
+| **The same counter, and a change makes the device name its holders once.** | Chosen. The gateway looks them up in its directory, and flows probe only if one has no lease. |
+
+The counter starts at a random value, which covers a restart, except for one in 65,536. Its two bytes raise the month from 8.74 to 9.13 MB over IPv4, and from 9.39 to 9.77 over IPv6.
+A lapse of an unrelated endpoint costs one more keepalive, about 100 bytes. A device whose own backend has crashed now probes that flow until the backend returns or the TCP keepalive ends the flow. That cost was not measured.
+`PathFailure` stays: where it gets through, a push takes 2 s instead of 36.
+
 ## Open
 
-- **Seed 4000138807 loses a flow,** one of 100,000. The device's gateway is cut off for good from the backend *and* from its peers, so `PathFailure` cannot reach it, and it keeps answering keepalives.
-  It could stop answering when it has lost its peers and an endpoint, but the last survivor of a zone looks the same, and its devices would then never notice a rebinding. Not built.
 - **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without. This was not measured again.
 - **The XDP program migrates nothing.** A challenged flow goes to a worker.

@@ -132,10 +132,15 @@ impl Link {
         }
     }
 
-    pub fn push_nat_keepalive(&mut self, target: Target, token: DatagramToken) {
+    pub fn push_nat_keepalive(&mut self, target: Target, token: DatagramToken, holder_ids: &[u8]) {
         let mut route = self.get_route(target);
         route.header.token = token;
-        (self.outbox).push_frame(&route, &Frame::NatKeepalive { address_hash: 0 });
+        let frame = Frame::NatKeepalive {
+            address_hash: 0,
+            lapse_counter: 0,
+            holder_ids,
+        };
+        self.outbox.push_frame(&route, &frame);
     }
 
     pub fn set_signing_key(&mut self, key: MacKey) {

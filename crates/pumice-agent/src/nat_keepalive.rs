@@ -34,6 +34,9 @@ pub(crate) struct NatKeepalive {
     pub probe_cursor: Option<u32>,
     /// The flow that last received a full segment, until it is checked for a stall.
     pub download: Option<FlowId>,
+    /// The gateway's `lapse_counter` when the idle flows' holders were last checked there. While it is
+    /// `None`, keepalives name those holders.
+    pub lapse_counter: Option<u16>,
     /// The hash of the address that the idle flows' backups name, if it is known.
     address_hash: Option<u32>,
     /// The keepalives since the last reply.
@@ -49,6 +52,7 @@ impl NatKeepalive {
         presence: NatPresence::Unknown,
         probe_cursor: None,
         download: None,
+        lapse_counter: None,
         address_hash: None,
         attempt_count: 0,
         is_confirmed: false,
@@ -77,6 +81,7 @@ impl NatKeepalive {
         self.presence = presence;
         if is_only_flow {
             (self.gateway, self.address_hash) = (gateway, Some(address_hash));
+            self.lapse_counter = None;
         } else if self.address_hash != Some(address_hash) {
             self.forget_mapping();
         }
@@ -85,7 +90,9 @@ impl NatKeepalive {
     /// Returns whether this keepalive may do without a reply, which is true of every second one. Over
     /// IPv6, a reply to each would take 11.7 MB a month.
     pub fn try_skip_reply(&mut self) -> bool {
-        std::mem::take(&mut self.is_confirmed) && self.address_hash.is_some()
+        std::mem::take(&mut self.is_confirmed)
+            && self.address_hash.is_some()
+            && self.lapse_counter.is_some()
     }
 
     pub fn is_awaiting_reply(&self) -> bool {

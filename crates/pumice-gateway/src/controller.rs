@@ -80,6 +80,8 @@ pub struct Controller {
     state: GatewayState,
     is_isolated: bool,
     first_lease_end: Instant,
+    lapse_counter: u16,
+    last_lease_check_at: Instant,
     heartbeat_period: Duration,
     /// As of the latest pass over the directory.
     leased_count: u32,
@@ -114,6 +116,7 @@ impl Controller {
             GatewayState::Ready
         };
         let first_lease_end = now + config.heartbeat_period * LEASE_PERIOD_COUNT;
+        let lapse_counter = seed_hasher.hash(&1u64) as u16;
         let key_reports = KeyReports::new(now, &policy.settings.keys);
         let mut controller = Self {
             publisher: Arc::new(Publisher::new(Snapshot {
@@ -127,6 +130,7 @@ impl Controller {
                 datagram_flags: DatagramFlags::empty(),
                 state,
                 first_lease_end,
+                lapse_counter,
             })),
             service_ids: collect_service_ids(&policy.settings),
             service_bytes: Default::default(),
@@ -151,6 +155,8 @@ impl Controller {
             state,
             is_isolated: false,
             first_lease_end,
+            lapse_counter,
+            last_lease_check_at: now,
             heartbeat_period: config.heartbeat_period,
             leased_count: 0,
             horizon: config.min_horizon,
@@ -335,6 +341,7 @@ impl Controller {
                 datagram_flags: flags,
                 state: self.state,
                 first_lease_end: self.first_lease_end,
+                lapse_counter: self.lapse_counter,
             });
         }
         &mut self.outbox

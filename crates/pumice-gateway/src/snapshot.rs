@@ -68,6 +68,8 @@ pub(crate) struct Snapshot {
     pub state: GatewayState,
     /// Until then, a missing backend may only be missing from this gateway's directory.
     pub first_lease_end: Instant,
+    /// Starts at a random value, and advances after any lease has lapsed.
+    pub lapse_counter: u16,
 }
 
 impl Snapshot {

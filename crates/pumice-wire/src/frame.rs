@@ -323,7 +323,14 @@ frames! {
     /// Device to gateway: keeps a NAT mapping open, and has no reply.
     NatRefresh = 33 {}
     /// Device to gateway, and back with the hash of the device's address as the gateway sees it.
-    NatKeepalive = 34 { address_hash: u32 }
+    NatKeepalive = 34 {
+        address_hash: u32,
+        /// Changes when the gateway restarts or any of its leases lapses. 0 from the device.
+        lapse_counter: u16,
+        /// Endpoint ids whose leases the device asks about. The reply to any has one: the first without
+        /// a lease, or [`EndpointId::OUTSIDE`] if all have one.
+        holder_ids: &'a [u8],
+    }
     /// Holder to any gateway, and on to `gateway`, which alone passes the device's NAT but which the
     /// holder cannot reach: send the device of `backup` an `Unreachable`.
     PathFailure = 35 { gateway: SocketAddr, backup: Backup<'a> }

@@ -194,9 +194,11 @@ impl Agent {
                 address,
                 ..
             } => self.echo_address_proof(arrival, (claim, tag), address),
-            Frame::NatKeepalive { address_hash } => {
-                self.handle_nat_keepalive(arrival, address_hash)
-            }
+            Frame::NatKeepalive {
+                address_hash,
+                lapse_counter,
+                holder_ids,
+            } => self.handle_nat_keepalive(arrival, address_hash, lapse_counter, holder_ids),
             Frame::Reset { session_id, cause } => {
                 self.handle_reset(arrival.now, session_id, cause, deliver)
             }

@@ -2,12 +2,16 @@
 //!
 //! Idle flows move to one gateway, so that one keepalive serves them all. When a reply shows another
 //! address or comes from another gateway, each flow probes its peer, and so migrates as an active one does.
-//! No flow probes before a reply, so an outage of any length starts no `user_timeout`.
+//! They also probe if that gateway has lost the lease of one of their holders, which may have no other
+//! way to reach the device. No flow probes before a reply, so an outage of any length starts no
+//! `user_timeout`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{DatagramToken, Frame, Instant, hash_underlay_address};
+use pumice_wire::codec::{Field, encode};
+use pumice_wire::{DatagramToken, EndpointId, Frame, Instant, hash_underlay_address};
 use rand::Rng;
 
 use super::input::DropReason;
@@ -25,6 +29,8 @@ const PROBE_BATCH_LENGTH: u32 = 256;
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval between checks for a download that has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most holders that one keepalive names. A host with more probes its flows instead.
+const MAX_HOLDER_COUNT: usize = 256;
 
 impl Agent {
     /// Sets the source of this host's datagrams, as its own routing table gives it. A host that is
@@ -174,12 +180,32 @@ impl Agent {
         if let Some(target) = self.get_keepalive_target(host_index, selector) {
             // An outside endpoint's incarnation is random, and is sent nowhere else.
             let token = DatagramToken(self.incarnation.0 ^ host_index);
-            self.io.link.push_nat_keepalive(target, token);
+            let holder_ids = self.encode_unchecked_holders(host_index);
+            self.io.link.push_nat_keepalive(target, token, &holder_ids);
             // The trace tells a load generator which device's address the keepalive has.
             if host_index != LOCAL_HOST {
                 (self.io.link).add_trace(self.flows[first_flow_index].token, false);
             }
         }
+    }
+
+    /// The holders of the host's flows, if the gateway must be asked for their leases. Behind routers
+    /// every gateway passes the NAT, so none is asked.
+    fn encode_unchecked_holders(&mut self, host_index: u32) -> Vec<u8> {
+        let host = &mut self.hosts[host_index as usize];
+        if host.nat.lapse_counter.is_some() || self.config.anycast.is_some() {
+            return Vec::new();
+        }
+        let indexes = host.flow_indexes.start..host.flow_indexes.end.min(self.flows.index_limit);
+        let holder_ids = BTreeSet::from_iter(indexes.filter_map(|index| {
+            let flow = self.flows.get_mut(index)?;
+            is_device_flow(flow, host_index).then_some(flow.peer_id)
+        }));
+        if holder_ids.len() > MAX_HOLDER_COUNT {
+            host.nat.forget_mapping();
+            return Vec::new();
+        }
+        holder_ids.iter().flat_map(encode).collect()
     }
 
     /// Records that the device's flow at `index` has received a full segment. If its mapping changes
@@ -264,6 +290,8 @@ impl Agent {
         &mut self,
         arrival: &Arrival,
         address_hash: u32,
+        lapse_counter: u16,
+        mut holder_ids: &[u8],
     ) -> Result<(), DropReason> {
         let (host_index, presence) = (
             self.incarnation.0 ^ arrival.header.token.0,
@@ -277,6 +305,7 @@ impl Agent {
         nat.download = None;
         self.record_gateway_heard_by_host(arrival, host_index, Evidence::None);
         let host = &mut self.hosts[host_index as usize];
+        let mut is_check_due = false;
         if self.config.anycast.is_none() {
             // A flow on a gateway that drains chooses another when it probes.
             let gateway = if host.gateways.is_usable(arrival.key) {
@@ -285,10 +314,24 @@ impl Agent {
                 GatewayKey::NONE
             };
             has_changed |= std::mem::replace(&mut host.nat.gateway, gateway) != gateway;
+            match EndpointId::read(&mut holder_ids) {
+                Ok(lapsed_id) => has_changed |= lapsed_id.is_inside(),
+                // The probes that follow a change test each holder themselves.
+                Err(_) => {
+                    is_check_due = !has_changed && host.nat.lapse_counter != Some(lapse_counter)
+                }
+            }
         }
+        let old_counter = std::mem::replace(
+            &mut host.nat.lapse_counter,
+            (!is_check_due).then_some(lapse_counter),
+        );
         if has_moved || presence == NatPresence::Present && has_changed {
             (host.nat.probe_cursor, host.nat.deadline) =
                 (Some(host.flow_indexes.start), arrival.now);
+            self.schedule_host(host_index);
+        } else if is_check_due && presence == NatPresence::Present && old_counter.is_some() {
+            host.nat.deadline = arrival.now;
             self.schedule_host(host_index);
         } else {
             self.restart_nat_timer(arrival.now, host_index);

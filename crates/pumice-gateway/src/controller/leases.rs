@@ -59,7 +59,8 @@ impl Controller {
     pub(super) fn check_leases(&mut self, now: Instant) {
         let (mut leased_count, mut lapsed_count, mut recently_lapsed_count) = (0, 0, 0);
         let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
-        let mut flow_count = 0;
+        let (mut flow_count, mut has_new_lapse) = (0, false);
+        let last_check_at = std::mem::replace(&mut self.last_lease_check_at, now);
         for (&endpoint_id, entry) in &mut self.registry.entries {
             let (period, lease_end) = (entry.report.period, entry.endpoint.lease_end.load());
             let is_recent = now - lease_end < period * LEASE_PERIOD_COUNT * LOST_LEASE_COUNT;
@@ -68,6 +69,7 @@ impl Controller {
                 EndpointState::Leased => leased_count += 1,
                 EndpointState::Lapsed => {
                     lapsed_count += 1;
+                    has_new_lapse |= lease_end >= last_check_at;
                     recently_lapsed_count += u32::from(is_recent);
                     // `challenge_count` is used instead of a deadline, because it does not advance while
                     // this gateway is paused.
@@ -103,6 +105,10 @@ impl Controller {
         }
         for endpoint_id in withdrawn_ids {
             self.registry.set_offers(endpoint_id, &[]);
+        }
+        if has_new_lapse {
+            self.lapse_counter = self.lapse_counter.wrapping_add(1);
+            self.is_snapshot_stale = true;
         }
         self.heartbeat_period = compute_period(leased_count).max(self.config.heartbeat_period);
         self.leased_count = leased_count;

@@ -160,7 +160,7 @@ impl<'a> Turn<'a> {
                 self.handle_path_failure(input, gateway, backup)
             }
             Frame::NatRefresh {} => Ok(()),
-            Frame::NatKeepalive { .. } => self.handle_nat_keepalive(input),
+            Frame::NatKeepalive { holder_ids, .. } => self.handle_nat_keepalive(input, holder_ids),
             Frame::Enroll {
                 request, claims, ..
             } => self.handle_enroll(input, &request, claims),

@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::codec::Field;
+use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    Datagram, DatagramFlags, DatagramHeader, FRAME_HEADER_LENGTH, Frame, GatewayState,
+    Datagram, DatagramFlags, DatagramHeader, EndpointId, FRAME_HEADER_LENGTH, Frame, GatewayState,
     HEADER_LENGTH, Heartbeat, Route, SessionFlags, get_datagram_limit, hash_underlay_address,
 };
 
@@ -36,9 +36,25 @@ impl<'a> Turn<'a> {
         )
     }
 
-    pub(super) fn handle_nat_keepalive(&mut self, input: &mut Input<'_>) -> Result<(), DropReason> {
-        let address_hash = hash_underlay_address(input.source.address);
-        self.send_bounded_reply(input, &Frame::NatKeepalive { address_hash })
+    pub(super) fn handle_nat_keepalive(
+        &mut self,
+        input: &mut Input<'_>,
+        mut holder_ids: &[u8],
+    ) -> Result<(), DropReason> {
+        let answer = match holder_ids {
+            [] => Vec::new(),
+            _ => {
+                let lapsed_id = std::iter::from_fn(|| EndpointId::read(&mut holder_ids).ok())
+                    .find(|&id| self.snapshot.directory.get_leased(self.now, id).is_none());
+                encode(&lapsed_id.unwrap_or(EndpointId::OUTSIDE))
+            }
+        };
+        let frame = Frame::NatKeepalive {
+            address_hash: hash_underlay_address(input.source.address),
+            lapse_counter: self.snapshot.lapse_counter,
+            holder_ids: &answer,
+        };
+        self.send_bounded_reply(input, &frame)
     }
 
     /// The list with the addresses at which the sender of `input` reaches the gateways.

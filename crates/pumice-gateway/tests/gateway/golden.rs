@@ -213,7 +213,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::AddressChallenge { session_id, segment_counter: AddressCounter(1), record_counter: address_counter, cookie: token },
         Frame::AddressProof { claim, tag: nonce.compute_proof_tag(&claim), address: Some(address), backup },
         Frame::NatRefresh {},
-        Frame::NatKeepalive { address_hash: hash_underlay_address(address) },
+        Frame::NatKeepalive { address_hash: hash_underlay_address(address), lapse_counter: 5, holder_ids: &[0, 0, 0, 7] },
         Frame::PathFailure { gateway: address, backup },
         Frame::SecretCheck { token },
         Frame::SecretMismatch { token, has_endpoints: true },

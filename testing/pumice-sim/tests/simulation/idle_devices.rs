@@ -1,6 +1,8 @@
 //! What keeps an idle device behind a NAT reachable, and what that costs.
 
-use pumice_sim::{FilterAction, Micros, Nat, NatKind, SECOND, SERVICE, SERVICE_V6, TestCluster};
+use pumice_sim::{
+    FilterAction, Micros, Nat, NatKind, ProcessId, SECOND, SERVICE, SERVICE_V6, TestCluster,
+};
 use pumice_wire::Frame;
 
 use crate::fixtures::*;
@@ -93,6 +95,66 @@ fn push_arrives_while_the_devices_gateway_is_cut_off_from_the_backend() {
             }
         }
     }
+}
+
+/// Cuts every link between a host of `first` and one of `second`, in both directions.
+fn partition_hosts(cluster: &mut TestCluster, first: &[ProcessId], second: &[ProcessId]) {
+    for &first in first {
+        for &second in second {
+            cluster.cut_link(first, second);
+            cluster.cut_link(second, first);
+        }
+    }
+}
+
+#[test]
+fn push_arrives_while_the_devices_gateway_is_cut_off_from_the_backend_and_its_peers() {
+    for (is_ipv6, max_delay) in [(false, MAX_PUSH_DELAY), (true, MAX_IPV6_PUSH_DELAY)] {
+        for kind in NatKind::ALL {
+            // The gateway is alone, or keeps a peer that is cut off too, or restarts and never sees the backend.
+            for (zone_size, is_restarted) in [(1, false), (2, false), (2, true)] {
+                let (mut cluster, mut others) = create_cluster_with_underlay::<4>(is_ipv6);
+                let connections = open_translated_flows(&mut cluster, kind, 3);
+                cluster.run_for(100 * SECOND);
+                let gateway = cluster.find_gateway(connections[0].opener).unwrap();
+                others.sort_by_key(|&other| other != gateway);
+                let (zone, others) = others.split_at(zone_size);
+                let others = [others, &[connections[0].acceptor.process]].concat();
+                partition_hosts(&mut cluster, zone, &others);
+                if is_restarted {
+                    cluster.restart_gateway(gateway);
+                }
+                for idle_time in [0, 600 * SECOND] {
+                    cluster.run_for(idle_time);
+                    let delay = measure_push(&mut cluster, &connections);
+                    assert!(
+                        delay <= max_delay,
+                        "{kind:?}, {is_ipv6}, {zone_size}, {is_restarted}, {idle_time}: {delay}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn lapse_of_another_backend_costs_one_keepalive_and_no_probe() {
+    let count_keepalives = |has_crash| {
+        let (mut cluster, _) = create_cluster::<2>();
+        open_translated_flows(&mut cluster, NatKind::Symmetric, 12);
+        let other_backend = cluster.add_backend(2);
+        cluster.run_for(100 * SECOND);
+        cluster.network.sent.clear();
+        if has_crash {
+            cluster.kill(other_backend);
+        }
+        cluster.run_for(280 * SECOND);
+        assert_eq!(count_packets(&cluster), 0);
+        count_frames(&cluster, |_, frame| {
+            matches!(frame, Frame::NatKeepalive { .. })
+        })
+    };
+    assert_eq!(count_keepalives(true), count_keepalives(false) + 2);
 }
 
 #[test]
