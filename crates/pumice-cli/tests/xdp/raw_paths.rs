@@ -106,6 +106,7 @@ fn datagrams_take_the_ring_and_the_socket_when_it_is_full() {
             raw_receive,
             "the handshake takes the rings"
         );
+        assert!(fixture.get_metric("xdp.queued_handshakes") >= ring_count);
         let datagram = fixture.encode(End::Backend, TcpFlags::ACK, &[7; 1000]);
         fixture.cluster.signal_gateway(0, Signal::STOP).unwrap();
         std::thread::sleep(Duration::from_millis(100));

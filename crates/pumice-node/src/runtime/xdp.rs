@@ -224,7 +224,15 @@ impl XdpPath {
             forwarded_count: read_counter(Outcome::Forwarded),
             counters: (Outcome::ALL.map(|(outcome, label)| ("xdp", label, read_counter(outcome))))
                 .into_iter()
-                .chain([("xdp", "raw_sent", self.raw_sent_count.load(Relaxed))])
+                .chain([
+                    ("xdp", "raw_sent", self.raw_sent_count.load(Relaxed)),
+                    // The name of `raw_received` in version 0.1.0.
+                    (
+                        "xdp",
+                        "queued_handshakes",
+                        read_counter(Outcome::RawReceived),
+                    ),
+                ])
                 .collect(),
             gauges: (gauges.map(|(label, value)| ("xdp", label, value as u64))).into(),
         }
