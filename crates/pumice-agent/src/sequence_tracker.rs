@@ -127,7 +127,7 @@ impl SequenceTracker {
             || received.acknowledgment.is_after(self.send_next)
         {
             self.flags.insert(Flags::SEQUENCES_PROVISIONAL);
-            // Whatever was awaited, this segment answers it.
+            // Sets `PROBING` so that `received` counts as the answer to any pending segment.
             self.flags.set(Flags::PROBING, self.is_answer_required());
             self.set_initial_sequence(received.acknowledgment);
         }

@@ -222,7 +222,7 @@ impl<K, V> Default for ShardedMap<K, V> {
 impl<K: Clone + Eq + Hash, V: Clone> ShardedMap<K, V> {
     #[inline]
     fn get_shard_index(key: &K) -> usize {
-        // The table in the shard uses the lowest and the highest bits.
+        // The shard's hash table uses the lowest and highest bits of the hash, so the index uses the middle ones.
         (FixedState::default().hash_one(key) >> 32) as usize % SHARD_COUNT
     }
 

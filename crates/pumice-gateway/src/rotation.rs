@@ -164,7 +164,7 @@ impl ClusterKeyReports {
             return vec![RotationBlocker::Unsettled];
         }
         let reports = reports.filter(|report| !coverage.shows_blockers_dead(report));
-        // Every gateway counts the same endpoints, so the counts do not add up.
+        // Every gateway counts the same endpoints, so the total is the maximum and not the sum.
         if let Some(count @ 1..) = reports.clone().map(|report| report.old_backup_count).max() {
             blockers.push(RotationBlocker::OldBackups(count));
         }

@@ -167,7 +167,7 @@ impl SessionCache {
         usage: Usage,
         select: impl Fn(Session) -> Option<T>,
     ) -> Option<T> {
-        // The first table is named, so that the lookup for each packet has no indirect call.
+        // `ipv4_table` is called directly, so that the lookup for each packet has no dynamic dispatch.
         (self.ipv4_table.touch(now, session_id, usage, &select)).or_else(|| {
             let mut offload_tables = self.offload_tables.iter_mut();
             (offload_tables.find_map(|table| table.touch(now, session_id, usage, &select)))

@@ -45,7 +45,7 @@ impl StateFile {
         let file = options.open(path).map_err(describe())?;
         match file.try_lock() {
             Err(TryLockError::Error(error)) => return Err(describe()(error)),
-            // Without a link, the previous holder has deleted the file since it was opened.
+            // An `nlink` of 0 means that the lock's previous owner has deleted the file since it was opened.
             Ok(()) if file.metadata().map_err(describe())?.nlink() > 0 => {}
             _ => return Err(TunError::StateFileLocked(path.to_owned())),
         }

@@ -101,7 +101,8 @@ impl Controller {
                 thresholds: heartbeat.thresholds.to_vec(),
             },
         };
-        // A delayed heartbeat dates its process so loosely that the counters would decide.
+        // A delayed heartbeat gives such wide `start_bounds` that the incarnations would be ordered by
+        // their counters, so the predecessor's stored bounds narrow them.
         if let Some((incarnation, start_bounds)) =
             (self.registry.entries.get(&endpoint_id)).and_then(|entry| entry.predecessor.as_ref())
             && *incarnation == claimant.incarnation

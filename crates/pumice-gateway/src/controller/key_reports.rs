@@ -160,7 +160,7 @@ impl Controller {
     fn build_key_report(&self, now: Instant) -> KeyReport {
         let keys = &self.policy.settings.keys;
         let sealing_key_id = self.key_reports.get_sealing_key_id();
-        // A backup that was sealed before the disagreement ended has arrived by then.
+        // Every backup sealed before `last_disagreement_at` has reached its holder by `settled_at`.
         let settled_at = self.key_reports.last_disagreement_at + self.get_lease_duration();
         let mut report = KeyReport {
             data_address: self.config.data_address,
@@ -283,7 +283,8 @@ impl Controller {
             .filter_map(|entry| entry.report.cluster_keys);
         (reports.arbiter).update(now, was_confirmed, &peers, endpoints);
         let agreement = match reports.arbiter.conflict {
-            // Each flow's inside end proves that a secret is in use. Of two, that may be the other one.
+            // The fallback key needs a cluster secret that is still in use. An inside endpoint's lease
+            // proves that only if this gateway has no `standby_secret`.
             Some(conflict) => KeyAgreement::Conflict {
                 has_fallback: matches!(conflict, KeyConflict::Retired(_))
                     && self.policy.settings.keys.standby_secret.is_none(),

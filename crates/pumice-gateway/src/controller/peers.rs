@@ -203,7 +203,8 @@ impl Controller {
         let gateways = self.peers.iter().chain([self.get_info()]).collect();
         let cluster_id = self.policy.settings.keys.get_cluster_id();
         let mut list = GatewayList::new(cluster_id, gateways);
-        // Where this gateway needs an advertised address, a member's data address is of no use outside.
+        // If this gateway has an `advertised_address`, data addresses are unreachable from outside, so a
+        // member without a report is omitted.
         let advertise = |gateway: &GatewayInfo| {
             let own_address = self.config.advertised_address;
             let address = match self.peers.reports.get(&gateway.data_address) {

@@ -338,7 +338,7 @@ impl Registry {
         if offers.clone().eq(entry.offers.iter().copied()) {
             return;
         }
-        // Slow start begins with this heartbeat or, for all that a cold gateway knows, with the process.
+        // Slow start begins at this heartbeat if `has_history`, and otherwise at the process's start.
         let ramp_start_micros = entry.report.start_bounds.end()
             + i128::from(entry.report.uptime_millis) * 1000 * i128::from(has_history);
         let mut old_keys = Vec::from_iter(entry.iter_keyed_offers().map(|(key, _)| key));

@@ -279,7 +279,7 @@ impl LookupTable {
         if let Some(delay) = delay {
             let min_delay = delay.min(progress.min_delay.unwrap_or(delay));
             progress.min_delay = Some(min_delay);
-            // A window that nothing waits for has not been tested.
+            // `window` grows only while `misses` is not empty, since otherwise it is not the limit.
             let window = match delay - min_delay < MAX_QUEUE_DELAY {
                 true => self.window + usize::from(self.misses.len() > 0),
                 false => self.window - 1,

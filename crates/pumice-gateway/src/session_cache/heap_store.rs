@@ -108,7 +108,7 @@ impl<L: Layout> SessionStore for HeapStore<L> {
     }
 
     fn prefetch_entries(&self, session_ids: &[SessionId]) {
-        // Each loop waits for one level of the store, for all sessions together.
+        // Each loop prefetches one level of indirection for all `session_ids`, so their cache misses overlap.
         if self.regions.iter().all(|entries| entries.len() == 0) {
             return;
         }

@@ -1,4 +1,4 @@
-//! One device that changes its address, its holder, a gateway's cache, and a stranger who sees and
+//! One device that changes its address, its holder, a gateway's cache, and an attacker who sees and
 //! replays every message after the handshake. Old backups in the network stand for other gateways' caches.
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use crate::{assert_counterexample, assert_properties};
 const MAX_COUNTER: u8 = 2;
 const MAX_MOVE_COUNT: u8 = 3;
 
-const NO_TAKEOVER: &str = "no backup names the stranger";
+const NO_TAKEOVER: &str = "no backup names the attacker";
 const HOLDER_IS_CURRENT: &str = "a device's segment hits only if the holder has its address";
 const CACHE_IS_CURRENT: &str = "a holder's segment hits only an entry with the holder's address";
 
@@ -64,11 +64,11 @@ enum Action {
     SendSegment,
     Evict,
     Deliver(Message),
-    /// The stranger sends the device's proof from its own address.
+    /// The attacker sends the device's proof from its own address.
     Replay(Version),
-    /// The stranger sends a proof of its own.
+    /// The attacker sends a proof of its own.
     Forge,
-    /// The stranger sends the device a challenge with its own cookie, and passes the answer on.
+    /// The attacker sends the device a challenge with its own cookie, and passes the answer on.
     RelayChallenge,
 }
 

@@ -1,4 +1,4 @@
-//! A stranger who has seen everything but the handshake tries to move a flow to its own address.
+//! An attacker who has seen everything but the handshake tries to move a flow to its own address.
 
 use pumice_gateway::{DropReason, Event};
 use pumice_sim::{Connection, Datagram, Nat, NatKind, ProcessId, SECOND, TestCluster};
@@ -7,7 +7,7 @@ use pumice_wire::{AddressClaim, AddressCounter, Backup, EndpointId, Frame, Nonce
 use super::{UNKNOWN_ADDRESS, copy_backup, count_bytes_to};
 use crate::fixtures::*;
 
-/// A flow whose device has migrated once, and the challenge that a copy of its segment has drawn for the stranger.
+/// A flow whose device has migrated once, and the challenge that a copy of its segment has drawn for the attacker.
 fn draw_challenge() -> (TestCluster, ProcessId, Connection, AddressClaim) {
     let mut cluster = TestCluster::new();
     let [gateway] = cluster.add_gateways();
@@ -48,7 +48,7 @@ fn draw_challenge() -> (TestCluster, ProcessId, Connection, AddressClaim) {
     (cluster, gateway, connection, claim)
 }
 
-/// A challenge with the stranger's cookie, for a segment that follows the device's one migration.
+/// A challenge with the attacker's cookie, for a segment that follows the device's one migration.
 fn build_challenge(claim: AddressClaim) -> Frame<'static> {
     Frame::AddressChallenge {
         session_id: claim.session_id,
@@ -131,11 +131,11 @@ fn device_proves_nothing_to_an_unknown_sender() {
     assert_eq!(list_proofs(&cluster).len(), 1);
 }
 
-/// A stranger that forwards both the challenge and the proof looks like a NAT, until the device is seen again.
+/// An attacker that forwards both the challenge and the proof looks like a NAT, until the device is seen again.
 #[test]
 fn device_undoes_a_forwarded_proof_by_itself() {
     let (mut cluster, gateway, connection, claim) = draw_challenge();
-    // The gateway drops the stranger's copy of the segment, which a proof would release.
+    // The gateway drops the attacker's copy of the segment, which a proof would release.
     cluster.run_for(SECOND);
     let (source, device) = (
         cluster.get_address(gateway),
