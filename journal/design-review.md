@@ -1,4 +1,4 @@
-# Review of the seal, migration and group keys
+# Review of the seal, migration, group keys and SYN cookies
 
 By a reader that wrote none of them, from the code at `6c7ac2c` and against the [trust model](../docs/guarantees.md#trust). It is a reading, not a proof or an outside audit.
 
@@ -38,3 +38,15 @@ The derivations are separated, edited claims give another key, and a host's keys
 - A rotation keeps `hash_secret`, the first cluster secret. Its thief can still pass the check of session ids, which bounds floods, and predict placement.
 
 The first two were [closed since](group-credentials.md#where-a-host-gets-its-keys), by a design that no second reader has seen. The third [stays](key-rotation.md#why-hash_secret-stays).
+
+## SYN cookies for plain peers
+
+By another such reader, from `plain/cookies.rs` at `47b70b6`. The construction is this project's own, with SipHash under a random key of each process as its only primitive.
+
+| question | answer |
+|---|---|
+| Can a blind sender open a flow? | It must match the 12-bit MAC and decrypt to an offset of exactly 1, in one of two epochs: 2^-26, as the manual says. It may choose the 5 option bits, but the MAC covers them. |
+| How often does a foreign segment veto a reset? | Two epochs, 2^-12 for the MAC and a half for the offset: 1 in 4,096 for each candidate. |
+| Are MAC and keystream separated? | Yes, by the `Option` in a message of fixed length. Both bind tuple and epoch, so a sender's own cookies reveal nothing about another tuple. |
+| Can a later segment open the flow? | Not within the first window, whose offsets are exact. A client can pass that window only after the flow has existed. |
+| Is a cookie accepted once? | **Not always.** A spent cookie was remembered for `user_timeout`, but is valid for up to 120 s. With a shorter timeout, a late duplicate could deliver a closed connection's request again. |

@@ -53,3 +53,15 @@ The same kind of reader, from the diffs.
 | Runs with cookies wait 120 s before the last exchange. | **Too wide.** No reset was ever checked while cookies were valid. | Accepted with a reservation. Only a flow whose query was vetoed is excused, but then for good, although its next segment should draw the RST. |
 
 `5ef4939` then removed the excuse for the inside end, and `0945cca` demands the RST again at the segment after a veto. Only a flow that times out before that segment is excused.
+
+## A third reading, to `47b70b6`
+
+By another reader that wrote none of the code, from the diffs and the checks as they stand.
+
+| change | verdict |
+|---|---|
+| `0945cca` and `1c152b7` together | The rule is right: nothing answers an RST. But **its eight seeds pass by an exemption, not by a fix**, and the manual states that exception to P5. The exemption was also wider than its reason: it took any error for a timeout, and any `Uncertain` answer for a cookie's veto, at any rate. |
+| `ec2cdc4` | Confirmed as above. Only the lost probe of a *live* gateway counts, for 0.5 s, and only for segments to a dead one. |
+| `63efdfb`: `endpoints_per_process` from 3,000 to 6,000, after the test had failed | Accepted with a reservation. Load, faults, timing and limits are unchanged, but the hosts get three threads for two, evenly. So the test no longer shows what a saturated backend does, where [those runs](group-credentials.md#under-the-checker) missed P4, P6 and once P1. The late segments behind P6 were not traced. |
+| `47b70b6`: the TUN tests' overheads from 123 and 143 to 127 and 147 | As strict. The priority token adds 4 bytes: 48 + 8 + 3 + 56 + 12 is 127, the manual's MSS of 1,165 less timestamps. The tests still demand equality and no fragment. They had been red since `4ecdd09`. |
+| `c625526`: the independent check waits for a plain peer with undelivered bytes | Accepted. It is still `Stalled` at the later end, and short messages keep their limit. A plain bulk flow, which has no limit on delay, may now finish up to `user_timeout` late and not 15 s. |
