@@ -86,6 +86,8 @@ impl HealthCheck {
 
     async fn probe_server(&self) -> io::Result<()> {
         let mut socket = self.address.connect_tcp(self.timeout).await?;
+        // A probe ends with a FIN, which servers do not log as an error.
+        socket2::SockRef::from(&socket).set_linger(None)?;
         socket.write_all(&self.preamble).await?;
         let Some(HttpPath(path)) = &self.http_path else {
             return Ok(());

@@ -21,6 +21,7 @@ pub struct HostAddress(String);
 
 impl HostAddress {
     /// Opens a kernel TCP connection to the first of the host's addresses that accepts one.
+    /// Its `SO_LINGER` is 0, so that the server sees a reset if this process is killed.
     pub(crate) async fn connect_tcp(&self, timeout: Duration) -> io::Result<TcpStream> {
         let connect = async {
             let mut result = Err(io::Error::other(format!("{self} has no address")));
@@ -44,6 +45,7 @@ async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     )?;
     // Without this from the start, a second urgent byte discards an unread first one.
     socket.set_out_of_band_inline(true)?;
+    socket.set_linger(Some(Duration::ZERO))?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}
@@ -213,6 +215,18 @@ mod tests {
             (&bytes[..], result.unwrap_err().kind()),
             (&b"ab"[..], io::ErrorKind::ConnectionReset)
         );
+    }
+
+    #[tokio::test]
+    async fn server_is_reset_if_the_socket_closes_during_the_connect() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (mut server, _) = tokio::select! {
+            biased;
+            _ = connect_address(listener.local_addr().unwrap()) => unreachable!(),
+            result = async { listener.accept() } => result.unwrap(),
+        };
+        let error = std::io::Read::read(&mut server, &mut [0]).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionReset);
     }
 
     #[tokio::test]
