@@ -3,6 +3,7 @@
 mod accept;
 mod ack_prompts;
 mod inbound;
+mod inherited_timeouts;
 mod lifecycle;
 mod outbound;
 
@@ -115,6 +116,7 @@ pub(super) struct Bridge {
     connections: Connections,
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
+    inherited_timeouts: inherited_timeouts::InheritedTimeouts,
     ack_timers: ack_prompts::AckTimers,
     /// The segments of the current datagram whose handling needs `agent`.
     deferred_segments: Vec<inbound::DeferredSegment>,
@@ -136,6 +138,7 @@ impl Bridge {
             inner_addresses,
             connections: Connections::default(),
             checks: BTreeSet::new(),
+            inherited_timeouts: Default::default(),
             ack_timers: ack_prompts::AckTimers::default(),
             deferred_segments: Vec::new(),
         }

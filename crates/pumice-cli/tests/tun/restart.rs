@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 
 use pumice_testbed::{Namespace, wait_until};
 
@@ -61,7 +62,7 @@ fn sockets_see_no_error_while_no_agent_runs() {
         }
     }
     // Longer than a lease, and several retransmission timeouts.
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(Duration::from_secs(4));
     agents[0].restart(&network.client);
     agents[1].restart(&network.backend);
     for (client, server) in &pairs {
@@ -103,6 +104,45 @@ fn restarted_agent_ends_the_backoff_of_its_sockets() {
         std::io::Read::read_exact(&mut &*client, &mut [0; 6]).unwrap();
         exchange_messages(client, server);
     }
+}
+
+#[test]
+fn restarted_agent_continues_the_user_timeout_of_unanswered_flows() {
+    const USER_TIMEOUT: Duration = Duration::from_secs(12);
+    let Some(network) = Network::start(&["ss"]) else {
+        return;
+    };
+    let config = std::fs::File::options()
+        .append(true)
+        .open(network.get_path("endpoint.toml"));
+    write!(config.unwrap(), "user_timeout = '{USER_TIMEOUT:?}'").unwrap();
+    let mut agents = network.start_agents();
+    let listener = network.listen();
+    let [(client, _server), (idle_client, idle_server)] =
+        [(); 2].map(|()| network.open_pair(&listener, SERVICE_IPV4));
+    exchange_messages(&idle_client, &idle_server);
+    wait_until("the idle flow's data is acknowledged", || {
+        !(network.client.run("ss -Htni") + &network.backend.run("ss -Htni")).contains("unacked:")
+    });
+    agents[1].process.kill();
+    let write_time = Instant::now();
+    (&client).write_all(b"unanswered").unwrap();
+    std::thread::sleep(USER_TIMEOUT / 2);
+    agents[0].restart(&network.client);
+    assert_reset(&client);
+    let elapsed = write_time.elapsed();
+    assert!(
+        (USER_TIMEOUT..USER_TIMEOUT * 3 / 2).contains(&elapsed),
+        "{elapsed:?}"
+    );
+
+    // A flow that is answered after the restart outlives its inherited deadline.
+    (&idle_server).write_all(b"queued").unwrap();
+    std::thread::sleep(USER_TIMEOUT / 2);
+    agents[1].restart(&network.backend);
+    std::io::Read::read_exact(&mut &idle_client, &mut [0; 6]).unwrap();
+    std::thread::sleep(USER_TIMEOUT * 3 / 4);
+    exchange_messages(&idle_client, &idle_server);
 }
 
 #[test]
@@ -243,7 +283,7 @@ fn restart_and_keep_idle(
         agents[index].restart([&network.client, &network.backend][index]);
     }
     // A restarted agent has seen no segment, and an unanswered keepalive would end its flow.
-    std::thread::sleep(std::time::Duration::from_secs(7));
+    std::thread::sleep(Duration::from_secs(7));
     pairs
         .iter()
         .for_each(|(client, server)| exchange_messages(server, client));
@@ -260,7 +300,7 @@ fn restored_flow_without_a_socket_frees_its_tuple_and_delays_no_drain() {
     exchange_messages(&client, &server);
     agent.process.kill();
     socket2::SockRef::from(&server)
-        .set_linger(Some(std::time::Duration::ZERO))
+        .set_linger(Some(Duration::ZERO))
         .unwrap();
     drop(server);
     agent.restart(&network.backend);

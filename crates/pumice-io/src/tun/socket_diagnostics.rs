@@ -1,6 +1,7 @@
 //! Which tuples have a TCP socket in the kernel (`sock_diag(7)`).
 
 use std::io;
+use std::time::Duration;
 
 use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_sock_diag::SockDiagMessage;
@@ -19,6 +20,11 @@ use super::netlink::Netlink;
 const NO_COOKIE: [u8; 8] = [u8::MAX; 8];
 /// The offsets of `tcpi_bytes_acked` and `tcpi_bytes_received` in `struct tcp_info`.
 const BYTE_COUNT_OFFSETS: [usize; 2] = [120, 128];
+/// The offsets of `tcpi_rto`, in microseconds, and of `tcpi_last_data_sent` and `tcpi_last_ack_recv`,
+/// in milliseconds.
+const TIME_OFFSETS: [usize; 3] = [8, 44, 56];
+/// The offset of `tcpi_retransmits`, the timeouts since the last acknowledged byte.
+const TIMEOUT_COUNT_OFFSET: usize = 2;
 /// The offset of `tcpi_backoff`.
 const BACKOFF_OFFSET: usize = 4;
 /// Each answer takes about 1 KiB of a receive buffer whose default size is 208 KiB.
@@ -45,6 +51,9 @@ pub struct SocketInfo {
     pub byte_counts: Option<(u64, u64)>,
     /// How often its retransmission timeout has doubled.
     pub backoff: u8,
+    /// A lower bound of the time since its oldest unacknowledged segment was first sent, during which
+    /// no ACK has arrived. It is `None` before the first retransmission timeout.
+    pub unanswered_duration: Option<Duration>,
 }
 
 /// Queries the TCP sockets of one network namespace. A tuple's source is its local end.
@@ -160,12 +169,24 @@ fn convert_response(socket: &InetResponse) -> SocketInfo {
             },
         },
         backoff: (tcp_info.and_then(|bytes| bytes.get(BACKOFF_OFFSET).copied())).unwrap_or(0),
+        unanswered_duration: tcp_info.and_then(|bytes| compute_unanswered_duration(bytes)),
         byte_counts: tcp_info.and_then(|bytes| {
             let [acknowledged, received] = BYTE_COUNT_OFFSETS
                 .map(|offset| Some(u64::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?)));
             acknowledged.zip(received)
         }),
     }
+}
+
+/// Sums the expired timeouts, each half of the next, and the time since the last retransmission.
+fn compute_unanswered_duration(tcp_info: &[u8]) -> Option<Duration> {
+    let [timeout_micros, send_age_millis, ack_age_millis] = TIME_OFFSETS
+        .map(|offset| Some(u32::from_ne_bytes(*tcp_info.get(offset..)?.first_chunk()?).into()));
+    let (timeout_micros, send_age_millis): (u64, u64) = timeout_micros.zip(send_age_millis)?;
+    let doubling_count = tcp_info[TIMEOUT_COUNT_OFFSET].min(tcp_info[BACKOFF_OFFSET]);
+    let expired_micros = timeout_micros - timeout_micros.unbounded_shr(doubling_count.into());
+    let millis = (expired_micros / 1000 + send_age_millis).min(ack_age_millis?);
+    (doubling_count > 0).then_some(Duration::from_millis(millis))
 }
 
 #[cfg(test)]

@@ -95,6 +95,7 @@ impl Bridge {
             tuple,
             byte_counts,
             backoff,
+            unanswered_duration,
         } in sockets
         {
             if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
@@ -102,6 +103,9 @@ impl Bridge {
                     continue;
                 };
                 connection.is_socket_unlisted = false;
+                if let Some(duration) = unanswered_duration {
+                    (self.inherited_timeouts).insert_flow(now, &self.agent, id, duration);
+                }
                 if let Some(byte_counts) = byte_counts {
                     let (send_unacknowledged, receive_next) =
                         connection.handshake.get_sequences(byte_counts);
@@ -218,6 +222,12 @@ impl Bridge {
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };
+        let deadline = match connection.stage {
+            Stage::Unconfirmed | Stage::Established => {
+                self.inherited_timeouts.get_deadline(&self.agent, id)
+            }
+            _ => Instant::MAX,
+        };
         let interval = match connection.stage {
             // The connection has changed since the lookup, and has another check.
             _ if connection.check_time != Instant::MAX => return,
@@ -235,6 +245,11 @@ impl Bridge {
             // An earlier process saw the close, or a part of it.
             Stage::Established if state == SocketState::TimeWait => {
                 return self.hold_connection(now, id, Stage::Closed, Ending::TimeWait);
+            }
+            _ if deadline <= now => {
+                connection.check_count = 0;
+                connection.reset_kernel(output);
+                return self.abort_connection(now, id);
             }
             Stage::Established if connection.needs_sequences() => {
                 // A reset makes a check due at once, so answering it with a request could loop.
@@ -257,7 +272,7 @@ impl Bridge {
             // The agent's own timeout ends a handshake.
             _ => return,
         };
-        self.schedule_check(id, now + interval);
+        self.schedule_check(id, deadline.min(now + interval));
     }
 
     /// Makes every check due, so that a drain does not wait for a flow whose socket has
@@ -331,6 +346,7 @@ impl Bridge {
     /// Removes a connection that has neither a slot nor a check.
     pub(super) fn remove_connection(&mut self, id: FlowId) {
         self.connections.remove(id);
+        self.inherited_timeouts.remove_flow(id);
         self.agent.remove_flow(id);
     }
 }
