@@ -71,7 +71,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [simulation](simulation.md) | How are whole clusters replayed from a seed? |
 | [model-check](model-check.md) | Are the handshake and the reset rules safe in every interleaving? |
 | [planted-faults](planted-faults.md) | Can the tests fail? |
-| [design-review](design-review.md) | Do the seal, the migration proof and group keys have design errors? |
+| [design-review](design-review.md) | Do the seal, the migration proof, group keys and SYN cookies have design errors? |
 | [test-review](test-review.md) | Are the changed fault tests as strict as before? |
 | [upgrade-trial](upgrade-trial.md) | What do flows see when the protocol version changes? |
 | [independent-check](independent-check.md) | Do the promises hold for a checker that shares no code? |

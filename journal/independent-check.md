@@ -263,8 +263,22 @@ The last two builds differ by one unrelated fix, so the clean run is partly luck
 |---|---|---|---|
 | loopback 6 | **Two live flows were reset.** | After a pause beyond a lease, a gateway registered a process that it had already fenced, 2 ms before its successor. | Fixed in `90061b1` |
 | loopback 5 | A message took 3.1 s, as in two earlier runs. | Probably its flow kept its backoff after a partition. | It took 69 ms at `15c7da1`. |
-| loopback 14, 22 | **A server read the end of an empty stream, not a reset.** | `serve` was killed as it connected. It set `SO_LINGER` only after the connect. | Open. No byte is lost. |
-| routed 7, 55 | Resets came up to 17 s after `user_timeout`. | A restarted TUN agent starts that timeout again. | Open. The manual now says so, and the check keeps its limit. |
+| loopback 14, 22 | **A server read the end of an empty stream, not a reset.** | `serve` was killed as it connected. It set `SO_LINGER` only after the connect. | Fixed: it is set before the connect. |
+| routed 7, 55 | Resets came up to 17 s after `user_timeout`. | A restarted TUN agent starts that timeout again. | Fixed, [below](#the-timeout-across-a-restart). |
 | routed 90 | A plain client took 7.6 s to repeat a segment. | Probably its 4 s handshake: the SYN-ACK echoed the first SYN's timestamp, which inflates the client's round-trip time. | That echo is fixed in `d72fda6`. |
 | routed 31, 51, 72 | A plain flow's message took 2.3 to 3.9 s beyond the retransmission that the check expects. | Unknown. The machine was starved, with gateways taking seconds to start, which may have raised Linux's timeout. | Open; the limit stays |
-| routed 67 | Three plain flows were unfinished. | Probably the check's own: it ended at about 48 s, and by calculation their next retransmission was due at 53 s. | `c625526` waits for a plain peer with undelivered bytes. No rule changed. It has had no second reader. |
+| routed 67 | Three plain flows were unfinished. | Probably the check's own: it ended at about 48 s, and by calculation their next retransmission was due at 53 s. | `c625526` waits for a plain peer with undelivered bytes. No rule changed. [Reviewed](test-review.md#a-third-reading). |
+
+### The timeout across a restart
+
+At `47b70b6`, 59 of 60 seeds passed at a load average of 80 to 160. Routed 55 failed again: a write at 19.6 s was reset at 73.0 s, which is `user_timeout` after its agent's restart at 28.0 s.
+
+| option | verdict |
+|---|---|
+| Write the start of each wait to the state file. | Rejected: a write on the packet path. |
+| `tcpi_last_ack_recv` alone | Rejected: it includes the idle time before the write, and would end live flows early. |
+| Sum the socket's expired retransmission timeouts, from `sock_diag` | Chosen. It is a lower bound, and costs nothing before a restart. |
+
+That time includes the agent's own downtime, so a flow keeps at least a quarter of `user_timeout` to get an answer. The 5 s that follow a pause would be too short for a search among 40 gateways.
+The bound is too low after two restarts, since the first undoes the backoff, and is missing behind the host's NAT. Those resets stay late.
+My first version covered only confirmed flows, and the new test, `restarted_agent_continues_the_user_timeout_of_unanswered_flows`, failed with the old 18 s for 12.

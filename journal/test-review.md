@@ -54,7 +54,7 @@ The same kind of reader, from the diffs.
 
 `5ef4939` then removed the excuse for the inside end, and `0945cca` demands the RST again at the segment after a veto. Only a flow that times out before that segment is excused.
 
-## A third reading, to `47b70b6`
+## A third reading
 
 By another reader that wrote none of the code, from the diffs and the checks as they stand.
 
@@ -65,3 +65,5 @@ By another reader that wrote none of the code, from the diffs and the checks as 
 | `63efdfb`: `endpoints_per_process` from 3,000 to 6,000, after the test had failed | Accepted with a reservation. Load, faults, timing and limits are unchanged, but the hosts get three threads for two, evenly. So the test no longer shows what a saturated backend does, where [those runs](group-credentials.md#under-the-checker) missed P4, P6 and once P1. The late segments behind P6 were not traced. |
 | `47b70b6`: the TUN tests' overheads from 123 and 143 to 127 and 147 | As strict. The priority token adds 4 bytes: 48 + 8 + 3 + 56 + 12 is 127, the manual's MSS of 1,165 less timestamps. The tests still demand equality and no fragment. They had been red since `4ecdd09`. |
 | `c625526`: the independent check waits for a plain peer with undelivered bytes | Accepted. It is still `Stalled` at the later end, and short messages keep their limit. A plain bulk flow, which has no limit on delay, may now finish up to `user_timeout` late and not 15 s. |
+| `467291d`: P4 judges no wait that begins after the peer has stopped; P5's short bound needs a successor with the same identifier | Accepted. Neither was promised, and each has a control that still fails. |
+| `467291d`: a lost or delayed first heartbeat counts as a lost probe | **Looser, and accepted.** P4 assumes that the survivor hears heartbeats. Like the rule for probes, it also excuses an endpoint that had another live gateway. Its three seeds were not fixed in the product. |

@@ -42,3 +42,15 @@ The first backend restored 84 to 100 flows from its old state file, and lost no 
 
 Four earlier runs to `6bb2ea9`, while the hypervisor took about half of the VM's CPU time, had stalls of 3.0 to 3.8 s and 38.4 s, and no failed TUN flow. One of them accounted for only 288 flows.
 The script's threads shared a counter without a lock, so it was corrected and all four were repeated.
+
+## Documented names of 0.1.0
+
+The builds of `a584a08` and `47b70b6` were compared, the new one on the old one's files.
+
+| what | method | missing |
+|---|---|---|
+| commands, flags and their defaults | every `--help`, 432 items | none |
+| configuration keys, scenarios | `config check` of the old template with every key enabled, and of every old scenario | none; three defaults changed |
+| JSON of the admin API, the commands and both logs | keys and types, from a running cluster | the event `miss_deferred`, which no page named |
+| metrics | 149 series, and the pages' names for XDP | that event, and `xdp.queued_handshakes`, which is restored as an alias |
+| the library | public items, by reading | `pumice::tun`, and fields of `ServeProxy`, `TunListener` and `EndpointConfig`. The changelog lacked them, and now has the steps. |
