@@ -132,6 +132,18 @@ The counter starts at a random value, which covers a restart, except for one in 
 A lapse of an unrelated endpoint costs one more keepalive, about 100 bytes. A device whose own backend has crashed now probes that flow until the backend returns or the TCP keepalive ends the flow. That cost was not measured.
 `PathFailure` stays: where it gets through, a push takes 2 s instead of 36.
 
+## Segments that overtake their proof
+
+Seed 4001119393 lost a flow to a second livelock. After a key rotation the device's backup no longer opens, so its proof needs two round trips to the holder. Its next segment needs one, for a query.
+The answer still had the old counter, so the gateway challenged again, and the device took that for a lost proof. Each migration made the holder repeat a segment, whose ACK drew the next challenge: a proof every 20 ms until `user_timeout`.
+
+| option | verdict |
+|---|---|
+| Prove again with the same counter. | Two addresses could share a counter, unless each flow stores its last cookie. |
+| Forward when the record names the source. | Data flows, but every segment costs a query and a migration. |
+| The gateway remembers proofs in flight. | Behind routers the proof may reach another gateway. |
+| **Answer such a challenge only after a timeout.** | Chosen. One bit, and a lost proof needed that timeout before too. |
+
 ## Open
 
 - **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without. This was not measured again.

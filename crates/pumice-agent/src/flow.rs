@@ -156,6 +156,8 @@ pub(crate) struct Flow {
     pub gateway_epoch: u32,
     /// The latest counter that this end has stored or claimed.
     pub address_counter: AddressCounter,
+    /// Whether this device has sent a proof since the flow's last timeout.
+    pub is_proof_recent: bool,
     pub return_path: ReturnPath,
     pub backup: StoredBackup,
 }
@@ -170,6 +172,7 @@ impl Flow {
             is_peer_connected: matches!(phase, Phase::Established),
             phase,
             is_suppressing_retransmissions: false,
+            is_proof_recent: false,
             tuple,
             session_id,
             peer_id: EndpointId::OUTSIDE,

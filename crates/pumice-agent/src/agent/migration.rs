@@ -32,6 +32,15 @@ impl Agent {
         if segment_counter != flow.address_counter {
             return Ok(());
         }
+        // The segment may have overtaken its proof, which takes longer if the holder must open the backup.
+        // Another proof would be overtaken in turn, so only a timeout shows that the last one was lost.
+        if segment_counter.is_after(record_counter) && flow.is_proof_recent {
+            if !flow.sequences.is_waiting() {
+                self.probe_path(now, self.flows[index].get_id(index));
+            }
+            return Ok(());
+        }
+        flow.is_proof_recent = true;
         flow.address_counter = segment_counter.get_next_after(record_counter);
         let claim = AddressClaim {
             session_id,

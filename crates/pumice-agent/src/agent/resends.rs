@@ -16,6 +16,7 @@ impl Agent {
     /// Handles the expired resend timer of the flow at `index`.
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
+        flow.is_proof_recent = false;
         if self.config.is_plain_peer {
             flow.sequences.cancel_confirmation();
             return flow
@@ -67,11 +68,15 @@ impl Agent {
         if is_steered && !is_first && reason != WaitReason::Queued {
             host.try_probe_unlisted_seeds(&mut self.io.get_prober(now, host_index));
             if host.try_search(now, flow.gateway, wait_start, self.config.user_timeout) {
+                let must_wait = !host.gateways.has_only_unready_gateways();
                 self.schedule_host(host_index);
-                self.back_off(now, index);
-                return self.flows[index].resend_timer.reason = WaitReason::Gateway;
+                if must_wait {
+                    self.back_off(now, index);
+                    return self.flows[index].resend_timer.reason = WaitReason::Gateway;
+                }
             }
         }
+        let (flow, host) = (&mut self.flows[index], &self.hosts[host_index as usize]);
         if reason == WaitReason::Gateway
             && host.gateways.heard_time > wait_start
             && !flow.is_opening()
@@ -203,7 +208,9 @@ impl Agent {
     /// Makes each flow of a host time out now, if it waits on a failed gateway and a better one is known.
     pub(super) fn expedite_waiting_flows(&mut self, now: Instant, host_index: u32) {
         let host = &self.hosts[host_index as usize];
-        if self.config.anycast.is_some() || !host.gateways.has_usable_gateway() {
+        let is_best_unready = host.gateways.has_only_unready_gateways();
+        if self.config.anycast.is_some() || !is_best_unready && !host.gateways.has_usable_gateway()
+        {
             return;
         }
         for index in Vec::from_iter(self.timers.iter_running(host.flow_indexes.clone())) {
@@ -216,7 +223,9 @@ impl Agent {
                     timer.reason,
                     WaitReason::Answer | WaitReason::Peer | WaitReason::Gateway
                 )
-                && (timer.timeout_count == 0 || gateways.heard_time > timer.wait_start)
+                && (timer.timeout_count == 0
+                    || is_best_unready
+                    || gateways.heard_time > timer.wait_start)
                 && (gateways.is_failed(flow.gateway)
                     || timer.reason == WaitReason::Gateway
                     || timer.timeout_count > 1
@@ -275,6 +284,15 @@ impl Agent {
         let may_be_storm = arrival.now - timer.wait_start < host.get_horizon();
         if flow.can_resend() && is_late && may_be_storm && !is_starting {
             return Ok(());
+        }
+        // The report may be a late duplicate. A probe's answer shows that the gateway runs, so that
+        // resends return to it instead of trying only dead ones.
+        if flow.can_resend()
+            && !host.gateways.is_heard_after(arrival.key, timer.wait_start)
+            && let Some(gateway) = host.gateways.get_list().find(arrival.key)
+            && self.config.anycast.is_none()
+        {
+            (self.io.get_prober(arrival.now, flow.host_index)).send_probe(gateway.address);
         }
         // Under overload every gateway may send `Unreachable`, so only the first moves the flow at once.
         // After that the resend timer moves it.

@@ -143,6 +143,11 @@ impl GatewayTable {
         (self.list.iter()).any(|gateway| self.get_class(gateway) == Class::Usable)
     }
 
+    /// Whether the best gateway is not ready. A starting one already recovers flows.
+    pub fn has_only_unready_gateways(&self) -> bool {
+        (self.list.iter().map(|gateway| self.get_class(gateway))).min() == Some(Class::NotReady)
+    }
+
     pub fn is_heard_after(&self, key: GatewayKey, time: Instant) -> bool {
         (self.find_entry(key)).is_some_and(|entry| entry.health.heard_time > time)
     }

@@ -168,13 +168,26 @@ impl<'a> Turn<'a> {
                 if let Some(holder) = self.snapshot.directory.get(holder_id)
                     && holder.get_locator() == absent_locator
                 {
+                    if holder.counter > named.counter {
+                        // The denial preceded the raise, so the holder is asked again.
+                        return self.repeat_recovery(id);
+                    }
                     holder
                         .required_counter
                         .fetch_max(named.counter.saturating_add(1), Ordering::Relaxed);
+                    return self.block_recovery(id, Event::DirectoryBehind);
                 }
                 self.fail_recovery(id, Event::DirectoryBehind);
             }
             _ => self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted),
+        }
+    }
+
+    /// Discards the holder's answer, and advances the recovery without it.
+    fn repeat_recovery(&mut self, id: RecoveryId) {
+        if let Some(recovery) = self.state.recoveries.get_mut(id) {
+            recovery.holder_answer = None;
+            self.advance_recovery(id);
         }
     }
 

@@ -16,6 +16,9 @@ use crate::{DropReason, Event};
 /// How long a holder in lease may answer nothing. `Unreachable` moves flows and so causes more
 /// misses, which must not happen to a holder that merely waits for a core.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+/// Behind routers the sender cannot leave a gateway that has lost its path to the holder. So that
+/// gateway relays after this much silence at most, which leaves a peer the rest of P4's 2 s.
+const MAX_RELAY_DELAY: Duration = Duration::from_secs(1);
 /// Below this, a holder that merely waits for a core would get every query twice.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
 /// A silent holder gets at least this many queries, since the worker itself may have been paused.
@@ -116,10 +119,14 @@ impl<'a> Turn<'a> {
         let timeout = Horizon::from_flags(self.get_datagram_flags())
             .as_duration()
             .max(SILENCE_TIMEOUT);
+        let silence_timeout = match self.find_relay(&recovery.source) {
+            Some(_) => timeout.min(MAX_RELAY_DELAY),
+            None => timeout,
+        };
         let shared_delay = self.state.scheduler.get_shared_delay();
         let timing = self.state.scheduler.get_timing(holder_id);
         let has_retried = recovery.phase == phase && recovery.query_count >= MIN_QUERY_COUNT;
-        if has_retried && now - timing.last_answer_at.max(start) >= timeout {
+        if has_retried && now - timing.last_answer_at.max(start) >= silence_timeout {
             timing.silent_at = now;
         }
         if recovery.started_at < timing.silent_at || has_retried && now - start >= timeout * 5 / 2 {
@@ -230,7 +237,12 @@ impl<'a> Turn<'a> {
             return;
         };
         recovery.set_phase(self.now, Phase::Blocked);
-        match self.now - recovery.blocked_at < BLOCKED_TIMEOUT {
+        // A holder is told to raise its counter at the next lease check, and needs a round trip for that.
+        let timeout = match event {
+            Event::DirectoryBehind => SILENCE_TIMEOUT,
+            _ => BLOCKED_TIMEOUT,
+        };
+        match self.now - recovery.blocked_at < timeout {
             true => recoveries.set_timer(id, self.now + POLL_INTERVAL),
             false => self.fail_recovery(id, event),
         }

@@ -15,6 +15,7 @@ mod overload;
 mod plain_failure_cases;
 mod plain_resets;
 mod plain_site;
+mod prompt_recovery;
 mod readiness;
 mod regressions;
 mod seeds;

@@ -1,0 +1,141 @@
+//! Overlapping faults under which a recovery or a reset was once late.
+
+use std::time::Duration;
+
+use pumice_agent::FlowError;
+use pumice_gateway::Secret;
+use pumice_sim::{FilterAction, NatKind, ProcessId, RuleId, SECOND, TestCluster};
+use pumice_wire::{Frame, Horizon, KeyId, ResetCause};
+
+use crate::fixtures::*;
+use crate::migration::{ROUND_TRIP, create_cluster, open_translated_flows};
+
+fn create_large_cluster<const COUNT: usize>(seed: u64) -> (TestCluster, [ProcessId; COUNT]) {
+    let mut cluster = TestCluster::with_seed(seed);
+    cluster.gateway_config.min_horizon = Horizon::from_duration(Duration::from_secs(2));
+    let gateways = cluster.add_gateways();
+    (cluster, gateways)
+}
+
+fn isolate_host(cluster: &mut TestCluster, process: ProcessId) -> RuleId {
+    let ip = cluster.get_address(process).ip();
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        [datagram.source.ip(), datagram.destination.ip()].contains(&ip)
+    })
+}
+
+fn count_unreachable(cluster: &TestCluster) -> usize {
+    count_frames(cluster, |_, frame| {
+        matches!(frame, Frame::Unreachable { .. })
+    })
+}
+
+#[test]
+fn gateway_holds_the_segment_until_a_successor_has_raised_its_counter() {
+    let (mut cluster, [gateway]) = create_large_cluster(0);
+    let connection = open_inbound_flow(&mut cluster);
+    cluster.run_for(SECOND);
+    cluster.kill(connection.acceptor.process);
+    cluster.restart_gateway(gateway);
+    cluster.wall_clock_millis -= 86_400_000;
+    cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    cluster.network.sent.clear();
+    let start = cluster.now();
+    cluster.send(connection.opener, b"request");
+    assert_eq!(
+        cluster.wait_for_error(connection.opener),
+        FlowError::Reset(ResetCause::PeerDeparted)
+    );
+    assert!(cluster.now() - start < SECOND / 2);
+    assert_eq!(count_unreachable(&cluster), 0);
+}
+
+#[test]
+fn gateway_behind_routers_relays_for_a_silent_holder_within_the_bound() {
+    let (mut cluster, [gateway, _]) = create_large_cluster(0);
+    Router::install(&mut cluster, gateway);
+    let connection = open_inbound_flow(&mut cluster);
+    cluster.run_for(SECOND);
+    clear_caches(&mut cluster, gateway);
+    cluster.cut_link(gateway, connection.acceptor.process);
+    let delay = transfer_all(&mut cluster, vec![(connection.opener, connection.acceptor)]);
+    assert!(delay < 3 * SECOND / 2, "{delay}");
+}
+
+#[test]
+fn waiting_flow_uses_the_only_gateway_while_it_is_starting() {
+    for seed in 0..20 {
+        let (mut cluster, [first, second]) = create_large_cluster(seed);
+        let connection = open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        cluster.kill(second);
+        // The restarted gateway waits 2 s for this peer's directory.
+        isolate_host(&mut cluster, first);
+        cluster.send(connection.opener, b"request");
+        cluster.run_for(SECOND / 2);
+        cluster.restart_gateway(second);
+        let delay = cluster.wait_until(|cluster| {
+            (cluster.find_acceptor(connection.opener))
+                .is_some_and(|end| cluster.get_flow(end).received.ends_with(b"request"))
+        });
+        assert!(delay < 2 * SECOND, "seed {seed}: {delay}");
+    }
+}
+
+#[test]
+fn flow_returns_to_the_only_gateway_after_its_unreachable() {
+    for seed in 0..20 {
+        let (mut cluster, [survivor, others @ ..]) = create_large_cluster::<4>(seed);
+        let connection = open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        for gateway in others {
+            isolate_host(&mut cluster, gateway);
+        }
+        let outage = cluster.cut_link(connection.acceptor.process, survivor);
+        cluster.restart_gateway(survivor);
+        cluster.network.sent.clear();
+        cluster.send(connection.opener, b"request");
+        cluster.wait_until(|cluster| count_unreachable(cluster) > 0);
+        cluster.network.remove_rule(outage);
+        let delay = cluster.wait_until(|cluster| {
+            (cluster.get_flow(connection.acceptor).received).ends_with(b"request")
+        });
+        assert!(delay < 2 * SECOND, "seed {seed}: {delay}");
+    }
+}
+
+#[test]
+fn segments_that_overtake_a_proof_cause_no_further_proof() {
+    let (mut cluster, [gateway]) = create_cluster();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    // With the handshake's key retired, a proof needs two round trips to the holder, and a query one.
+    let old_key_id = cluster.settings.keys.sealing_key_id;
+    let key_id = KeyId(old_key_id.0 + 1);
+    (cluster.settings.keys.sealing_keys).insert(key_id, Secret([7; 32]));
+    cluster.settings.keys.sealing_key_id = key_id;
+    for _ in 0..2 {
+        let settings = cluster.settings.clone();
+        let result = cluster.update_gateway(gateway, |gateway, now| {
+            gateway.controller.replace_settings(now, settings)
+        });
+        result.unwrap().unwrap();
+        cluster.run_for(5 * SECOND);
+        cluster.settings.keys.sealing_keys.remove(&old_key_id);
+    }
+    cluster.nats[0].clear_mappings();
+    cluster.network.sent.clear();
+    for _ in 0..100 {
+        cluster.send(connection.opener, &[1; 1200]);
+        cluster.send(connection.acceptor, &[2; 1200]);
+        cluster.run_for(ROUND_TRIP / 4);
+    }
+    cluster.run_for(10 * SECOND);
+    let proof_count = count_frames(&cluster, |_, frame| {
+        matches!(frame, Frame::AddressProof { address: None, .. })
+    });
+    assert_eq!(proof_count, 1);
+    for end in [connection.opener, connection.acceptor] {
+        assert!(cluster.get_flow(end).received.len() >= 120_000);
+    }
+}
