@@ -159,8 +159,13 @@ impl Checker<'_> {
                 kind: LossKind::PeerStopped(endpoint, stop.action),
                 started_at: loss.map_or(stop.started_at, |loss| loss.started_at),
                 finished_at: stop.finished_at,
-                // An earlier lifetime of a server may have been at an address that nothing holds now.
-                is_certain: loss.is_none() || peer.target.role != Role::Server,
+                // An earlier lifetime may have been at a server's address that nothing holds now, or have
+                // had an identifier that nothing answers for.
+                is_certain: loss.is_none_or(|earlier| {
+                    earlier.is_certain
+                        && peer.target.role != Role::Server
+                        && lifetime.start.action != Action::Replace
+                }),
             });
         }
         loss

@@ -1,7 +1,7 @@
 //! P4: the waits that it bounds, and the waivers that excuse them.
 
 use super::faults::Span;
-use super::losses::ClassifiedEnd;
+use super::losses::{ClassifiedEnd, LossKind};
 use super::{Checker, RECOVERY_BOUND};
 use crate::histogram::to_millis;
 use crate::{ExchangeRecord, GatewayPath, Micros, Promise, Role, Target, Waiver};
@@ -95,6 +95,14 @@ impl Checker<'_> {
     }
 
     fn check_wait(&mut self, end: &ClassifiedEnd, wait: Span, subject: &str) {
+        // A stopped peer answers nothing, although a late copy of its last answer may still end the wait.
+        if let Some(loss) = end.loss
+            && matches!(loss.kind, LossKind::PeerStopped(..))
+            && loss.is_certain
+            && loss.finished_at <= wait.start
+        {
+            return;
+        }
         let deadline = wait.start + self.get_round_trip(end) + RECOVERY_BOUND;
         if wait.end <= deadline {
             return;

@@ -169,6 +169,22 @@ fn p4_fails_just_above_two_seconds() {
 }
 
 #[test]
+fn p4_judges_no_wait_that_begins_after_the_peer_has_stopped() {
+    for (restart_millis, expected) in [(5000, &[][..]), (7300, &[P4])] {
+        let mut run = Run::new();
+        let stall = *run.add_stall(3 * SECOND);
+        run.add_fault(Action::Restart, BACKEND, restart_millis * MILLISECOND);
+        run.end_flow(Acceptor, Outcome::Died, restart_millis * MILLISECOND);
+        run.end_flow(Opener, Outcome::TimedOut, 20 * SECOND);
+        run.0.exchanges.push(ExchangeRecord {
+            side: Opener,
+            ..stall
+        });
+        run.assert_violations(expected);
+    }
+}
+
+#[test]
 fn p4_fails_for_a_recovery_that_never_completes() {
     let mut run = Run::new();
     let stall = run.add_stall(0);

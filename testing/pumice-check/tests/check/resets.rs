@@ -131,6 +131,25 @@ fn dropped_packet_extends_the_bound_to_user_timeout() {
 }
 
 #[test]
+fn opener_that_cannot_tell_its_holder_from_the_successor_needs_a_common_identifier() {
+    for (first, expected) in [(Action::Restart, &[P5][..]), (Action::Replace, &[])] {
+        let mut run = create_run_after(first);
+        run.add_fault(Action::Move, BACKEND, 4 * SECOND);
+        run.0
+            .ends
+            .retain(|end| (end.flow, end.side) != (Some(FLOW), Acceptor));
+        end_opener(&mut run, Outcome::Reset, 5000, 8000);
+        let opener = run.get_end(FLOW, Opener);
+        opener.established_at = Some(3050 * MILLISECOND);
+        opener.peer = Some(Peer {
+            target: BACKEND,
+            generation: None,
+        });
+        run.assert_violations(expected);
+    }
+}
+
+#[test]
 fn state_of_the_holder_at_the_next_packet_sets_the_bound() {
     for (first, second, expected) in [
         (Action::Kill, Action::Restart, &[P5][..]),

@@ -8,7 +8,8 @@ use pumice_check::{
     DropRecord, EndRecord, History, Micros, Operation, Role, SECOND, Steering, Target, Waiver,
     to_micros,
 };
-use pumice_wire::{Frame, SessionId};
+use pumice_wire::codec::Field;
+use pumice_wire::{Frame, Heartbeat, SessionId};
 use pumice_workload::Plan;
 
 use super::addresses::{get_host_address, is_control_datagram};
@@ -28,6 +29,8 @@ struct Loss {
     sessions: Vec<SessionId>,
     is_control: bool,
     is_probe: bool,
+    /// Whether it is a heartbeat without a nonce, with which an inside endpoint joins a gateway.
+    is_registration: bool,
 }
 
 impl Loss {
@@ -61,7 +64,14 @@ impl LossLog {
                     | Frame::List { .. }
             )
         };
+        let is_registration = |frame| match frame {
+            Frame::Heartbeat { mut body } => {
+                Heartbeat::read(&mut body).is_ok_and(|heartbeat| heartbeat.nonce.issued_micros == 0)
+            }
+            _ => false,
+        };
         self.losses.push(Loss {
+            is_registration: datagram.iter_frames().any(is_registration),
             span,
             source: datagram.source,
             destination: datagram.destination,
@@ -167,14 +177,16 @@ impl LossLog {
     }
 
     /// Yields those of `futile_sends`, which went to a dead gateway, that left just after the loss of
-    /// their sender's probe of a live one.
+    /// their sender's probe of a live one, or of its first heartbeat to one.
     fn iter_failed_searches(
         &self,
         futile_sends: &[(Micros, IpAddr, Vec<SessionId>)],
     ) -> impl Iterator<Item = (Micros, SessionId)> {
         let failed_searches = futile_sends.iter().filter(|(at, sender, _)| {
             (self.losses.iter()).any(|loss| {
-                loss.is_probe && loss.is_recent(*at, PROBE_MEMORY) && loss.has_host(*sender)
+                (loss.is_probe || loss.is_registration)
+                    && loss.is_recent(*at, PROBE_MEMORY)
+                    && loss.has_host(*sender)
             })
         });
         failed_searches.flat_map(|(at, _, sessions)| sessions.iter().map(|&id| (*at, id)))
