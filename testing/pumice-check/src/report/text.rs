@@ -56,13 +56,17 @@ impl Report {
             ),
         ];
         if let storm @ StormReport { flows: 1.., .. } = self.storm {
+            let costs = match (storm.gateway_cpu_us_per_flow, storm.packets_per_flow) {
+                (cpu_micros @ 0.0.., packet_count @ 0.0..) => {
+                    format!(
+                        "{cpu_micros:.1} µs of gateway CPU and {packet_count:.1} packets a flow"
+                    )
+                }
+                _ => "less load than before the fault".to_owned(),
+            };
             let text = format!(
-                "{:.1} µs of gateway CPU and {:.1} packets a flow, generator {:.0} ms late, \
-                 admission back after {:.0} ms",
-                storm.gateway_cpu_us_per_flow,
-                storm.packets_per_flow,
-                storm.generator_lateness_ms,
-                storm.admission_recovery_ms
+                "{costs}, generator {:.0} ms late, admission back after {:.0} ms",
+                storm.generator_lateness_ms, storm.admission_recovery_ms
             );
             figures.push(("storm", text));
         }
