@@ -4,6 +4,7 @@
 mod connect_limiter;
 mod gateway_health;
 mod gateway_table;
+mod queue_delay;
 mod resend_budget;
 mod resend_timer;
 mod search;
@@ -11,11 +12,14 @@ mod search;
 pub(crate) use connect_limiter::ConnectLimiter;
 pub(crate) use gateway_health::Evidence;
 pub(crate) use gateway_table::GatewayTable;
+pub(crate) use queue_delay::QueueDelay;
 pub(crate) use resend_budget::ResendBudget;
 pub(crate) use resend_timer::{
     BackoffInput, MIN_RESEND_INTERVAL, PathState, ResendTimer, TimeoutAction, WaitReason,
 };
-pub(crate) use search::{EARLY_PROBE_COUNT, Search};
+pub(crate) use search::{EARLY_PROBE_COUNT, Search, Silence};
 
 #[cfg(test)]
-mod tests;
+fn to_instant(millis: u64) -> pumice_wire::Instant {
+    pumice_wire::Instant::from_micros(millis * 1000)
+}

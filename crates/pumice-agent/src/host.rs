@@ -7,7 +7,7 @@ use std::time::Duration;
 use pumice_wire::{Horizon, Instant};
 
 use crate::discovery::{GatewayKey, GatewayList, ListFetch, Prober, RefreshTimer};
-use crate::failover::{ConnectLimiter, GatewayTable, MIN_RESEND_INTERVAL, Search};
+use crate::failover::{ConnectLimiter, GatewayTable, QueueDelay, Search, Silence};
 use crate::nat_keepalive::NatKeepalive;
 use crate::timer_queue::Timer;
 
@@ -23,8 +23,7 @@ pub(crate) const LOCAL_HOST: u32 = 0;
 pub(crate) struct Host {
     /// From the latest datagram of a gateway. `None` until one is heard.
     pub horizon: Option<Horizon>,
-    /// See [`Self::get_queue_delay`].
-    queue_delay_millis: u16,
+    pub queue_delay: QueueDelay,
     /// The worker count behind the anycast address, as last seen.
     pub anycast_lane_count: u8,
     /// The frames received from gateways, modulo 256.
@@ -34,8 +33,6 @@ pub(crate) struct Host {
     pub gateways: GatewayTable,
     pub search: Search,
     pub timer: Timer,
-    /// When a gateway last sent `Unreachable`. It postpones a search, but clears no suspicion.
-    pub report_time: Instant,
     next_seed_probe: Instant,
     pub refresh_timer: RefreshTimer,
     /// Contains the index of each of its flows.
@@ -49,14 +46,13 @@ impl Host {
     pub fn new(list: Arc<GatewayList>) -> Self {
         Self {
             horizon: None,
-            queue_delay_millis: 0,
+            queue_delay: QueueDelay::default(),
             anycast_lane_count: 0,
             frame_count: 0,
             is_flow_scan_due: false,
             gateways: GatewayTable::new(list),
             search: Search::IDLE,
             timer: Timer::STOPPED,
-            report_time: Instant::ZERO,
             next_seed_probe: Instant::ZERO,
             refresh_timer: RefreshTimer::STOPPED,
             flow_indexes: 0..u32::MAX,
@@ -78,16 +74,7 @@ impl Host {
     /// How long a silence may be a storm. A host that has heard no gateway assumes a large cluster.
     pub fn get_horizon(&self) -> Duration {
         let horizon = (self.horizon).map_or(8 * Horizon::MIN.as_duration(), Horizon::as_duration);
-        horizon.max(4 * self.get_queue_delay())
-    }
-
-    /// The delay of the latest request, or of a later answer that took less. It covers queues that no gateway sees.
-    pub fn get_queue_delay(&self) -> Duration {
-        Duration::from_millis(self.queue_delay_millis.into())
-    }
-
-    pub fn set_queue_delay(&mut self, delay: Duration) {
-        self.queue_delay_millis = delay.as_millis().try_into().unwrap_or(u16::MAX);
+        horizon.max(self.queue_delay.get_horizon())
     }
 
     #[inline]
@@ -115,27 +102,16 @@ impl Host {
         wait_start: Instant,
         user_timeout: Duration,
     ) -> bool {
-        let horizon = self.get_horizon();
-        let silence_start = (wait_start.max(self.gateways.heard_time)).max(self.report_time);
-        let max_interval = user_timeout.saturating_sub(now - wait_start) / 2;
-        let min_silence = match silence_start - wait_start {
-            // An overloaded cluster sheds new hosts' SYNs cheaply. Their probes would add load, so they
-            // search late.
-            _ if self.connect_limiter.is_first_handshake_pending() => user_timeout / 2,
-            Duration::ZERO => horizon
-                .min(4 * MIN_RESEND_INTERVAL)
-                .max(4 * self.get_queue_delay()),
-            // A gateway was heard after `wait_start`, so overload is more likely than a failure.
-            age => horizon.max(age),
+        let silence = Silence {
+            wait_start,
+            heard_time: self.gateways.heard_time,
+            horizon: self.get_horizon(),
+            queue_delay: self.queue_delay,
+            is_host_new: self.connect_limiter.is_first_handshake_pending(),
+            user_timeout,
         };
-        let is_due = now - silence_start >= min_silence.min(max_interval.max(horizon))
-            && self.search.is_due(now, max_interval);
-        if is_due {
-            let first_index =
-                (self.gateways.get_list()).partition_point(|other| other.key < gateway);
-            (self.search).start(now, first_index as u16, silence_start + horizon * 5 / 4);
-        }
-        is_due || self.search.has_early_round()
+        let first_index = (self.gateways.get_list()).partition_point(|other| other.key < gateway);
+        self.search.try_start(now, first_index as u16, silence) || self.search.has_early_round()
     }
 
     /// Probes the seeds that are not listed. Returns false if that was done within the shortest horizon.

@@ -289,7 +289,7 @@ async fn follow_credential(mut watcher: CredentialWatcher, path: Arc<DataPath>) 
 
 async fn follow_seeds(mut resolver: Resolver, path: Arc<DataPath>) {
     loop {
-        let seeds = resolver.wait_for_change().await;
+        let seeds = resolver.wait_for_change(None).await;
         path.update_bridge(&mut Output::default(), |bridge, now, _| {
             bridge.agent.set_seeds(now, &seeds)
         });

@@ -14,7 +14,7 @@ use pumice_io::{
     read_clock,
 };
 use pumice_wire::Instant;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Sleep;
 
 use crate::credential::CredentialWatcher;
@@ -52,6 +52,8 @@ pub(crate) struct Driver {
     timer_deadline: Instant,
     busy_poll: BusyPoll,
     address_monitor: AddressMonitor,
+    /// Lets the resolver look up the seeds again.
+    lookup_request: Arc<Notify>,
     wakers: Vec<Waker>,
     close_phase: ClosePhase,
     /// Its receivers see the channel close when the driver has ended.
@@ -80,6 +82,7 @@ impl Driver {
                 true => AddressMonitor::with_notifications(),
                 false => AddressMonitor::default(),
             },
+            lookup_request: Arc::default(),
             wakers: Vec::new(),
             close_phase: ClosePhase::Open,
             is_ready,
@@ -88,10 +91,10 @@ impl Driver {
 
     /// Runs until the endpoint has closed, or the cluster has fenced or revoked it.
     pub async fn run(mut self, mut resolver: Resolver, mut credential_watcher: CredentialWatcher) {
-        let state = self.state.clone();
+        let (state, lookup_request) = (self.state.clone(), self.lookup_request.clone());
         let update_seeds = async {
             loop {
-                let seeds = resolver.wait_for_change().await;
+                let seeds = resolver.wait_for_change(Some(&lookup_request)).await;
                 let mut state = state.lock();
                 state.stack.set_seeds(read_clock(), &seeds);
                 state.wake_driver();
@@ -141,6 +144,9 @@ impl Driver {
         let is_timer_due = now >= self.timer_deadline;
         if is_timer_due {
             state.stack.handle_timeout(now);
+            if state.stack.get_agent().may_need_new_seeds() {
+                self.lookup_request.notify_one();
+            }
         }
         state.dispatch_events(now, &mut self.wakers);
         let close_deadline = self.advance_lifecycle(&mut state, now);

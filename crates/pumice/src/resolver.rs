@@ -9,6 +9,8 @@ use std::{fmt, io};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// While a name has no address, as early in a boot, the delay between lookups doubles from this.
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -136,8 +138,9 @@ impl Resolver {
         self.get_addresses()
     }
 
-    /// Repeats the lookups every interval until they change, and returns the new addresses.
-    pub async fn wait_for_change(&mut self) -> Vec<SocketAddr> {
+    /// Repeats the lookups every interval until they change, and returns the new addresses. With
+    /// `lookup_request`, each lookup also waits for its notification, once every host has an address.
+    pub async fn wait_for_change(&mut self, lookup_request: Option<&Notify>) -> Vec<SocketAddr> {
         if (self.hosts.iter()).all(|(host, _)| host.0.parse::<SocketAddr>().is_ok()) {
             return std::future::pending().await;
         }
@@ -153,7 +156,11 @@ impl Resolver {
             false => self.interval,
         };
         loop {
-            tokio::time::sleep(delay.min(max_delay)).await;
+            let start = Instant::now();
+            if let Some(request) = lookup_request.filter(|_| is_resolved) {
+                request.notified().await;
+            }
+            tokio::time::sleep(delay.min(max_delay).saturating_sub(start.elapsed())).await;
             delay = delay.saturating_mul(2);
             let addresses = self.resolve().await;
             if addresses != previous_addresses {
@@ -230,11 +237,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn resolved_name_is_looked_up_again_only_on_request() {
+        let hosts = ["localhost:7400".parse().unwrap()];
+        let mut resolver = Resolver::new(&hosts, Duration::from_millis(1));
+        resolver.hosts[0].1 = vec!["127.0.0.9:7400".parse().unwrap()];
+        let request = Notify::new();
+        let mut change = std::pin::pin!(resolver.wait_for_change(Some(&request)));
+        let result = tokio::time::timeout(Duration::from_millis(100), &mut change).await;
+        assert!(result.is_err(), "{result:?}");
+        request.notify_one();
+        assert!(change.await.contains(&"127.0.0.1:7400".parse().unwrap()));
+    }
+
+    #[tokio::test]
     async fn changed_lookup_replaces_the_addresses_of_a_name() {
         let hosts = ["localhost:7400".parse().unwrap()];
         let mut resolver = Resolver::new(&hosts, Duration::from_millis(1));
         resolver.hosts[0].1 = vec!["127.0.0.9:7400".parse().unwrap()];
-        let addresses = resolver.wait_for_change().await;
+        let addresses = resolver.wait_for_change(None).await;
         assert!(addresses.contains(&"127.0.0.1:7400".parse().unwrap()));
         assert!(!addresses.contains(&"127.0.0.9:7400".parse().unwrap()));
     }

@@ -50,6 +50,16 @@ impl Agent {
         }
     }
 
+    /// Whether a DNS lookup of the seeds may be useful. An outside endpoint whose gateways answer
+    /// learns of every change from their list.
+    pub fn may_need_new_seeds(&self) -> bool {
+        let host = &self.hosts[LOCAL_HOST as usize];
+        self.registration.is_some()
+            || host.search.unanswered_since != Instant::MAX
+            || host.gateways.has_suspected_gateway()
+            || (self.io.seeds.iter()).any(|seed| !host.gateways.is_usable(seed.key))
+    }
+
     /// Asks a seed for the gateway list at once.
     pub fn refresh_gateways(&mut self, now: Instant) {
         self.set_refresh_deadline(LOCAL_HOST, now);
@@ -186,7 +196,7 @@ impl Agent {
         }
         let host = &mut self.hosts[host_index as usize];
         if host.gateways.add_round_trip_sample(arrival.now, age) {
-            host.set_queue_delay(age);
+            host.queue_delay.handle_probe_reply(age);
         }
         let evidence = Evidence::AliveSince(arrival.now - age);
         self.record_gateway_heard_by_host(arrival, host_index, evidence);

@@ -34,8 +34,8 @@ impl Agent {
         let (id, host_index) = (flow.get_id(index), flow.host_index);
         let (timer, host) = (&mut flow.resend_timer, &mut self.hosts[host_index as usize]);
         let (gateways, wait_start) = (&host.gateways, timer.wait_start);
-        // While gateways are heard, no flow times out before twice the host's measured queue delay.
-        let earliest_answer = wait_start + 2 * host.get_queue_delay();
+        // While gateways are heard, no flow times out before its answer can have passed the host's queue.
+        let earliest_answer = wait_start + host.queue_delay.get_timeout();
         if now < earliest_answer && gateways.heard_time > wait_start {
             return timer.set_deadline(earliest_answer + Duration::from_millis(1));
         }
@@ -141,7 +141,7 @@ impl Agent {
         };
         BackoffInput {
             horizon: host.get_horizon(),
-            queue_delay: host.get_queue_delay(),
+            queue_timeout: host.queue_delay.get_timeout(),
             user_timeout: self.config.user_timeout,
             idle_time: flow.sequences.get_idle_time(now),
             syn_attempt_count: flow.is_opening().then_some(attempt_count),
@@ -219,10 +219,7 @@ impl Agent {
                 && flow.host_index == host_index
                 && flow.can_resend()
                 && let timer = &mut flow.resend_timer
-                && matches!(
-                    timer.reason,
-                    WaitReason::Answer | WaitReason::Peer | WaitReason::Gateway
-                )
+                && timer.may_expedite()
                 && (timer.timeout_count == 0
                     || is_best_unready
                     || gateways.heard_time > timer.wait_start)
@@ -251,11 +248,6 @@ impl Agent {
         }
         flow.is_suppressing_retransmissions = true;
         self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
-        let flow = &mut self.flows[index];
-        let host = &self.hosts[flow.host_index as usize];
-        if !host.gateways.is_failed(arrival.key) {
-            (flow.gateway, flow.gateway_epoch) = (arrival.key, host.gateways.epoch);
-        }
         self.schedule_flow(index);
         Ok(())
     }
@@ -272,11 +264,7 @@ impl Agent {
             registration.expedite_heartbeat(arrival.now, arrival.key);
         }
         let flow = &mut self.flows[index];
-        let (host, timer) = (
-            &mut self.hosts[flow.host_index as usize],
-            &flow.resend_timer,
-        );
-        host.report_time = arrival.now;
+        let (host, timer) = (&self.hosts[flow.host_index as usize], &flow.resend_timer);
         let is_starting = arrival.header.flags.contains(DatagramFlags::NOT_READY);
         // A storm's queue can outlast the peer's lease at every gateway. Their reports then come
         // late, and a resend would only lengthen that queue.

@@ -180,7 +180,7 @@ impl Agent {
             let (was_late, was_deferred) =
                 (timer.timeout_count > 0, timer.reason == WaitReason::Budget);
             let host = &mut self.hosts[host_index as usize];
-            host.set_queue_delay(host.get_queue_delay().min(arrival.now - timer.wait_start));
+            (host.queue_delay).handle_answer(arrival.now - timer.wait_start);
             flow.handle_answer(arrival.now);
             if was_late {
                 // The last resend may have gone to a dead gateway while this one held an earlier copy.

@@ -77,3 +77,34 @@ impl ConnectLimiter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failover::to_instant;
+
+    /// Completes a handshake every 10 ms of `span_millis`, of which `late_percent` take 200 ms.
+    fn complete_handshakes(
+        limiter: &mut ConnectLimiter,
+        span_millis: std::ops::Range<u64>,
+        late_percent: u64,
+    ) -> bool {
+        for millis in span_millis.clone().step_by(10) {
+            let duration_millis = if millis % 100 < late_percent { 200 } else { 20 };
+            limiter.handle_completion(to_instant(millis), Duration::from_millis(duration_millis));
+        }
+        limiter.is_admitting(to_instant(span_millis.end))
+    }
+
+    #[test]
+    fn only_a_lasting_queue_limits_handshakes() {
+        let mut limiter = ConnectLimiter::UNLIMITED;
+        limiter.handshake_count = 200;
+        assert!(complete_handshakes(&mut limiter, 0..10_000, 30));
+        assert!(complete_handshakes(&mut limiter, 10_000..12_500, 100));
+        assert!(complete_handshakes(&mut limiter, 12_500..13_000, 0));
+        assert!(!complete_handshakes(&mut limiter, 13_000..17_000, 100));
+        assert!(limiter.is_admitting(to_instant(30_000)));
+        assert!(complete_handshakes(&mut limiter, 17_000..25_000, 0));
+    }
+}

@@ -103,3 +103,32 @@ impl GatewayHealth {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failover::to_instant;
+
+    #[test]
+    fn silent_gateway_gets_three_probes_and_only_new_evidence_clears_it() {
+        let (mut health, interval) = (GatewayHealth::UNKNOWN, Duration::from_millis(10));
+        let old_evidence = Evidence::AliveSince(to_instant(1));
+        health.handle_evidence(old_evidence);
+        for _ in 0..4 {
+            assert_eq!(health.get_deadline(), Instant::MAX);
+            health.handle_sent(to_instant(100), interval);
+        }
+        let probe_times =
+            (100..=140).filter(|&millis| health.poll_probe(to_instant(millis), interval));
+        assert_eq!(Vec::from_iter(probe_times), [110, 120, 130]);
+        for evidence in [
+            Evidence::None,
+            old_evidence,
+            Evidence::AliveSince(to_instant(130)),
+        ] {
+            assert!(health.is_suspected());
+            health.handle_evidence(evidence);
+        }
+        assert!(!health.is_suspected());
+    }
+}

@@ -148,6 +148,10 @@ impl GatewayTable {
         (self.list.iter().map(|gateway| self.get_class(gateway))).min() == Some(Class::NotReady)
     }
 
+    pub fn has_suspected_gateway(&self) -> bool {
+        (self.entries.iter()).any(|entry| entry.health.is_suspected())
+    }
+
     pub fn is_heard_after(&self, key: GatewayKey, time: Instant) -> bool {
         (self.find_entry(key)).is_some_and(|entry| entry.health.heard_time > time)
     }
@@ -326,5 +330,73 @@ impl GatewayTable {
                 _ => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failover::to_instant;
+
+    const FLOW_KEY: u32 = 0x1234_5678;
+
+    fn create_table(gateway_count: u8) -> GatewayTable {
+        let addresses = (0..gateway_count).map(|index| SocketAddr::from(([10, 0, 0, index], 7000)));
+        GatewayTable::new(Arc::new(addresses.map(Gateway::from_seed).collect()))
+    }
+
+    fn record_datagram(
+        table: &mut GatewayTable,
+        key: GatewayKey,
+        flags: DatagramFlags,
+        millis: u64,
+    ) {
+        let header = DatagramHeader {
+            flags,
+            ..DatagramHeader::default()
+        };
+        table.handle_heard(key, header, Evidence::AliveSince(to_instant(millis)));
+    }
+
+    #[test]
+    fn first_move_goes_to_the_second_choice_even_if_another_gateway_is_heard() {
+        let mut table = create_table(8);
+        let first = table.select_best(FLOW_KEY);
+        table.suspect_gateway(Instant::ZERO, first);
+        let second = table.select_best(FLOW_KEY);
+        let third = table.select_next(FLOW_KEY, second, 0, Instant::ZERO);
+        record_datagram(&mut table, third, DatagramFlags::empty(), 10);
+        let keys = [0, 1].map(|attempt| table.select_next(FLOW_KEY, first, attempt, Instant::ZERO));
+        assert_eq!(keys, [second, third]);
+        assert!(first != second && first != third && second != third);
+    }
+
+    #[test]
+    fn suspected_gateways_come_after_unready_ones_but_are_all_tried() {
+        let mut table = create_table(6);
+        table.suspect_all_gateways(Instant::ZERO);
+        let unready = table.get_list()[2].key;
+        record_datagram(&mut table, unready, DatagramFlags::NOT_READY, 10);
+        assert_eq!(table.select_best(FLOW_KEY), unready);
+        let mut keys = Vec::from_iter(
+            (0..17).map(|attempt| table.select_next(FLOW_KEY, unready, attempt, Instant::ZERO)),
+        );
+        assert_eq!(keys[..5], [unready; 5]);
+        keys.sort();
+        keys.dedup();
+        assert_eq!(keys.len(), 6);
+    }
+
+    #[test]
+    fn suspected_gateway_is_rechecked_at_doubling_intervals() {
+        let mut table = create_table(2);
+        table.suspect_gateway(Instant::ZERO, table.select_best(FLOW_KEY));
+        let mut probe_times = Vec::new();
+        for millis in 0..12_000 {
+            table.recheck_suspects(to_instant(millis), Duration::from_millis(100), |_| {
+                probe_times.push(millis)
+            });
+        }
+        assert_eq!(probe_times, [100, 200, 400, 800, 1600, 3200, 6400, 10_400]);
     }
 }

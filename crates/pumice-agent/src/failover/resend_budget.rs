@@ -64,3 +64,22 @@ impl<T> ResendBudget<T> {
         flow
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failover::to_instant;
+
+    #[test]
+    fn budget_defers_resends_until_a_token_returns() {
+        let mut budget = ResendBudget::new();
+        let spent_flows = (0..12).filter(|&flow| budget.try_spend(to_instant(1000), flow, 100));
+        assert_eq!(spent_flows.count(), 8);
+        assert!(budget.try_spend(to_instant(1000), 12, 64));
+        assert_eq!(budget.deadline, to_instant(1250));
+        let mut return_token = |()| budget.return_token(to_instant(1100), |flow| flow % 2 == 1);
+        assert_eq!([(); 2].map(&mut return_token), [Some(9), Some(11)]);
+        assert_eq!([(); 8].map(&mut return_token), [None; 8]);
+        assert!(budget.is_full() && budget.deadline == Instant::MAX);
+    }
+}

@@ -11,6 +11,18 @@ pub(crate) const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(250);
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(35);
 /// P4's bound. No estimate or backoff may leave a flow fewer than two resends within it.
 const RECOVERY_BOUND: Duration = Duration::from_secs(2);
+/// Half of [`RECOVERY_BOUND`]. It bounds the base timeout, and a longer silence starts a search.
+pub(super) const MAX_EARLY_SILENCE: Duration = Duration::from_secs(1);
+/// The longest interval that begins within [`MAX_EARLY_SILENCE`], so that a fourth resend meets P4.
+const MAX_EARLY_INTERVAL: Duration = Duration::from_micros(666_667);
+/// The interval of a SYN while it tries one gateway after another.
+const SYN_INTERVAL: Duration = Duration::from_millis(500);
+/// A flow waits this multiple of the delay that it has observed: a silence, a hold time or a queue.
+pub(super) const BACKOFF_FACTOR: u32 = 2;
+/// Beyond the horizon, an interval is the silence divided by this.
+const OUTAGE_DIVISOR: u32 = 5;
+/// No interval exceeds `user_timeout` divided by this.
+const MIN_RESEND_COUNT: u32 = 12;
 
 /// Why a flow waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,8 +65,8 @@ pub(crate) enum TimeoutAction {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BackoffInput {
     pub horizon: Duration,
-    /// The host's own, which no interval undercuts.
-    pub queue_delay: Duration,
+    /// That of the host's [`QueueDelay`](super::QueueDelay), which no interval undercuts.
+    pub queue_timeout: Duration,
     pub user_timeout: Duration,
     /// The time since the peer's last segment.
     pub idle_time: Duration,
@@ -88,12 +100,12 @@ impl ResendTimer {
     /// Begins a wait that times out after the base timeout.
     #[inline]
     pub fn restart(&mut self, now: Instant) {
-        (self.wait_start, self.reason) = (now, WaitReason::Answer);
-        (
-            self.timeout_count,
-            self.contact_millis,
-            self.is_sample_valid,
-        ) = (0, 0, false);
+        *self = Self {
+            wait_start: now,
+            round_trip_micros: self.round_trip_micros,
+            sample_count: self.sample_count,
+            ..Self::default()
+        };
         self.set_deadline(now + self.get_base_timeout());
     }
 
@@ -102,8 +114,9 @@ impl ResendTimer {
     pub fn get_base_timeout(&self) -> Duration {
         match u64::from(self.round_trip_micros) {
             0 => MIN_RESEND_INTERVAL,
-            micros => (Duration::from_micros(micros + micros / 2) + TIMEOUT_MARGIN)
-                .min(RECOVERY_BOUND / 2),
+            micros => {
+                (Duration::from_micros(micros + micros / 2) + TIMEOUT_MARGIN).min(MAX_EARLY_SILENCE)
+            }
         }
     }
 
@@ -122,6 +135,12 @@ impl ResendTimer {
         u32::try_from((time - self.wait_start).as_millis()).unwrap_or(u32::MAX)
     }
 
+    /// Whether the flow may leave a failed gateway before its deadline. A first move needs no token.
+    pub fn may_expedite(&self) -> bool {
+        let is_deferred = self.reason == WaitReason::Budget && self.timeout_count > 0;
+        !is_deferred && self.reason != WaitReason::Queued
+    }
+
     /// Leaves a segment that is sent at `now` the time for its answer or its `Queued`.
     pub fn postpone(&mut self, now: Instant) {
         self.is_sample_valid = false;
@@ -133,7 +152,7 @@ impl ResendTimer {
     /// little about the variance.
     pub fn handle_handshake(&mut self, now: Instant, duration: Duration) {
         self.is_sample_valid = true;
-        let deadline = now + (3 * duration).min(RECOVERY_BOUND / 2);
+        let deadline = now + (3 * duration).min(MAX_EARLY_SILENCE);
         self.set_deadline(deadline.max(self.get_deadline()));
     }
 
@@ -165,18 +184,19 @@ impl ResendTimer {
     }
 
     /// Counts a timeout and sets the next one. Intervals grow fast while the silence may be a storm,
-    /// which lasts about a horizon, and by a fifth in a longer outage.
+    /// which lasts about a horizon, and slowly in a longer outage.
     pub fn back_off(&mut self, now: Instant, input: BackoffInput) {
         let contact_time = self.wait_start + Duration::from_millis(self.contact_millis.into());
         let silence = (now - contact_time).min(input.idle_time);
-        let limit = |interval: Duration| interval.min(input.horizon).max(silence / 5);
+        let backoff = BACKOFF_FACTOR * silence;
+        let limit = |interval: Duration| interval.min(input.horizon).max(silence / OUTAGE_DIVISOR);
         let interval = match input.syn_attempt_count {
             Some(count) if usize::from(self.timeout_count) < count => {
-                input.horizon.min(RECOVERY_BOUND / 4)
+                input.horizon.min(SYN_INTERVAL)
             }
             Some(_) => limit(silence),
-            None if silence < RECOVERY_BOUND / 2 => limit((2 * silence).min(RECOVERY_BOUND / 3)),
-            None => limit(2 * silence),
+            None if silence < MAX_EARLY_SILENCE => limit(backoff.min(MAX_EARLY_INTERVAL)),
+            None => limit(backoff),
         };
         self.timeout_count = self.timeout_count.checked_add(1).unwrap_or(128);
         self.wait(now, WaitReason::Answer, interval, input);
@@ -192,28 +212,25 @@ impl ResendTimer {
     ) -> bool {
         let is_new = self.reason != WaitReason::Queued;
         if is_new {
-            let interval = (hold_time * 5 / 2).max((now - self.wait_start) * 3 / 2);
-            self.wait(
-                now,
-                WaitReason::Queued,
-                interval + self.get_base_timeout(),
-                input,
-            );
+            let backoff = BACKOFF_FACTOR * hold_time.max(now - self.wait_start);
+            let interval = backoff + self.get_base_timeout();
+            self.wait(now, WaitReason::Queued, interval, input);
         }
         is_new
     }
 
     /// Postpones the resend, because the host's budget has no token for it.
     pub fn defer(&mut self, now: Instant, input: BackoffInput) {
-        self.wait(now, WaitReason::Budget, 3 * (now - self.wait_start), input);
+        let interval = BACKOFF_FACTOR * (now - self.wait_start);
+        self.wait(now, WaitReason::Budget, interval, input);
     }
 
     /// Waits for `interval` less a jitter of up to a third, but so that several more resends precede `user_timeout`.
     fn wait(&mut self, now: Instant, reason: WaitReason, interval: Duration, input: BackoffInput) {
         let remaining_time = input.user_timeout.saturating_sub(now - self.wait_start);
-        let max_interval = (input.user_timeout / 12).min(remaining_time / 4);
-        let interval = interval.max(2 * input.queue_delay).min(max_interval);
-        let min_interval = (self.get_base_timeout()).clamp(MIN_RESEND_INTERVAL, RECOVERY_BOUND / 4);
+        let max_interval = (input.user_timeout / MIN_RESEND_COUNT).min(remaining_time / 4);
+        let interval = interval.max(input.queue_timeout).min(max_interval);
+        let min_interval = (self.get_base_timeout()).clamp(MIN_RESEND_INTERVAL, SYN_INTERVAL);
         let interval = (interval.mul_f32(1.0 - input.jitter / 3.0))
             .max(min_interval.mul_f32(1.0 + input.jitter / 8.0));
         (self.reason, self.is_sample_valid) = (reason, false);
@@ -262,5 +279,185 @@ impl ResendTimer {
             self.sample_count = self.sample_count.saturating_add(1);
         }
         self.restart(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failover::{EARLY_PROBE_COUNT, to_instant};
+
+    const USER_TIMEOUT: Duration = Duration::from_secs(120);
+
+    /// A timer with a round trip of 20 ms, whose wait began at time 0.
+    fn create_timer() -> ResendTimer {
+        let mut timer = ResendTimer::default();
+        add_sample(&mut timer, 20);
+        timer.restart(Instant::ZERO);
+        timer
+    }
+
+    fn build_input(horizon_millis: u64, jitter: f32) -> BackoffInput {
+        BackoffInput {
+            horizon: Duration::from_millis(horizon_millis),
+            user_timeout: USER_TIMEOUT,
+            queue_timeout: Duration::ZERO,
+            syn_attempt_count: None,
+            idle_time: Duration::MAX,
+            jitter,
+        }
+    }
+
+    fn run_next_timeout(timer: &mut ResendTimer, horizon_millis: u64, jitter: f32) -> u64 {
+        let now = timer.get_deadline();
+        timer.back_off(now, build_input(horizon_millis, jitter));
+        now.as_millis()
+    }
+
+    fn list_timeout_millis(horizon_millis: u64, jitter: f32) -> Vec<u64> {
+        let mut timer = create_timer();
+        std::iter::repeat_with(|| run_next_timeout(&mut timer, horizon_millis, jitter))
+            .take_while(|&millis| u128::from(millis) < USER_TIMEOUT.as_millis())
+            .collect()
+    }
+
+    #[test]
+    fn timeouts_are_spaced_and_fall_within_p4_and_just_before_user_timeout() {
+        for horizon_millis in [250, 2000, 32_000] {
+            for jitter in [0.0, 0.5, 0.999] {
+                let times = list_timeout_millis(horizon_millis, jitter);
+                assert_eq!(times[0], 65);
+                assert!(
+                    times.windows(2).all(|pair| pair[1] - pair[0] >= 249),
+                    "{times:?}"
+                );
+                assert!(times.len() < 70, "{times:?}");
+                assert!(
+                    times[3] < 1700 && times[times.len() - 3] > 118_000,
+                    "{times:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn longer_horizon_gives_fewer_timeouts() {
+        let counts = [250, 8000].map(|horizon_millis| {
+            list_timeout_millis(horizon_millis, 0.5).partition_point(|&millis| millis < 10_000)
+        });
+        assert!(counts[0] > counts[1], "{counts:?}");
+    }
+
+    #[test]
+    fn syn_tries_eleven_gateways_within_six_seconds_and_then_backs_off() {
+        let mut timer = ResendTimer::default();
+        timer.restart(Instant::ZERO);
+        let input = BackoffInput {
+            syn_attempt_count: Some(EARLY_PROBE_COUNT),
+            ..build_input(16_000, 0.0)
+        };
+        let times = [(); 13].map(|()| {
+            let now = timer.get_deadline();
+            timer.back_off(now, input);
+            now.as_millis()
+        });
+        assert_eq!(times[9..], [4750, 5250, 5750, 11_500]);
+    }
+
+    #[test]
+    fn flow_leaves_a_heard_gateway_only_after_a_resend() {
+        use TimeoutAction::*;
+        let mut timer = create_timer();
+        let select_actions = |timer: &mut ResendTimer, millis| {
+            [PathState::Heard, PathState::Silent, PathState::Failed]
+                .map(|path| timer.select_action(to_instant(millis), path, true))
+        };
+        assert_eq!(select_actions(&mut timer, 65), [Wait, Move, Move]);
+        assert_eq!(select_actions(&mut timer, 315), [Resend, Move, Move]);
+        timer.reason = WaitReason::Peer;
+        assert_eq!(select_actions(&mut timer, 65), [Wait, Wait, Move]);
+        run_next_timeout(&mut timer, 250, 0.0);
+        assert_eq!(select_actions(&mut timer, 510), [Move; 3]);
+        timer.reason = WaitReason::Gateway;
+        assert_eq!(select_actions(&mut timer, 510), [Resend, Move, Move]);
+        timer.reason = WaitReason::Queued;
+        assert_eq!(select_actions(&mut timer, 510), [Resend, Resend, Move]);
+    }
+
+    #[test]
+    fn queued_postpones_each_timeout_once_and_by_at_most_a_twelfth_of_user_timeout() {
+        for (hold_millis, expected_millis) in [(0, 965), (1000, 2365), (60_000, 10_300)] {
+            let (mut timer, hold_time) = (create_timer(), Duration::from_millis(hold_millis));
+            assert!(timer.handle_queued(to_instant(300), hold_time, build_input(250, 0.0)));
+            assert!(!timer.handle_queued(to_instant(400), hold_time, build_input(250, 0.0)));
+            assert!(timer.get_deadline().as_millis().abs_diff(expected_millis) <= 1);
+        }
+    }
+
+    #[test]
+    fn only_the_first_unreachable_or_that_of_a_starting_gateway_restarts_the_backoff() {
+        let mut timer = create_timer();
+        for (start_millis, is_starting, is_restarted) in [
+            (20_000, false, true),
+            (50_000, false, false),
+            (80_000, true, true),
+        ] {
+            let mut times = std::iter::repeat_with(|| run_next_timeout(&mut timer, 250, 0.5));
+            let now = to_instant(times.find(|&millis| millis > start_millis).unwrap());
+            timer.handle_unreachable(now, is_starting);
+            run_next_timeout(&mut timer, 250, 0.5);
+            assert_eq!(
+                timer.get_deadline() - now < Duration::from_secs(1),
+                is_restarted
+            );
+        }
+    }
+
+    /// Returns the base timeout after an answer that takes `millis`, with a resend if it is late.
+    fn add_sample(timer: &mut ResendTimer, millis: u64) -> u128 {
+        timer.restart(Instant::ZERO);
+        timer.is_sample_valid = true;
+        if timer.get_deadline() < to_instant(millis) {
+            run_next_timeout(timer, 250, 0.0);
+        }
+        timer.handle_answer(to_instant(millis));
+        timer.get_base_timeout().as_millis()
+    }
+
+    #[test]
+    fn one_late_answer_among_the_first_two_leaves_no_trace() {
+        for samples in [[20, 130], [130, 20]] {
+            let mut timer = ResendTimer::default();
+            assert_eq!(samples.map(|millis| add_sample(&mut timer, millis))[1], 65);
+        }
+    }
+
+    #[test]
+    fn ambiguous_answers_raise_the_base_timeout_in_steps_up_to_a_second() {
+        let mut timer = create_timer();
+        let samples = [20, 30_000, 30_000, 30_000, 30_000, 20];
+        let timeouts = samples.map(|millis| add_sample(&mut timer, millis));
+        assert_eq!(timeouts, [65, 147, 312, 642, 1000, 95]);
+    }
+
+    #[test]
+    fn only_the_first_search_result_restarts_the_backoff() {
+        let mut timer = create_timer();
+        let intervals = [1500, 5000].map(to_instant).map(|now| {
+            timer.handle_search_result(now);
+            timer.back_off(now, build_input(16_000, 0.0));
+            (timer.get_deadline() - now).as_millis()
+        });
+        assert_eq!(intervals, [250, 7000]);
+    }
+
+    #[test]
+    fn deferred_flow_is_expedited_only_for_its_first_move() {
+        let mut timer = create_timer();
+        timer.defer(to_instant(65), build_input(250, 0.0));
+        assert!(timer.may_expedite());
+        run_next_timeout(&mut timer, 250, 0.0);
+        timer.defer(to_instant(600), build_input(250, 0.0));
+        assert!(!timer.may_expedite());
     }
 }

@@ -5,11 +5,25 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-use super::MIN_RESEND_INTERVAL;
+use super::resend_timer::MAX_EARLY_SILENCE;
+use super::{MIN_RESEND_INTERVAL, QueueDelay};
 
 /// The probes that a host may send while its silence can still be a storm. With a third of the gateways
 /// dead, they and the moves before them all fail for fewer than one flow in 100 million.
 pub(crate) const EARLY_PROBE_COUNT: usize = 11;
+
+/// What a host knows when one of its flows times out again.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Silence {
+    pub wait_start: Instant,
+    /// When the host last heard a ready gateway.
+    pub heard_time: Instant,
+    pub horizon: Duration,
+    pub queue_delay: QueueDelay,
+    /// Whether the host's first handshake is pending.
+    pub is_host_new: bool,
+    pub user_timeout: Duration,
+}
 
 /// One host's search. It probes four gateways a round up to [`EARLY_PROBE_COUNT`], and from the *sweep*
 /// on four times as many in each round. It names gateways by their index in the list.
@@ -33,12 +47,28 @@ impl Search {
         probed_count: 0,
     };
 
-    /// Whether a flow may start a search. An unanswered one is repeated when its silence has grown
-    /// fourfold, or after `max_interval`.
-    pub fn is_due(&self, now: Instant, max_interval: Duration) -> bool {
-        let interval = (3 * (self.sweep_time - self.unanswered_since)).min(max_interval);
-        self.unanswered_since == Instant::MAX
-            || self.deadline == Instant::MAX && now >= self.sweep_time + interval
+    /// Starts a search at `first_index` and returns true, if `silence` is long enough.
+    pub fn try_start(&mut self, now: Instant, first_index: u16, silence: Silence) -> bool {
+        let (start, horizon) = (silence.wait_start.max(silence.heard_time), silence.horizon);
+        let max_interval = (silence.user_timeout).saturating_sub(now - silence.wait_start) / 2;
+        let min_silence = match start - silence.wait_start {
+            // An overloaded cluster sheds new hosts' SYNs cheaply, and their probes would add load.
+            _ if silence.is_host_new => silence.user_timeout / 2,
+            Duration::ZERO => {
+                (horizon.min(MAX_EARLY_SILENCE)).max(silence.queue_delay.get_horizon())
+            }
+            // A gateway was heard during the wait, so overload is more likely than a failure.
+            age => horizon.max(age),
+        };
+        // An unanswered search is repeated when its silence has grown fourfold.
+        let repeat_interval = (3 * (self.sweep_time - self.unanswered_since)).min(max_interval);
+        let is_due = now - start >= min_silence.min(max_interval.max(horizon))
+            && (self.unanswered_since == Instant::MAX
+                || self.deadline == Instant::MAX && now >= self.sweep_time + repeat_interval);
+        if is_due {
+            self.start(now, first_index, start + horizon * 5 / 4);
+        }
+        is_due
     }
 
     /// Whether the silence of the latest search may still be a storm.
@@ -94,5 +124,79 @@ impl Search {
             time => time,
         };
         usize::from(self.first_index) + start..usize::from(self.first_index) + end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failover::to_instant;
+
+    #[test]
+    fn search_covers_every_gateway_once_and_most_of_them_only_from_its_sweep_on() {
+        for (sweep_millis, expected) in [
+            (0, vec![(0, 7..10), (30, 10..22), (60, 22..47)]),
+            (
+                200,
+                vec![(0, 7..10), (30, 10..14), (60, 14..18), (200, 18..47)],
+            ),
+        ] {
+            let mut search = Search::IDLE;
+            search.start(Instant::ZERO, 7, to_instant(sweep_millis));
+            let interval = Duration::from_millis(30);
+            let rounds = (0..300)
+                .map(|millis| (millis, search.poll_round(to_instant(millis), 40, interval)));
+            assert_eq!(
+                Vec::from_iter(rounds.filter(|round| !round.1.is_empty())),
+                expected
+            );
+        }
+    }
+
+    /// A host that has heard nothing since its flow began to wait at time 0.
+    fn create_silence(horizon_millis: u64) -> Silence {
+        Silence {
+            wait_start: Instant::ZERO,
+            heard_time: Instant::ZERO,
+            horizon: Duration::from_millis(horizon_millis),
+            queue_delay: QueueDelay::default(),
+            is_host_new: false,
+            user_timeout: Duration::from_secs(120),
+        }
+    }
+
+    /// The times at which searches of three gateways start, if none is answered.
+    fn iter_start_millis(silence: Silence) -> impl Iterator<Item = u64> {
+        let mut search = Search::IDLE;
+        (0..120_000).filter(move |&millis| {
+            search.poll_round(to_instant(millis), 3, Duration::ZERO);
+            search.try_start(to_instant(millis), 0, silence)
+        })
+    }
+
+    #[test]
+    fn search_starts_within_a_second_unless_overload_explains_the_silence() {
+        let mut silences = [250, 8000, 8000, 8000, 8000].map(create_silence);
+        silences[2]
+            .queue_delay
+            .handle_probe_reply(Duration::from_secs(1));
+        silences[3].heard_time = to_instant(300);
+        silences[4].is_host_new = true;
+        let times = silences.map(|silence| iter_start_millis(silence).next().unwrap());
+        assert_eq!(times, [250, 1000, 4000, 8300, 40_000]);
+    }
+
+    #[test]
+    fn unanswered_search_is_repeated_when_its_silence_has_grown_fourfold() {
+        let times = Vec::from_iter(iter_start_millis(create_silence(400)).take(3));
+        assert_eq!(times, [400, 800, 2000]);
+    }
+
+    #[test]
+    fn only_the_first_answer_stops_a_search() {
+        let mut search = Search::IDLE;
+        search.start(Instant::ZERO, 0, to_instant(100));
+        assert!(search.stop() && !search.stop());
+        assert!(search.try_start(to_instant(250), 0, create_silence(250)));
     }
 }

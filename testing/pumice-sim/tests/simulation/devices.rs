@@ -55,6 +55,39 @@ fn idle_device_uses_under_five_megabytes_a_month_and_seldom_wakes() {
 }
 
 #[test]
+fn device_requests_a_dns_lookup_only_after_a_timeout() {
+    for is_sending in [false, true] {
+        let (mut cluster, gateways, connection) = create_device(false);
+        let may_need_new_seeds = |cluster: &TestCluster| {
+            let stack = &cluster
+                .get_endpoint(connection.opener.process)
+                .unwrap()
+                .stack;
+            stack.get_agent().may_need_new_seeds()
+        };
+        let end = cluster.now() + 3600 * SECOND;
+        while cluster.run_step(end) {
+            assert!(!may_need_new_seeds(&cluster));
+        }
+        for victim in gateways {
+            cluster.kill(victim);
+        }
+        if is_sending {
+            cluster.send(connection.opener, b"x");
+        }
+        let end = cluster.now()
+            + if is_sending {
+                SECOND / 10
+            } else {
+                190 * SECOND
+            };
+        while !may_need_new_seeds(&cluster) {
+            assert!(cluster.run_step(end), "is_sending = {is_sending}");
+        }
+    }
+}
+
+#[test]
 fn emulated_device_sends_the_frames_of_a_real_one() {
     let [real_types, emulated_types] = [false, true].map(|is_emulated| {
         let (mut cluster, _, connection) = create_device(is_emulated);
