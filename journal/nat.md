@@ -77,6 +77,12 @@ Now a challenge names the counter of its segment, and the device ignores any but
 
 The last row has both changes, and the lab's NAT no longer polls again after every batch. Their shares were not measured apart.
 
+| `storm-nat` at its own size, `ab1f0b9`, 32 quiet cores | gateway µs a flow | stall p50 / p99.9 / max, ms | recovery max, ms | result |
+|---|---|---|---|---|
+| run 1 | 19.9 | 315 / 602 / 615 | 513 | passed |
+| run 2 | 19.3 | 301 / 569 / 657 | 474 | passed |
+| run 3 | 19.2 | 315 / 557 / 572 | 468 | passed |
+
 ## The last ACK
 
 A device in TIME-WAIT sent nothing. If its last ACK died with its gateway or mapping, the backend's FIN could not pass the NAT, and the backend timed out: 1 of 1,600 short connections in a small run.

@@ -155,13 +155,29 @@ The 61 were classified by printing, for each seed, only its late session's datag
 | A new gateway delivered a backend's segments, but its acceptances were lost, so the backend answered through the dead one. | 2 | A delivery lists the gateway (`4f2423b`). |
 | A wrong verdict. A device was cut off from every gateway. The exemption for lost probes counted only segments that *arrived* at a dead gateway, and the partition dropped these first. | 3 | It counts those that were sent, as documented. It excused 100 waits in a million seeds, against 21 in 200,000 before. |
 
+## The last eleven
+
+Those 11 seeds, 1 of 300,000 from 50,000,000 and 4 of 200,000 with NATs had these causes. Each product fix has a test in `prompt_recovery.rs` that fails without the fixes. They were not swept one by one.
+
+| seeds | cause | fix |
+|---|---|---|
+| 42733099, 42016794, 42494983 | A successor had a lower counter than the record. The gateway told it to raise that, but answered `Unreachable`, and the sender backed off. | The gateway holds the segment for up to 600 ms, and asks the holder again after the raise. |
+| 42793175, 42106827 | The only survivor answered `Unreachable`, which may be a duplicate and so proves nothing. The device then tried dead gateways three or four times. | It probes that gateway. The reply is evidence, so resends return there. |
+| 42870000 | The only gateway was starting, and waited 2 s for a peer. Flows waited for a *ready* one, although it could serve them. | Without a ready gateway, a flow uses a starting one. |
+| 42972611, 50006175 | Routers sent the flow to a gateway whose queries were lost. It relayed after the horizon, which was 2 s. | An uncongested gateway relays after 1 s of silence at most. |
+| 4001119393 (P1) | [A device's segments overtook each of its proofs.](nat.md#segments-that-overtake-their-proof) | A proof is repeated only after a timeout. |
+
+Five were wrong verdicts, and their [corrections were reviewed](test-review.md).
+
+| seeds | verdict |
+|---|---|
+| 42693612 | P4 judged a wait that began after the peer had died, because a late duplicate of its last answer ended it. |
+| 42574569 | The opener could not tell its backend from the one that replaced it. The checker took the later one, whose successor could have denied the flow. |
+| 42043757, 4001151378, 4001010049 | The only gateway was new, and heartbeats to it were delayed by up to 1.7 s, so the sender could not register. P4 assumes that they arrive. The rule for lost probes now covers a first heartbeat. |
+
 ## Open
 
 | seeds | late by | cause |
 |---|---|---|
-| 42733099, 42016794, 42494983, 42405515 | 0.02 to 1.8 s (P5) | The holder denies the session, but the gateway cannot reset it yet and answers `Unreachable`, as when a successor must first raise its counter. The sender backs off. Holding the recovery until the gateway can decide should cure it. |
-| 42793175, 42106827 | 0.04 s (P5), 0.5 s (P4) | The only survivor is starting and answers `Unreachable`. The device then tries dead gateways three or four times before it returns. |
-| 42043757, 42870000 | 0.6 s (P5), 0.2 s (P4) | The only gateway is replaced while control traffic is delayed, and the sender finds the new one late. |
-| 42972611 | 0.07 s (P4) | Routers send the flow to a gateway whose queries to the holder are lost. |
-| 42693612 | 0.7 s (P4) | The flow's server has moved, and duplicates are seconds late. Not traced further. |
-| 42574569 | 11 s (P5) | A backend is replaced and then moved while a gateway is isolated. Gateways keep answering `Unreachable`. Not traced further. |
+| 42405515 | 1.4 s (P5) | The sender's backup has a retired key, and the gateway takes that key for a peer's. The likely cause is a dead peer's `KeyReport`, duplicated up to 9 s late: a report does not name its process, so it looks like a restart. |
+| 4001082828 | 1.5 s (P5) | The backend is dead, and the flow times out late. The likely cause is an answer to a window probe, replayed 10 s late, which restarts `user_timeout`. |
