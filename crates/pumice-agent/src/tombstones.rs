@@ -31,7 +31,7 @@ impl Tombstones {
     }
 
     pub fn insert(&mut self, now: Instant, session_id: SessionId) {
-        if self.current.len() >= MAX_GENERATION_LENGTH {
+        if self.is_full() {
             self.rotate_generations(now);
         }
         self.current.insert(session_id);
@@ -40,6 +40,11 @@ impl Tombstones {
 
     pub fn contains(&self, session_id: SessionId) -> bool {
         self.current.contains(&session_id) || self.previous.contains(&session_id)
+    }
+
+    /// Whether the next insertion would retire a generation early.
+    pub fn is_full(&self) -> bool {
+        self.current.len() >= MAX_GENERATION_LENGTH
     }
 
     pub fn len(&self) -> usize {

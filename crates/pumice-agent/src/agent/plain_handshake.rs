@@ -21,8 +21,8 @@ use crate::plain::{CookieJar, CookieMatch, Handshake, PlainFlow, PlainRecord};
 /// A SYN-ACK is resent after 1, 3, 7, 15 and 31 s, as Linux does.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_COUNT: u32 = 5;
-/// The final ACK and an initial window (RFC 6928). TCP retransmits further ones.
-const MAX_EARLY_PACKET_COUNT: usize = 11;
+/// The final ACK, and a window probe or a FIN. TCP retransmits further ones.
+const MAX_EARLY_PACKET_COUNT: usize = 2;
 
 impl Agent {
     pub(super) fn handle_plain_syn(
@@ -252,7 +252,7 @@ impl Agent {
         let id = self
             .plain
             .compute_tombstone_id(&segment.tuple, segment.acknowledgment?);
-        (!self.tombstones.contains(id)).then_some(cookie_match)
+        (!self.plain.spent_cookies.contains(id)).then_some(cookie_match)
     }
 
     pub(super) fn handle_cookie_segment(
@@ -303,7 +303,7 @@ impl Agent {
         let CookieMatch::First(offer, mut syn) = cookie_match else {
             return Err(DropReason::Unexpected);
         };
-        if self.flows.len() >= self.config.max_flow_count {
+        if self.flows.len() >= self.config.max_flow_count || self.plain.spent_cookies.is_full() {
             return Err(DropReason::Unexpected);
         }
         if self
@@ -364,11 +364,8 @@ impl Agent {
         };
         flow.splice_handshakes(&syn_ack, header);
         let tuple = flow.record.outer_tuple.reverse();
-        self.tombstones.insert(
-            now,
-            self.plain
-                .compute_tombstone_id(&tuple, (syn_ack.sequence + 1).0),
-        );
+        let id = (self.plain).compute_tombstone_id(&tuple, (syn_ack.sequence + 1).0);
+        self.plain.spent_cookies.insert(now, id);
         self.store_plain_record(index);
         self.notify(index, NoticeKind::BackupReplaced);
         // The transport takes segments only from a datagram, so these go round through the gateway.
@@ -378,6 +375,15 @@ impl Agent {
                 .link
                 .push_frame(target, &Frame::PlainReturn { token, packet });
         }
+        let window_update = SegmentHeader {
+            sequence: header.sequence + 1,
+            acknowledgment: header.acknowledgment,
+            flags: TcpFlags::ACK,
+            window: (header.window).unbounded_shr(header.window_scale.unwrap_or(0).into()),
+            timestamps: header.timestamps,
+            ..SegmentHeader::default()
+        };
+        self.push_plain_segment(index, target, &window_update, [&[], &[]]);
     }
 
     /// Sends the `syn` that the transport has refused on to another backend. A client that had a

@@ -53,6 +53,7 @@ impl Agent {
             .flatten()
             .filter(|_| !self.is_silenced())
             .chain([self.timers.get_deadline(), self.tombstones.deadline])
+            .chain([self.plain.spent_cookies.deadline])
             .min()
             .filter(|deadline| *deadline != Instant::MAX)
     }
@@ -78,8 +79,10 @@ impl Agent {
                 self.handle_flow_timeout(now, index);
             }
         }
-        if self.tombstones.deadline <= now {
-            self.tombstones.rotate_generations(now);
+        for tombstones in [&mut self.tombstones, &mut self.plain.spent_cookies] {
+            if tombstones.deadline <= now {
+                tombstones.rotate_generations(now);
+            }
         }
     }
 

@@ -1,12 +1,13 @@
 //! SYN cookies (RFC 4987, 3.6), below the transport so that both kinds of TCP get them.
 //!
 //! ```text
-//! the client's ISN modulo 2¹⁵, encrypted (15) | MAC of tuple, ISN, options and epoch (12) | options (5)
+//! the client's ISN modulo 4, encrypted (2) | MAC of tuple, ISN, options and epoch (25) | options (5)
 //! ```
 //!
-//! The ISN's bits give a segment's exact offset in the client's first window. So a later segment whose
-//! predecessors were lost never opens the flow without them, and never draws an RST. The MAC selects
-//! the keystream, as in SIV (RFC 5297), so a forgery must guess all 27 bits.
+//! The SYN-ACK has a window of 0, so until this end has state the client's segments have one of three
+//! sequence numbers. With an open window it would have thousands, and another connection's segment
+//! would often pass for one of them and so block its own RST. The ISN's bits tell the three apart.
+//! The MAC selects the keystream, as in SIV (RFC 5297), so a forgery must guess all 27 bits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +23,6 @@ const EPOCH_LENGTH: Duration = Duration::from_secs(60);
 pub(super) const MAX_COOKIE_AGE: Duration = EPOCH_LENGTH.saturating_mul(2);
 /// The window scale of a cookie's SYN-ACK. The transport's windows are converted to it.
 pub(super) const COOKIE_WINDOW_SCALE: u8 = 7;
-/// No transport starts with a smaller receive buffer.
-const COOKIE_WINDOW: u16 = 16_384;
 /// The MSS of a client that announces less than the path allows (RFC 9293, 3.7.1).
 const DEFAULT_SEGMENT_SIZE: u16 = 536;
 /// A client's scale is rounded down to one of these, which understates its window.
@@ -40,17 +39,16 @@ const WINDOW_SCALES: [Option<u8>; 8] = [
 const SACK_BIT: u32 = 1 << 3;
 const FULL_SEGMENT_BIT: u32 = 1 << 4;
 const OPTIONS_MASK: u32 = (1 << 5) - 1;
-const MAC_MASK: u32 = 0xfff << 5;
-const SEQUENCE_SHIFT: u32 = 17;
-/// The offset from the client's ISN of an ACK that follows its SYN, a full window and its FIN.
-const MAX_OFFSET: u32 = COOKIE_WINDOW as u32 + 2;
-const _: () = assert!(MAX_OFFSET <= u32::MAX >> SEQUENCE_SHIFT);
+const MAC_MASK: u32 = 0x1ff_ffff << 5;
+const SEQUENCE_SHIFT: u32 = 30;
+/// The offset from the client's ISN of an ACK that follows its SYN and either a FIN or a probe's byte.
+const MAX_OFFSET: u32 = 2;
 
 /// What a segment proves.
 pub(crate) enum CookieMatch {
-    /// It directly follows a cookie's SYN-ACK. The header is that of the SYN, without timestamps.
+    /// It is the final ACK or a window probe. The header is that of the SYN, without timestamps.
     First(PlainOffer, SegmentHeader),
-    /// It is a later segment of such a connection.
+    /// It follows a FIN or a probe's byte, which the client will retransmit.
     Later,
 }
 
@@ -98,7 +96,7 @@ impl CookieJar {
             sequence: SequenceNumber(cookie),
             acknowledgment: syn.sequence + 1,
             flags: TcpFlags::SYN | TcpFlags::ACK,
-            window: COOKIE_WINDOW,
+            window: 0,
             max_segment_size: Some(segment_limit),
             window_scale: syn.window_scale.and(Some(COOKIE_WINDOW_SCALE)),
             sack_permitted: syn.sack_permitted,
@@ -142,7 +140,7 @@ impl CookieJar {
             sack_permitted: cookie & SACK_BIT != 0,
             ..SegmentHeader::default()
         };
-        Some(if offset == 1 {
+        Some(if offset <= 1 {
             CookieMatch::First(offer, syn)
         } else {
             CookieMatch::Later
@@ -185,7 +183,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_segment_of_the_first_window_is_recognized_and_only_the_first_opens_the_flow() {
+    fn only_the_segments_of_a_closed_window_match_a_cookie() {
         let mut jar = CookieJar::new(MacKey([7; 16]));
         let address = SocketAddr::from(([192, 0, 2, 1], 80)).into();
         let tuple = Tuple {
@@ -208,7 +206,7 @@ mod tests {
                 ..SegmentHeader::default()
             };
             let syn_ack = jar.issue_cookie(Instant::ZERO, offer, &tuple, &syn, 1400);
-            for offset in 0..=u32::from(syn_ack.window) + 2 {
+            for offset in 0..20_000 {
                 let segment = SegmentSummary {
                     tuple,
                     sequence: (syn.sequence + offset).0,
@@ -218,7 +216,7 @@ mod tests {
                 let is_first = result.map(|result| matches!(result, CookieMatch::First(..)));
                 assert_eq!(
                     is_first,
-                    Some(offset == 1),
+                    (offset <= MAX_OFFSET).then_some(offset <= 1),
                     "offset {offset} from ISN {initial_sequence}"
                 );
             }

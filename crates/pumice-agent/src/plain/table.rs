@@ -12,9 +12,11 @@ use pumice_wire::{
     hash_tuple, mix_bits,
 };
 
+use super::cookies::MAX_COOKIE_AGE;
 use super::thresholds::Thresholds;
 use super::{CookieJar, PlainFlow};
 use crate::FlowId;
+use crate::tombstones::Tombstones;
 
 /// Destinations share this many port cursors (RFC 6056, algorithm 4).
 const PORT_CURSOR_COUNT: usize = 256;
@@ -25,6 +27,8 @@ pub(crate) struct PlainTable {
     pub token: Option<LinkToken>,
     pub thresholds: Thresholds,
     pub cookies: CookieJar,
+    /// The cookies that have opened a flow, for at least as long as they are valid.
+    pub spent_cookies: Tombstones,
     pub handshake_count: usize,
     /// Parallel to the agent's flows. It is empty until the first plain flow.
     flows: Vec<Option<PlainFlow>>,
@@ -42,6 +46,7 @@ impl PlainTable {
             token,
             thresholds: Thresholds::default(),
             cookies: CookieJar::new(key),
+            spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
             handshake_count: 0,
             flows: Vec::new(),
             by_tuple: HashTable::new(),

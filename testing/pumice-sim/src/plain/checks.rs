@@ -79,12 +79,10 @@ impl PlainRun {
         self.update_routes();
         self.cluster.trace(format_args!("final exchange"));
         self.router.borrow_mut().history.clear();
-        self.router.borrow_mut().vetoed_tuples.clear();
         for index in 0..self.streams.len() {
             (0..2).for_each(|side| self.write_stream(index, side, 100));
         }
         let (start, mut send_times) = (self.cluster.now(), HashMap::new());
-        let mut veto_times = HashMap::new();
         let mut lost_indexes = Vec::from_iter(0..self.streams.len());
         // A TCP that has backed off sends its next segment only at its next timeout.
         while self.cluster.now() - start < MAX_RECOVERY_DELAY || !lost_indexes.is_empty() {
@@ -95,21 +93,12 @@ impl PlainRun {
                     send_times.entry(parse_tuple(&datagram)).or_insert(now);
                 }
             }
-            // One foreign segment in 4,096 passes for a cookie connection's. The bound then starts again
-            // at the retransmission.
-            for tuple in std::mem::take(&mut self.router.borrow_mut().vetoed_tuples) {
-                if self.cluster.agent_config.max_unvalidated_count <= 1 {
-                    send_times.remove(&Some(tuple));
-                    veto_times.insert(Some(tuple), self.cluster.now());
-                }
-            }
             // A SYN that had backed off may have been accepted only now.
             self.match_acceptors();
             if self.cluster.now() - start == MAX_RECOVERY_DELAY {
                 (0..self.streams.len()).for_each(|index| self.check_live_stream(index));
             }
-            lost_indexes
-                .retain(|&index| !self.check_lost_stream(index, start, [&send_times, &veto_times]));
+            lost_indexes.retain(|&index| !self.check_lost_stream(index, start, &send_times));
         }
     }
 
@@ -142,13 +131,13 @@ impl PlainRun {
     }
 
     /// P5: the surviving end of a stream is reset, and has read only bytes that were written. The final
-    /// exchange began at `start`, and `send_times` has each peer's first segment since then, or since
-    /// its entry in `veto_times`. Returns whether the stream has its verdict.
+    /// exchange began at `start`, and `send_times` has each peer's first segment since then.
+    /// Returns whether the stream has its verdict.
     fn check_lost_stream(
         &mut self,
         index: usize,
         start: Micros,
-        [send_times, veto_times]: [&HashMap<Option<Tuple>, Micros>; 2],
+        send_times: &HashMap<Option<Tuple>, Micros>,
     ) -> bool {
         let (end, side) = match self.get_live_ends(index) {
             [Some(end), None] => (end, 0),
@@ -158,15 +147,11 @@ impl PlainRun {
         let (stream, log) = (&self.streams[index], self.cluster.get_flow(end));
         let is_peer = self.peers.contains(&end.process);
         let send_time = send_times.get(&log.tuple).filter(|_| is_peer).copied();
-        let veto_time = veto_times.get(&log.tuple).copied();
-        let deadline = send_time.unwrap_or(veto_time.unwrap_or(start) + MAX_RETRANSMISSION_TIMEOUT)
-            + MAX_RESET_DELAY;
+        let deadline = send_time.unwrap_or(start + MAX_RETRANSMISSION_TIMEOUT) + MAX_RESET_DELAY;
         let is_waiting = (self.cluster.get_endpoint(end.process))
             .is_some_and(|endpoint| endpoint.stack.is_awaiting_answer(log.flow));
         let is_reset = log.error == Some(FlowError::ResetByPeer);
         let is_unaccepted = stream.acceptor.is_none() && !stream.may_be_orphaned;
-        let is_vetoed_until_timeout =
-            veto_time.is_some() && send_time.is_none() && log.error.is_some();
         let result = if !stream.sent[1 - side].starts_with(&log.received) {
             Err("P1: wrong bytes")
         } else if log.error.is_none() && is_waiting && self.cluster.now() < deadline {
@@ -179,8 +164,6 @@ impl PlainRun {
             Ok("lost stream")
         } else if log.error.is_none() && stream.is_shut_down && !is_waiting {
             Ok("lost stream with nothing to send")
-        } else if is_vetoed_until_timeout {
-            Ok("lost stream with a cookie's veto")
         } else {
             Err("P5: no reset")
         };

@@ -1,12 +1,11 @@
 //! The routers in front of the gateways, and the impairments of every link.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 
-use pumice_wire::{Claim, Frame, Packet, TcpFlags, Tuple, hash_tuple};
-use pumice_workload::{iter_frames, unwrap_plain_packets};
+use pumice_wire::{Packet, TcpFlags, Tuple, hash_tuple};
+use pumice_workload::unwrap_plain_packets;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -22,10 +21,6 @@ pub(super) struct Router {
     pub cut_links: Vec<(IpAddr, IpAddr)>,
     /// What the peers have sent, for replays.
     pub history: Vec<Datagram>,
-    /// The tuples of the queries that an endpoint has answered with [`Claim::Uncertain`].
-    pub vetoed_tuples: HashSet<Tuple>,
-    /// By lookup id.
-    queried_tuples: HashMap<u64, Tuple>,
 }
 
 impl Router {
@@ -39,7 +34,6 @@ impl Router {
         cluster.network.add_rule(move |datagram| {
             let mut router = routes.borrow_mut();
             if datagram.destination != ANYCAST {
-                iter_frames(&datagram.bytes).for_each(|frame| router.record_lookup(&frame));
                 return FilterAction::Pass;
             }
             router.history.push(datagram.clone());
@@ -64,19 +58,6 @@ impl Router {
             }
         });
         router
-    }
-
-    fn record_lookup(&mut self, frame: &Frame<'_>) {
-        match *frame {
-            Frame::PlainQuery { lookup_id, segment } => {
-                self.queried_tuples.insert(lookup_id, segment.tuple);
-            }
-            Frame::PlainAnswer {
-                lookup_id,
-                claim: Claim::Uncertain,
-            } => (self.vetoed_tuples).extend(self.queried_tuples.get(&lookup_id)),
-            _ => {}
-        }
     }
 
     pub fn select_next_hop(&self, datagram: &Datagram) -> Option<SocketAddr> {
