@@ -270,7 +270,9 @@ impl Controller {
                 data_address,
                 summary,
             } => self.peers.store_summary(now, data_address, summary),
-            Frame::Census { .. } | Frame::EgressRule { .. } => self.handle_plain_report(now, frame),
+            Frame::Census { .. } | Frame::SilentBackends { .. } | Frame::EgressRule { .. } => {
+                self.handle_plain_report(now, frame)
+            }
             Frame::KeyReport { body } => return self.handle_key_report(now, body),
             Frame::DirectoryRequest {
                 token,

@@ -10,6 +10,7 @@ use hashbrown::HashMap;
 use pumice_wire::{Credential, EndpointId, Incarnation, Instant, LinkToken, Signer};
 
 use crate::Locator;
+use crate::plain::AcceptedDraws;
 
 /// A change copies 1/128 of a map and its 128 pointers. A snapshot shares the unchanged maps.
 const SHARD_COUNT: usize = 128;
@@ -49,6 +50,8 @@ pub(crate) struct Endpoint {
     pub cookie_required_until: AtomicInstant,
     /// Written by workers: 1 above the highest counter seen in another incarnation's record.
     pub required_counter: AtomicU64,
+    /// Shared by the successive entries of one identifier.
+    pub accepted_draws: Arc<AcceptedDraws>,
 }
 
 impl Endpoint {
@@ -71,6 +74,7 @@ impl Endpoint {
             saturated_until: AtomicInstant::default(),
             cookie_required_until: AtomicInstant::default(),
             required_counter: AtomicU64::new(0),
+            accepted_draws: Arc::default(),
         }
     }
 

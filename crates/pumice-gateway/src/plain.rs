@@ -2,6 +2,7 @@
 //!
 //! The inside endpoint translates such a flow itself, so a gateway needs only its holder.
 
+mod accepted_draws;
 mod census;
 mod egress;
 mod holder_cache;
@@ -9,6 +10,7 @@ mod holder_index;
 mod lookups;
 mod miss_queue;
 
+pub(crate) use accepted_draws::AcceptedDraws;
 pub(crate) use census::{Census, CensusMember};
 pub(crate) use egress::{EgressConflicts, is_routable, validate_egress_rules};
 pub use egress::{EgressError, EgressRule, PortBlock};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
+use pumice_wire::codec::{Field, encode};
 use pumice_wire::{Frame, Instant};
 
 use super::Controller;
@@ -12,6 +13,8 @@ use crate::plain::{CensusMember, PlainSnapshot};
 
 /// A conflict ends when the peer has not repeated it for this many periods.
 const CONFLICT_PERIOD_COUNT: u32 = 3;
+/// The bytes of 128 pairs, which fit the smallest datagram.
+const MAX_BOUNDS_LENGTH: usize = 1024;
 
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
@@ -43,8 +46,9 @@ impl Controller {
         let Some(census) = &self.census else {
             return;
         };
+        let process_id = self.seed_hasher.hash(&self.config.data_address);
         let mut frames = vec![Frame::Census {
-            process_id: self.seed_hasher.hash(&self.config.data_address),
+            process_id,
             digest: census.get_digest(),
             warm_up_millis: census
                 .get_warm_up_time(now)
@@ -52,6 +56,14 @@ impl Controller {
                 .try_into()
                 .unwrap_or(u32::MAX),
         }];
+        let bounds = Vec::from_iter(
+            (census.iter_silent_bounds(now, iter_members(&self.registry)))
+                .flat_map(|bound| encode(&bound)),
+        );
+        frames.extend(
+            (bounds.chunks(MAX_BOUNDS_LENGTH))
+                .map(|bounds| Frame::SilentBackends { process_id, bounds }),
+        );
         frames.extend(
             self.policy
                 .settings
@@ -83,6 +95,16 @@ impl Controller {
             ) => {
                 let warm_up_time = Duration::from_millis(warm_up_millis.into());
                 census.handle_report(now, period, process_id, digest, warm_up_time);
+            }
+            (
+                &Frame::SilentBackends {
+                    process_id,
+                    mut bounds,
+                },
+                Some(census),
+            ) => {
+                let bounds = std::iter::from_fn(|| Field::read(&mut bounds).ok());
+                census.handle_silent_bounds(now, period, process_id, bounds);
             }
             (
                 &Frame::EgressRule {
@@ -117,5 +139,6 @@ fn iter_members(registry: &Registry) -> impl Iterator<Item = CensusMember<'_>> {
         lease_end: entry.endpoint.lease_end.load(),
         reported_at: entry.report.proven_at,
         thresholds: &entry.report.thresholds,
+        accepted_draws: &entry.endpoint.accepted_draws,
     })
 }

@@ -174,8 +174,11 @@ pub(super) struct Registry {
 
 impl Registry {
     /// Replaces the entry of `endpoint`'s identifier with one that has no offers.
-    pub fn insert(&mut self, endpoint: Endpoint, report: Report) {
+    pub fn insert(&mut self, mut endpoint: Endpoint, report: Report) {
         let endpoint_id = endpoint.get_id();
+        if let Some(old) = self.entries.get(&endpoint_id) {
+            endpoint.accepted_draws = Arc::clone(&old.endpoint.accepted_draws);
+        }
         self.set_offers(endpoint_id, &[]);
         let endpoint = Arc::new(endpoint);
         self.directory.insert(Arc::clone(&endpoint));

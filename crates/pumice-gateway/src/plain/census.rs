@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pumice_wire::{EndpointId, Incarnation, Instant, ServiceId, Threshold, mix_bits};
+use pumice_wire::{EndpointId, FlowHashKind, Incarnation, Instant, ServiceId, Threshold, mix_bits};
 
-use super::HolderIndex;
+use super::{AcceptedDraws, HolderIndex};
 
 /// A peer, or this gateway's own timer, that is absent for this many periods is out of contact.
 const CONTACT_PERIOD_COUNT: u32 = 3;
@@ -22,6 +22,21 @@ pub(crate) struct CensusMember<'a> {
     /// `thresholds` were computed after this time.
     pub reported_at: Instant,
     pub thresholds: &'a [Threshold],
+    pub accepted_draws: &'a AcceptedDraws,
+}
+
+impl CensusMember<'_> {
+    /// The highest draw, of kind `Tuple`, of a flow that this gateway has heard of or has seen accepted.
+    fn compute_own_bound(&self) -> u32 {
+        let draws = self
+            .thresholds
+            .iter()
+            .map(|threshold| match threshold.kind {
+                FlowHashKind::Tuple => threshold.max_draw,
+                FlowHashKind::Source => u32::MAX,
+            });
+        draws.fold(self.accepted_draws.get_max_draw(), u32::max)
+    }
 }
 
 #[derive(Default)]
@@ -33,6 +48,8 @@ struct PeerAgreement {
     warm_at: Instant,
     /// This gateway has had the list that the peer had at some time after this one.
     agreed_at: Instant,
+    /// The peer's own bound for each silent backend, which it computed after the given time.
+    silent_bounds: BTreeMap<EndpointId, (u32, Instant)>,
 }
 
 /// One gateway's knowledge of how complete its directory is.
@@ -40,6 +57,8 @@ pub(crate) struct Census {
     holder_timeout: Duration,
     warm_at: Instant,
     updated_at: Instant,
+    /// A gateway that is out of contact is taken to forward no SYN-ACK after this time.
+    contact_complete_at: Instant,
     /// A hash of the possible holders and of which of them are in lease, in any order.
     digest: u64,
     /// By a random identifier of each process, so that a restart does not end a disagreement.
@@ -52,6 +71,7 @@ impl Census {
             holder_timeout,
             warm_at: now + holder_timeout,
             updated_at: now,
+            contact_complete_at: now + holder_timeout,
             digest: 0,
             peers: BTreeMap::new(),
         }
@@ -106,13 +126,48 @@ impl Census {
         self.match_digests(period);
     }
 
+    /// Each silent backend, with what this gateway alone knows of its highest draw.
+    pub fn iter_silent_bounds<'a>(
+        &self,
+        now: Instant,
+        members: impl Iterator<Item = CensusMember<'a>>,
+    ) -> impl Iterator<Item = (EndpointId, u32)> {
+        members
+            .filter(move |member| now >= member.lease_end && self.is_possible_holder(now, member))
+            .filter(|member| !member.services.is_empty())
+            .map(|member| (member.endpoint_id, member.compute_own_bound()))
+    }
+
+    /// Records some of a peer's [`Self::iter_silent_bounds`].
+    pub fn handle_silent_bounds(
+        &mut self,
+        now: Instant,
+        period: Duration,
+        process_id: u64,
+        bounds: impl Iterator<Item = (EndpointId, u32)>,
+    ) {
+        if let Some(peer) = self.peers.get_mut(&process_id) {
+            let sent_at = subtract_delay(now, period);
+            (peer.silent_bounds).extend(bounds.map(|(id, max_draw)| (id, (max_draw, sent_at))));
+        }
+    }
+
+    /// The highest draw of the flows that the silent `member` had at the returned time. It is unknown
+    /// unless every gateway that may have forwarded a SYN-ACK since its last report has told its own.
+    fn merge_bounds(&self, now: Instant, member: &CensusMember<'_>) -> Option<(u32, Instant)> {
+        let own = (member.reported_at > self.contact_complete_at)
+            .then(|| (member.compute_own_bound(), now))?;
+        self.peers.values().try_fold(own, |(max_draw, time), peer| {
+            let &(peer_draw, peer_time) = peer.silent_bounds.get(&member.endpoint_id)?;
+            Some((max_draw.max(peer_draw), time.min(peer_time)))
+        })
+    }
+
     fn match_digests(&mut self, period: Duration) {
         for peer in self.peers.values_mut() {
             if peer.unmatched_digest == Some(self.digest) {
                 peer.unmatched_digest = None;
-                // One period allows for the report's delay.
-                peer.agreed_at =
-                    Instant::ZERO + (peer.heard_at - Instant::ZERO).saturating_sub(period);
+                peer.agreed_at = subtract_delay(peer.heard_at, period);
                 self.warm_at = self.warm_at.min(peer.warm_at);
             }
         }
@@ -132,11 +187,18 @@ impl Census {
         if was_paused || is_isolated {
             self.warm_at = now + self.holder_timeout;
         }
+        let peer_count = self.peers.len();
         // A peer that left in disagreement may have been the only one to hear some endpoint.
         self.peers.retain(|_, peer| match peer.unmatched_digest {
             None => now - peer.heard_at < contact_timeout,
             Some(_) => now - peer.heard_at < self.holder_timeout.max(contact_timeout),
         });
+        if was_paused || is_isolated || self.peers.len() < peer_count {
+            self.contact_complete_at = now + self.holder_timeout;
+        }
+        for peer in self.peers.values_mut() {
+            (peer.silent_bounds).retain(|_, &mut (_, time)| now - time < contact_timeout);
+        }
         let mut index = HolderIndex::default();
         index.is_warm = now >= self.warm_at;
         index.has_disagreeing_peer = (self.peers.values())
@@ -147,8 +209,20 @@ impl Census {
             .map(|peer| peer.agreed_at)
             .fold(now, Instant::min);
         for member in members.filter(|member| self.is_possible_holder(now, member)) {
+            (member.accepted_draws).rotate_generations(now, period, member.reported_at);
             if now < member.lease_end {
                 index.complete_at = index.complete_at.min(member.reported_at);
+            } else if let Some((max_draw, time)) = self.merge_bounds(now, &member) {
+                for &service_id in member.services {
+                    let threshold = Threshold {
+                        service_id,
+                        kind: FlowHashKind::Tuple,
+                        max_draw,
+                    };
+                    index.insert(member.endpoint_id, threshold);
+                    index.complete_at = index.complete_at.min(time);
+                }
+                continue;
             } else {
                 index.silent_services.extend(member.services);
             }
@@ -162,4 +236,9 @@ impl Census {
     fn is_possible_holder(&self, now: Instant, member: &CensusMember<'_>) -> bool {
         now < member.lease_end + self.holder_timeout
     }
+}
+
+/// The earliest sending time of a report that arrived at `time`. One `period` allows for its delay.
+fn subtract_delay(time: Instant, period: Duration) -> Instant {
+    Instant::ZERO + (time - Instant::ZERO).saturating_sub(period)
 }

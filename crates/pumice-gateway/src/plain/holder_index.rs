@@ -24,8 +24,8 @@ pub(crate) struct HolderIndex {
     /// The index covers every flow that existed at this time at an endpoint that some gateway in
     /// contact has heard.
     pub complete_at: Instant,
-    /// The services of the endpoints without a lease. Such an endpoint may have accepted any flow
-    /// since its last report.
+    /// The services of the endpoints that have no lease, and whose flows since their last reports
+    /// have no known bound.
     pub silent_services: HashSet<ServiceId>,
     /// Whether gateways in contact have listened for `holder_timeout`, so that an endpoint that none
     /// has heard counts as gone.

@@ -252,8 +252,8 @@ impl<'a> Turn<'a> {
         ids
     }
 
-    /// An endpoint that is silent, or that a cold gateway has not heard, may hold any flow, on any
-    /// tuple. That is ruled out only by the sequence numbers of a connection whose holder has ended.
+    /// An endpoint that is silent with no known bound, or that a cold gateway has not heard, may hold any
+    /// flow. That is ruled out only by the sequence numbers of a connection whose holder has ended.
     fn evaluate_evidence(&mut self, id: u64) -> Evidence {
         let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
         let state = &mut self.state.plain;

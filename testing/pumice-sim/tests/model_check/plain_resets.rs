@@ -17,7 +17,10 @@ enum Rule {
     ThresholdsAreNewer,
     PeersAgree,
     GatewayIsWarm,
-    SilentBackendVetoes,
+    /// The next three bound the flows of a silent backend.
+    SynAcksAreRecorded,
+    PeerBoundIsNewer,
+    NoPeerLostSinceReport,
     DisagreementOutlivesPeer,
     /// An entry whose holder has ended replaces the other rules only for its own connection.
     SequenceTagMatches,
@@ -59,6 +62,10 @@ struct Knowledge {
     has_segment: bool,
     has_later_heartbeat: bool,
     has_later_agreement: bool,
+    /// Whether the peer's bound for the silent backend covers the flow.
+    is_candidate_at_peer: bool,
+    has_later_bound: bool,
+    has_report_since_peer_loss: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -66,6 +73,8 @@ struct State {
     backend: Backend,
     leases: [Lease; 2],
     own: Knowledge,
+    /// Whether the peer's own bound covers the flow.
+    does_peer_cover_flow: bool,
     is_peer_warm: bool,
     is_peer_dead: bool,
     /// The backend's state when the RST was sent.
@@ -75,10 +84,13 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Action {
     AdvanceBackend(Backend),
+    /// The SYN-ACK passes this gateway.
+    AcceptFlow(usize),
     ReceiveHeartbeat(usize),
     LapseLease(usize),
     WarmUp(usize),
     ReceiveCensus,
+    ReceiveBound,
     KillPeer,
     RestartGateway,
     ForwardReply(Connection),
@@ -92,6 +104,7 @@ impl Knowledge {
             self.has_segment,
             self.has_later_heartbeat,
             self.has_later_agreement,
+            self.has_later_bound,
         ) = Default::default();
     }
 }
@@ -105,6 +118,8 @@ impl PlainResets {
         let (own, lease) = (&state.own, state.leases[OWN]);
         let is_claimed =
             own.is_candidate && lease == Lease::Valid && state.backend == Backend::HoldsFlow;
+        let is_silent = lease == Lease::Lapsed;
+        let has_silent_candidate = is_silent && (own.is_candidate || own.is_candidate_at_peer);
         let rules = [
             (
                 Rule::ThresholdsAreNewer,
@@ -115,7 +130,14 @@ impl PlainResets {
                 state.is_peer_dead || own.has_later_agreement,
             ),
             (Rule::GatewayIsWarm, own.is_warm),
-            (Rule::SilentBackendVetoes, lease != Lease::Lapsed),
+            (
+                Rule::PeerBoundIsNewer,
+                !is_silent || state.is_peer_dead || own.has_later_bound,
+            ),
+            (
+                Rule::NoPeerLostSinceReport,
+                !is_silent || own.has_report_since_peer_loss,
+            ),
             (
                 Rule::DisagreementOutlivesPeer,
                 !state.is_peer_dead || !own.is_peer_disagreeing,
@@ -126,8 +148,8 @@ impl PlainResets {
             Some(Connection::Earlier) => self.omitted_rule == Some(Rule::SequenceTagMatches),
             None => false,
         };
-        let is_directory_complete =
-            (rules.iter()).all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule);
+        let is_directory_complete = !has_silent_candidate
+            && (rules.iter()).all(|&(rule, holds)| holds || Some(rule) == self.omitted_rule);
         own.has_segment && !is_claimed && (has_holder_ended || is_directory_complete)
     }
 }
@@ -150,10 +172,6 @@ impl Model for PlainResets {
             backend == Backend::NotStarted,
         );
         add_action(
-            Action::AdvanceBackend(Backend::HoldsFlow),
-            backend == Backend::Idle && leases.contains(&Lease::Valid),
-        );
-        add_action(
             Action::AdvanceBackend(Backend::LostFlow),
             backend == Backend::HoldsFlow,
         );
@@ -165,6 +183,10 @@ impl Model for PlainResets {
                 Action::ReceiveHeartbeat(gateway),
                 backend != Backend::NotStarted,
             );
+            add_action(
+                Action::AcceptFlow(gateway),
+                backend == Backend::Idle && leases[gateway] != Lease::Unknown,
+            );
             add_action(Action::LapseLease(gateway), leases[gateway] == Lease::Valid);
             add_action(
                 Action::WarmUp(gateway),
@@ -172,6 +194,7 @@ impl Model for PlainResets {
             );
         }
         add_action(Action::ReceiveCensus, !state.is_peer_dead);
+        add_action(Action::ReceiveBound, leases[PEER] == Lease::Lapsed);
         add_action(
             Action::KillPeer,
             leases[OWN] == leases[PEER] || own.is_peer_disagreeing || !own.is_warm,
@@ -195,11 +218,19 @@ impl Model for PlainResets {
         let own = &mut state.own;
         match action {
             Action::AdvanceBackend(backend) => state.backend = backend,
+            Action::AcceptFlow(gateway) => {
+                state.backend = Backend::HoldsFlow;
+                *[&mut own.is_candidate, &mut state.does_peer_cover_flow][gateway] =
+                    self.omitted_rule != Some(Rule::SynAcksAreRecorded);
+            }
             Action::ReceiveHeartbeat(gateway) => {
                 state.leases[gateway] = Lease::Valid;
                 if gateway == OWN {
                     own.is_candidate = state.backend == Backend::HoldsFlow;
                     own.has_later_heartbeat = own.has_segment;
+                    own.has_report_since_peer_loss = true;
+                } else {
+                    state.does_peer_cover_flow = state.backend == Backend::HoldsFlow;
                 }
             }
             Action::LapseLease(gateway) => state.leases[gateway] = Lease::Lapsed,
@@ -214,7 +245,14 @@ impl Model for PlainResets {
                 own.is_warm |= !own.is_peer_disagreeing && state.is_peer_warm;
                 own.has_later_agreement |= !own.is_peer_disagreeing && own.has_segment;
             }
-            Action::KillPeer => (state.is_peer_dead, state.leases[PEER]) = (true, Lease::Unknown),
+            Action::ReceiveBound => {
+                own.is_candidate_at_peer = state.does_peer_cover_flow;
+                own.has_later_bound = own.has_segment;
+            }
+            Action::KillPeer => {
+                (state.is_peer_dead, state.leases[PEER]) = (true, Lease::Unknown);
+                (own.is_candidate_at_peer, own.has_report_since_peer_loss) = (false, false);
+            }
             Action::RestartGateway => {
                 // The peer remembers a disagreement with the old process in the same way.
                 state.is_peer_warm &= state.leases[OWN] == state.leases[PEER];
@@ -236,6 +274,14 @@ impl Model for PlainResets {
                 state.reset_state == Some(Backend::LostFlow)
             }),
             Property::sometimes(
+                "a silent backend that is no candidate delays no RST",
+                |model: &Self, state: &State| {
+                    state.leases[OWN] == Lease::Lapsed
+                        && state.own.cached_connection.is_none()
+                        && model.may_reset(state)
+                },
+            ),
+            Property::sometimes(
                 "a cold gateway resets a lost flow",
                 |model: &Self, state: &State| !state.own.is_warm && model.may_reset(state),
             ),
@@ -255,7 +301,9 @@ fn each_rule_for_a_plain_reset_is_needed() {
         ThresholdsAreNewer,
         PeersAgree,
         GatewayIsWarm,
-        SilentBackendVetoes,
+        SynAcksAreRecorded,
+        PeerBoundIsNewer,
+        NoPeerLostSinceReport,
         DisagreementOutlivesPeer,
         SequenceTagMatches,
     ] {

@@ -1,9 +1,15 @@
 //! Orders of faults that must not reset or stall a plain peer, and that seeds rarely reach.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use pumice_agent::FlowError;
 use pumice_check::SECOND;
 use pumice_gateway::Event;
-use pumice_sim::{End, ProcessId, RuleId, SERVICE};
+use pumice_sim::{Connection, End, FilterAction, ProcessId, RuleId, SERVICE};
+use pumice_wire::Frame;
+use pumice_workload::iter_frames;
 
 use crate::plain_site::Site;
 
@@ -50,6 +56,93 @@ fn silent_backend_keeps_a_flow_that_its_last_threshold_does_not_cover() {
     site.cluster.run_for(10 * SECOND);
     site.route_through(1);
     site.assert_flow_outlasts_cut(ends, cut);
+}
+
+#[test]
+fn silent_backend_keeps_a_flow_that_it_has_reported_to_no_gateway() {
+    for (accepting_index, is_killed) in [(0, false), (0, true), (1, false)] {
+        println!("accepting_index={accepting_index} is_killed={is_killed}");
+        let mut site = Site::new();
+        let ([first, second], backend) = (site.gateways, site.cluster.add_backend(1));
+        site.cluster.run_for(70 * SECOND);
+        let address = site.cluster.get_address(backend);
+        let cut = site.cluster.network.add_rule(move |datagram| {
+            let has_heartbeat =
+                iter_frames(&datagram.bytes).any(|frame| matches!(frame, Frame::Heartbeat { .. }));
+            match datagram.source == address && has_heartbeat {
+                true => FilterAction::Drop,
+                false => FilterAction::Pass,
+            }
+        });
+        site.route_through(accepting_index);
+        let ends = site.open_flow(backend);
+        site.cluster.run_for(10 * SECOND);
+        if is_killed {
+            site.cluster.kill(first);
+            site.cluster.run_for(5 * SECOND);
+        }
+        (site.cluster).update_gateway(second, |gateway, _| gateway.workers[0].clear_cache());
+        site.route_through(1);
+        site.assert_flow_outlasts_cut(ends, cut);
+    }
+}
+
+#[test]
+fn silent_backend_that_is_no_candidate_delays_no_reset() {
+    let mut site = Site::new();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let (opener, acceptor) = site.open_flow(backend);
+    site.cluster.exchange(opener, acceptor);
+    let other_backend = site.cluster.add_backend(2);
+    site.cluster.run_for(70 * SECOND);
+    site.cluster.kill(other_backend);
+    let address = site.cluster.get_address(backend);
+    site.cluster.kill(backend);
+    site.cluster.add_backend_at(1, address);
+    site.cluster.run_for(5 * SECOND);
+
+    // The second gateway has never carried the flow.
+    site.route_through(1);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(5 * SECOND);
+    assert_eq!(
+        site.cluster.get_flow(opener).error,
+        Some(FlowError::ResetByPeer)
+    );
+}
+
+#[test]
+fn replayed_cookie_opens_no_second_flow() {
+    let mut site = Site::with_config(|cluster| {
+        cluster.agent_config.max_unvalidated_count = 0;
+        cluster.agent_config.user_timeout = Duration::from_secs(5);
+    });
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let (history, gateway_address) = (
+        Rc::<RefCell<Vec<_>>>::default(),
+        site.cluster.get_address(site.gateways[0]),
+    );
+    let (recorded, peer_address) = (history.clone(), site.cluster.get_address(site.peer));
+    site.cluster.network.add_rule(move |datagram| {
+        if datagram.source == peer_address {
+            recorded.borrow_mut().push(datagram.clone());
+        }
+        FilterAction::Pass
+    });
+    let (opener, acceptor) = site.open_flow(backend);
+    site.cluster.exchange(opener, acceptor);
+    site.cluster.close(Connection { opener, acceptor });
+    site.cluster.run_for(40 * SECOND);
+
+    // The first datagram is the SYN, which would only draw a cookie.
+    for mut datagram in history.take().into_iter().skip(1) {
+        datagram.destination = gateway_address;
+        site.cluster.inject(0, datagram);
+        site.cluster.run_for(SECOND / 10);
+    }
+    assert_eq!(site.cluster.get_endpoint(backend).unwrap().flows.len(), 1);
 }
 
 #[test]
