@@ -148,8 +148,10 @@ impl PlainRun {
         let is_peer = self.peers.contains(&end.process);
         let send_time = send_times.get(&log.tuple).filter(|_| is_peer).copied();
         let deadline = send_time.unwrap_or(start + MAX_RETRANSMISSION_TIMEOUT) + MAX_RESET_DELAY;
-        let is_waiting = (self.cluster.get_endpoint(end.process))
-            .is_some_and(|endpoint| endpoint.stack.is_awaiting_answer(log.flow));
+        // An open stream has written in the final exchange, though a closed window may hold those bytes back.
+        let is_waiting = !stream.is_shut_down
+            || (self.cluster.get_endpoint(end.process))
+                .is_some_and(|endpoint| endpoint.stack.is_awaiting_answer(log.flow));
         let is_reset = log.error == Some(FlowError::ResetByPeer);
         let is_unaccepted = stream.acceptor.is_none() && !stream.may_be_orphaned;
         let result = if !stream.sent[1 - side].starts_with(&log.received) {
