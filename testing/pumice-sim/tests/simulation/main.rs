@@ -14,6 +14,7 @@ mod migration;
 mod overload;
 mod plain_failure_cases;
 mod plain_resets;
+mod plain_services;
 mod plain_site;
 mod prompt_recovery;
 mod readiness;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pumice_agent::FlowError;
 use pumice_gateway::DropReason;
-use pumice_sim::{ANYCAST, Connection, End, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{ANYCAST, Connection, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::Packet;
 use pumice_workload::unwrap_plain_packets;
 
@@ -302,6 +302,51 @@ fn next_flow_on_a_tuple_ignores_the_packets_and_timers_of_the_last() {
             },
         );
     }
+}
+
+#[test]
+fn both_directions_reach_a_survivor_that_gets_every_datagram_twice() {
+    run_trials(
+        |_| {},
+        |trial| {
+            let Connection { opener, acceptor } = trial.open_flow(0);
+            trial.kill_gateway(0);
+            let cluster = &mut trial.site.cluster;
+            cluster.network.add_rule(|_| FilterAction::Duplicate);
+            [opener, acceptor]
+                .iter()
+                .for_each(|&end| cluster.send(end, b"message"));
+            cluster.run_for(2 * SECOND);
+            for log in [opener, acceptor].map(|end| cluster.get_flow(end)) {
+                assert_eq!((&log.received[..], log.error), (&b"message"[..], None));
+            }
+        },
+    );
+}
+
+#[test]
+fn flow_that_its_server_has_dropped_is_reset_and_keeps_its_port_until_then() {
+    run_trials(
+        |_| {},
+        |trial| {
+            let old = trial.open_flow(0);
+            let old_address = get_public_address(&trial.site.cluster, old);
+            (trial.site.cluster).update_flow(old.acceptor, |stack, flow, _| stack.forget(flow));
+            trial.kill_gateway(0);
+            trial.site.cluster.update_membership();
+            let (connections, cluster) = (trial.open_flows(15), &mut trial.site.cluster);
+            cluster.send(old.opener, b"request");
+            cluster.run_for(5 * SECOND);
+            assert_eq!(
+                cluster.get_flow(old.opener).error,
+                Some(FlowError::ResetByPeer)
+            );
+            for connection in connections {
+                assert_ne!(get_public_address(cluster, connection), old_address);
+                assert!(cluster.get_flow(connection.acceptor).received.is_empty());
+            }
+        },
+    );
 }
 
 #[test]
