@@ -185,3 +185,33 @@ All use the trunk, and VMs whose memory was written once before the run. *Steal*
 | `full-size` | the same | void | | | | The VMs were released before its summaries were fetched. |
 | `full-size` | `a6b1803` | **failed** P4 for 297,676 and P5 for 6,709 | 174,501 | 159 / 942 / 2,996 | 2,976 | One backend VM ran for 644 CPU-seconds and waited 2,054 for its host, and two more waited almost as long as they ran. The listed violations are all in the sweep, which asks for 900,000 exchanges a second. Later runs measure steal first, and leave out the worst VMs. |
 | `full-size`, a device host limited to 1 core | `a6b1803` | P1 held; **failed** P4 for 640,866 and P5 for 21; invalid | 0 | 97 / 24,904 / 46,611 | 26,279 | It had used 2 cores. Each of the 15,784 listed violations is a flow of that host, and the other seven device hosts recorded none. It fell 157 s behind, and left 3.1 million connections unopened. |
+| `zone-loss`, by power loss 0.4 to 1.2 s before the declared time | `dbf1232` | passed | 0 | 141 / 1,827 / 3,043 | 1,826 | A flow now [restarts its backoff](failover.md#wrong-guesses) when its search finds a survivor. |
+| `full-size` | `47b70b6` | passed | 0 | 62 / 289 / 811 | 791 | See below. |
+
+### What sets the longest stall
+
+The run at `47b70b6`, by the time at which each stall ended:
+
+| seconds | cause | longest stall, ms |
+|---|---|---|
+| 130.0 to 130.5 | The storm. 99.99% of its flows had finished 0.4 s after the kill. | 337 |
+| 240 to 264 | Probably two dead gateways in a row: the drained one had just exited, and an idle device still lists it and the killed one. A base timeout, 250 ms and a round trip add up to this. | 460 |
+| 94, 144, 168, 170 and 289 | No fault. Short flows left a gateway that was late, and exchanges that stayed took up to 614 ms. The VMs waited 8,600 s for their hosts and ran for 43,200. | 811 |
+
+So the target of 400 ms is met by the storm, and missed by a run. A shorter second interval would cure the middle row, but a gateway's `Queued` takes 200 ms, so every queued flow would resend first.
+
+### Capacity, and a collapse beyond it
+
+With 3,000 backends at every size, one run each at `cc45dc8` gave 27,900, 26,300, 23,600 and 19,800 connections a second for each of 5, 10, 20 and 40 gateways. Five gateways with 375 backends gave 34,600.
+So about half of the earlier slope was the number of backends, whose state leaves the processor's cache. No function scans them.
+
+I then guessed that 40 busy VMs simply share hosts. At `47b70b6`, eight separate clusters of five ran at once on the VMs of the cluster of 40. They reached 29,700 to 40,700 each (median 35,700), and the 40 reached 24,200, which refutes the guess.
+But that control still differed in the test bed: a gateway had 3 endpoint VMs as peers in place of 24, and so an eighth of the trunk's datagrams. The VM's tunnel took 3% of its CPU time in place of 7 to 9.
+
+Both sizes **collapsed** when they were offered more. The 40 fell to 5,900 each, and four of the small clusters to under 9,000.
+[Refusing SYNs on arrival](../docs/architecture.md#failover-and-overload) cured it. At `882651b`, one run each on five gateways:
+
+| limit | offered to each, in thousands a second | established | connect max, ms |
+|---|---|---|---|
+| the gateways | 20, 30, 40, 50, 60, 60, 60 | 19.7, 27.9, 32.2, 32.2, 32.9, 32.9, 32.1 | 479 |
+| also one backend VM | 15, 20, 25, 30, 35, 40, 45 | 14.8, 19.7, 24.0, 28.3, 30.5, 31.9, 30.8 | 739 |

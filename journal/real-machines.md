@@ -59,8 +59,10 @@ The same schedule and VM sizes, with real one-flow devices and a checker that al
 | `94f74c6` | **failed** P4 for 2 flows, both during the 5% loss at the gateways | 375,000 / 0 | 10 / 692 / 2,233 ms | 2,397 ms |
 | `f126b17` | passed | 375,000 / 0 | 12 / 746 / 1,639 ms | 2,527 ms |
 | `a6b1803` | **failed** P4 for 2 flows, by 56 and 79 ms, during that loss. One device VM lost half of its time to its host. | 375,000 / 0 | 26 / 1,196 / 1,948 ms | 2,046 ms |
+| `a3c5e7c` | **failed** P4 for 1 flow, by 65 ms, during that loss | 375,000 / 0 | 9 / 942 / 2,065 ms | 1,671 ms |
 
-One run of each cannot tell the changes between them from chance.
+One run of each cannot tell the changes between them from chance. The failures are a geometric tail: an attempt needs two or three datagrams from a gateway, so about 12% fail,
+and a flow makes five attempts in 2 s. Of the 60,000 exchanges during the loss, one or two then lose all five.
 
 ## The soak
 
