@@ -13,8 +13,10 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(35);
 const RECOVERY_BOUND: Duration = Duration::from_secs(2);
 /// Half of [`RECOVERY_BOUND`]. It bounds the base timeout, and a longer silence starts a search.
 pub(super) const MAX_EARLY_SILENCE: Duration = Duration::from_secs(1);
-/// The longest interval that begins within [`MAX_EARLY_SILENCE`], so that a fourth resend meets P4.
+/// The longest interval that begins within [`EARLY_DURATION`], so that a fourth resend meets P4.
 const MAX_EARLY_INTERVAL: Duration = Duration::from_micros(666_667);
+/// The third resend falls within this time, if the round trip is at most 100 ms.
+const EARLY_DURATION: Duration = Duration::from_millis(1250);
 /// The interval of a SYN while it tries one gateway after another.
 const SYN_INTERVAL: Duration = Duration::from_millis(500);
 /// A flow waits this multiple of the delay that it has observed: a silence, a hold time or a queue.
@@ -195,7 +197,7 @@ impl ResendTimer {
                 input.horizon.min(SYN_INTERVAL)
             }
             Some(_) => limit(silence),
-            None if silence < MAX_EARLY_SILENCE => limit(backoff.min(MAX_EARLY_INTERVAL)),
+            None if silence < EARLY_DURATION => limit(backoff.min(MAX_EARLY_INTERVAL)),
             None => limit(backoff),
         };
         self.timeout_count = self.timeout_count.checked_add(1).unwrap_or(128);
@@ -337,6 +339,17 @@ mod tests {
                     "{times:?}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn fourth_resend_meets_p4_on_a_slower_path() {
+        for (round_trip_millis, jitter) in [(60, 0.0), (100, 0.0), (100, 0.5)] {
+            let mut timer = ResendTimer::default();
+            add_sample(&mut timer, round_trip_millis);
+            timer.restart(Instant::ZERO);
+            let times = [(); 4].map(|()| run_next_timeout(&mut timer, 8000, jitter));
+            assert!(times[3] < 1900, "{times:?}");
         }
     }
 

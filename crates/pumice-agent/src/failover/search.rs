@@ -11,6 +11,9 @@ use super::{MIN_RESEND_INTERVAL, QueueDelay};
 /// The probes that a host may send while its silence can still be a storm. With a third of the gateways
 /// dead, they and the moves before them all fail for fewer than one flow in 100 million.
 pub(crate) const EARLY_PROBE_COUNT: usize = 11;
+/// The probes of the first round. A list of this length or less is probed twice, so that one lost
+/// datagram does not hide its only survivor.
+const FIRST_ROUND_LENGTH: usize = 3;
 
 /// What a host knows when one of its flows times out again.
 #[derive(Clone, Copy, Debug)]
@@ -111,15 +114,15 @@ impl Search {
             return 0..0;
         }
         let (start, is_early) = (usize::from(self.probed_count), self.is_early(now));
-        let limit = if is_early {
-            (start + 4).min(EARLY_PROBE_COUNT)
-        } else {
-            usize::MAX
+        let total_count = gateway_count * (1 + usize::from(gateway_count <= FIRST_ROUND_LENGTH));
+        let limit = match is_early {
+            true => (start + 4).min(EARLY_PROBE_COUNT).min(total_count),
+            false => total_count,
         };
-        let end = (4 * start + 3).min(limit).min(gateway_count);
+        let end = (start + gateway_count.min(3 * start + FIRST_ROUND_LENGTH)).min(limit);
         self.probed_count = end as u16;
         self.deadline = match now + interval.min(MIN_RESEND_INTERVAL) {
-            _ if end == gateway_count => Instant::MAX,
+            _ if end == total_count => Instant::MAX,
             time if end == EARLY_PROBE_COUNT => time.max(self.sweep_time),
             time => time,
         };
@@ -153,6 +156,15 @@ mod tests {
         }
     }
 
+    #[test]
+    fn short_list_is_probed_twice() {
+        let mut search = Search::IDLE;
+        search.start(Instant::ZERO, 1, to_instant(5000));
+        let rounds = [0, 250, 500]
+            .map(|millis| search.poll_round(to_instant(millis), 2, Duration::from_secs(1)));
+        assert_eq!(rounds, [1..3, 3..5, 0..0]);
+    }
+
     /// A host that has heard nothing since its flow began to wait at time 0.
     fn create_silence(horizon_millis: u64) -> Silence {
         Silence {
@@ -165,11 +177,11 @@ mod tests {
         }
     }
 
-    /// The times at which searches of three gateways start, if none is answered.
+    /// The times at which searches of four gateways start, if none is answered.
     fn iter_start_millis(silence: Silence) -> impl Iterator<Item = u64> {
         let mut search = Search::IDLE;
         (0..120_000).filter(move |&millis| {
-            search.poll_round(to_instant(millis), 3, Duration::ZERO);
+            search.poll_round(to_instant(millis), 4, Duration::ZERO);
             search.try_start(to_instant(millis), 0, silence)
         })
     }

@@ -49,6 +49,28 @@ fn device_whose_first_two_gateways_are_dead_stalls_for_under_half_a_second() {
 }
 
 #[test]
+fn device_of_two_gateways_keeps_p4_although_its_first_probes_are_lost() {
+    let (mut cluster, _, connection) = create_flow::<2>();
+    let victim = cluster.find_gateway(connection.opener).unwrap();
+    cluster.kill(victim);
+    let device = cluster.get_address(connection.opener.process);
+    let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == device
+    });
+    let start = cluster.now();
+    cluster.send(connection.opener, b"x");
+    cluster.run_for(SECOND);
+    cluster.network.sent.clear();
+    cluster
+        .wait_until(|cluster| count_frames(cluster, |datagram, _| datagram.source == device) > 0);
+    cluster.run_for(SECOND / 10);
+    cluster.network.remove_rule(rule);
+    wait_for_byte(&mut cluster, connection);
+    let stall = cluster.now() - start;
+    assert!(stall < 2 * SECOND, "stall = {stall} µs");
+}
+
+#[test]
 fn unanswered_device_sends_few_datagrams_and_finds_a_path_that_returns_just_in_time() {
     let (mut cluster, _, connection) = create_flow::<40>();
     let device = cluster.get_address(connection.opener.process);

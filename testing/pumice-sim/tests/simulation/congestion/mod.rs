@@ -107,6 +107,27 @@ fn busy_hosts_keep_p4_although_a_tenth_of_the_round_trips_are_lost() {
     );
 }
 
+#[test]
+fn devices_keep_p4_although_a_tenth_of_the_round_trips_are_lost() {
+    let storm = Storm {
+        gateway_count: 4,
+        bottleneck: Bottleneck::None,
+        min_horizon: SECOND,
+        backend_jitter: SECOND / 20,
+        loss_permille: 25,
+        burst_time: 10 * SECOND,
+        connection_rate: 0,
+        exchange_rate: 6000,
+        duration: 11 * SECOND,
+        ..SINGLE_LOSS
+    };
+    let outcome = storm.run_to_end();
+    assert!(
+        outcome.broken_count == 0 && outcome.max_stall < 2 * SECOND,
+        "{outcome:?}"
+    );
+}
+
 fn check_zone_loss_tail(loss_permille: u32) {
     let storm = Storm {
         loss_permille,
