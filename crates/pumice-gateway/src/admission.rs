@@ -11,6 +11,9 @@ use crate::scheduler::{Class, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
 /// A short connection brings about eight frames. So if a worker with unread input admits only one
 /// for this many frames, its sockets drain, while a bulk transfer sheds nothing.
 const FRAMES_PER_CONNECTION: u32 = 16;
+/// A turn starts this many inward misses in place of one other request. Their queries and packets share
+/// datagrams, so each costs less than the `Queued` that its wait would draw.
+const INWARD_MISSES_PER_REQUEST: u32 = 4;
 /// More queued SYNs than a storm defers. If the oldest has drawn `Queued` too, the worker starts to shed.
 const SHEDDING_SYN_COUNT: usize = 8192;
 /// Each refusal prolongs the shedding by this much, so it ends below 1,000 refusals a second.
@@ -20,8 +23,8 @@ const MAX_SHEDDING_TIME: Duration = Duration::from_secs(1);
 
 /// Finishes the work that has begun before it starts more, and tracks the SYNs that hold a slot.
 pub(crate) struct AdmissionController {
-    /// What the current turn has started.
-    request_count: u32,
+    /// What the current turn has started, in inward misses.
+    turn_cost: u32,
     max_request_count: u32,
     /// `None` while the latest turn has left no input unread.
     frame_credit: Option<u32>,
@@ -41,7 +44,7 @@ impl AdmissionController {
     /// A turn starts at most `max_request_count` requests. The next turns can read all of their replies.
     pub fn new(max_request_count: u16) -> Self {
         Self {
-            request_count: 0,
+            turn_cost: 0,
             max_request_count: max_request_count.max(1).into(),
             frame_credit: None,
             has_syn_backlog: false,
@@ -62,7 +65,7 @@ impl AdmissionController {
     }
 
     pub fn finish_turn(&mut self) {
-        self.request_count = 0;
+        self.turn_cost = 0;
     }
 
     /// Records the `syn_count` SYNs that a turn has left queued. `oldest_at` is `None` if they all
@@ -109,13 +112,14 @@ impl AdmissionController {
 
     /// How many requests of `class` the worker has the time for.
     pub fn get_allowance(&self, class: Class) -> u32 {
-        let count = self.max_request_count.saturating_sub(self.request_count);
+        let max_cost = self.max_request_count * INWARD_MISSES_PER_REQUEST;
+        let count = (max_cost.saturating_sub(self.turn_cost)).div_ceil(get_cost(class));
         (self.frame_credit.filter(|_| class == Class::Syn))
             .map_or(count, |credit| count.min(credit / FRAMES_PER_CONNECTION))
     }
 
     pub fn charge_request(&mut self, class: Class) {
-        self.request_count += 1;
+        self.turn_cost += get_cost(class);
         if class == Class::Syn {
             self.try_charge_connection();
         }
@@ -179,6 +183,13 @@ impl AdmissionController {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         (!self.sent_syns.is_empty()).then(|| self.oldest_sent_at + SYN_TIMEOUT / 2)
+    }
+}
+
+fn get_cost(class: Class) -> u32 {
+    match class {
+        Class::Inward => 1,
+        _ => INWARD_MISSES_PER_REQUEST,
     }
 }
 
@@ -250,7 +261,8 @@ mod tests {
             admission.finish_turn();
         }
         assert_eq!(admitted_count, 64 + 99);
-        assert_eq!(admission.get_allowance(Class::Inward), 256);
+        assert_eq!(admission.get_allowance(Class::Outward), 256);
+        assert_eq!(admission.get_allowance(Class::Inward), 1024);
         admission.set_unread_input(false);
         assert!((0..1000).all(|_| admission.try_charge_connection()));
     }

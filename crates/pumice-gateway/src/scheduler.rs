@@ -25,12 +25,7 @@ const HOLDER_WINDOWS_PER_SHARED_WINDOW: u16 = 16;
 /// A queue delay that this many holders share is attributed to the gateway or its link.
 const RECENT_HOLDER_COUNT: usize = 8;
 
-/// The scheduling weight of the class that holds replies. It serves the replies to two other classes, which
-/// each have a weight of 1.
-const REPLY_WEIGHT: usize = 3;
-
-/// The kind of a request. SYNs go last. A class with under a third of the queued packets gets
-/// [`REPLY_WEIGHT`] shares: behind routers, it has the replies to packets that have already waited elsewhere.
+/// The kind of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     /// A packet from its holder, whose session is cached but idle. It takes no slot.
@@ -60,8 +55,6 @@ struct Backlog {
     queued_count: usize,
     /// The queued requests that have been [`Overdue::Delayed`].
     delayed_count: usize,
-    /// The weighted requests that have left, but at most two runs fewer than those of any other class.
-    served_count: usize,
 }
 
 /// Queues for each holder, served oldest first within that holder's window and a shared one.
@@ -137,16 +130,12 @@ impl<T> Scheduler<T> {
         }
     }
 
-    /// The class that [`Self::take_run`] should serve next.
+    /// The class that [`Self::take_run`] should serve next. SYNs go last, and of the others the shortest
+    /// goes first: behind routers, it has the replies to packets that have already waited elsewhere.
     pub fn get_sendable_class(&self) -> Option<Class> {
         self.iter_ready_classes()
             .filter(|&class| self.get_shared_free_slot_count(class) > 0)
-            .min_by_key(|&class| {
-                (
-                    class == Class::Syn,
-                    self.backlogs[class as usize].served_count,
-                )
-            })
+            .min_by_key(|&class| (class == Class::Syn, self.get_queued_count(class)))
     }
 
     /// Moves up to `max_count` requests of the holder that has waited longest in `class` to the empty `run`.
@@ -168,23 +157,6 @@ impl<T> Scheduler<T> {
         holder.queues[class as usize].is_ready = false;
         let count = max_count.min(holder.get_free_slot_count(now, class));
         self.remove_oldest(holder_id, class, count as usize, |entry| run.push(entry));
-        let packet_count: usize = self.backlogs[..Class::Syn as usize]
-            .iter()
-            .map(|backlog| backlog.queued_count)
-            .sum();
-        let backlog = &mut self.backlogs[class as usize];
-        backlog.served_count += run.len()
-            * if 3 * backlog.queued_count < packet_count {
-                1
-            } else {
-                REPLY_WEIGHT
-            };
-        let min_count = backlog
-            .served_count
-            .saturating_sub(2 * REPLY_WEIGHT * usize::from(self.run_length));
-        for backlog in &mut self.backlogs {
-            backlog.served_count = backlog.served_count.max(min_count);
-        }
         self.schedule_holder(now, holder_id);
     }
 

@@ -60,7 +60,7 @@ fn run_rounds(get_round_trip: impl Fn(usize, u64) -> u64) -> Vec<u64> {
 }
 
 #[test]
-fn directions_take_turns_with_their_oldest_queue_and_syns_go_last() {
+fn shortest_class_goes_first_with_its_oldest_queue_and_syns_go_last() {
     let mut scheduler = Scheduler::new(1024, 10);
     let requests = [
         (1, Class::Syn),
@@ -74,7 +74,7 @@ fn directions_take_turns_with_their_oldest_queue_and_syns_go_last() {
     assert!(!scheduler.can_send(Instant::ZERO, EndpointId(5), Class::Inward));
     assert_eq!(
         send_requests(&mut scheduler, Instant::ZERO),
-        [3, 4, 2, 1].map(EndpointId)
+        [4, 3, 2, 1].map(EndpointId)
     );
 }
 
