@@ -10,7 +10,7 @@ use crate::scheduler::{Class, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
 
 /// A short connection brings about eight frames. So if a worker with unread input admits only one
 /// for this many frames, its sockets drain, while a bulk transfer sheds nothing.
-const FRAMES_PER_CONNECTION: u32 = 16;
+const FRAMES_PER_CONNECTION: i32 = 16;
 /// A turn starts this many inward misses in place of one other request. Their queries and packets share
 /// datagrams, so each costs less than the `Queued` that its wait would draw.
 const INWARD_MISSES_PER_REQUEST: u32 = 4;
@@ -26,8 +26,8 @@ pub(crate) struct AdmissionController {
     /// What the current turn has started, in inward misses.
     turn_cost: u32,
     max_request_count: u32,
-    /// `None` while the latest turn has left no input unread.
-    frame_credit: Option<u32>,
+    /// `None` while the latest turn has left no input unread. Only SYN-ACKs make it negative.
+    frame_credit: Option<i32>,
     /// Whether the latest turn has left SYNs that wait only for the worker or its link.
     has_syn_backlog: bool,
     /// Until then, a SYN that cannot start at once is refused.
@@ -57,7 +57,7 @@ impl AdmissionController {
 
     /// Records whether a turn has left input in a socket.
     pub fn set_unread_input(&mut self, has_input: bool) {
-        let max_credit = self.max_request_count.div_ceil(4) * FRAMES_PER_CONNECTION;
+        let max_credit = self.max_request_count.div_ceil(4) as i32 * FRAMES_PER_CONNECTION;
         self.frame_credit = has_input.then(|| {
             self.frame_credit
                 .map_or(max_credit, |credit| credit.min(max_credit))
@@ -100,7 +100,7 @@ impl AdmissionController {
     }
 
     #[inline]
-    pub fn record_frames(&mut self, count: u32) {
+    pub fn record_frames(&mut self, count: i32) {
         self.frame_credit = self.frame_credit.map(|credit| credit.saturating_add(count));
     }
 
@@ -114,23 +114,24 @@ impl AdmissionController {
     pub fn get_allowance(&self, class: Class) -> u32 {
         let max_cost = self.max_request_count * INWARD_MISSES_PER_REQUEST;
         let count = (max_cost.saturating_sub(self.turn_cost)).div_ceil(get_cost(class));
-        (self.frame_credit.filter(|_| class == Class::Syn))
-            .map_or(count, |credit| count.min(credit / FRAMES_PER_CONNECTION))
+        (self.frame_credit.filter(|_| class == Class::Syn)).map_or(count, |credit| {
+            count.min((credit.max(0) / FRAMES_PER_CONNECTION) as u32)
+        })
     }
 
     pub fn charge_request(&mut self, class: Class) {
         self.turn_cost += get_cost(class);
         if class == Class::Syn {
-            self.try_charge_connection();
+            self.record_frames(-FRAMES_PER_CONNECTION);
         }
     }
 
-    /// Returns whether the worker has the time for another connection.
-    pub fn try_charge_connection(&mut self) -> bool {
-        let has_credit = (self.frame_credit).is_none_or(|credit| credit >= FRAMES_PER_CONNECTION);
-        (self.frame_credit) = self
-            .frame_credit
-            .map(|credit| credit - FRAMES_PER_CONNECTION * u32::from(has_credit));
+    /// Returns whether the worker has the time for a connection that another gateway has admitted. Those
+    /// may overdraw the credit by four turns' requests, so new SYNs stop before begun work is dropped.
+    pub fn try_charge_accept(&mut self) -> bool {
+        let min_credit = -4 * self.max_request_count as i32 * FRAMES_PER_CONNECTION;
+        let has_credit = self.frame_credit.is_none_or(|credit| credit > min_credit);
+        self.record_frames(-FRAMES_PER_CONNECTION * i32::from(has_credit));
         has_credit
     }
 
@@ -264,6 +265,16 @@ mod tests {
         assert_eq!(admission.get_allowance(Class::Outward), 256);
         assert_eq!(admission.get_allowance(Class::Inward), 1024);
         admission.set_unread_input(false);
-        assert!((0..1000).all(|_| admission.try_charge_connection()));
+        assert!((0..10_000).all(|_| admission.try_charge_accept()));
+    }
+
+    #[test]
+    fn accepts_stop_the_admission_of_syns_before_they_are_dropped() {
+        let mut admission = AdmissionController::new(256);
+        admission.set_unread_input(true);
+        assert!((0..64).all(|_| admission.try_charge_accept()));
+        assert_eq!(admission.get_allowance(Class::Syn), 0);
+        let accepted_count = (0..2000).filter(|_| admission.try_charge_accept()).count();
+        assert_eq!(accepted_count, 1024);
     }
 }

@@ -189,7 +189,7 @@ impl<'a> Turn<'a> {
         // Routers send the acceptor's later packets here too, whichever gateway has admitted the SYN.
         if !self.finish_offer(session.session_id, option.endpoint_id)
             && input.source.is_relayable
-            && !self.state.admission.try_charge_connection()
+            && !self.state.admission.try_charge_accept()
         {
             if self.state.admission.record_dropped_accept(self.now) {
                 let reason = RefuseReason::Overloaded;

@@ -277,7 +277,8 @@ impl Turn<'_> {
                         ..
                     },
                 )) => {
-                    let (record, wait) = (offer.record, *arrived_at + SYN_TIMEOUT - self.now);
+                    // An opener waits about twice the announced time, and should resend once its refusal is due.
+                    let (record, wait) = (offer.record, (*arrived_at + SYN_TIMEOUT - self.now) / 2);
                     if let Some(route) = self.find_route(&record.session, Side::Opener) {
                         self.send_frame(&route, &create_notice(SessionId(record.nonce.0), wait));
                     }

@@ -42,6 +42,26 @@ fn overloaded_gateways_serve_established_flows_first() {
     );
 }
 
+/// The dead gateway's flows send within 10 s, so the overload is the only cause of a queue.
+fn create_spread_storm(is_routed: bool) -> Storm {
+    Storm {
+        is_routed,
+        burst_time: 10 * SECOND,
+        duration: 25 * SECOND,
+        ..create_storm(Bottleneck::Gateways(40), 200)
+    }
+}
+
+#[test]
+fn overloaded_gateways_keep_p4() {
+    check_overload(create_spread_storm(false), 2 * SECOND, 18_000);
+}
+
+#[test]
+fn overloaded_gateways_behind_routers_finish_the_handshakes_that_they_begin() {
+    check_overload(create_spread_storm(true), 60 * SECOND, 12_000);
+}
+
 #[test]
 fn slow_gateways_behind_routers_shed_the_connections_that_others_admit() {
     let storm = Storm {
