@@ -50,3 +50,6 @@ By another such reader, from `plain/cookies.rs` at `47b70b6`. The construction i
 | Are MAC and keystream separated? | Yes, by the `Option` in a message of fixed length. Both bind tuple and epoch, so a sender's own cookies reveal nothing about another tuple. |
 | Can a later segment open the flow? | Not within the first window, whose offsets are exact. A client can pass that window only after the flow has existed. |
 | Is a cookie accepted once? | **Not always.** A spent cookie was remembered for `user_timeout`, but is valid for up to 120 s. With a shorter timeout, a late duplicate could deliver a closed connection's request again. |
+
+`5f8828b` remembers a spent cookie while it is valid, and closes the cookie's window. Read again: the MAC now has 25 bits and covers the whole ISN, so offsets stay exact. A guess opens a flow once in 2^25, since two of
+four offsets do, and a foreign segment vetoes once in 2^26. A client that sent beyond a window of 0 would be reset, which no conforming TCP does.

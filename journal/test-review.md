@@ -60,10 +60,15 @@ By another reader that wrote none of the code, from the diffs and the checks as 
 
 | change | verdict |
 |---|---|
-| `0945cca` and `1c152b7` together | The rule is right: nothing answers an RST. But **its eight seeds pass by an exemption, not by a fix**, and the manual states that exception to P5. The exemption was also wider than its reason: it took any error for a timeout, and any `Uncertain` answer for a cookie's veto, at any rate. |
+| `0945cca` and `1c152b7` together | The rule is right: nothing answers an RST. But **its eight seeds passed by an exemption, not by a fix**, and the manual stated that exception to P5. The exemption was also wider than its reason: it took any error for a timeout, and any `Uncertain` answer for a cookie's veto, at any rate. |
 | `ec2cdc4` | Confirmed as above. Only the lost probe of a *live* gateway counts, for 0.5 s, and only for segments to a dead one. |
 | `63efdfb`: `endpoints_per_process` from 3,000 to 6,000, after the test had failed | Accepted with a reservation. Load, faults, timing and limits are unchanged, but the hosts get three threads for two, evenly. So the test no longer shows what a saturated backend does, where [those runs](group-credentials.md#under-the-checker) missed P4, P6 and once P1. The late segments behind P6 were not traced. |
 | `47b70b6`: the TUN tests' overheads from 123 and 143 to 127 and 147 | As strict. The priority token adds 4 bytes: 48 + 8 + 3 + 56 + 12 is 127, the manual's MSS of 1,165 less timestamps. The tests still demand equality and no fragment. They had been red since `4ecdd09`. |
 | `c625526`: the independent check waits for a plain peer with undelivered bytes | Accepted. It is still `Stalled` at the later end, and short messages keep their limit. A plain bulk flow, which has no limit on delay, may now finish up to `user_timeout` late and not 15 s. |
-| `467291d`: P4 judges no wait that begins after the peer has stopped; P5's short bound needs a successor with the same identifier | Accepted. Neither was promised, and each has a control that still fails. |
-| `467291d`: a lost or delayed first heartbeat counts as a lost probe | **Looser, and accepted.** P4 assumes that the survivor hears heartbeats. Like the rule for probes, it also excuses an endpoint that had another live gateway. Its three seeds were not fixed in the product. |
+| `ab1f0b9`: P4 judges no wait that begins after the peer has stopped; P5's short bound needs a successor with the same identifier | Accepted. Neither was promised, and each has a control that still fails. |
+| `ab1f0b9`: a lost or delayed first heartbeat counts as a lost probe | **Looser, and accepted.** P4 assumes that the survivor hears heartbeats. Like the rule for probes, it also excuses an endpoint that had another live gateway. Its three seeds were not fixed in the product. |
+| `5f8828b`: the exemption for a cookie's veto is gone, since the product no longer needs it. | Stricter. It ends the reservations of the first row. |
+| `19a12a4`: a lost plain stream behind a closed window gets its verdict at the deadline. | Accepted. The deadline is unchanged: 5 s from its next segment. |
+| The routers' blackhole is measured every 100 ms, and not only when a failure is detected. | **Looser, and accepted.** It is the documented rule, with the same threshold. Its seed was not fixed in the product. |
+| The simulated operator waits until its count of endpoints is 1.5 leases old. | Accepted. `key retire` now does so itself, which a test of real processes holds. |
+| `0ac6a95`: the scheduler's unit test expects another order. | Accepted: it describes the mechanism. |
