@@ -83,6 +83,10 @@ A backend that was killed blocked `retire` until it was revoked on every gateway
 endpoints are in lease. "At least" would let a lazy `--endpoint-count 1` write off a paused backend. A reload must then drop a key that the dead backend's last heartbeat still names, and a
 gateway cannot tell that file from a forced one. So `retire` writes the silence that it accepted into the file.
 
+Seed 52221798 lost a flow through `--endpoint-count`. A client was paused, and a backend had died 50 ms before the count. Its lease still ran, so the number in lease was right, and the client was taken for dead.
+No gateway can tell that from its heartbeats. So when the count is what declares an endpoint dead, the command now checks again after one and a half leases: whoever is in lease then was alive after the count.
+For the same reason, an endpoint that has reported and then lost its lease no longer counts toward the minimum.
+
 ## The cluster secret
 
 It rotates in the same three phases, since a leak is of the whole file. Gateways accept two secrets and sign with one.

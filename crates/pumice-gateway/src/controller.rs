@@ -44,7 +44,7 @@ use crate::recovery_rate::{RateMeter, RecoveryRate};
 use crate::snapshot::{Publisher, Snapshot, Subscriber};
 use crate::{Counters, DropReason, GatewayConfig, Lease, Secret, Settings, SettingsError, Worker};
 
-const LEASE_PERIOD_COUNT: u32 = 3;
+pub(crate) const LEASE_PERIOD_COUNT: u32 = 3;
 /// The passes over the directory in each configured heartbeat period.
 const LEASE_CHECKS_PER_PERIOD: u32 = 4;
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(20);

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use pumice_wire::{EndpointId, KeyFingerprint, KeyId, KeyReport};
 
-use crate::Secret;
+use crate::controller::LEASE_PERIOD_COUNT;
+use crate::settings::DEFAULT_HEARTBEAT_PERIOD;
+use crate::{Secret, compute_min_lease};
 
 /// What one gateway knows of the keys of all members.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +25,7 @@ pub struct ClusterKeyReports {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EndpointCoverage {
     /// The operator knows that this many inside endpoints run. If exactly as many are in lease, the
-    /// others are dead.
+    /// others are dead. See [`ClusterKeyReports::compute_min_count_age`].
     Count(u32),
     /// No flow outlives this much silence of its endpoint, so a gateway that has run for as long
     /// has seen every endpoint that matters, and one that has been silent for as long is dead.
@@ -140,6 +142,19 @@ impl ClusterKeyReports {
             .map(Duration::from_millis)
     }
 
+    /// How old an [`EndpointCoverage::Count`] must be for these reports. An endpoint that died just
+    /// before the count keeps its lease, and until then would be counted in place of a silent one.
+    pub fn compute_min_count_age(&self) -> Duration {
+        if self.find_dead_endpoint_silence().is_none() {
+            return Duration::ZERO;
+        }
+        let leased_count = self.find_maximum(|report| report.leased_count);
+        let lease =
+            compute_min_lease(leased_count).max(DEFAULT_HEARTBEAT_PERIOD * LEASE_PERIOD_COUNT);
+        // A peer's report is more than one heartbeat period old at times.
+        lease * 3 / 2
+    }
+
     /// Why the keys below `sealing_key` may not be removed yet. It is empty if no flow needs them.
     pub fn find_retirement_blockers(
         &self,
@@ -191,7 +206,9 @@ impl ClusterKeyReports {
         let uptime = Duration::from_millis(self.find_maximum(|report| report.uptime_millis));
         // A gateway whose report lacks an endpoint may since have counted that one's old backups,
         // and would refuse the reload.
-        let reported_counts = self.reports.iter().map(|report| report.reported_count);
+        // One that has reported and then lost its lease may be dead, and is not among those that run.
+        let reported_counts =
+            (self.reports.iter()).map(|report| report.reported_count.min(report.leased_count));
         let found_count = reported_counts.min().unwrap_or(0);
         match coverage {
             EndpointCoverage::Count(expected_count) if found_count < expected_count => {

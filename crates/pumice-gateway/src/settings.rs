@@ -11,6 +11,8 @@ use pumice_wire::{DEFAULT_PATH_MTU, EndpointId, Horizon, InnerAddress, KeyId, Se
 use crate::plain::validate_egress_rules;
 use crate::{ClusterKeys, EgressError, EgressRule, Limits};
 
+pub(crate) const DEFAULT_HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+
 /// The values that all gateways of a cluster share. They apply to new flows only, except for
 /// `keys` and `revoked_endpoints`: an established flow needs nothing but its record. One with a plain
 /// peer also needs its service address or egress rule.
@@ -275,7 +277,7 @@ impl GatewayConfig {
             advertised_address: None,
             worker_count: 1,
             path_mtu: DEFAULT_PATH_MTU,
-            heartbeat_period: Duration::from_secs(1),
+            heartbeat_period: DEFAULT_HEARTBEAT_PERIOD,
             cache_capacity: 4_000_000,
             cache_idle_timeout: Duration::from_secs(300),
             max_recovery_count: 1 << 20,

@@ -192,11 +192,22 @@ fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
         None => EndpointCoverage::MaxSilence(arguments.max_silence.0),
     };
     if !arguments.force {
-        let cluster = check
-            .wait_until_safe(|cluster| {
-                cluster.find_retirement_blockers(sealing_key, check.gateway_count, coverage)
-            })
-            .with_context(|| format!("cannot retire key {retired_ids}"))?;
+        let wait_for_reports = || {
+            check
+                .wait_until_safe(|cluster| {
+                    cluster.find_retirement_blockers(sealing_key, check.gateway_count, coverage)
+                })
+                .with_context(|| format!("cannot retire key {retired_ids}"))
+        };
+        let count_time = Instant::now();
+        let mut cluster = wait_for_reports()?;
+        let delay = cluster
+            .compute_min_count_age()
+            .saturating_sub(count_time.elapsed());
+        if arguments.endpoint_count.is_some() && !delay.is_zero() {
+            std::thread::sleep(delay);
+            cluster = wait_for_reports()?;
+        }
         keys.dead_endpoint_silence = cluster.find_dead_endpoint_silence();
     }
     let previous =

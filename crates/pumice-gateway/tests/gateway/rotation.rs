@@ -81,13 +81,23 @@ fn every_gateway_must_have_the_reports_of_the_stated_endpoints() {
     gateway.advance(SECOND * 10);
     let mut cluster = gateway.controller.get_key_reports(gateway.now);
     cluster.reports.push(cluster.reports[0].clone());
-    cluster.reports[0].reported_count = 1;
-    let missing = RotationBlocker::MissingEndpoints {
+    (
+        cluster.reports[0].reported_count,
+        cluster.reports[0].leased_count,
+    ) = (1, 1);
+    let missing = || RotationBlocker::MissingEndpoints {
         expected_count: 1,
         found_count: 0,
     };
-    for (peer_count, expected) in [(0, vec![missing]), (1, vec![])] {
-        cluster.reports[1].reported_count = peer_count;
+    for (counts, expected) in [
+        ((0, 1), vec![missing()]),
+        ((1, 0), vec![missing()]),
+        ((1, 1), vec![]),
+    ] {
+        (
+            cluster.reports[1].reported_count,
+            cluster.reports[1].leased_count,
+        ) = counts;
         let (key, coverage) = (get_newest_key(&gateway), EndpointCoverage::Count(1));
         assert_eq!(cluster.find_retirement_blockers(key, 1, coverage), expected);
     }

@@ -188,10 +188,16 @@ impl Run<'_> {
 
     /// Applies the rule of `pumice key retire` at every gateway, and retires once any allows it.
     pub fn poll_retirement(&mut self, key_id: KeyId) {
-        let inside_count = (self.list_hosts().iter())
+        let inside_ids: Vec<_> = (self.list_hosts().into_iter())
             .filter(|(_, host)| matches!(host.endpoint.target.role, Role::Backend | Role::Client))
-            .count();
-        let coverage = EndpointCoverage::Count(inside_count as u32);
+            .map(|(id, _)| id)
+            .collect();
+        let coverage = EndpointCoverage::Count(inside_ids.len() as u32);
+        // After any change, the operator runs the command again with the new count.
+        if inside_ids != self.counted_endpoints.0 {
+            self.counted_endpoints = (inside_ids, self.cluster.now());
+        }
+        let count_age = Duration::from_micros(self.cluster.now() - self.counted_endpoints.1);
         let Some(key) = (self.settings.keys.iter_fingerprints()).find(|key| key.key_id == key_id)
         else {
             // A later rotation has overtaken this one.
@@ -201,6 +207,7 @@ impl Run<'_> {
         if self.iter_gateways().any(|(_, id, gateway)| {
             let reports = (gateway.controller).get_key_reports(self.cluster.read_clock(id));
             (reports.find_retirement_blockers(key, gateway_count, coverage)).is_empty()
+                && count_age >= reports.compute_min_count_age()
         }) {
             self.settings
                 .keys

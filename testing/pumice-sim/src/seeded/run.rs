@@ -81,6 +81,8 @@ pub struct Run<'a> {
     /// Of the gateways that have exited.
     pub counters: Counters,
     pub retired_key_count: u64,
+    /// The inside endpoints that the operator of a key retirement has counted, and since when they are the ones that run.
+    pub counted_endpoints: (Vec<ProcessId>, Micros),
     /// The index of the gateway that has a wrong key file now, and that file.
     pub wrong_key_file: Option<(u32, WrongKeyFile)>,
     pub wrong_key_file_count: u64,
@@ -182,6 +184,7 @@ impl<'a> Run<'a> {
             faults: BTreeMap::new(),
             counters: Counters::default(),
             retired_key_count: 0,
+            counted_endpoints: Default::default(),
             wrong_key_file: None,
             wrong_key_file_count: 0,
             task_queue: BTreeMap::new(),

@@ -122,6 +122,34 @@ fn idle_flows_of_a_paused_backend_block_retirement_also_at_cold_gateways() {
 }
 
 #[test]
+fn backend_that_has_just_crashed_is_not_counted_in_place_of_a_paused_one() {
+    let mut site = Site::start(|_| {});
+    let [mut paused, crashed] =
+        [(); 2].map(|()| (site.fixture).spawn_serve("127.0.0.1:1".parse().unwrap(), ""));
+    wait_until("every gateway to know both backends", || {
+        (0..3).all(|index| {
+            let admin = site.fixture.cluster.gateways()[index].config.admin.clone();
+            let client = AdminClient::new(admin.unwrap(), TIMEOUT);
+            let cluster: ClusterKeyReports = client.fetch_json("/keys").unwrap();
+            cluster
+                .reports
+                .iter()
+                .all(|report| report.leased_count == 2)
+        })
+    });
+    paused.send_signal(Signal::STOP);
+    add_and_activate_key(&site);
+    wait_for_refusal(
+        &site,
+        "retire --endpoint-count 2",
+        &["at least 1 endpoints"],
+    );
+    drop(crashed);
+    let output = site.run_command(0, "key retire --endpoint-count 1 --wait 0s", 1);
+    assert!(output.contains("neither reported nor departed"), "{output}");
+}
+
+#[test]
 fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
     let mut site = start_site(1, |_| {});
     let stale_path = get_key_path(&site).with_file_name("stale-keys.toml");
