@@ -157,7 +157,7 @@ The 61 were classified by printing, for each seed, only its late session's datag
 
 ## The last eleven
 
-Those 11 seeds, 1 of 300,000 from 50,000,000 and 4 of 200,000 with NATs had these causes. Each product fix has a test in `prompt_recovery.rs` that fails without the fixes. They were not swept one by one.
+Those 11 seeds, and those of the next sweeps, had these causes. The fixes have tests in `prompt_recovery.rs`. They were not swept one by one.
 
 | seeds | cause | fix |
 |---|---|---|
@@ -165,14 +165,17 @@ Those 11 seeds, 1 of 300,000 from 50,000,000 and 4 of 200,000 with NATs had thes
 | 42793175, 42106827 | The only survivor answered `Unreachable`, which may be a duplicate and so proves nothing. The device then tried dead gateways three or four times. | It probes that gateway. The reply is evidence, so resends return there. |
 | 42870000 | The only gateway was starting, and waited 2 s for a peer. Flows waited for a *ready* one, although it could serve them. | Without a ready gateway, a flow uses a starting one. |
 | 42972611, 50006175 | Routers sent the flow to a gateway whose queries were lost. It relayed after the horizon, which was 2 s. | An uncongested gateway relays after 1 s of silence at most. |
+| 52261563, 53088443, 4002271729 | The only gateway restarted and was ready at once. The holder registered a second later, and by then the sender had backed off. | Its `Unreachable` says NOT_READY during the first lease, which restarts the backoff. |
+| 52221798 (P1) | [`key retire` counted a crashed backend in place of a paused client.](key-rotation.md#a-dead-backend) | It checks again after a lease. Its test uses real processes. |
 | 4001119393 (P1) | [A device's segments overtook each of its proofs.](nat.md#segments-that-overtake-their-proof) | A proof is repeated only after a timeout. |
 
-Five were wrong verdicts, and their [corrections were reviewed](test-review.md).
+Six were wrong verdicts, and their [corrections were reviewed](test-review.md).
 
 | seeds | verdict |
 |---|---|
 | 42693612 | P4 judged a wait that began after the peer had died, because a late duplicate of its last answer ended it. |
 | 42574569 | The opener could not tell its backend from the one that replaced it. The checker took the later one, whose successor could have denied the flow. |
+| 52299713 | The rule for long blackholes was evaluated only when routers detect a failure, which here came just after the deadline. |
 | 42043757, 4001151378, 4001010049 | The only gateway was new, and heartbeats to it were delayed by up to 1.7 s, so the sender could not register. P4 assumes that they arrive. The rule for lost probes now covers a first heartbeat. |
 
 ## Open
@@ -181,3 +184,6 @@ Five were wrong verdicts, and their [corrections were reviewed](test-review.md).
 |---|---|---|
 | 42405515 | 1.4 s (P5) | The sender's backup has a retired key, and the gateway takes that key for a peer's. The likely cause is a dead peer's `KeyReport`, duplicated up to 9 s late: a report does not name its process, so it looks like a restart. |
 | 4001082828 | 1.5 s (P5) | The backend is dead, and the flow times out late. The likely cause is an answer to a window probe, replayed 10 s late, which restarts `user_timeout`. |
+| 52146245 | 0.5 s (P5) | Routers send the flow to a gateway that is cut off from the holder, and that stays silent until the lease ends. The likely cause is that it drops a denied session's segments while the holder's window is full. |
+| 53391663 | 0.6 s (P5) | The holder denies a forwarded segment, and no reset follows, probably because the entry was evicted. The device's next resend goes to a dead gateway. |
+| 53073442 | two connects time out | Routers send the SYNs to a gateway that cannot reach the backends. Duplicates, up to 7 s late, probably keep their leases alive there for the seed's whole `user_timeout` of 9 s. |

@@ -319,7 +319,15 @@ impl<'a> Turn<'a> {
         let Some(recovery) = recovery else { return };
         self.count_event(event);
         if recovery.expects_answer && !is_relayed {
-            let route = self.get_source_route(&recovery.source);
+            let mut route = self.get_source_route(&recovery.source);
+            // A gateway without peers is ready at once, but its endpoints register only with their next
+            // heartbeat. The flag keeps the sender from backing off meanwhile.
+            if event == Event::EndpointUnknown
+                && self.now < self.snapshot.first_lease_end
+                && self.snapshot.gateway_list.gateways.len() == 1
+            {
+                route.header.flags.insert(DatagramFlags::NOT_READY);
+            }
             self.send_frame(
                 &route,
                 &Frame::Unreachable {

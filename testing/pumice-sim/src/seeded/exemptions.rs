@@ -204,8 +204,12 @@ fn iter_long_blackholes(plan: &Plan) -> impl Iterator<Item = Micros> {
         matches!(event.operation, Operation::Process { target, .. } if target.role == Role::Gateway)
             && cluster.steering != Steering::Endpoint
     });
-    let detection_times = events.map(|event| event.at + to_micros(cluster.detection_delay));
-    detection_times.filter(move |&end| {
+    let blackhole_times = events.flat_map(|event| {
+        (event.at..=event.at + to_micros(cluster.detection_delay))
+            .rev()
+            .step_by(5 * BLACKHOLE_SAMPLE_INTERVAL as usize)
+    });
+    blackhole_times.filter(move |&end| {
         let times =
             (end.saturating_sub(2 * SECOND)..end).step_by(BLACKHOLE_SAMPLE_INTERVAL as usize);
         times.filter(has_blackhole).count() as Micros * BLACKHOLE_SAMPLE_INTERVAL > SECOND

@@ -106,6 +106,28 @@ fn flow_returns_to_the_only_gateway_after_its_unreachable() {
 }
 
 #[test]
+fn flow_does_not_back_off_while_its_holder_registers_at_the_only_gateway() {
+    for seed in 0..20 {
+        let (mut cluster, [gateway]) = create_large_cluster(seed);
+        let connection = open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        let outage = cluster.cut_link(connection.acceptor.process, gateway);
+        let gateway = cluster.restart_gateway(gateway);
+        cluster.send(connection.opener, b"request");
+        cluster.run_for(3 * SECOND / 2);
+        cluster.network.remove_rule(outage);
+        cluster.wait_until(|cluster| {
+            let controller = &cluster.iter_gateways().next().unwrap().controller;
+            (controller.iter_endpoints(cluster.read_clock(gateway))).count() == 1
+        });
+        let delay = cluster.wait_until(|cluster| {
+            (cluster.get_flow(connection.acceptor).received).ends_with(b"request")
+        });
+        assert!(delay < SECOND / 2, "seed {seed}: {delay}");
+    }
+}
+
+#[test]
 fn segments_that_overtake_a_proof_cause_no_further_proof() {
     let (mut cluster, [gateway]) = create_cluster();
     let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
