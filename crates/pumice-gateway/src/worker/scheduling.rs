@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use pumice_memory::prefetch::BATCH_LENGTH;
-use pumice_wire::{EndpointId, Frame, Instant, Packet, RefuseReason, SessionId, TcpFlags};
+use pumice_wire::{
+    EndpointId, Frame, Instant, Packet, RefuseReason, SessionFlags, SessionId, TcpFlags,
+};
 
 use super::Turn;
 use super::offer::Offer;
@@ -76,10 +78,14 @@ impl Turn<'_> {
         if state.recoveries.was_denied(holder_id, session_id) {
             return Err(DropReason::RecoveryFull);
         }
+        // An unbundled notice costs as much as three duplicates, so it saves CPU time only if it prevents
+        // a move to a third gateway. Without one, only a duplicate draws `Queued`.
+        let is_notice_costly = source.flags.contains(SessionFlags::UNBUNDLED)
+            && self.snapshot.gateway_list.gateways.len() <= 2;
         let request = Request::Packet {
             source: *source,
             session_id,
-            expects_notice,
+            expects_notice: expects_notice && !is_notice_costly,
             packet: state.recoveries.park_packet(holder_id, source, packet)?,
         };
         state.digests.insert(digest);

@@ -323,6 +323,31 @@ fn long_queued_miss_draws_a_notice_and_its_repetition_is_not_forwarded() {
 }
 
 #[test]
+fn one_flow_device_without_a_third_gateway_gets_a_notice_only_for_a_repetition() {
+    for (peer_ports, expected_count) in [(&[20][..], 0), (&[20, 30], 1)] {
+        let (mut gateway, backend) = Gateway::with_backend(|_| {});
+        let (flows, _) = start_storm(&mut gateway, &backend, 1500);
+        let peers =
+            (peer_ports.iter()).map(|&port| Gateway::new(port, |_| {}).controller.get_info());
+        gateway.controller.set_peers(gateway.now, peers);
+        gateway.advance(MILLISECOND);
+        let device = Peer {
+            flags: DatagramFlags::UNBUNDLED,
+            ..Peer::create_outside(501)
+        };
+        gateway.send_packet(&device, &flows[1400].request[0]);
+        gateway.send_backup(&backend, &flows[0].backup);
+        let output = gateway.advance(MILLISECOND * 250);
+        assert_eq!(output.get_frames(&device).len(), expected_count);
+        let output = gateway.send_packet(&device, &flows[1400].request[0]);
+        assert!(matches!(
+            output.get_only_frame(&device),
+            Frame::Queued { .. }
+        ));
+    }
+}
+
+#[test]
 fn full_backlog_drops_further_misses_and_admits_their_retransmissions() {
     let (mut gateway, backend) = Gateway::with_backend(|config| config.max_held_bytes = 500_000);
     let (flows, _) = start_storm(&mut gateway, &backend, 5000);
