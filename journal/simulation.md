@@ -167,6 +167,7 @@ Those 11 seeds, and those of the next sweeps, had these causes. The fixes have t
 | 42972611, 50006175 | Routers sent the flow to a gateway whose queries were lost. It relayed after the horizon, which was 2 s. | An uncongested gateway relays after 1 s of silence at most. |
 | 52261563, 53088443, 4002271729 | The only gateway restarted and was ready at once. The holder registered a second later, and by then the sender had backed off. | Its `Unreachable` says NOT_READY during the first lease, which restarts the backoff. |
 | 52221798 (P1) | [`key retire` counted a crashed backend in place of a paused client.](key-rotation.md#a-dead-backend) | It checks again after a lease. Its test uses real processes. |
+| 53441343 (P1), 53073442 | [Delayed datagrams kept a lease alive](bugs/duplicates-renew-a-lease.md#delayed-originals-did-the-same) for a whole `user_timeout`. | Traffic extends a lease to half of it at most. |
 | 4001119393 (P1) | [A device's segments overtook each of its proofs.](nat.md#segments-that-overtake-their-proof) | A proof is repeated only after a timeout. |
 
 Six were wrong verdicts, and their [corrections were reviewed](test-review.md).
@@ -185,5 +186,4 @@ Six were wrong verdicts, and their [corrections were reviewed](test-review.md).
 | 42405515 | 1.4 s (P5) | The sender's backup has a retired key, and the gateway takes that key for a peer's. The likely cause is a dead peer's `KeyReport`, duplicated up to 9 s late: a report does not name its process, so it looks like a restart. |
 | 4001082828 | 1.5 s (P5) | The backend is dead, and the flow times out late. The likely cause is an answer to a window probe, replayed 10 s late, which restarts `user_timeout`. |
 | 52146245 | 0.5 s (P5) | Routers send the flow to a gateway that is cut off from the holder, and that stays silent until the lease ends. The likely cause is that it drops a denied session's segments while the holder's window is full. |
-| 53391663 | 0.6 s (P5) | The holder denies a forwarded segment, and no reset follows, probably because the entry was evicted. The device's next resend goes to a dead gateway. |
-| 53073442 | two connects time out | Routers send the SYNs to a gateway that cannot reach the backends. Duplicates, up to 7 s late, probably keep their leases alive there for the seed's whole `user_timeout` of 9 s. |
+| 53391663 | 0.6 s (P5) | The holder denies a forwarded segment, and no reset follows, probably because the entry was evicted. The device's next resend goes to a dead gateway. It passes since an unrelated change of timing. |

@@ -387,6 +387,7 @@ impl Registration {
         link: &mut Link,
         mut heartbeat: Heartbeat,
         horizon: Duration,
+        user_timeout: Duration,
     ) {
         self.deadline = Instant::MAX;
         self.leases.retain(|_, lease| {
@@ -416,7 +417,8 @@ impl Registration {
                 lease.sequence = lease.sequence.wrapping_add(1);
                 (heartbeat.sequence, heartbeat.nonce) = (lease.sequence, lease.nonce);
                 heartbeat.nonce_credit_millis =
-                    (lease.get_nonce_credit().as_millis().try_into()).unwrap_or(u32::MAX);
+                    (lease.get_nonce_credit(user_timeout).as_millis().try_into())
+                        .unwrap_or(u32::MAX);
                 let mut body = encode(&heartbeat);
                 body.resize(body.len().max(MAX_HEARTBEAT_ACK_LENGTH), 0);
                 link.push_heartbeat(lease.info.data_address, &body);

@@ -153,7 +153,13 @@ impl Agent {
             ..registration.build_heartbeat(now)
         };
         let horizon = self.hosts[LOCAL_HOST as usize].get_horizon();
-        registration.send_heartbeats(now, &mut self.io.link, heartbeat, horizon);
+        registration.send_heartbeats(
+            now,
+            &mut self.io.link,
+            heartbeat,
+            horizon,
+            self.config.user_timeout,
+        );
         self.update_inside_list(now);
     }
 

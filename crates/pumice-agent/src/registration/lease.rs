@@ -81,11 +81,15 @@ impl Lease {
     /// two slow answers in a row add the rest.
     ///
     /// Datagrams that advance no flow may be late duplicates, so they count for one lease at most.
-    pub fn get_nonce_credit(&self) -> Duration {
+    /// Those that do may be late too. Behind routers a gateway relays only once the lease has lapsed, so
+    /// traffic extends it to half of `user_timeout` at most.
+    pub fn get_nonce_credit(&self, user_timeout: Duration) -> Duration {
         let round_trip = self.round_trips[0].min(self.round_trips[1]);
         let proven_at = self.last_progress.max(self.last_answered);
-        let heard_at = (self.last_heard).min(proven_at + self.period * LEASE_PERIOD_COUNT);
-        (heard_at - self.last_answered) + round_trip.saturating_sub(self.period / 2)
+        let lease_duration = self.period * LEASE_PERIOD_COUNT;
+        let heard_at = self.last_heard.min(proven_at + lease_duration);
+        let max_credit = (user_timeout / 2).saturating_sub(lease_duration);
+        (heard_at - self.last_answered).min(max_credit) + round_trip.saturating_sub(self.period / 2)
     }
 
     /// Keeps about one heartbeat in flight. Otherwise each late challenge starts another chain of

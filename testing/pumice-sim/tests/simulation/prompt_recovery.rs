@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_agent::FlowError;
 use pumice_gateway::Secret;
-use pumice_sim::{FilterAction, NatKind, ProcessId, RuleId, SECOND, TestCluster};
+use pumice_sim::{FilterAction, NatKind, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{Frame, Horizon, KeyId, ResetCause};
 
 use crate::fixtures::*;
@@ -61,6 +61,31 @@ fn gateway_behind_routers_relays_for_a_silent_holder_within_the_bound() {
     cluster.cut_link(gateway, connection.acceptor.process);
     let delay = transfer_all(&mut cluster, vec![(connection.opener, connection.acceptor)]);
     assert!(delay < 3 * SECOND / 2, "{delay}");
+}
+
+#[test]
+fn delayed_segments_keep_no_lease_alive_until_flows_time_out() {
+    let (mut cluster, [gateway, _]) = create_large_cluster(0);
+    cluster.agent_config.user_timeout = Duration::from_secs(10);
+    Router::install(&mut cluster, gateway);
+    let connection = open_inbound_flow(&mut cluster);
+    let other = cluster.connect(connection.opener.process, SERVICE);
+    cluster.exchange(connection.opener, connection.acceptor);
+    cluster.run_for(SECOND);
+    // The link fails in one direction, and then delivers one of its last segments each second.
+    let link = [gateway, connection.acceptor.process].map(|id| cluster.get_address(id));
+    let mut delays = (1..=9).map(|index| index * SECOND);
+    cluster.network.add_rule(move |datagram| {
+        if [datagram.source, datagram.destination] != link {
+            return FilterAction::Pass;
+        }
+        let delay = datagram.iter_packets().next().and_then(|_| delays.next());
+        delay.map_or(FilterAction::Drop, FilterAction::Delay)
+    });
+    cluster.send(other.opener, &[7; 10_000]);
+    cluster.run_for(SECOND / 100);
+    let delay = transfer_all(&mut cluster, vec![(connection.opener, connection.acceptor)]);
+    assert!(delay < 7 * SECOND, "{delay}");
 }
 
 #[test]
