@@ -38,7 +38,10 @@ fn measure_floor(storm: Storm) -> Micros {
     for _ in 0..7 {
         let span = (low * high).isqrt();
         let outcome = spread_burst(storm, span, span).run_to_end();
-        match outcome.broken_count == 0 && outcome.stall_growth < STALL_ALLOWANCE / 2 {
+        // Stalls do not grow in a very short span either, because its first flows wait as long as its last.
+        let has_queue =
+            outcome.stall_growth >= STALL_ALLOWANCE / 2 || outcome.median_stall >= STALL_ALLOWANCE;
+        match outcome.broken_count == 0 && !has_queue {
             true => high = span,
             false => low = span,
         }
