@@ -31,9 +31,87 @@ Each cell is one run. Unrelated edits move a maximum by up to a third, so only t
 | the longer timeout after a handshake | 2.1 / 11 | 3.3 / 10 | 5.4 / 17 | 1.1 / 4 | 1.8 / 6 | 2.1 | 11.9 |
 
 - Every row passed the same 2,000 seeds, so seeds do not protect these rules. The congestion tests do.
-- The last two rows gain nothing in these cases, and are the first candidates for removal. They were written for routers and for busy links, which the table lacks.
-- `ResendBudget` saves one or two packets a flow at busy hosts, and caused one of the bugs below. It is the next candidate.
+- The last two rows and `ResendBudget` looked removable. [Other cases](#an-attempt-to-shrink-the-agents-half) showed what they gain.
 - The horizon and the early search pull in opposite directions: without the horizon, the tail halves and overload costs up to eight times the packets.
+
+## An attempt to shrink the agent's half
+
+The aim was 1,500 lines for both halves. Each row is a local edit of `3063189`, in storms 20 times shorter than their floor (longest stall in floors) and in the lasting overloads. Each cell is one run.
+
+| without | result | decision |
+|---|---|---|
+| following the gateway of a `Queued`; postponing a search after `Unreachable` | no loss in nine storms; with the next row, 1 of 100,000 seeds failed, which was the usual rate | removed in `a3c5e7c` |
+| separate factors for a hold time (2.5), its age (1.5) and a deferral (3) | no loss in 14 storms | all are 2 since `a3c5e7c` |
+| the longer timeout after a handshake | busy links: 9,200 recoveries for 6,900; overloaded backends: 44,000 connections for 48,000 (with the next two rows, which cost no connection) | kept |
+| counting TCP's retransmission as a resend | one more copy behind routers in the first 500 ms, which `anycast_resends` detects | kept |
+| passing TCP's first retransmission behind routers | the same test; the resend that follows the routers' detection comes at 315 ms in place of 200 | kept |
+| `ResendBudget` | overloaded host 7.5 s for 11.9, but its full link 4.6 s for 3.2, and shallow links 5.6 floors for 3.9 | kept, with the fix below; the TUN benchmark was not run without it |
+| a later search once a gateway was heard during the wait | a flow that needs one gateway for each direction times out | kept |
+| expediting a flow whose gateway was not heard during the wait | the last survivor of 40 takes 16.7 s | kept |
+| resending a reply when a duplicate arrives through another gateway | no loss in the storms, but none of them kills a gateway between request and reply | kept |
+
+So about 20 lines could go. Naming the factors, two new structs and later fixes added more: the agent's half grew from 1,671 to 1,742 lines.
+Most of it is not backoff but steering: one-way partitions, gateways that start or drain, forged SYNs, NATs and plain peers, none of which the prototype had. Reaching 1,500 means giving up some of those.
+
+**The budget's cost was a bug.** An overloaded host still hears its dead gateway, through its own queue, so the first timeout took a token. The deferred flow was then not moved when the gateway became suspected,
+and stayed there for 8 s. Moving it cut the longest stall from 11.9 to 7.7 s.
+
+## The tail under loss
+
+On VMs, 2 of 375,000 flows missed P4 under 5% loss, by 56 and 79 ms. `15c7da1` had not cured that: a model with four gateways, a horizon of 1 s and a tenth of the round trips lost still had such flows.
+Their third resend fell just after 1 s, where the 667 ms bound ended, so the fourth came a horizon later. That fits the misses on the VMs, whose traces were not kept.
+
+| the bound lasts | stalls over 2 s among 384,000 (four seeds), 50 ms of jitter | 150 ms of jitter |
+|---|---|---|
+| 1 s | 2, up to 3.2 s | 30, up to 4.0 s |
+| **1.25 s** (`37bf176`) | 0, up to 1.9 s | 16, up to 2.5 s |
+
+1.33 s also gives about a fifth of the flows on a fast path a sixth copy, and raised the p99 of one routed storm from 1.6 to 2.1 floors. Five transmissions can still all be lost, so P4 keeps its assumption about loss.
+
+With two gateways a search was a single round, and one lost probe cost 2 s. `storm-two-cores` with XDP missed P4 in 3 of 14 runs, only when its port dropped datagrams. A list of up to three is now probed twice.
+One more resend before 2 s would not do: it is the dead gateway's turn.
+
+## Why storms miss the targets
+
+Traces of the slowest flows (at `3063189`, without the two rules about TCP's retransmission) show three causes.
+
+- **Packets.** A device cannot tell a full link from a dead gateway until something answers. It sends four copies and a round of probes in 1.5 s, so with its ACK and the response it exceeds 7 before any backoff begins.
+- **Shallow queues.** Those copies are dropped, and the next ones follow at about 4 and 12 s. With four gateways, one of them returns to the dead gateway, which costs the slowest flows 8 s.
+- **Deep queues.** The early copies alone fill the links for a floor. Leases lapse, `Queued` and `Unreachable` fill the other direction for 10 s, and few queries are sent, probably because the late answers close the windows.
+  The slowest flows then wait in a gateway's queue until 31 s, although the links are half idle from 18 s.
+
+These rules were tried, each as a local edit. None brings a row within its targets, so none is in.
+
+| rule | shallow, steered (3.9 floors) | deep, steered (6.4) | deep, routed (8.6) |
+|---|---|---|---|
+| wait once the silence in place of twice | 3.9 | 6.7 | 9.0 |
+| jitter of two thirds | 4.4 | 7.1 | 9.1 |
+| resend twice through a gateway that is heard | 4.0 | 6.2 | 8.6 |
+| a late `Queued` is a sample of the queue delay | 4.4 | 5.0 | 7.3 |
+| skip the first gateway for two horizons, and no restart of the backoff after `Queued` | 3.1 | 10.9 | 8.7 |
+| the same, with intervals of up to 20 s | 5.2 | 10.1 | 8.2 |
+| the third to fifth together, with the first removal above and without either rule about TCP's retransmission | 3.1 | 4.8 | 6.9 |
+
+The dead gateway absorbs a quarter of the copies, so avoiding it lengthens a deep queue. Deep storms are also chaotic: unrelated edits move the steered one between 5 and 8 floors.
+
+## An unloaded failover
+
+The time from a write until its delivery, in ms, just after the flow's gateway is killed. One host with the default configuration and 40 gateways, in the simulator; the median of seven runs.
+
+| latency of a hop | opener sends: `a584a08` | `a3c5e7c` | acceptor sends: `a584a08` | `a3c5e7c` |
+|---|---|---|---|---|
+| 0.1 ms | 36 | 36 | 63 | 59 |
+| 5 ms | 89 | 85 | 111 | 108 |
+| 25 ms | 306 | 285 | 311 | 308 |
+
+With two gateways or 40 flows, 15 of the other 18 cases are as fast or faster too. Three, with both, are 1 to 3 ms slower.
+
+## A device's memory and DNS
+
+`cargo test -p pumice-sim --test device_memory -- --nocapture` counts the heap that dropping a stack frees, after a failover among 40 gateways. An emulated device takes 1,070 bytes when the tables are full (4,000 devices),
+and 1,920 just after they have doubled (4,200), nearly half of which is then never touched. A real host's whole stack takes 14.9 kB, against the 77 kB reported for `a584a08`.
+
+A lookup of the seeds' names at each list refresh would have needed no wake-up of its own, but an estimated 5 MB a month. Seeds matter only when the list fails, so the library looks them up after a timeout, or while a seed is not a usable gateway.
 
 ## What each rule gained when it was added
 

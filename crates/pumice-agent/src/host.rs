@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pumice_wire::{Horizon, Instant};
 
-use crate::discovery::{GatewayKey, GatewayList, ListFetch, Prober, RefreshTimer};
-use crate::failover::{ConnectLimiter, GatewayTable, QueueDelay, Search, Silence};
+use crate::discovery::{GatewayList, ListFetch, Prober, RefreshTimer};
+use crate::failover::{ConnectLimiter, GatewayTable, QueueDelay, Search};
 use crate::nat_keepalive::NatKeepalive;
 use crate::timer_queue::Timer;
 
@@ -91,27 +91,6 @@ impl Host {
     /// Starts a search that probes every gateway once the horizon has passed.
     pub fn start_search(&mut self, now: Instant, first_index: u16) {
         (self.search).start(now, first_index, now + self.get_horizon());
-    }
-
-    /// Starts a search for a flow that has waited on `gateway` since `wait_start`, if the host's silence is long
-    /// enough. Returns whether the flow should await a result, which is cheaper than a guess.
-    pub fn try_search(
-        &mut self,
-        now: Instant,
-        gateway: GatewayKey,
-        wait_start: Instant,
-        user_timeout: Duration,
-    ) -> bool {
-        let silence = Silence {
-            wait_start,
-            heard_time: self.gateways.heard_time,
-            horizon: self.get_horizon(),
-            queue_delay: self.queue_delay,
-            is_host_new: self.connect_limiter.is_first_handshake_pending(),
-            user_timeout,
-        };
-        let first_index = (self.gateways.get_list()).partition_point(|other| other.key < gateway);
-        self.search.try_start(now, first_index as u16, silence) || self.search.has_early_round()
     }
 
     /// Probes the seeds that are not listed. Returns false if that was done within the shortest horizon.

@@ -8,7 +8,7 @@ use rand::Rng;
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
 use crate::failover::{
-    BackoffInput, EARLY_PROBE_COUNT, Evidence, PathState, TimeoutAction, WaitReason,
+    BackoffInput, EARLY_PROBE_COUNT, Evidence, PathState, Silence, TimeoutAction, WaitReason,
 };
 use crate::host::LOCAL_HOST;
 
@@ -19,69 +19,38 @@ impl Agent {
         flow.is_proof_recent = false;
         if self.config.is_plain_peer {
             flow.sequences.cancel_confirmation();
-            return flow
-                .resend_timer
-                .set_deadline(now + self.config.user_timeout);
+            let deadline = now + self.config.user_timeout;
+            return flow.resend_timer.set_deadline(deadline);
         }
         if !flow.sequences.is_answer_required() {
             return self.repeat_segment(now, index);
         }
-        let (is_plain, is_steered) = (
-            self.plain.get(index).is_some(),
-            self.config.anycast.is_none(),
+        let (is_first, reason) = (
+            flow.resend_timer.timeout_count == 0,
+            flow.resend_timer.reason,
         );
-        let is_tcp_prompt = is_plain || flow.has_prompt_retransmission();
-        let (id, host_index) = (flow.get_id(index), flow.host_index);
-        let (timer, host) = (&mut flow.resend_timer, &mut self.hosts[host_index as usize]);
-        let (gateways, wait_start) = (&host.gateways, timer.wait_start);
-        // While gateways are heard, no flow times out before its answer can have passed the host's queue.
-        let earliest_answer = wait_start + host.queue_delay.get_timeout();
-        if now < earliest_answer && gateways.heard_time > wait_start {
-            return timer.set_deadline(earliest_answer + Duration::from_millis(1));
-        }
-        let recent_time = now - timer.get_base_timeout().max(now - wait_start) / 2;
-        let path = match is_steered {
-            true if gateways.is_failed(flow.gateway) => PathState::Failed,
-            true if gateways.is_heard_after(flow.gateway, recent_time) => PathState::Heard,
-            false if gateways.heard_time > recent_time => PathState::Heard,
-            _ => PathState::Silent,
-        };
-        let (is_first, reason) = (timer.timeout_count == 0, timer.reason);
-        // A plain peer's delayed ACK can exceed the base timeout, so the flow uses the longer wait of
-        // `WaitReason::Peer`.
-        if is_plain && reason == WaitReason::Answer {
-            timer.reason = WaitReason::Peer;
-        }
-        let action = timer.select_action(now, path, is_tcp_prompt);
+        let (action, path) = self.select_timeout_action(now, index);
         if action == TimeoutAction::Wait {
             return;
         }
-        let listed_address =
-            (gateways.get_list().find(flow.gateway)).map(|gateway| gateway.address);
-        if let Some(address) = self.config.anycast.or(listed_address) {
+        let flow = &self.flows[index];
+        let (id, host_index) = (flow.get_id(index), flow.host_index);
+        let gateways = &mut self.hosts[host_index as usize].gateways;
+        if let Some(address) = self.config.anycast.or(gateways.get_address(flow.gateway)) {
             self.statistics.get_gateway_mut(address).timeout_count += 1;
         }
+        let is_steered = self.config.anycast.is_none();
         let should_move = is_steered && action == TimeoutAction::Move;
         if should_move && path == PathState::Silent {
-            host.gateways.suspect_gateway(now, flow.gateway);
+            gateways.suspect_gateway(now, flow.gateway);
         }
-        if is_steered && !is_first && reason != WaitReason::Queued {
-            host.try_probe_unlisted_seeds(&mut self.io.get_prober(now, host_index));
-            if host.try_search(now, flow.gateway, wait_start, self.config.user_timeout) {
-                let must_wait = !host.gateways.has_only_unready_gateways();
-                self.schedule_host(host_index);
-                if must_wait {
-                    self.back_off(now, index);
-                    return self.flows[index].resend_timer.reason = WaitReason::Gateway;
-                }
-            }
+        let is_heard = gateways.heard_time > flow.resend_timer.wait_start;
+        if is_steered && !is_first && reason != WaitReason::Queued && self.try_search(now, index) {
+            self.back_off(now, index);
+            return self.flows[index].resend_timer.reason = WaitReason::Gateway;
         }
-        let (flow, host) = (&mut self.flows[index], &self.hosts[host_index as usize]);
-        if reason == WaitReason::Gateway
-            && host.gateways.heard_time > wait_start
-            && !flow.is_opening()
-        {
-            flow.resend_timer.handle_search_result(now);
+        if reason == WaitReason::Gateway && is_heard && !self.flows[index].is_opening() {
+            self.flows[index].resend_timer.handle_search_result(now);
         }
         // Behind routers a host cannot tell a dead gateway from a queue.
         let is_free = is_first && (path != PathState::Heard || !is_steered)
@@ -96,6 +65,58 @@ impl Agent {
             self.move_flow(index);
         }
         self.resend_segment(now, index);
+    }
+
+    fn select_timeout_action(&mut self, now: Instant, index: u32) -> (TimeoutAction, PathState) {
+        let (flow, is_plain) = (&mut self.flows[index], self.plain.get(index).is_some());
+        let is_tcp_prompt = is_plain || flow.has_prompt_retransmission();
+        let (timer, host) = (
+            &mut flow.resend_timer,
+            &self.hosts[flow.host_index as usize],
+        );
+        let (gateways, wait_start) = (&host.gateways, timer.wait_start);
+        let recent_time = now - timer.get_base_timeout().max(now - wait_start) / 2;
+        let path = match self.config.anycast {
+            None if gateways.is_failed(flow.gateway) => PathState::Failed,
+            None if gateways.is_heard_after(flow.gateway, recent_time) => PathState::Heard,
+            Some(_) if gateways.heard_time > recent_time => PathState::Heard,
+            _ => PathState::Silent,
+        };
+        // While gateways are heard, no flow times out before its answer can have passed the host's queue.
+        let earliest_answer = wait_start + host.queue_delay.get_timeout();
+        if now < earliest_answer && gateways.heard_time > wait_start {
+            timer.set_deadline(earliest_answer + Duration::from_millis(1));
+            return (TimeoutAction::Wait, path);
+        }
+        // A plain peer's delayed ACK can exceed the base timeout, so its flow waits longer.
+        if is_plain && timer.reason == WaitReason::Answer {
+            timer.reason = WaitReason::Peer;
+        }
+        (timer.select_action(now, path, is_tcp_prompt), path)
+    }
+
+    /// Starts a search for the flow at `index`, if one is due. Returns whether the flow should await a
+    /// result, which is cheaper than a guess.
+    fn try_search(&mut self, now: Instant, index: u32) -> bool {
+        let flow = &self.flows[index];
+        let (host_index, host) = (flow.host_index, &mut self.hosts[flow.host_index as usize]);
+        host.try_probe_unlisted_seeds(&mut self.io.get_prober(now, host_index));
+        let silence = Silence {
+            wait_start: flow.resend_timer.wait_start,
+            heard_time: host.gateways.heard_time,
+            horizon: host.get_horizon(),
+            queue_delay: host.queue_delay,
+            is_host_new: host.connect_limiter.is_first_handshake_pending(),
+            user_timeout: self.config.user_timeout,
+        };
+        let list = host.gateways.get_list();
+        let first_index = list.partition_point(|other| other.key < flow.gateway) as u16;
+        if !host.search.try_start(now, first_index, silence) && !host.search.has_early_round() {
+            return false;
+        }
+        let should_wait = !host.gateways.has_only_unready_gateways();
+        self.schedule_host(host_index);
+        should_wait
     }
 
     /// Returns `token_count` tokens to the budget, and resumes the deferred flows that take them.
@@ -114,21 +135,18 @@ impl Agent {
 
     pub(super) fn move_flow(&mut self, index: u32) {
         let flow = &mut self.flows[index];
-        let (timer, gateways) = (
-            &flow.resend_timer,
-            &self.hosts[flow.host_index as usize].gateways,
-        );
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let (timer, old_key) = (&flow.resend_timer, flow.gateway);
         let key = gateways.select_next(
             flow.flow_key,
-            flow.gateway,
+            old_key,
             timer.timeout_count,
             timer.wait_start,
         );
-        if let Some(gateway) = gateways.get_list().find(flow.gateway) {
-            self.statistics.get_gateway_mut(gateway.address).move_count +=
-                u64::from(key != flow.gateway);
+        if let Some(address) = gateways.get_address(old_key) {
+            self.statistics.get_gateway_mut(address).move_count += u64::from(key != old_key);
         }
-        self.counters.move_count += u64::from(key != flow.gateway);
+        self.counters.move_count += u64::from(key != old_key);
         (flow.gateway, flow.gateway_epoch) = (key, gateways.epoch);
     }
 
@@ -157,11 +175,8 @@ impl Agent {
     /// Lets a retransmission by TCP replace the next timeout, if that would repeat it on the same path.
     pub(super) fn yield_to_retransmission(&mut self, now: Instant, index: u32) {
         let flow = &self.flows[index];
-        let (timer, gateways) = (
-            &flow.resend_timer,
-            &self.hosts[flow.host_index as usize].gateways,
-        );
-        let base_timeout = timer.get_base_timeout();
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let (timer, base_timeout) = (&flow.resend_timer, flow.resend_timer.get_base_timeout());
         if timer.timeout_count <= u8::from(self.config.anycast.is_some())
             && now - timer.wait_start > base_timeout
             && (self.config.anycast.is_some()
@@ -277,17 +292,15 @@ impl Agent {
         // resends return to it instead of trying only dead ones.
         if flow.can_resend()
             && !host.gateways.is_heard_after(arrival.key, timer.wait_start)
-            && let Some(gateway) = host.gateways.get_list().find(arrival.key)
+            && let Some(address) = host.gateways.get_address(arrival.key)
             && self.config.anycast.is_none()
         {
-            (self.io.get_prober(arrival.now, flow.host_index)).send_probe(gateway.address);
+            (self.io.get_prober(arrival.now, flow.host_index)).send_probe(address);
         }
         // Under overload every gateway may send `Unreachable`, so only the first moves the flow at once.
         // After that the resend timer moves it.
-        let is_first = !flow.can_resend()
-            || flow
-                .resend_timer
-                .handle_unreachable(arrival.now, is_starting);
+        let is_first =
+            !flow.can_resend() || (flow.resend_timer).handle_unreachable(arrival.now, is_starting);
         if is_first && flow.gateway == arrival.key && self.config.anycast.is_none() {
             self.move_flow(index);
             if self.flows[index].can_resend() && self.flows[index].gateway != arrival.key {

@@ -8,6 +8,9 @@ use crate::flow::Phase;
 use crate::link::Target;
 use crate::sequence_tracker::Observation;
 
+/// A queue causes fewer consecutive duplicates than this.
+const MIN_LOST_ANSWER_COUNT: u8 = 6;
+
 impl Agent {
     /// Chooses the worker for the next segment of the flow at `index`.
     #[inline]
@@ -78,11 +81,9 @@ impl Agent {
     /// every second one this gives another worker, and in turn one of each gateway, whatever its health.
     #[inline]
     pub(super) fn route_alternative(&self, index: u32) -> Option<Target> {
-        let (flow, count) = (
-            &self.flows[index],
-            self.flows[index].sequences.duplicate_count,
-        );
-        if count < 6 || count % 2 == 1 || self.config.anycast.is_some() {
+        let flow = &self.flows[index];
+        let count = flow.sequences.duplicate_count;
+        if count < MIN_LOST_ANSWER_COUNT || count % 2 == 1 || self.config.anycast.is_some() {
             return None;
         }
         let gateways = &self.hosts[flow.host_index as usize].gateways;
@@ -132,13 +133,10 @@ impl Agent {
         }
         host.frame_count = host.frame_count.wrapping_add(1);
         if host.frame_count.is_multiple_of(16) {
-            let (mut prober, horizon) = (
-                self.io.get_prober(arrival.now, host_index),
-                host.get_horizon(),
-            );
-            (host.gateways).recheck_suspects(arrival.now, horizon / 2, |address| {
-                prober.send_probe(address)
-            });
+            let mut prober = self.io.get_prober(arrival.now, host_index);
+            let send_probe = |address| prober.send_probe(address);
+            let min_interval = host.get_horizon() / 2;
+            (host.gateways).recheck_suspects(arrival.now, min_interval, send_probe);
         }
         let (old_epoch, old_heard_time) = (host.gateways.epoch, host.gateways.heard_time);
         (host.gateways).handle_heard(arrival.key, arrival.header, evidence);

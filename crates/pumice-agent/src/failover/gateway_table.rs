@@ -78,6 +78,11 @@ impl GatewayTable {
         &self.list
     }
 
+    /// Returns `None` if `key` is not listed.
+    pub fn get_address(&self, key: GatewayKey) -> Option<SocketAddr> {
+        self.list.find(key).map(|gateway| gateway.address)
+    }
+
     /// Replaces the list, whose readiness supersedes that of earlier datagrams.
     pub fn set_list(&mut self, list: Arc<GatewayList>) {
         self.entries.retain(|entry| {
