@@ -282,3 +282,15 @@ At `47b70b6`, 59 of 60 seeds passed at a load average of 80 to 160. Routed 55 fa
 That time includes the agent's own downtime, so a flow keeps at least a quarter of `user_timeout` to get an answer. The 5 s that follow a pause would be too short for a search among 40 gateways.
 The bound is too low after two restarts, since the first undoes the backoff, and is missing behind the host's NAT. Those resets stay late.
 My first version covered only confirmed flows, and the new test, `restarted_agent_continues_the_user_timeout_of_unanswered_flows`, failed with the old 18 s for 12.
+
+### A restored handshake took another backend's flow
+
+After those fixes, 139 of 139 seeds passed, and then 39 of 40 at `09a4b9a`. In routed 130, **a live plain flow was reset, and two stalled for 107 s.**
+
+Their SYNs had waited at a paused TUN backend, and their retransmissions had connected to other backends. The paused one then made half-open flows, and was restarted with its state file. A restored plain flow claims every
+acknowledgment until its TCP has sent a segment, and a half-open one sends none. So it won each later lookup, until its own timeout.
+
+A restored handshake now claims only the acknowledgment of its saved SYN-ACK, and resends that. `restored_handshake_does_not_claim_the_connection_of_another_backend` hung for over 45 s before, and passes.
+The simulator has no state file, so no seed of its own could find this.
+
+**Open, by reading:** a restored *established* flow claims 2^25 numbers on each side of its own. If its client has vanished without an RST and reused the tuple at another backend, about one such flow in 64 is claimed wrongly.

@@ -19,7 +19,7 @@ use crate::link::Target;
 use crate::plain::{CookieJar, CookieMatch, Handshake, PlainFlow, PlainRecord};
 
 /// A SYN-ACK is resent after 1, 3, 7, 15 and 31 s, as Linux does.
-const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_COUNT: u32 = 5;
 /// The final ACK, and a window probe or a FIN. TCP retransmits further ones.
 const MAX_EARLY_PACKET_COUNT: usize = 2;

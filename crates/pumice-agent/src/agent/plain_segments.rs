@@ -1,16 +1,15 @@
 //! The segments of flows with plain TCP peers, and the gateways' questions about them.
 
 use pumice_wire::{
-    Backup, Claim, Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet,
-    PacketBuilder, RefuseReason, SegmentHeader, SegmentSummary, SessionOption, TcpFlags,
-    Timestamps, Tuple,
+    Claim, Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
+    RefuseReason, SegmentHeader, SegmentSummary, SessionOption, TcpFlags, Timestamps, Tuple,
 };
 
 use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival};
 use crate::flow::Phase;
 use crate::link::Target;
-use crate::plain::{CookieMatch, Match, PlainFlow, PlainRecord};
+use crate::plain::{CookieMatch, Match, PlainFlow};
 use crate::{Ending, FlowError};
 
 /// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
@@ -324,18 +323,6 @@ impl Agent {
                 plain.record.write_backup(flow.session_id, &mut buffer),
                 None,
             );
-        }
-    }
-
-    /// Makes the restored flow at `index` a plain one, if `backup` is the record of one.
-    pub(super) fn restore_plain_flow(&mut self, index: u32, backup: Backup<'_>) {
-        let record = PlainRecord::from_backup(backup);
-        if let Some(record) = record.filter(|record| self.plain.find(&record.outer_tuple).is_none())
-        {
-            let mut flow = PlainFlow::new(record);
-            flow.window.is_restored = true;
-            self.plain.insert(index, flow);
-            self.store_plain_record(index);
         }
     }
 

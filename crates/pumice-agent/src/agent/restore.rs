@@ -10,9 +10,11 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::Agent;
+use super::plain_handshake::FIRST_RESEND_INTERVAL;
 use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
+use crate::plain::{Handshake, PlainFlow, PlainRecord};
 use crate::{AgentConfig, FlowId};
 
 /// What gateways know an incarnation by.
@@ -146,8 +148,33 @@ impl Agent {
         self.key_usages
             .store(&mut flow.backup, saved.backup, key_id);
         let id = self.insert_flow(now, flow);
-        self.restore_plain_flow(id.index, saved.backup);
+        self.restore_plain_flow(now, id, &saved);
         self.schedule_flow(id.index);
         Some(id)
+    }
+
+    /// Makes the restored flow `id` a plain one, if its backup is the record of one.
+    fn restore_plain_flow(&mut self, now: Instant, id: FlowId, saved: &SavedFlow<'_>) {
+        let Some(record) = PlainRecord::from_backup(saved.backup)
+            .filter(|record| self.plain.find(&record.outer_tuple).is_none())
+        else {
+            return;
+        };
+        let mut flow = PlainFlow::new(record);
+        // The client of a half-open flow may have connected to another backend on the same tuple, so
+        // the flow claims only the acknowledgment of `syn_ack`.
+        if let SavedPhase::Accepting(syn_ack) = saved.phase {
+            flow.handshake = Some(Box::new(Handshake {
+                syn: SegmentHeader::default(),
+                syn_ack: Some(flow.translate_sent(syn_ack, 0)),
+                resend_count: 0,
+                early_packets: None,
+            }));
+            self.plain.schedule_resend(now + FIRST_RESEND_INTERVAL, id);
+        } else {
+            flow.window.is_restored = true;
+        }
+        self.plain.insert(id.index, flow);
+        self.store_plain_record(id.index);
     }
 }

@@ -199,6 +199,33 @@ fn restarted_tun_agent_keeps_its_flows() {
 }
 
 #[test]
+fn restored_handshake_does_not_claim_the_connection_of_another_backend() {
+    const COUNT: usize = 20;
+    let Some(mut site) = Site::start(&["nft", "ss"]) else {
+        return;
+    };
+    let mut first_backend = site.add_echo_backend(1, HostKind::Tun);
+    site.peer.run("nft add table ip loss");
+    (site.peer)
+        .run("nft add chain ip loss input { type filter hook input priority 0 ; policy drop ; }");
+    // The first backend answers every SYN, and the second one their retransmissions.
+    let (connections, _second_backend) = std::thread::scope(|scope| {
+        let threads = [(); COUNT].map(|()| scope.spawn(|| site.connect(SERVICES[0])));
+        wait_until("the first backend has every SYN", || {
+            let sockets = first_backend.namespace.run("ss -Htn state syn-recv");
+            sockets.lines().count() == COUNT
+        });
+        first_backend.process.kill();
+        let second_backend = site.add_echo_backend(2, HostKind::Tun);
+        site.peer.run("nft delete table ip loss");
+        (threads.map(|thread| thread.join().unwrap()), second_backend)
+    });
+    site.restart_endpoint(&mut first_backend);
+    site.replace_gateways();
+    assert_echoes(&connections);
+}
+
+#[test]
 fn client_may_reuse_its_port_after_a_reboot_and_for_two_addresses() {
     for kind in HOST_KINDS {
         let Some(site) = Site::start(&[]) else {
