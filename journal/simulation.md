@@ -170,13 +170,14 @@ Those 11 seeds, and those of the next sweeps, had these causes. The fixes have t
 | 53441343 (P1), 53073442 | [Delayed datagrams kept a lease alive](bugs/duplicates-renew-a-lease.md#delayed-originals-did-the-same) for a whole `user_timeout`. | Traffic extends a lease to half of it at most. |
 | 4001119393 (P1) | [A device's segments overtook each of its proofs.](nat.md#segments-that-overtake-their-proof) | A proof is repeated only after a timeout. |
 
-Six were wrong verdicts, and their [corrections were reviewed](test-review.md).
+Eight were wrong verdicts, and their [corrections were reviewed](test-review.md).
 
 | seeds | verdict |
 |---|---|
 | 42693612 | P4 judged a wait that began after the peer had died, because a late duplicate of its last answer ended it. |
 | 42574569 | The opener could not tell its backend from the one that replaced it. The checker took the later one, whose successor could have denied the flow. |
 | 52299713 | The rule for long blackholes was evaluated only when routers detect a failure, which here came just after the deadline. |
+| 55036147, 55064416 | Every gateway drained, and the emulated routers kept their last route after its gateway had exited. That rule counted only killed, paused and isolated gateways. |
 | 42043757, 4001151378, 4001010049 | The only gateway was new, and heartbeats to it were delayed by up to 1.7 s, so the sender could not register. P4 assumes that they arrive. The rule for lost probes now covers a first heartbeat. |
 
 ## Open
@@ -187,3 +188,6 @@ Six were wrong verdicts, and their [corrections were reviewed](test-review.md).
 | 4001082828 | 1.5 s (P5) | The backend is dead, and the flow times out late. The likely cause is an answer to a window probe, replayed 10 s late, which restarts `user_timeout`. |
 | 52146245 | 0.5 s (P5) | Routers send the flow to a gateway that is cut off from the holder, and that stays silent until the lease ends. The likely cause is that it drops a denied session's segments while the holder's window is full. |
 | 53391663 | 0.6 s (P5) | The holder denies a forwarded segment, and no reset follows, probably because the entry was evicted. The device's next resend goes to a dead gateway. It passes since an unrelated change of timing. |
+| 55162571 | 0.5 s (P4) | A new device knows only dead gateways, and sends its last ACK to one. The backend spends two of its four resends on dead gateways too. |
+| 4003053431 | 0.04 s (P4) | The gateway is cut off from the holder, and its only peer joins 1.4 s later. It relays only after the horizon. |
+| 55040575 | 0.5 s (P4) | Two gateways are isolated in turn, under 50% loss. Not traced further. |

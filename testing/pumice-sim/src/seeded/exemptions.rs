@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use hashbrown::HashMap;
 use pumice_check::{
-    DropRecord, EndRecord, History, Micros, Operation, Role, SECOND, Steering, Target, Waiver,
-    to_micros,
+    Action, DropRecord, EndRecord, Fault, History, Micros, Operation, Role, SECOND, Steering,
+    Target, Waiver, to_micros,
 };
 use pumice_wire::codec::Field;
 use pumice_wire::{Frame, Heartbeat, SessionId};
@@ -138,7 +138,7 @@ impl LossLog {
             Waiver::LostProbe,
             &mut self.iter_failed_searches(&futile_sends),
         );
-        for at in iter_long_blackholes(plan) {
+        for at in iter_long_blackholes(plan, &history.log.faults) {
             add_drops(
                 Waiver::RouterBlackhole,
                 &mut ends.iter().map(|end| (at, SessionId(end.session))),
@@ -195,23 +195,45 @@ impl LossLog {
 
 /// Yields the times at which routers have sent to failed gateways for more than half of the last 2 s.
 /// One failure never takes that long, and no endpoint can avoid it.
-fn iter_long_blackholes(plan: &Plan) -> impl Iterator<Item = Micros> {
+fn iter_long_blackholes(plan: &Plan, faults: &[Fault]) -> impl Iterator<Item = Micros> {
     let (cluster, routes) = (&plan.schedule.scenario().cluster, &plan.routes);
-    let has_blackhole = |&at: &Micros| {
-        (routes.get_announced_gateways(at).iter()).any(|&gateway| !routes.is_live(gateway, at))
-    };
-    let events = plan.schedule.events().iter().filter(|event| {
+    // While every gateway drains, routers keep their last route, also after its gateway has exited.
+    let drains = Vec::from_iter(faults.iter().filter_map(|fault| match fault.operation {
+        Operation::Process {
+            action: Action::Drain,
+            target,
+        } if target.role == Role::Gateway => {
+            Some((target.index as u16, fault.started_at..fault.finished_at))
+        }
+        _ => None,
+    }));
+    let failures = plan.schedule.events().iter().filter(|event| {
         matches!(event.operation, Operation::Process { target, .. } if target.role == Role::Gateway)
-            && cluster.steering != Steering::Endpoint
     });
-    let blackhole_times = events.flat_map(|event| {
-        (event.at..=event.at + to_micros(cluster.detection_delay))
-            .rev()
-            .step_by(5 * BLACKHOLE_SAMPLE_INTERVAL as usize)
-    });
+    let spans = Vec::from_iter(
+        (failures.map(|event| event.at..=event.at + to_micros(cluster.detection_delay)))
+            .chain(
+                drains
+                    .iter()
+                    .map(|(_, span)| span.end..=span.end.saturating_add(2 * SECOND)),
+            )
+            .filter(|_| cluster.steering != Steering::Endpoint),
+    );
+    let has_blackhole = move |at: Micros| {
+        (routes.get_announced_gateways(at).iter()).any(|&gateway| {
+            !routes.is_live(gateway, at)
+                || routes.has_left(gateway, at..at)
+                    && (drains
+                        .iter()
+                        .rfind(|drain| drain.0 == gateway && drain.1.start <= at))
+                    .is_some_and(|drain| drain.1.end <= at)
+        })
+    };
+    let blackhole_times = (spans.into_iter())
+        .flat_map(|span| span.rev().step_by(5 * BLACKHOLE_SAMPLE_INTERVAL as usize));
     blackhole_times.filter(move |&end| {
         let times =
             (end.saturating_sub(2 * SECOND)..end).step_by(BLACKHOLE_SAMPLE_INTERVAL as usize);
-        times.filter(has_blackhole).count() as Micros * BLACKHOLE_SAMPLE_INTERVAL > SECOND
+        times.filter(|&at| has_blackhole(at)).count() as Micros * BLACKHOLE_SAMPLE_INTERVAL > SECOND
     })
 }

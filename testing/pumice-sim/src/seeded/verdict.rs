@@ -194,9 +194,9 @@ impl Run<'_> {
         }
         let (network, history) = (&mut self.cluster.network, &mut self.history);
         let loss_log = std::mem::take(&mut network.loss_log);
+        history.log.faults = self.faults.values().cloned().collect();
         loss_log.exempt_flows(self.plan, history, &network.unbound);
         let (log, tuning) = (&mut self.history.log, &self.script.tuning);
-        log.faults = self.faults.values().cloned().collect();
         // A goodbye and then a packet may each be delayed.
         log.delivery_allowance =
             2 * (self.script.get_max_delay() + tuning.latency + tuning.batch_delay);
