@@ -186,7 +186,7 @@ Eight were wrong verdicts, and their [corrections were reviewed](test-review.md)
 |---|---|---|
 | 42405515 | 1.4 s (P5) | The sender's backup has a retired key, and the gateway takes that key for a peer's. The likely cause is a dead peer's `KeyReport`, duplicated up to 9 s late: a report does not name its process, so it looks like a restart. |
 | 4001082828 | 1.5 s (P5) | The backend is dead, and the flow times out late. The likely cause is an answer to a window probe, replayed 10 s late, which restarts `user_timeout`. |
-| 52146245 | 0.5 s (P5) | Routers send the flow to a gateway that is cut off from the holder, and that stays silent until the lease ends. The likely cause is that it drops a denied session's segments while the holder's window is full. |
+| 52146245 | 0.5 s (P5) | Routers send the flow to a gateway that is cut off from the holder. It drops a denied session's segments while the holder's window is full, until the lease ends. Relaying them would pass a flood of ended sessions on to its peers. Not built. |
 | 53391663 | 0.6 s (P5) | The holder denies a forwarded segment, and no reset follows, probably because the entry was evicted. The device's next resend goes to a dead gateway. It passes since an unrelated change of timing. |
 | 55162571 | 0.5 s (P4) | A new device knows only dead gateways, and sends its last ACK to one. The backend spends two of its four resends on dead gateways too. |
 | 4003053431 | 0.04 s (P4) | The gateway is cut off from the holder, and its only peer joins 1.4 s later. It relays only after the horizon. |
