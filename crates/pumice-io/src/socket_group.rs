@@ -10,7 +10,8 @@ use libc::{
     BPF_SUB, BPF_TAX, BPF_W, BPF_X,
 };
 use pumice_wire::{
-    DatagramToken, FRAME_HEADER_LENGTH, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, OPEN_FRAME_TYPE,
+    DatagramToken, FRAME_HEADER_LENGTH, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE,
+    LIST_REQUEST_FRAME_TYPE, OPEN_FRAME_TYPE, PROBE_FRAME_TYPE,
 };
 use socket2::Socket;
 
@@ -25,7 +26,7 @@ const TOKEN_OFFSET: u32 = 4;
 const FRAME_TYPE_OFFSET: u32 = HEADER_LENGTH as u32;
 const FRAME_LENGTH_OFFSET: u32 = FRAME_TYPE_OFFSET + 1;
 const UNBUNDLED_FLAG: u32 = 0x04;
-const SOCKETS_PER_WORKER: u32 = 4;
+const SOCKETS_PER_WORKER: u32 = 5;
 /// About 4,000 SYNs. One that waited longer than they take would be repeated by its opener.
 const MAX_OPENING_BUFFER_BYTES: usize = 2 << 20;
 
@@ -42,6 +43,8 @@ pub struct WorkerSockets {
     /// Receives, in place of the others, the datagrams that hold only an outside opener's SYN. Its
     /// buffer is small, so the kernel drops the SYNs that the worker has no time for.
     pub opening: UdpSocket,
+    /// Likewise for an outside endpoint's `Probe` or `ListRequest`. Each opener that waits sends several.
+    pub probing: UdpSocket,
 }
 
 /// The sockets of one address.
@@ -67,12 +70,16 @@ pub struct Steering {
 pub(crate) fn has_same_socket(first: &[u8], second: &[u8]) -> bool {
     let get_key = |payload: &[u8]| {
         let (header, frames) = payload.split_first_chunk::<HEADER_LENGTH>()?;
-        Some((*header, frames.first() == Some(&OPEN_FRAME_TYPE)))
+        let separated_types = [OPEN_FRAME_TYPE, PROBE_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE];
+        let frame_type = frames
+            .first()
+            .filter(|&value| separated_types.contains(value));
+        Some((*header, frame_type.copied()))
     };
     get_key(second).is_some_and(|key| Some(key) == get_key(first))
 }
 
-/// Binds four sockets for each of `worker_count` workers, and one for heartbeats, to `address`. The
+/// Binds five sockets for each of `worker_count` workers, and one for heartbeats, to `address`. The
 /// kernel delivers a datagram to worker `lane % worker_count`, and one too short
 /// to have a frame to worker 0.
 ///
@@ -111,6 +118,7 @@ pub fn bind_socket_group(
                 priority: bind_member(false, true, buffer_bytes)?,
                 unbundled: bind_member(false, false, buffer_bytes)?,
                 opening: bind_member(false, false, buffer_bytes.min(MAX_OPENING_BUFFER_BYTES))?,
+                probing: bind_member(false, false, buffer_bytes.min(MAX_OPENING_BUFFER_BYTES))?,
             })
         })
         .collect::<io::Result<_>>()?;
@@ -143,9 +151,10 @@ fn attach_steering_program(
     const HAS_TOKEN: u8 = 3;
     const PRIORITY: u8 = 6;
     const NO_TOKEN: u8 = 8;
-    const OPENING: u8 = 17;
-    const BY_FLAGS: u8 = 19;
-    const BY_LANE: u8 = 23;
+    const COUNT_FRAMES: u8 = 15;
+    const ONE_FRAME: u8 = 19;
+    const BY_FLAGS: u8 = 24;
+    const BY_LANE: u8 = 28;
     let first_body_offset = (HEADER_LENGTH + FRAME_HEADER_LENGTH) as u32;
     let step = |code, k| (code, k, None);
     // The targets if the condition is true and if it is false, as indexes of instructions.
@@ -168,14 +177,24 @@ fn attach_steering_program(
         step(BPF_ALU | BPF_SUB | BPF_K, first_body_offset),
         step(BPF_MISC | BPF_TAX, 0),
         step(BPF_LD | BPF_B | BPF_ABS, FRAME_TYPE_OFFSET),
-        jump(BPF_JEQ | BPF_K, OPEN_FRAME_TYPE.into(), [13, BY_FLAGS]),
+        jump(BPF_JEQ | BPF_K, OPEN_FRAME_TYPE.into(), [COUNT_FRAMES, 13]),
+        jump(BPF_JEQ | BPF_K, PROBE_FRAME_TYPE.into(), [COUNT_FRAMES, 14]),
+        jump(
+            BPF_JEQ | BPF_K,
+            LIST_REQUEST_FRAME_TYPE.into(),
+            [COUNT_FRAMES, BY_FLAGS],
+        ),
+        // COUNT_FRAMES
         step(BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),
         // The length is that of a whole run, and an unbundled datagram has one frame anyway.
-        jump(BPF_JSET | BPF_K, UNBUNDLED_FLAG, [OPENING, 15]),
+        jump(BPF_JSET | BPF_K, UNBUNDLED_FLAG, [ONE_FRAME, 17]),
         step(BPF_LD | BPF_H | BPF_ABS, FRAME_LENGTH_OFFSET),
-        jump(BPF_JEQ | BPF_X, 0, [OPENING, BY_FLAGS]),
-        // OPENING
-        step(BPF_LDX | BPF_IMM, SOCKETS_PER_WORKER - 1),
+        jump(BPF_JEQ | BPF_X, 0, [ONE_FRAME, BY_FLAGS]),
+        // ONE_FRAME: socket 3 for a SYN, and otherwise socket 4.
+        step(BPF_LD | BPF_B | BPF_ABS, FRAME_TYPE_OFFSET),
+        step(BPF_LDX | BPF_IMM, 3),
+        jump(BPF_JEQ | BPF_K, OPEN_FRAME_TYPE.into(), [BY_LANE, 22]),
+        step(BPF_LDX | BPF_IMM, 4),
         jump(BPF_JGE | BPF_K, 0, [BY_LANE; 2]),
         // BY_FLAGS: socket 2 if the datagram is unbundled, and otherwise socket 0.
         step(BPF_LD | BPF_B | BPF_ABS, FLAGS_OFFSET),

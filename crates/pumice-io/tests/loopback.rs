@@ -8,7 +8,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use pumice_io::*;
-use pumice_wire::{DatagramToken, HEARTBEAT_FRAME_TYPE, OPEN_FRAME_TYPE, PACKET_FRAME_TYPE};
+use pumice_wire::{
+    DatagramToken, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE, OPEN_FRAME_TYPE,
+    PACKET_FRAME_TYPE, PROBE_FRAME_TYPE,
+};
 
 const TIMEOUT: Option<Duration> = Some(Duration::from_secs(20));
 const LOOPBACK: &str = "127.0.0.1:0";
@@ -203,7 +206,7 @@ fn group_steers_by_lane_and_flags() {
 }
 
 #[test]
-fn group_separates_the_datagrams_that_hold_only_a_syn() {
+fn group_separates_the_datagrams_that_hold_only_a_syn_or_a_probe() {
     let group = bind_group(2).workers;
     let (sender, sockets) = (bind_socket(LOOPBACK, false).unwrap(), &group[1]);
     let (open, packet) = (OPEN_FRAME_TYPE, PACKET_FRAME_TYPE);
@@ -214,6 +217,14 @@ fn group_separates_the_datagrams_that_hold_only_a_syn() {
         (0, 0, &[open, 0], &group[0].outside),
         (2, TOKENS[0], &[open, 0, 1, 7, 9, 9], &sockets.priority),
         (4, 0, &[open, 0, 2, 7, 7], &sockets.opening),
+        (0, 0, &[PROBE_FRAME_TYPE, 0, 2, 7, 7], &sockets.probing),
+        (
+            4,
+            0,
+            &[LIST_REQUEST_FRAME_TYPE, 0, 2, 7, 7],
+            &sockets.probing,
+        ),
+        (0, 0, &[PROBE_FRAME_TYPE, 0, 1, 7, 7], &sockets.outside),
     ] {
         let payloads = vec![create_payload(flags, 1, token, frames)];
         send_all(&sender, socket.local_address(), &payloads);

@@ -13,6 +13,10 @@ use crate::{
 pub const PACKET_FRAME_TYPE: u8 = 1;
 /// The type byte of [`Frame::Open`].
 pub const OPEN_FRAME_TYPE: u8 = 2;
+/// The type byte of [`Frame::Probe`].
+pub const PROBE_FRAME_TYPE: u8 = 15;
+/// The type byte of [`Frame::ListRequest`].
+pub const LIST_REQUEST_FRAME_TYPE: u8 = 17;
 /// The type byte of [`Frame::Query`].
 pub const QUERY_FRAME_TYPE: u8 = 8;
 /// The type byte of [`Frame::Backup`].
@@ -251,11 +255,11 @@ frames! {
     /// Gateway to inside endpoint: replace your backup with this one.
     Repair = 14 { backup: Backup<'a> }
     /// Endpoint to gateway: a liveness check of the data path.
-    Probe = 15 { token: u64, padding: Padding }
+    Probe = PROBE_FRAME_TYPE { token: u64, padding: Padding }
     /// The answer to a [`Frame::Probe`].
     ProbeReply = 16 { token: u64, list_version: u64 }
     /// Endpoint to gateway: send the gateway list from index `offset` on.
-    ListRequest = 17 { token: u64, offset: u16, padding: Padding }
+    ListRequest = LIST_REQUEST_FRAME_TYPE { token: u64, offset: u16, padding: Padding }
     /// The answer to a [`Frame::ListRequest`].
     List = 18 {
         token: u64,

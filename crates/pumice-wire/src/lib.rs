@@ -50,9 +50,9 @@ pub use datagram::{
 };
 pub use error::ParseError;
 pub use frame::{
-    BACKUP_FRAME_TYPE, DenyReason, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_PADDING,
-    MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE, QUERY_FRAME_TYPE,
-    RefuseReason, RejectReason, ResetCause, SourceQuota,
+    BACKUP_FRAME_TYPE, DenyReason, Frame, HEARTBEAT_FRAME_TYPE, LIST_REQUEST_FRAME_TYPE,
+    LIST_REQUEST_PADDING, MIN_OUTSIDE_OPEN_LENGTH, OPEN_FRAME_TYPE, Origin, PACKET_FRAME_TYPE,
+    PROBE_FRAME_TYPE, QUERY_FRAME_TYPE, RefuseReason, RejectReason, ResetCause, SourceQuota,
 };
 #[cfg(feature = "std")]
 pub use group::{

@@ -29,6 +29,8 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 /// An outside SYN is padded to three units, and its connection brings about four more packets. With this
 /// budget they fit that of the next turns.
 const OPENING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 4;
+/// Replies to probes take at most about a quarter of a busy turn, and the kernel drops the other probes.
+const PROBING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 12;
 
 /// A ring of established flows gets this fraction of its class's budget. A worker may have only a quarter of its
 /// core beside the receive threads, and in a long turn its output would wait and its rings would overflow.
@@ -41,13 +43,15 @@ const PREFETCH_DATAGRAM_COUNT: usize = 32;
 const QUEUEING_TURN_TIME: Duration = Duration::from_millis(1);
 
 /// Those of the data address and of the anycast address.
-const SOCKET_COUNT: usize = 8;
+const SOCKET_COUNT: usize = 10;
 /// The classes of input in the order of service: the indexes of their sockets, and their work budgets.
 const CLASSES: [(Range<usize>, usize); 3] = [
     (0..2, PRIORITY_WORK_BUDGET),
     (2..6, OUTSIDE_WORK_BUDGET),
     (6..8, OPENING_WORK_BUDGET),
 ];
+/// The indexes of the sockets for probes, which are served last and have no ring.
+const PROBING_SOCKETS: Range<usize> = 8..10;
 /// The sockets, the rings and the queue of the plain device.
 const SOURCE_COUNT: usize = SOCKET_COUNT + CLASSES.len() + 1;
 const OPENING_CLASS: usize = 2;
@@ -84,6 +88,8 @@ impl Sockets {
             anycast.map(|group| &group.unbundled),
             Some(&data.opening),
             anycast.map(|group| &group.opening),
+            Some(&data.probing),
+            anycast.map(|group| &group.probing),
         ]
     }
 
@@ -205,6 +211,13 @@ impl WorkerLoop {
                     .io
                     .receive(socket, work_budget, |now, batch| handle(None, now, batch))?;
             }
+        }
+        // Unread probes are no reason to admit fewer connections. Their socket stays readable.
+        for socket in PROBING_SOCKETS.filter_map(|index| sockets[index].filter(|_| readable[index]))
+        {
+            (self.io).receive(socket, PROBING_WORK_BUDGET, |now, batch| {
+                handle(None, now, batch)
+            })?;
         }
         Ok(has_input)
     }
