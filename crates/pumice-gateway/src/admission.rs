@@ -11,8 +11,8 @@ use crate::scheduler::{Class, QUEUED_NOTICE_DELAY, SYN_TIMEOUT};
 /// A short connection brings about eight frames. So if a worker with unread input admits only one
 /// for this many frames, its sockets drain, while a bulk transfer sheds nothing.
 const FRAMES_PER_CONNECTION: i32 = 16;
-/// A turn starts this many inward misses in place of one other request. Their queries and packets share
-/// datagrams, so each costs less than the `Queued` that its wait would draw.
+/// While waits draw `Queued`, a turn starts this many inward misses in place of one other request, since each
+/// costs less than a notice. In a shorter storm the longer turns would only delay hits.
 const INWARD_MISSES_PER_REQUEST: u32 = 4;
 /// More queued SYNs than a storm defers. If the oldest has drawn `Queued` too, the worker starts to shed.
 const SHEDDING_SYN_COUNT: usize = 8192;
@@ -28,6 +28,8 @@ pub(crate) struct AdmissionController {
     max_request_count: u32,
     /// `None` while the latest turn has left no input unread. Only SYN-ACKs make it negative.
     frame_credit: Option<i32>,
+    /// Whether the latest turn has left packets that have waited long enough for `Queued`.
+    has_delayed_packets: bool,
     /// Whether the latest turn has left SYNs that wait only for the worker or its link.
     has_syn_backlog: bool,
     /// Until then, a SYN that cannot start at once is refused.
@@ -47,6 +49,7 @@ impl AdmissionController {
             turn_cost: 0,
             max_request_count: max_request_count.max(1).into(),
             frame_credit: None,
+            has_delayed_packets: false,
             has_syn_backlog: false,
             shedding_until: Instant::ZERO,
             accept_drop_span: Instant::ZERO..Instant::ZERO,
@@ -64,8 +67,8 @@ impl AdmissionController {
         });
     }
 
-    pub fn finish_turn(&mut self) {
-        self.turn_cost = 0;
+    pub fn finish_turn(&mut self, has_delayed_packets: bool) {
+        (self.turn_cost, self.has_delayed_packets) = (0, has_delayed_packets);
     }
 
     /// Records the `syn_count` SYNs that a turn has left queued. `oldest_at` is `None` if they all
@@ -113,14 +116,21 @@ impl AdmissionController {
     /// How many requests of `class` the worker has the time for.
     pub fn get_allowance(&self, class: Class) -> u32 {
         let max_cost = self.max_request_count * INWARD_MISSES_PER_REQUEST;
-        let count = (max_cost.saturating_sub(self.turn_cost)).div_ceil(get_cost(class));
+        let count = (max_cost.saturating_sub(self.turn_cost)).div_ceil(self.get_cost(class));
         (self.frame_credit.filter(|_| class == Class::Syn)).map_or(count, |credit| {
             count.min((credit.max(0) / FRAMES_PER_CONNECTION) as u32)
         })
     }
 
+    fn get_cost(&self, class: Class) -> u32 {
+        match class {
+            Class::Inward if self.has_delayed_packets => 1,
+            _ => INWARD_MISSES_PER_REQUEST,
+        }
+    }
+
     pub fn charge_request(&mut self, class: Class) {
-        self.turn_cost += get_cost(class);
+        self.turn_cost += self.get_cost(class);
         if class == Class::Syn {
             self.record_frames(-FRAMES_PER_CONNECTION);
         }
@@ -184,13 +194,6 @@ impl AdmissionController {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         (!self.sent_syns.is_empty()).then(|| self.oldest_sent_at + SYN_TIMEOUT / 2)
-    }
-}
-
-fn get_cost(class: Class) -> u32 {
-    match class {
-        Class::Inward => 1,
-        _ => INWARD_MISSES_PER_REQUEST,
     }
 }
 
@@ -259,10 +262,12 @@ mod tests {
                 admitted_count += 1;
             }
             admission.record_frames(1);
-            admission.finish_turn();
+            admission.finish_turn(false);
         }
         assert_eq!(admitted_count, 64 + 99);
         assert_eq!(admission.get_allowance(Class::Outward), 256);
+        assert_eq!(admission.get_allowance(Class::Inward), 256);
+        admission.finish_turn(true);
         assert_eq!(admission.get_allowance(Class::Inward), 1024);
         admission.set_unread_input(false);
         assert!((0..10_000).all(|_| admission.try_charge_accept()));

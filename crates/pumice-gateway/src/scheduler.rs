@@ -120,6 +120,11 @@ impl<T> Scheduler<T> {
             .is_some_and(|holder| holder.queues[class as usize].delayed_count > 0)
     }
 
+    /// Whether any queued request other than a SYN has been [`Overdue::Delayed`].
+    pub fn has_delayed_packets(&self) -> bool {
+        (self.backlogs[..Class::Syn as usize].iter()).any(|backlog| backlog.delayed_count > 0)
+    }
+
     pub fn enqueue(&mut self, holder_id: EndpointId, class: Class, entry: Entry<T>) {
         let now = entry.arrived_at;
         self.backlogs[class as usize].queued_count += 1;

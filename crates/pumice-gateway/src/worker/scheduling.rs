@@ -158,7 +158,7 @@ impl Turn<'_> {
         }
         let state = &mut *self.state;
         state.run = run;
-        state.admission.finish_turn();
+        (state.admission).finish_turn(state.scheduler.has_delayed_packets());
         state.admission.record_syn_backlog(
             self.now,
             state.scheduler.get_queued_count(Class::Syn),
