@@ -15,6 +15,8 @@ use crate::Algorithm;
 const PICK_COUNT: u64 = 8;
 /// Bounds the cost of a SYN while nearly every backend is unusable.
 const MAX_SCAN_LENGTH: usize = 256;
+/// The number of values of [`compute_draw`].
+const DRAW_COUNT: f64 = (1u64 << 32) as f64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Backend {
@@ -51,6 +53,9 @@ pub(crate) struct Balancer {
     backends: Vec<Backend>,
     branches: Vec<Branch>,
     root: Node,
+    max_weight: f64,
+    /// For 98% of the flows, a rendezvous score is within this distance of the previous one.
+    likely_score_gap: f64,
 }
 
 impl Balancer {
@@ -58,9 +63,12 @@ impl Balancer {
     pub fn new(mut backends: Vec<Backend>, algorithm: Algorithm) -> Self {
         backends.sort_unstable_by_key(get_trie_key);
         let mut branches = Vec::with_capacity(backends.len());
-        let (root, _) = build_node(&backends, 0, &mut branches);
+        let (root, total_weight) = build_node(&backends, 0, &mut branches);
         Self {
             algorithm,
+            max_weight: (backends.iter().map(|backend| f64::from(backend.weight)))
+                .fold(0.0, f64::max),
+            likely_score_gap: 4.0 / total_weight as f64,
             backends,
             branches,
             root,
@@ -89,8 +97,8 @@ impl Balancer {
         previous_id: Option<EndpointId>,
         select: impl FnMut(&Backend) -> Option<T>,
     ) -> Option<T> {
-        let previous_score = (self.backends.iter())
-            .find(|backend| Some(backend.endpoint_id) == previous_id)
+        let previous_score = previous_id
+            .and_then(|id| (self.backends.iter()).find(|backend| backend.endpoint_id == id))
             .map_or(f64::MIN, |backend| {
                 compute_score(draw_uniform(flow_hash, backend), backend)
             });
@@ -113,23 +121,31 @@ impl Balancer {
         previous_score: f64,
         mut select: impl FnMut(&Backend) -> Option<T>,
     ) -> Option<T> {
-        let (mut best_score, mut best) = (f64::MAX, None);
-        for backend in &self.backends {
-            let draw = draw_uniform(flow_hash, backend);
-            let weight = f64::from(backend.weight);
-            // -ln(1 - draw) is at least draw, so most backends lose without a logarithm.
-            if draw >= best_score * weight {
-                continue;
-            }
-            let score = compute_score(draw, backend);
-            if previous_score < score
-                && score < best_score
-                && let Some(selected) = select(backend)
-            {
-                (best_score, best) = (score, Some(selected));
-            }
-        }
-        best
+        // Each new best backend costs a logarithm and a `select`, and a low limit skips most of them.
+        let likely_limit = previous_score.max(0.0) + self.likely_score_gap;
+        [likely_limit, f64::MAX]
+            .into_iter()
+            .find_map(|mut best_score| {
+                let (mut best, mut backends) = (None, self.backends.iter());
+                // -ln(1 - draw) is at least draw, so most backends lose by one comparison of integers.
+                while let max_draw = (best_score * self.max_weight * DRAW_COUNT) as u32
+                    && let Some(backend) = backends
+                        .find(|backend| compute_draw(flow_hash, backend.endpoint_id) <= max_draw)
+                {
+                    let draw = draw_uniform(flow_hash, backend);
+                    if draw >= best_score * f64::from(backend.weight) {
+                        continue;
+                    }
+                    let score = compute_score(draw, backend);
+                    if previous_score < score
+                        && score < best_score
+                        && let Some(selected) = select(backend)
+                    {
+                        (best_score, best) = (score, Some(selected));
+                    }
+                }
+                best
+            })
     }
 
     fn search_tree(&self, flow_hash: u64) -> Option<&Backend> {
@@ -149,7 +165,7 @@ impl Balancer {
 
 /// A number in `0.0..1.0`.
 fn draw_uniform(flow_hash: u64, backend: &Backend) -> f64 {
-    f64::from(compute_draw(flow_hash, backend.endpoint_id)) / (1u64 << 32) as f64
+    f64::from(compute_draw(flow_hash, backend.endpoint_id)) / DRAW_COUNT
 }
 
 /// An exponential variable with the weight as its rate, so the least of them follows the weights.
@@ -208,6 +224,22 @@ mod tests {
         (0..FLOW_COUNT)
             .map(|flow| balancer.pick(mix_bits(flow), select).unwrap())
             .collect()
+    }
+
+    #[test]
+    fn pick_next_visits_the_backends_in_order_of_score() {
+        let balancer = create_balancer(Algorithm::ConsistentHash, 1..=50, |id| 1 + id % 7 * 100);
+        for flow_hash in (0..500).map(mix_bits) {
+            let get_score =
+                |backend: &Backend| compute_score(draw_uniform(flow_hash, backend), backend);
+            let (mut expected, mut previous_id) = (balancer.backends.clone(), None);
+            expected.sort_by(|first, second| get_score(first).total_cmp(&get_score(second)));
+            for backend in expected {
+                previous_id =
+                    balancer.pick_next(flow_hash, previous_id, |backend| Some(backend.endpoint_id));
+                assert_eq!(previous_id, Some(backend.endpoint_id));
+            }
+        }
     }
 
     fn count_moves(algorithm: Algorithm, backend_count: u32) -> (usize, usize) {
