@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Backup, DatagramFlags, DatagramHeader, DatagramToken, Frame, LinkToken, MacKey, Outbox,
-    PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer,
+    PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer, TcpFlags,
 };
 
 /// A flow that has a segment in a datagram.
@@ -179,12 +179,13 @@ impl Link {
             self.get_route(target),
             token.get_length() + packet.get_length(),
         );
-        let mut body = self.outbox.allocate_body(
-            &route,
-            self.is_unbundled_requested && !self.is_bundling_forced,
-            PLAIN_FRAME_TYPE,
-            length,
-        );
+        // The XDP program passes each SYN and SYN-ACK to a worker, so a datagram of its own gains nothing.
+        let is_single = self.is_unbundled_requested
+            && !self.is_bundling_forced
+            && !packet.header.flags.contains(TcpFlags::SYN);
+        let mut body = self
+            .outbox
+            .allocate_body(&route, is_single, PLAIN_FRAME_TYPE, length);
         token.write(&mut body);
         packet.write(body);
     }

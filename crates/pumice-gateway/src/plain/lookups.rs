@@ -37,6 +37,8 @@ const WINDOW_RANGE: RangeInclusive<usize> = 256..=4096;
 /// The window shrinks for each answer that takes this much longer than its sender's fastest, and grows for
 /// any other. So the backlog stays in the [`MissQueue`], and no TCP times out on a queue elsewhere.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// SYNs are dropped while the oldest miss has waited longer. A shorter storm delays no connection.
+const MAX_MISS_WAIT: Duration = Duration::from_millis(500);
 
 /// How a plain peer's packet has reached the gateway.
 #[derive(Clone, Copy)]
@@ -222,8 +224,9 @@ impl LookupTable {
         self.get_mut(id)
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.used_bytes > self.max_bytes / 2
+    /// Whether new connections must yield to the misses.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.used_bytes > self.max_bytes / 2 || self.misses.get_wait(now) > MAX_MISS_WAIT
     }
 
     /// Returns the id of `lookup`, or `None` if the table is full.

@@ -46,6 +46,11 @@ impl MissQueue {
         self.misses.len()
     }
 
+    /// How long the oldest miss has waited.
+    pub fn get_wait(&self, now: Instant) -> Duration {
+        (self.misses.front()).map_or(Duration::ZERO, |miss| now - miss.arrived_at)
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         self.used_bytes
     }

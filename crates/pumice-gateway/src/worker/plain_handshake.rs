@@ -112,7 +112,7 @@ impl<'a> Turn<'a> {
     ) -> Result<(&'a Endpoint, PlainOffer), Failure> {
         let Some((rejecter_id, reason, attempt)) = rejection else {
             self.check_admission(None, *tuple, EndpointId::OUTSIDE)?;
-            if self.state.plain.lookups.is_half_full() {
+            if self.state.plain.lookups.is_overloaded(self.now) {
                 return Err(Failure::Refused(RefuseReason::Overloaded));
             }
             self.check_limits(*tuple, Locator::Outside(tuple.source.into()))?;
