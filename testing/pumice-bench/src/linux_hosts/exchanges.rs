@@ -119,6 +119,9 @@ struct Client {
     last_response_time: Instant,
     /// From each request's due time to its verified response.
     stalls: Vec<Duration>,
+    /// The longest stall of a request that was due from `recovery_start` on.
+    max_recovery_time: Duration,
+    recovery_start: Instant,
 }
 
 impl Client {
@@ -186,7 +189,11 @@ impl Client {
                 && response == message
             {
                 self.last_response_time = read_clock();
-                self.stalls.push(self.last_response_time - due_time);
+                let stall = self.last_response_time - due_time;
+                self.stalls.push(stall);
+                if due_time >= self.recovery_start {
+                    self.max_recovery_time = self.max_recovery_time.max(stall);
+                }
                 self.pending_count -= 1;
             }
         }
@@ -212,6 +219,8 @@ pub fn run_client(options: &ClientOptions) {
         pending_count: 0,
         last_response_time: Instant::ZERO,
         stalls: Vec::new(),
+        max_recovery_time: Duration::ZERO,
+        recovery_start: Instant::MAX,
     };
     let get_duration = |count| Duration::from_secs(count as u64) / options.connection_rate;
     let open_flow = |client: &mut Client, _, _| client.open_flow();
@@ -245,6 +254,8 @@ pub fn run_client(options: &ClientOptions) {
     });
     order.truncate(options.sender_count);
     let window = (Instant::from_micros(start_micros), WINDOW);
+    // The router has failed over by then, so these requests reach the survivor with their first packet.
+    client.recovery_start = window.0 + WINDOW / 2;
     let send = |client: &mut Client, index: usize, due_time| {
         let (flow, request) = &mut client.flows[order[index]];
         *request = Some((send_request(flow), due_time));
@@ -252,6 +263,7 @@ pub fn run_client(options: &ClientOptions) {
     };
     let stalls = client.run_schedule(order.len(), window, RESPONSE_TIMEOUT, send);
     println!("connect: {}", client.max_connect_time.as_millis());
+    println!("recovery: {}", client.max_recovery_time.as_millis());
     println!("broken: {}", client.pending_count);
     println!("end: {}", client.last_response_time.as_micros());
     let stalls: Vec<_> = stalls

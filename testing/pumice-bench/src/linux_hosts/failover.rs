@@ -131,6 +131,7 @@ pub fn run(program: &Path) {
         "stall p50, ms",
         "p99.9",
         "max",
+        "max after the failover",
         "connect max, ms",
         "retransmissions",
         "host CPU, ms",
@@ -158,7 +159,7 @@ fn measure_storm(
     arguments: &Arguments,
     case: Case,
     sender_count: usize,
-) -> [f64; 10] {
+) -> [f64; 11] {
     let all_cores = get_affinity().unwrap();
     let cores = all_cores.get(..arguments.gateway_cores + arguments.host_cores);
     let cores = cores.expect("--gateway-cores and --host-cores exceed the available cores");
@@ -211,7 +212,7 @@ fn measure_storm(
         balancer.fail_first_gateway(&network, start_time);
     }
     let (mut stalls, mut end_time, mut broken_count) = (Vec::new(), start_time, 0.0);
-    let mut connect_millis: f64 = 0.0;
+    let [mut connect_millis, mut recovery_millis] = [0f64; 2];
     for client in &clients {
         let line = client.wait_for_line("stalls:");
         stalls.extend(
@@ -220,6 +221,7 @@ fn measure_storm(
         );
         broken_count += client.wait_for_line("broken: ").parse::<f64>().unwrap();
         connect_millis = connect_millis.max(client.wait_for_line("connect: ").parse().unwrap());
+        recovery_millis = recovery_millis.max(client.wait_for_line("recovery: ").parse().unwrap());
         end_time = end_time.max(Instant::from_micros(
             client.wait_for_line("end: ").parse().unwrap(),
         ));
@@ -250,6 +252,7 @@ fn measure_storm(
         get_quantile(0.5),
         get_quantile(0.999),
         stalls.last().copied().unwrap_or(f64::NAN),
+        recovery_millis,
         connect_millis,
         retransmission_count as f64,
         sum_cpu_millis(host_cores),
