@@ -183,6 +183,8 @@ pub(crate) struct LookupTable {
     unanswered_count: usize,
     window: usize,
     awaiting_count: usize,
+    /// The recent lookups that found a holder, less the rounds that found none.
+    claim_balance: i8,
     used_bytes: usize,
     max_bytes: usize,
 }
@@ -199,6 +201,7 @@ impl LookupTable {
             unanswered_count: 0,
             window: *WINDOW_RANGE.start(),
             awaiting_count: 0,
+            claim_balance: 0,
             used_bytes: 0,
             max_bytes,
         }
@@ -224,9 +227,15 @@ impl LookupTable {
         self.get_mut(id)
     }
 
-    /// Whether new connections must yield to the misses.
+    /// Records that a lookup has found its holder.
+    pub fn record_claim(&mut self) {
+        self.claim_balance = self.claim_balance.saturating_add(1);
+    }
+
+    /// Whether new connections must yield to the misses. They do not wait for stray segments.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.used_bytes > self.max_bytes / 2 || self.misses.get_wait(now) > MAX_MISS_WAIT
+        self.used_bytes > self.max_bytes / 2
+            || self.claim_balance > 0 && self.misses.get_wait(now) > MAX_MISS_WAIT
     }
 
     /// Returns the id of `lookup`, or `None` if the table is full.
@@ -367,6 +376,7 @@ impl LookupTable {
 
     /// Ends a round in which no candidate is left to ask or to answer.
     pub fn finish_round(&mut self, id: u64, evidence: Evidence) -> Step {
+        self.claim_balance = self.claim_balance.saturating_sub(1);
         let has_capacity = self.awaiting_count < MAX_AWAITING_COUNT;
         let Some(lookup) = self.get_mut(id) else {
             return Step::Wait;
@@ -383,5 +393,37 @@ impl LookupTable {
             }
             _ => Step::Drop,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use pumice_wire::{Packet, PacketBuilder, SegmentHeader, Tuple};
+
+    use super::*;
+
+    #[test]
+    fn backlog_delays_new_connections_only_if_its_segments_have_holders() {
+        let address = SocketAddr::from(([192, 0, 2, 1], 80)).into();
+        let tuple = Tuple {
+            source: address,
+            destination: address,
+        };
+        let (mut table, header) = (LookupTable::new(1 << 20, 1), SegmentHeader::default());
+        let bytes = PacketBuilder::for_plain_header(tuple, &header).to_vec();
+        (table
+            .misses
+            .push(Instant::ZERO, &Packet::parse(&bytes).unwrap(), &header))
+        .unwrap();
+        let late_time = Instant::ZERO + 2 * MAX_MISS_WAIT;
+        (0..1000).for_each(|_| table.record_claim());
+        assert!(!table.is_overloaded(Instant::ZERO + MAX_MISS_WAIT));
+        assert!(table.is_overloaded(late_time));
+        for id in 0..200 {
+            table.finish_round(id, Evidence::Unavailable);
+        }
+        assert!(!table.is_overloaded(late_time));
     }
 }

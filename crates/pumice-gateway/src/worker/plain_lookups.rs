@@ -67,6 +67,7 @@ impl<'a> Turn<'a> {
             self.take_step(id, step);
             return Ok(());
         }
+        lookups.record_claim();
         let lookup = (lookups.remove(id))
             .filter(|lookup| !lookup.is_expired(self.now))
             .ok_or(DropReason::StaleAnswer)?;
