@@ -9,6 +9,8 @@ use super::{SHALLOW_QUEUE_DELAY, SINGLE_LOSS};
 
 /// Detection and the round trips, which no capacity shortens.
 const STALL_ALLOWANCE: Micros = 300_000;
+/// Without a queue, nearly every flow has found a survivor by then, even if most gateways are dead.
+const MAX_CALM_STALL: Micros = 3 * SECOND;
 
 fn create_storm(bottleneck: Bottleneck, (victim_count, gateway_count): (usize, usize)) -> Storm {
     Storm {
@@ -40,7 +42,7 @@ fn measure_floor(storm: Storm) -> Micros {
         let outcome = spread_burst(storm, span, span).run_to_end();
         // Stalls do not grow in a very short span either, because its first flows wait as long as its last.
         let has_queue =
-            outcome.stall_growth >= STALL_ALLOWANCE / 2 || outcome.median_stall >= STALL_ALLOWANCE;
+            outcome.stall_growth >= STALL_ALLOWANCE / 2 || outcome.p99_stall >= MAX_CALM_STALL;
         match outcome.broken_count == 0 && !has_queue {
             true => high = span,
             false => low = span,
@@ -69,20 +71,44 @@ fn list_cases() -> Vec<(String, Storm, Micros)> {
         (
             "cpu-13/40",
             create_storm(Gateways(40), (13, 40)),
-            [54_000; 4],
+            [44_600, 47_300, 63_100, 47_300],
         ),
-        ("link-4/6", create_storm(Links, (4, 6)), [32_000; 4]),
-        ("cpu-1/4", create_storm(Gateways(4), (1, 4)), [24_000; 4]),
+        (
+            "link-4/6",
+            create_storm(Links, (4, 6)),
+            [33_400, 31_600, 39_800, 26_600],
+        ),
+        (
+            "cpu-1/4",
+            create_storm(Gateways(4), (1, 4)),
+            [23_700, 31_600, 29_800, 21_100],
+        ),
         (
             "backends-1/4",
             create_storm(Backends(30), (1, 4)),
-            [12_000; 4],
+            [16_700, 7500, 18_800, 8900],
         ),
-        ("cpu-1/40", create_storm(Gateways(40), (1, 40)), [2200; 4]),
-        ("link-1/4", create_storm(Links, (1, 4)), [4600; 4]),
-        ("deep-1/4", deep_links, [4600; 4]),
-        ("host-1/4", create_storm(Host, (1, 4)), [7500; 4]),
-        ("hostnet-1/4", create_storm(HostLink, (1, 4)), [11_000; 4]),
+        (
+            "cpu-1/40",
+            create_storm(Gateways(40), (1, 40)),
+            [2200, 2600, 2800, 1700],
+        ),
+        (
+            "link-1/4",
+            create_storm(Links, (1, 4)),
+            [5300, 4400, 5600, 3700],
+        ),
+        ("deep-1/4", deep_links, [5600, 4400, 5600, 3700]),
+        (
+            "host-1/4",
+            create_storm(Host, (1, 4)),
+            [8900, 7100, 7500, 5900],
+        ),
+        (
+            "hostnet-1/4",
+            create_storm(HostLink, (1, 4)),
+            [14_900, 7900, 12_600, 7500],
+        ),
     ];
     let filter = std::env::var("PUMICE_CASE").unwrap_or_default();
     let horizon_millis = std::env::var("PUMICE_HORIZON_MILLIS").ok();
@@ -117,14 +143,14 @@ fn lapsed_leases_do_not_sustain_a_storm_behind_deep_queues() {
 }
 
 #[test]
-#[ignore = "measures the floors of `list_cases`, in about 15 CPU-minutes"]
+#[ignore = "measures the floors of `list_cases`, in about 30 CPU-minutes"]
 fn print_floors() {
     let cases = list_cases().into_par_iter().with_max_len(1);
     cases.for_each(|(name, storm, _)| println!("| {name} | {} |", measure_floor(storm) / 1000));
 }
 
 #[test]
-#[ignore = "prints the table of journal/failover.md, in about 5 CPU-minutes"]
+#[ignore = "prints the runs of \"Simulated storms\" in docs/performance.md, in about 5 CPU-minutes"]
 fn print_stalls_over_floor() {
     let runs =
         (list_cases().into_iter()).flat_map(|case| [2, 20].map(|factor| (case.clone(), factor)));
