@@ -148,7 +148,10 @@ These rows have different baselines.
 ## Stalls over the floor
 
 [Performance](../docs/performance.md#simulated-storms) has the current table, in which no run loses a flow. This one precedes `a6b1803`, which also changed the model, so the two differ by more than the agent.
-The current table gives each row one floor, near the middle of the range below. A partial new bisection at `5981681` gave floors within 40% of those for 24 of the 36 cases (lower when backends send first), and an implausible 0.2 s for an outside host's CPU.
+The current table has a measured floor for each case. The bisection once gave 0.1 s for an outside host, because stalls do not grow within a very short burst; it now also requires a p99 under 3 s.
+A limit on the median failed: three hosts of four have no queue, and with four gateways of six dead the median is high without one.
+With those floors `3063189` misses a stall target in 10 runs and the packet target in 28, and `9af06dc` in 11 and 28, so the changes between them gain nothing here. The further miss is backends that send first:
+its p99 is 2.2 floors, and 1.2 to 1.7 if any one of three changes is undone, or all three.
 
 The **floor** is the shortest span over which the same burst builds no queue. Each row has eight runs at `5f55465`: both kinds of steering, both initiators, and bursts 2 and 20 times shorter than the floor.
 Stalls are less 300 ms, and in floors. The targets were no lost flow, and with up to a third dead 2 floors at p99, 3 at most, and 7 packets.
@@ -167,15 +170,15 @@ Stalls are less 300 ms, and in floors. The targets were no lost flow, and with u
 
 ¹ The bisection gave an implausible floor for one case in each row (0.9 and 2.0 s), so the other ranges omit its two runs. They stalled for up to 79 s and 120 s.
 
-Floors were measured at `e1e7c95`. `cargo test -p pumice-sim --test simulation print_stalls_over_floor -- --ignored --nocapture` prints every run.
+Its floors were measured at `e1e7c95`. `cargo test -p pumice-sim --test simulation print_stalls_over_floor -- --ignored --nocapture` prints every run.
 
 ## Unsolved
 
-- One-flow devices send five copies in the first 2 s, which P4 needs when gateways are dead, and which only lengthen a link's queue. That causes most misses of the packet and stall targets.
-- In a lasting overload, established flows miss P4 when a gateway dies, and a SYN that is dropped unread waits up to 83 s.
+- The [stall and packet targets](#why-storms-miss-the-targets), and the [size](#an-attempt-to-shrink-the-agents-half): 2,570 lines (2,000 without comments and blank lines) and 39 named constants, without tests, discovery and sequence tracking.
+  The targets were 1,500 and 30, and some factors are still unnamed.
+- In a simulated lasting overload, established flows miss P4 when a gateway dies: the storm comes on top of a full resource, and a datagram that a full socket drops costs up to a horizon. A SYN that is dropped unread waits about 90 s.
+  An opener cannot tell that from an outage, which its connect must survive.
 - When every process lacks CPU, resends multiplied at `5f55465`: at a load average of 65 on 32 cores, a storm of 75,000 flows cost 80 packets a flow and stalled for 11 s. That was not measured again.
 - `one-machine-zone-loss` has no verdict. One run at `4f2423b` on 32 cores reached the checker, which had not finished at the run's time limit of 470 s.
-- A device whose seeds are names wakes for DNS every 30 s.
-- The lab's endpoints grow by 2.7 kB for each device (peak resident set with 20,000 and 220,000 devices, 40 gateways). That includes the backend's end and the generator. A device alone, whose target is 1.5 kB,
-  was not measured. The larger run had a load average near 100 on 32 cores, and 55,600 flows missed P4; the reported ones were in its final sweep.
-- The mechanisms have 2,550 lines and 30 named constants, without tests, discovery and sequence tracking: 1,670 lines in the agent and 880 in the gateway. The target was 1,500 and 30, and many factors are unnamed.
+- The TUN agent still looks up its seeds' names every `resolve_interval`.
+- The lab's endpoints grow by 2.7 kB for each device (peak resident set with 20,000 and 220,000 devices, 40 gateways), which includes the backend's end and the generator.
