@@ -7,7 +7,7 @@
 //! Such a shift also moves some flows between backends that did not change. Source affinity must
 //! not do that, so it uses weighted rendezvous hashing, which takes O(n).
 
-use pumice_wire::{EndpointId, compute_draw, mix_bits};
+use pumice_wire::{DrawSeed, EndpointId, compute_draw, mix_bits};
 
 use crate::Algorithm;
 
@@ -51,6 +51,8 @@ pub(crate) struct Balancer {
     pub algorithm: Algorithm,
     /// Sorted by [`get_trie_key`].
     backends: Vec<Backend>,
+    /// Parallel to `backends`.
+    seeds: Vec<DrawSeed>,
     branches: Vec<Branch>,
     root: Node,
     max_weight: f64,
@@ -68,6 +70,10 @@ impl Balancer {
             algorithm,
             max_weight: (backends.iter().map(|backend| f64::from(backend.weight)))
                 .fold(0.0, f64::max),
+            seeds: (backends
+                .iter()
+                .map(|backend| DrawSeed::new(backend.endpoint_id)))
+            .collect(),
             likely_score_gap: 4.0 / total_weight as f64,
             backends,
             branches,
@@ -126,12 +132,14 @@ impl Balancer {
         [likely_limit, f64::MAX]
             .into_iter()
             .find_map(|mut best_score| {
-                let (mut best, mut backends) = (None, self.backends.iter());
+                let (mut best, mut start) = (None, 0);
                 // -ln(1 - draw) is at least draw, so most backends lose by one comparison of integers.
                 while let max_draw = (best_score * self.max_weight * DRAW_COUNT) as u32
-                    && let Some(backend) = backends
-                        .find(|backend| compute_draw(flow_hash, backend.endpoint_id) <= max_draw)
+                    && let Some(offset) =
+                        DrawSeed::find_low_draw(&self.seeds[start..], flow_hash, max_draw)
                 {
+                    let backend = &self.backends[start + offset];
+                    start += offset + 1;
                     let draw = draw_uniform(flow_hash, backend);
                     if draw >= best_score * f64::from(backend.weight) {
                         continue;

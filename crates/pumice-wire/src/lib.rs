@@ -74,7 +74,7 @@ pub use packet::{
     translate_packet,
 };
 pub use plain::{
-    Claim, FlowHashKind, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, LinkToken,
+    Claim, DrawSeed, FlowHashKind, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, LinkToken,
     MAX_THRESHOLDS, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, PlainOffer, SegmentSummary, SequenceTag,
     Threshold, compute_draw, get_max_plain_packet_length, hash_tuple, mix_bits,
 };

@@ -193,6 +193,33 @@ pub fn compute_draw(flow_hash: u64, endpoint_id: EndpointId) -> u32 {
     (mix_bits(flow_hash ^ u64::from(endpoint_id.0.wrapping_mul(0x9e37_79b9))) >> 32) as u32
 }
 
+/// The part of [`compute_draw`] that depends only on the backend, for scans of many backends.
+#[derive(Clone, Copy, Debug)]
+pub struct DrawSeed(u64);
+
+impl DrawSeed {
+    /// The seed of `endpoint_id`.
+    pub fn new(endpoint_id: EndpointId) -> Self {
+        let bits = u64::from(endpoint_id.0.wrapping_mul(0x9e37_79b9));
+        Self(bits ^ bits >> 30)
+    }
+
+    /// The index of the first of `seeds` whose draw, without its lowest bit, is at most `max_draw`.
+    #[inline]
+    pub fn find_low_draw(seeds: &[Self], flow_hash: u64, max_draw: u32) -> Option<usize> {
+        // The first step of `mix_bits` is linear, and its last changes only a draw's lowest bit.
+        let flow_bits = flow_hash ^ flow_hash >> 30;
+        let max_bits = u64::from(max_draw) << 32 | u64::MAX >> 31;
+        let is_low = |seed: &Self| multiply_bits(flow_bits ^ seed.0) <= max_bits;
+        let (chunks, _) = seeds.as_chunks::<4>();
+        let start = 4 * chunks
+            .iter()
+            .take_while(|chunk| !chunk.iter().any(is_low))
+            .count();
+        Some(start + seeds[start..].iter().position(is_low)?)
+    }
+}
+
 /// A hash of `tuple` under `seed` that is cheap enough for every packet. It is not a MAC.
 #[inline(always)]
 pub fn hash_tuple(seed: u64, tuple: &Tuple) -> u64 {
@@ -213,8 +240,14 @@ fn hash_ip(seed: u64, ip: IpAddr) -> u64 {
 
 /// The SplitMix64 finalizer. Unlike a hash map's hasher, it is the same in every release.
 #[inline(always)]
-pub fn mix_bits(mut bits: u64) -> u64 {
-    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+pub fn mix_bits(bits: u64) -> u64 {
+    let bits = multiply_bits(bits ^ bits >> 30);
     bits ^ bits >> 31
+}
+
+/// The middle steps of [`mix_bits`].
+#[inline(always)]
+fn multiply_bits(bits: u64) -> u64 {
+    let bits = bits.wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
 }
