@@ -73,3 +73,4 @@ By another reader that wrote none of the code, from the diffs and the checks as 
 | The simulated operator waits until its count of endpoints is 1.5 leases old. | Accepted. `key retire` now does so itself, which a test of real processes holds. |
 | `0ac6a95`: the scheduler's unit test expects another order. | Accepted: it describes the mechanism. |
 | A drained gateway that has exited counts as a blackhole while routers keep its route, as they do when all drain. | **Looser, and accepted,** by the same documented rule. Its two seeds were not fixed in the product. |
+| The measured floor of a simulated storm also rejects a span whose median stall is high. | Accepted with a reservation. No test asserts on it, but it can only raise a floor, and so lower the published ratios. |
