@@ -28,21 +28,38 @@ It is [measured below](#storms). Outbound flows need no search: a port block nam
 
 ## When to reset
 
-The [five rules](../docs/plain-peers.md#when-a-flow-is-reset) come from a model of about 1,500 states. Removing any one gives a counterexample.
+The [five rules](../docs/plain-peers.md#when-a-flow-is-reset) come from a small model. Removing any one gives a counterexample.
 
 **Wrong guess.** The first version kept a silent backend's last threshold, multiplied by four, so that most lost flows could still be reset. The model and one seed both refuted it:
-while silent to this gateway, the backend can accept a flow with any draw through another. A silent backend now vetoes every RST of its service until `holder_timeout`.
+while silent to this gateway, the backend can accept a flow with any draw through another. A silent backend then vetoed every RST of its service until `holder_timeout`.
 
 **Second wrong guess.** An entry whose holder had ended waived the rules for its whole tuple, and so could reset a later connection on it. Since `36ea80a` the segment must match the entry's tag.
 
-Gateways compare digests of their endpoint lists instead of passing on silent backends' thresholds. It is less code, and it errs toward a late RST.
+**Bounding a silent backend.** That veto was too wide: among 3,000 backends some are nearly always silent, so a lost flow without a cache entry might never be reset.
+
+| option | result |
+|---|---|
+| The backend promises a ceiling for some seconds ahead | It must refuse connections when most other backends die. |
+| Gateways record the SYNs that they offer | A SYN can wait in a paused backend's socket for any time, so no record could be dropped. |
+| **Gateways record the SYN-ACKs that they forward** | Chosen. Every later report covers that flow, so a record lasts two heartbeats. While the backend is silent, gateways exchange the maximum of report and record. |
+
+A lost peer takes its records with it, so the service-wide veto remains after that. It also remains under source affinity, where one hash for each SYN-ACK would not be the placement's. That case is decidable, with a second record.
+The wait of `holder_timeout` after a peer's loss is caution about a peer that is cut off but alive, and not a proven minimum.
 
 ## SYN floods
 
 Cookies are made in the agent, below the transport, so that the library, the proxy and the TUN agent share them. A valid cookie replays the SYN to the transport, and the agent then shifts the sequence numbers.
 
 The first cookie told a connection's first segment from a later one by a 16-bit MAC. Review showed that once in 65,536 a later segment would open the flow without its lost predecessors.
-Since `c07d1b7` it carries 15 encrypted bits of the client's ISN, so the offset is exact. Adding the ISN, as Linux does, was rejected: a segment from midstream whose two numbers had advanced in proportion would pass.
+From `c07d1b7` it carried 15 encrypted bits of the client's ISN, so the offset was exact. Adding the ISN, as Linux does, was rejected: a segment from midstream whose two numbers had advanced in proportion would pass.
+
+That left 12 bits of MAC, so one lost flow in 4,096 looked like a later segment of a cookie connection, and was vetoed for as long as the flood lasted.
+
+| option | result |
+|---|---|
+| Compare the echoed timestamp with the cookie | Does nothing for peers without timestamps, and changes the query. A peer that echoes a second SYN-ACK would be reset while live. |
+| A Bloom filter of the tuples that got cookies | Fills in the floods for which it is needed. |
+| **A window of 0 in the SYN-ACK** | Chosen. Only three sequence numbers are possible, so a veto happens once in 2²⁶. The first request waits a round trip. A window probe must open the flow too, which doubles a blind guess's chance, to 2⁻²⁵. |
 
 With 3 gateway cores and 8 backends, half of the [published setup](../docs/performance.md#peers-without-an-agent), one run under the full SYN flood had a connect of 4.2 s.
 
@@ -74,10 +91,36 @@ In one half-size profile of its cores, 14% was interrupts to other processors, 1
 With the same load for each core and a punctual generator, p99.9 is 99 to 108 ms. The maximum stays above 200 ms, and was 206 even with 1,500 flows, so a few exchanges wait for one TCP timeout. Their lost packet was not traced.
 One run before the queue, at `f126b17`, had a maximum of 413 ms at 6.1 µs, so the queue gains nothing in this scenario.
 
-`storm-plain-scaled` needs over 140 s even at a tenth of its size, probably because cold gateways reset some lost flows only after `holder_timeout`. The limit of 100 s for its full-size runs was a wrong guess.
-A fourth, on a starved VM, had opened about a third of its flows at the kill, and was also stopped.
+`storm-plain-scaled` takes 142 s, so a limit of 100 s stopped its first runs. Its last exchange ends at 48 s, and its last flow just after the gateways become warm at 120 s.
+About 1,900 of the 414,000 flows of drained backends were still open at the kill, and a cold gateway resets only those that it has carried. A miss needs 2.6 queries there, against 1.0.
 
 A copy of the candidate scan takes 0.2 µs for 30 backends, 4.0 µs for 3,000 and 38 µs for 30,000. At the last size, 300,000 misses would need 11 CPU-seconds.
+
+## Floods during a storm, and the second profile
+
+Call graphs of the storm with Linux hosts put 40% of the gateway cores under the workers' `AF_XDP` sends, and 10% in user space. A veth runs the router's softirq and an interrupt to the host's core for each sent frame.
+So a cheaper lookup cannot gain much, and the attempts went after frames. The variants are in `8cf407e`, which is not on main. Figures are the stall's p50 and p99.9 in ms, for three alternating runs on a VM with varying steal time.
+
+| variant | no flood | 100,000 SYNs a second |
+|---|---|---|
+| before | 834, 1,459; 1,103, 1,698; 1,019, 1,815 | 1,030, 2,679; 1,406, 2,704; 1,248, 3,601 |
+| a TUN agent bundles SYN-ACKs and nothing else, so that XDP sends the replies | 816, 1,582; 1,014, 1,683; 925, 1,755 | 784, 2,559; 1,152, 1,971; 818, 3,094 |
+| the same, and SYNs are dropped once a miss has waited 300 ms | | 755, 1,377; 848, 1,794; 682, 3,608 |
+
+Unbundled replies gained nothing without a flood, and three of six such runs had a maximum of 2.2 to 3.8 s, which no bundled run had. So only the bundling of SYN-ACKs was kept, with the dropping of SYNs at 500 ms. The two were not measured apart from each other.
+
+**The stall is not P4's time.** One run had a p99.9 of 3,840 ms, while no request that was sent after the router's failover took over 1,344. Probably a handshake that queued behind the flood had given its flow a timeout of seconds.
+The benchmark now reports that second figure, which bounds the recovery of half of the flows. Under the SYN flood it fell from 1,556, 2,714 and 2,800 ms to 1,480, 1,344 and 1,331; two runs on another VM gave 1,737 and 1,871.
+Under the ACK flood it went from 1,581, 2,021 and 2,440 to 1,503, 1,508 and 1,144, although no change aims at that case, so much of either difference may be noise.
+
+**Wrong guess.** Dropping SYNs for any backlog let a flood of ACKs delay connects by 3.1 to 5.1 s. It now needs most recent lookups to have found a holder, and the connects took 42 and 207 ms.
+
+**`storm-plain`.** In one run with a recovery max of 261 ms, no thread was over 60% busy, but the machine was 75 to 80% busy, with the gateways at 9 of its 32 cores.
+A fixed window of 4,096 gave a recovery max of 769, 712 and 443 ms, against 1,269, 795 and 501, but it doubles the stall with Linux hosts, and was not kept.
+The first of those runs, on a starved VM, failed the lab's verdict, and its report was not saved.
+
+**Short connections.** Placement among 1,000 backends was a third of the worker's time. An integer bound and a low initial limit gained nothing at that size (1.6 against 1.7 µs), since the hash dominates.
+Precomputing each backend's part of it halved the scan, from 1.24 to 0.63 µs.
 
 ## What the simulator found
 
@@ -85,9 +128,9 @@ Failing seeds in successive sweeps: 32 of 300, 26 of 1,000, 6 of 2,000, and abou
 
 - The RST's 5 s start at the peer's next segment, once `holder_timeout` has passed since the faults.
 - A flow whose tuple a later connection has taken may get an RST in `LAST-ACK`, as without a gateway.
-- A cookie's veto restarts the 5 s, and a peer that is vetoed until its own timeout is excused. A cookie has no further bits. The echoed timestamp could rule most vetoes out, but a query does not carry it.
 
 The stricter check failed 3 of 100,000 seeds, by one bug (`53fdda4`). At `e7e5432`, a million seeds had 15.4 million live and 3.4 million lost flows. Eight failed, each with a lost flow that was vetoed until its timeout:
-the check took the peer's parting RST for a next segment, and so missed the last exemption. They pass with that corrected; the million was not repeated.
+the check took the peer's parting RST for a next segment, and so missed the last exemption. They passed with that corrected, by an exemption for cookie vetoes.
+The closed cookie window removed the vetoes, and the exemption with them. The check now also waits for a lost flow's next window probe, as it does for a retransmission.
 
 The 1,000 seeds of `cargo test` caught three of four planted faults. They missed an RST despite a silent backend, which now has a scripted test.

@@ -13,6 +13,7 @@ Without a session id, sequence numbers alone tell two connections on one tuple a
 | A cookie connection was never accepted. | a seed | A late copy of the SYN had opened a second handshake on its tuple. | A valid cookie displaces a half-open flow. |
 | A backend's lost flow was never reset. | 3 of 100,000 seeds | The peer's RST lay in the window of another backend's connection on the tuple, which only challenged it. | That backend also returns it. |
 | After a slow connect, one loss stalled a client for 7.6 s. | the independent check | Probably this: a repeated SYN-ACK echoed the first SYN's timestamp. | It echoes the repeated SYN's. |
+| A replayed cookie could open a second flow. | review | A spent cookie was remembered for `user_timeout`, and valid for 2 minutes. | Spent cookies have their own table. |
 | A default route was refused. | a test with real processes | It would have taken the agent's own datagrams. | Policy rules take only new TCP connections. |
 | A peer timed out after a complete exchange. | a seed | The lost last ACK covered data too. The peer resent that data, and the tombstone answered only FINs. | It answers data as well. |
 

@@ -134,6 +134,8 @@ fn replayed_cookie_opens_no_second_flow() {
     let (opener, acceptor) = site.open_flow(backend);
     site.cluster.exchange(opener, acceptor);
     site.cluster.close(Connection { opener, acceptor });
+    site.cluster.run_for(SECOND);
+    site.cluster.kill(site.peer);
     site.cluster.run_for(40 * SECOND);
 
     // The first datagram is the SYN, which would only draw a cookie.
