@@ -14,10 +14,8 @@ const FRAMES_PER_CONNECTION: i32 = 16;
 /// While waits draw `Queued`, a turn starts this many inward misses in place of one other request, since each
 /// costs less than a notice. In a shorter storm the longer turns would only delay hits.
 const INWARD_MISSES_PER_REQUEST: u32 = 4;
-/// More queued SYNs than a storm defers. If the oldest has drawn `Queued` too, the worker starts to shed.
-const SHEDDING_SYN_COUNT: usize = 8192;
-/// Each refusal prolongs the shedding by this much, so it ends below 1,000 refusals a second.
-const SHEDDING_TIME_PER_REFUSAL: Duration = Duration::from_millis(1);
+/// Each `shedding_syn_count` refusals prolong the shedding by this much. By default it thus ends below 1,000 a second.
+const SHEDDING_EXTENSION: Duration = Duration::from_millis(8192);
 /// The shedding ends at most this long after the overload.
 const MAX_SHEDDING_TIME: Duration = Duration::from_secs(1);
 
@@ -32,6 +30,7 @@ pub(crate) struct AdmissionController {
     has_delayed_packets: bool,
     /// Whether the latest turn has left SYNs that wait only for the worker or its link.
     has_syn_backlog: bool,
+    shedding_syn_count: u32,
     /// Until then, a SYN that cannot start at once is refused.
     shedding_until: Instant,
     /// From the first of the recently dropped SYN-ACKs until a second after the last.
@@ -44,13 +43,15 @@ pub(crate) struct AdmissionController {
 
 impl AdmissionController {
     /// A turn starts at most `max_request_count` requests. The next turns can read all of their replies.
-    pub fn new(max_request_count: u16) -> Self {
+    /// The shedding starts once `shedding_syn_count` SYNs are queued, and the oldest has drawn `Queued`.
+    pub fn new(max_request_count: u16, shedding_syn_count: u32) -> Self {
         Self {
             turn_cost: 0,
             max_request_count: max_request_count.max(1).into(),
             frame_credit: None,
             has_delayed_packets: false,
             has_syn_backlog: false,
+            shedding_syn_count: shedding_syn_count.max(1),
             shedding_until: Instant::ZERO,
             accept_drop_span: Instant::ZERO..Instant::ZERO,
             sent_syns: HashMap::new(),
@@ -80,7 +81,8 @@ impl AdmissionController {
         oldest_at: Option<Instant>,
     ) {
         self.has_syn_backlog = oldest_at.is_some();
-        if syn_count >= SHEDDING_SYN_COUNT && now - oldest_at.unwrap_or(now) >= QUEUED_NOTICE_DELAY
+        if syn_count >= self.shedding_syn_count as usize
+            && now - oldest_at.unwrap_or(now) >= QUEUED_NOTICE_DELAY
         {
             self.shedding_until = now + MAX_SHEDDING_TIME;
         }
@@ -96,8 +98,8 @@ impl AdmissionController {
         let should_shed =
             self.is_shedding(now) && (self.has_syn_backlog || self.get_allowance(Class::Syn) == 0);
         if should_shed {
-            self.shedding_until =
-                (self.shedding_until + SHEDDING_TIME_PER_REFUSAL).min(now + MAX_SHEDDING_TIME);
+            let extension = SHEDDING_EXTENSION / self.shedding_syn_count;
+            self.shedding_until = (self.shedding_until + extension).min(now + MAX_SHEDDING_TIME);
         }
         should_shed
     }
@@ -207,7 +209,7 @@ mod tests {
 
     #[test]
     fn only_an_unanswered_syn_times_out() {
-        let mut admission = AdmissionController::new(256);
+        let mut admission = AdmissionController::new(256, 8192);
         for (id, millis) in [(1, 1), (2, 500)] {
             admission.insert_sent(get_instant(millis), SessionId(id.into()), EndpointId(id));
         }
@@ -228,7 +230,7 @@ mod tests {
             (60_000, Some(1), false),
             (60_000, None, false),
         ] {
-            let mut admission = AdmissionController::new(256);
+            let mut admission = AdmissionController::new(256, 8192);
             admission.record_syn_backlog(now, syn_count, oldest_millis.map(get_instant));
             assert_eq!(admission.try_shed_syn(now), expected, "{syn_count}");
         }
@@ -236,7 +238,7 @@ mod tests {
 
     #[test]
     fn shedding_refuses_only_the_excess_and_ends_when_that_is_rare() {
-        let mut admission = AdmissionController::new(1);
+        let mut admission = AdmissionController::new(1, 8192);
         admission.record_syn_backlog(get_instant(200), 8192, Some(Instant::ZERO));
         admission.record_syn_backlog(get_instant(200), 0, None);
         assert!(!admission.try_shed_syn(get_instant(200)));
@@ -253,7 +255,7 @@ mod tests {
 
     #[test]
     fn saturated_worker_admits_one_connection_for_sixteen_frames() {
-        let mut admission = AdmissionController::new(256);
+        let mut admission = AdmissionController::new(256, 8192);
         let mut admitted_count = 0;
         for _ in 0..1600 {
             admission.set_unread_input(true);
@@ -275,7 +277,7 @@ mod tests {
 
     #[test]
     fn accepts_stop_the_admission_of_syns_before_they_are_dropped() {
-        let mut admission = AdmissionController::new(256);
+        let mut admission = AdmissionController::new(256, 8192);
         admission.set_unread_input(true);
         assert!((0..64).all(|_| admission.try_charge_accept()));
         assert_eq!(admission.get_allowance(Class::Syn), 0);

@@ -258,6 +258,9 @@ pub struct GatewayConfig {
     pub min_horizon: Horizon,
     /// The queries and SYNs that a worker may have unanswered before it has measured any delay.
     pub initial_query_window: u16,
+    /// More queued SYNs than a storm defers at one worker. Beyond it, the worker refuses SYNs on arrival.
+    /// A scaled-down model of a cluster lowers it.
+    pub shedding_syn_count: u32,
     /// The longest that a starting gateway waits for its peers' directory and those endpoints.
     pub catch_up_timeout: Duration,
     /// Whether other gateways are configured, so that a starting gateway waits to hear of one.
@@ -285,6 +288,7 @@ impl GatewayConfig {
             max_endpoint_count: 100_000,
             min_horizon: Horizon::MIN,
             initial_query_window: 1024,
+            shedding_syn_count: 8192,
             catch_up_timeout: Duration::from_secs(2),
             expects_peers: false,
             holder_timeout: None,

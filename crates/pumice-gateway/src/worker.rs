@@ -128,7 +128,10 @@ impl Worker {
             queued_packet_buffer: Vec::new(),
             digests: DigestSet::new(seed),
             rate_meter,
-            admission: AdmissionController::new(config.initial_query_window / 4),
+            admission: AdmissionController::new(
+                config.initial_query_window / 4,
+                config.shedding_syn_count,
+            ),
             recoveries: RecoveryTable::new(
                 config.get_worker_share(config.max_recovery_count),
                 config.get_worker_share(config.max_held_bytes),
