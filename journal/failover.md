@@ -179,6 +179,5 @@ Its floors were measured at `e1e7c95`. `cargo test -p pumice-sim --test simulati
 - In a simulated lasting overload, established flows miss P4 when a gateway dies: the storm comes on top of a full resource, and a datagram that a full socket drops costs up to a horizon. A SYN that is dropped unread waits about 90 s.
   An opener cannot tell that from an outage, which its connect must survive.
 - When every process lacks CPU, resends multiplied at `5f55465`: at a load average of 65 on 32 cores, a storm of 75,000 flows cost 80 packets a flow and stalled for 11 s. That was not measured again.
-- `one-machine-zone-loss` has no verdict. One run at `4f2423b` on 32 cores reached the checker, which had not finished at the run's time limit of 470 s.
 - The TUN agent still looks up its seeds' names every `resolve_interval`.
 - The lab's endpoints grow by 2.7 kB for each device (peak resident set with 20,000 and 220,000 devices, 40 gateways), which includes the backend's end and the generator.

@@ -77,7 +77,7 @@ Both `surge` and an overload behind routers had a connect of 10 s. `Queued` anno
 
 ## Simulated overload
 
-The model's gateways carry 25 connections a second each, so no queue reaches the 8,192 SYNs that start the shedding. Its figures are those of a gateway that only queues and drops.
+The model's gateways carry 25 connections a second each, so no queue reaches the 8,192 SYNs that start the shedding, and it long measured only a gateway that queues and drops.
 These runs offer twice the capacity for 28 s, and the dead gateway's flows send within 10 s. A cell is the connections completed a second, of a nominal 1,000 (5,000 for links), then the longest stall.
 
 | | endpoints steer | routers | links, 50 ms queues | links, 5 s queues |
@@ -86,12 +86,13 @@ These runs offer twice the capacity for 28 s, and the dead gateway's flows send 
 | SYN-ACKs may overdraw the credit | | 470; 35 s | | |
 | shedding starts at the first SYN that times out | 463; 7.5 s | 150; 41 s | | 0; 54 s |
 | shedding starts at 8 SYNs (32 for links), and SYNs are then read in every turn | 733; 0.5 s | 742; 29 s | 3,000; 16 s ² | 1,568; 3.1 s |
+| also the socket for probes (43 s of load) | 734; 0.5 s | 780; 0.3 s | | |
 
 ¹ Over the whole load. The other rows count its last 10 s. ² The flows send within 200 ms.
 
 - Behind routers, gateways spent their credit on new SYNs and dropped five of six SYN-ACKs. The overdraft is in. Never dropping one raised the longest stall at four slow gateways from 6 to 28 s, so it has a limit.
-- The last two rows are not in. Shedding that starts late only refuses resent SYNs. With the scaled threshold and a burst of 200 ms, which is beyond the gateways' floor of 2.2 s, the model never recovered:
-  openers' probes filled the socket of established flows, and up to 7,475 flows broke. That led to the real run above. The model has no socket for probes, and was not run again with one.
+- Shedding that starts late only refuses resent SYNs, so that row is not in. With the scaled threshold and a burst of 200 ms, which is beyond the gateways' floor of 2.2 s, the model never recovered:
+  openers' probes filled the socket of established flows, and 7,737 flows broke. That led to the real run above. With the socket for probes none broke, and the longest stall was 11.5 s.
 - Without the pause after a slow backend's SYN, goodput was the same, and the longest stall 15.6 s against 9.9 in one case and equal in the other. It stays, since it also marks the backend as shedding.
 - Without the shared delay, links with 5 s queues completed 2,566 in place of 1,446, and those with 50 ms queues 2,448 in place of 2,958.
 

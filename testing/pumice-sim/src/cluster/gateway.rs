@@ -170,6 +170,10 @@ impl Process for Gateway {
         self.workers.iter().any(Worker::has_backlog)
     }
 
+    fn is_shedding(&self, now: Instant) -> bool {
+        self.workers.iter().any(|worker| worker.is_shedding(now))
+    }
+
     fn record_backlog(&mut self, _now: Instant, backlog: Backlog) {
         for worker in &mut self.workers {
             worker.set_unread_input(backlog.has_input);

@@ -87,6 +87,11 @@ pub trait Process {
         false
     }
 
+    /// Whether the process refuses the SYNs that it cannot start at once.
+    fn is_shedding(&self, _now: Instant) -> bool {
+        false
+    }
+
     /// Learns what the turn will leave unread, if the process has a [`Processor`].
     fn record_backlog(&mut self, _now: Instant, _backlog: Backlog) {}
 }
@@ -356,8 +361,13 @@ impl<E: Process, N: Network> Cluster<E, N> {
             _ => return,
         };
         let mut outbox = std::mem::take(&mut self.outbox);
-        let backlog = (node.processor.as_mut())
-            .map(|processor| processor.read_batch(&mut node.inbox, process.has_backlog()));
+        let backlog = (node.processor.as_mut()).map(|processor| {
+            processor.read_batch(
+                &mut node.inbox,
+                process.has_backlog(),
+                process.is_shedding(now),
+            )
+        });
         if let Some(backlog) = backlog {
             process.record_backlog(now, backlog);
         }

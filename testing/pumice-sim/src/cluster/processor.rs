@@ -9,7 +9,7 @@ use super::Datagram;
 
 /// The datagrams that one turn reads.
 const BATCH_LENGTH: usize = 8;
-/// The socket for SYNs holds those of a few turns.
+/// The sockets for SYNs and for probes hold those of a few turns.
 const OPENING_CAPACITY: usize = 2 * BATCH_LENGTH;
 /// A frame costs this fraction of a datagram, since most of the time is in system calls.
 const FRAME_COST_DIVISOR: u64 = 4;
@@ -32,6 +32,7 @@ pub struct Processor {
     priority: VecDeque<Datagram>,
     outside: VecDeque<Datagram>,
     opening: VecDeque<Datagram>,
+    probing: VecDeque<Datagram>,
     pub(super) busy_until: Micros,
 }
 
@@ -45,20 +46,21 @@ impl Processor {
             priority: VecDeque::new(),
             outside: VecDeque::new(),
             opening: VecDeque::new(),
+            probing: VecDeque::new(),
             busy_until: 0,
         }
     }
 
     pub(super) fn enqueue_datagram(&mut self, datagram: Datagram) {
-        let is_priority = datagram.has_flags(DatagramFlags::PRIORITY);
-        let is_open = matches!(
-            datagram.iter_frames().collect::<Vec<_>>()[..],
-            [Frame::Open { .. }]
-        );
-        let (socket, capacity) = match (is_priority, is_open) {
-            (true, _) => (&mut self.priority, self.socket_capacity),
-            (_, false) => (&mut self.outside, self.socket_capacity),
-            (_, true) => (&mut self.opening, OPENING_CAPACITY),
+        let (socket, capacity) = match datagram.iter_frames().collect::<Vec<_>>()[..] {
+            _ if datagram.has_flags(DatagramFlags::PRIORITY) => {
+                (&mut self.priority, self.socket_capacity)
+            }
+            [Frame::Open { .. }] => (&mut self.opening, OPENING_CAPACITY),
+            [Frame::Probe { .. } | Frame::ListRequest { .. }] => {
+                (&mut self.probing, OPENING_CAPACITY)
+            }
+            _ => (&mut self.outside, self.socket_capacity),
         };
         if socket.len() < capacity {
             socket.push_back(datagram);
@@ -67,20 +69,29 @@ impl Processor {
 
     /// Appends the input of one turn to `inbox`, with a real worker's shares of the first two sockets.
     /// SYNs are read only once those are empty, whereas a real worker reads one batch regardless. Like
-    /// that worker, it reads fewer while the process `has_backlog`.
-    pub(super) fn read_batch(&mut self, inbox: &mut Vec<Datagram>, has_backlog: bool) -> Backlog {
+    /// that worker, it reads fewer while the process `has_backlog`, and its full share while it `is_shedding`.
+    pub(super) fn read_batch(
+        &mut self,
+        inbox: &mut Vec<Datagram>,
+        has_backlog: bool,
+        is_shedding: bool,
+    ) -> Backlog {
         let mut read_socket = |socket: &mut VecDeque<Datagram>, limit: usize| {
             inbox.extend(socket.drain(..limit.min(socket.len())));
             socket.len()
         };
         let longest = read_socket(&mut self.priority, 4 * BATCH_LENGTH)
             .max(read_socket(&mut self.outside, BATCH_LENGTH));
-        let open_count = read_socket(
-            &mut self.opening,
-            if has_backlog { 1 } else { BATCH_LENGTH / 2 } * usize::from(longest == 0),
-        );
+        let open_limit = match (is_shedding, longest, has_backlog) {
+            (true, ..) => BATCH_LENGTH / 3,
+            (_, 1.., _) => 0,
+            (.., true) => 1,
+            _ => BATCH_LENGTH / 2,
+        };
+        let open_count = read_socket(&mut self.opening, open_limit);
+        let probe_count = read_socket(&mut self.probing, 1);
         Backlog {
-            has_input: longest + open_count > 0,
+            has_input: longest + open_count + probe_count > 0,
             is_half_full: 2 * longest >= self.socket_capacity || 2 * open_count >= OPENING_CAPACITY,
         }
     }

@@ -62,6 +62,66 @@ fn overloaded_gateways_behind_routers_finish_the_handshakes_that_they_begin() {
     check_overload(create_spread_storm(true), 60 * SECOND, 12_000);
 }
 
+/// A model gateway has about a thousandth of a real worker's rate, and so sheds at a queue that much shorter.
+fn create_shedding_storm(is_routed: bool) -> Storm {
+    Storm {
+        shedding_divisor: 1024,
+        ..create_spread_storm(is_routed)
+    }
+}
+
+#[test]
+fn shedding_gateways_keep_p4_with_either_steering() {
+    for is_routed in [false, true] {
+        check_overload(create_shedding_storm(is_routed), 2 * SECOND, 16_000);
+    }
+}
+
+#[test]
+fn probes_of_waiting_openers_do_not_prolong_a_storm_at_shedding_gateways() {
+    let storm = Storm {
+        burst_time: SINGLE_LOSS.burst_time,
+        duration: 40 * SECOND,
+        ..create_shedding_storm(false)
+    };
+    check_overload(storm, 20 * SECOND, 14_000);
+}
+
+#[test]
+#[ignore = "prints the table of docs/performance.md, in a few minutes"]
+fn print_twice_the_capacity() {
+    let base = Storm {
+        duration: 120 * SECOND,
+        ..create_shedding_storm(false)
+    };
+    let with_bottleneck = |bottleneck| Storm {
+        burst_time: base.burst_time,
+        duration: base.duration,
+        ..create_storm(bottleneck, 200)
+    };
+    super::print_storms(&[
+        base,
+        Storm {
+            is_routed: true,
+            ..base
+        },
+        Storm {
+            burst_time: SINGLE_LOSS.burst_time,
+            ..base
+        },
+        Storm {
+            max_queue_delay: SHALLOW_QUEUE_DELAY,
+            ..with_bottleneck(Bottleneck::Backends(30))
+        },
+        // A link carries five times the connections of a processor.
+        Storm {
+            connection_rate: 10 * CPU_CAPACITY,
+            shedding_divisor: 256,
+            ..with_bottleneck(Bottleneck::Links)
+        },
+    ]);
+}
+
 #[test]
 fn slow_gateways_behind_routers_shed_the_connections_that_others_admit() {
     let storm = Storm {

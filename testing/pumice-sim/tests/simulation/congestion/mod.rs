@@ -29,6 +29,7 @@ const SINGLE_LOSS: Storm = Storm {
     duration: 20 * SECOND,
     is_routed: false,
     has_shared_hosts: false,
+    shedding_divisor: 1,
 };
 /// 14 gateways die. The exchanges alone need several times `burst_time` on the remaining links.
 const ZONE_LOSS: Storm = Storm {

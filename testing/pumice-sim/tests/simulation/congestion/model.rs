@@ -78,6 +78,8 @@ pub struct Storm {
     pub is_routed: bool,
     /// Whether the flows of each of the four outside hosts share its knowledge of gateways.
     pub has_shared_hosts: bool,
+    /// Scales the gateways' `shedding_syn_count` down. With 1, no queue of the model reaches it.
+    pub shedding_divisor: u32,
 }
 
 /// What the applications saw.
@@ -137,6 +139,7 @@ impl Model {
         cluster.gateway_config.min_horizon =
             Horizon::from_duration(Duration::from_micros(storm.min_horizon));
         cluster.gateway_config.initial_query_window /= 16;
+        cluster.gateway_config.shedding_syn_count /= storm.shedding_divisor;
         let gateways =
             Vec::from_iter((0..storm.gateway_count).flat_map(|_| cluster.add_gateways::<1>()));
         let router = storm
