@@ -24,6 +24,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [storm](storm.md) | What made the storm's stalls short? |
 | [hits-first](hits-first.md) | Why did a recovered flow cost 2.8 sends, and what does it cost now? |
 | [storm-endpoints](storm-endpoints.md) | What does a storm cost the backends and the device generator? |
+| [storm-turns](storm-turns.md) | Which notices and turn lengths shorten a storm, and where does its time go? |
 | [storm-ecmp](storm-ecmp.md) | Why was the storm twice as slow behind routers? |
 | [storm-runs](storm-runs.md) | What did each timed run of the storm measure? |
 | [carrying-the-backup](carrying-the-backup.md) | Should a packet carry its backup, to save the query? |
