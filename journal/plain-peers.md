@@ -43,7 +43,7 @@ while silent to this gateway, the backend can accept a flow with any draw throug
 | Gateways record the SYNs that they offer | A SYN can wait in a paused backend's socket for any time, so no record could be dropped. |
 | **Gateways record the SYN-ACKs that they forward** | Chosen. Every later report covers that flow, so a record lasts two heartbeats. While the backend is silent, gateways exchange the maximum of report and record. |
 
-A lost peer takes its records with it, so the service-wide veto remains after that. It also remains under source affinity, where one hash for each SYN-ACK would not be the placement's. That case is decidable, with a second record.
+A lost peer takes its records with it, so the service-wide veto remains after that.
 The wait of `holder_timeout` after a peer's loss is caution about a peer that is cut off but alive, and not a proven minimum.
 
 ## SYN floods

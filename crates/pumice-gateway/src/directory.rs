@@ -50,8 +50,8 @@ pub(crate) struct Endpoint {
     pub cookie_required_until: AtomicInstant,
     /// Written by workers: 1 above the highest counter seen in another incarnation's record.
     pub required_counter: AtomicU64,
-    /// Shared by the successive entries of one identifier.
-    pub accepted_draws: Arc<AcceptedDraws>,
+    /// Indexed by `FlowHashKind`, and shared by the successive entries of one identifier.
+    pub accepted_draws: Arc<[AcceptedDraws; 2]>,
 }
 
 impl Endpoint {

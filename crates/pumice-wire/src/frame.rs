@@ -368,8 +368,8 @@ frames! {
     EgressRule = 54 { public_ip: core::net::IpAddr, prefix_length: u8, fingerprint: u64 }
     /// Between data addresses: a plain peer's packet, whose holder the sender cannot reach.
     PlainRelay = 55 { packet: &'a [u8] }
-    /// Between control addresses: pairs of a backend without a lease, and the highest draw of its plain
-    /// flows that the sender knows of.
+    /// Between control addresses: backends without a lease, each with the highest draw of each kind among
+    /// its plain flows that the sender knows of.
     SilentBackends = 56 { process_id: u64, bounds: &'a [u8] }
 }
 

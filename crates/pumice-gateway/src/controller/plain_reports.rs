@@ -13,8 +13,8 @@ use crate::plain::{CensusMember, PlainSnapshot};
 
 /// A conflict ends when the peer has not repeated it for this many periods.
 const CONFLICT_PERIOD_COUNT: u32 = 3;
-/// The bytes of 128 pairs, which fit the smallest datagram.
-const MAX_BOUNDS_LENGTH: usize = 1024;
+/// The bytes of 85 entries, which fit the smallest datagram.
+const MAX_BOUNDS_LENGTH: usize = 85 * 12;
 
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {

@@ -10,7 +10,7 @@ use pumice_wire::Instant;
 
 use crate::directory::AtomicInstant;
 
-/// Two generations of the highest draw, of kind `Tuple`, among the SYN-ACKs that this gateway has forwarded.
+/// Two generations of the highest draw of one kind among the SYN-ACKs that this gateway has forwarded.
 #[derive(Default)]
 pub(crate) struct AcceptedDraws {
     /// Workers write only this field.

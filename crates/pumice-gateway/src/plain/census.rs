@@ -13,6 +13,9 @@ use super::{AcceptedDraws, HolderIndex};
 /// A peer, or this gateway's own timer, that is absent for this many periods is out of contact.
 const CONTACT_PERIOD_COUNT: u32 = 3;
 
+/// The highest draws of a backend's flows, of the kinds `Tuple` and `Source`.
+type DrawBound = (u32, u32);
+
 /// A directory entry that has not departed.
 pub(crate) struct CensusMember<'a> {
     pub endpoint_id: EndpointId,
@@ -22,20 +25,21 @@ pub(crate) struct CensusMember<'a> {
     /// `thresholds` were computed after this time.
     pub reported_at: Instant,
     pub thresholds: &'a [Threshold],
-    pub accepted_draws: &'a AcceptedDraws,
+    pub accepted_draws: &'a [AcceptedDraws; 2],
 }
 
 impl CensusMember<'_> {
-    /// The highest draw, of kind `Tuple`, of a flow that this gateway has heard of or has seen accepted.
-    fn compute_own_bound(&self) -> u32 {
-        let draws = self
-            .thresholds
-            .iter()
-            .map(|threshold| match threshold.kind {
-                FlowHashKind::Tuple => threshold.max_draw,
-                FlowHashKind::Source => u32::MAX,
-            });
-        draws.fold(self.accepted_draws.get_max_draw(), u32::max)
+    /// Covers each flow that this gateway has heard of or has seen accepted.
+    fn compute_own_bound(&self) -> DrawBound {
+        let mut draws = self
+            .accepted_draws
+            .each_ref()
+            .map(AcceptedDraws::get_max_draw);
+        for threshold in self.thresholds {
+            let draw = &mut draws[threshold.kind as usize];
+            *draw = threshold.max_draw.max(*draw);
+        }
+        draws.into()
     }
 }
 
@@ -49,7 +53,7 @@ struct PeerAgreement {
     /// This gateway has had the list that the peer had at some time after this one.
     agreed_at: Instant,
     /// The peer's own bound for each silent backend, which it computed after the given time.
-    silent_bounds: BTreeMap<EndpointId, (u32, Instant)>,
+    silent_bounds: BTreeMap<EndpointId, (DrawBound, Instant)>,
 }
 
 /// One gateway's knowledge of how complete its directory is.
@@ -131,7 +135,7 @@ impl Census {
         &self,
         now: Instant,
         members: impl Iterator<Item = CensusMember<'a>>,
-    ) -> impl Iterator<Item = (EndpointId, u32)> {
+    ) -> impl Iterator<Item = (EndpointId, DrawBound)> {
         members
             .filter(move |member| now >= member.lease_end && self.is_possible_holder(now, member))
             .filter(|member| !member.services.is_empty())
@@ -144,22 +148,29 @@ impl Census {
         now: Instant,
         period: Duration,
         process_id: u64,
-        bounds: impl Iterator<Item = (EndpointId, u32)>,
+        bounds: impl Iterator<Item = (EndpointId, DrawBound)>,
     ) {
         if let Some(peer) = self.peers.get_mut(&process_id) {
             let sent_at = subtract_delay(now, period);
-            (peer.silent_bounds).extend(bounds.map(|(id, max_draw)| (id, (max_draw, sent_at))));
+            (peer.silent_bounds).extend(bounds.map(|(id, bound)| (id, (bound, sent_at))));
         }
     }
 
     /// The highest draw of the flows that the silent `member` had at the returned time. It is unknown
     /// unless every gateway that may have forwarded a SYN-ACK since its last report has told its own.
-    fn merge_bounds(&self, now: Instant, member: &CensusMember<'_>) -> Option<(u32, Instant)> {
+    fn merge_bounds(
+        &self,
+        now: Instant,
+        member: &CensusMember<'_>,
+    ) -> Option<(DrawBound, Instant)> {
         let own = (member.reported_at > self.contact_complete_at)
             .then(|| (member.compute_own_bound(), now))?;
-        self.peers.values().try_fold(own, |(max_draw, time), peer| {
-            let &(peer_draw, peer_time) = peer.silent_bounds.get(&member.endpoint_id)?;
-            Some((max_draw.max(peer_draw), time.min(peer_time)))
+        self.peers.values().try_fold(own, |(bound, time), peer| {
+            let &(peer_bound, peer_time) = peer.silent_bounds.get(&member.endpoint_id)?;
+            Some((
+                (bound.0.max(peer_bound.0), bound.1.max(peer_bound.1)),
+                time.min(peer_time),
+            ))
         })
     }
 
@@ -209,17 +220,26 @@ impl Census {
             .map(|peer| peer.agreed_at)
             .fold(now, Instant::min);
         for member in members.filter(|member| self.is_possible_holder(now, member)) {
-            (member.accepted_draws).rotate_generations(now, period, member.reported_at);
+            for draws in member.accepted_draws {
+                draws.rotate_generations(now, period, member.reported_at);
+            }
             if now < member.lease_end {
                 index.complete_at = index.complete_at.min(member.reported_at);
-            } else if let Some((max_draw, time)) = self.merge_bounds(now, &member) {
+            } else if let Some((bound, time)) = self.merge_bounds(now, &member) {
                 for &service_id in member.services {
-                    let threshold = Threshold {
-                        service_id,
-                        kind: FlowHashKind::Tuple,
-                        max_draw,
-                    };
-                    index.insert(member.endpoint_id, threshold);
+                    for (kind, max_draw) in [
+                        (FlowHashKind::Tuple, bound.0),
+                        (FlowHashKind::Source, bound.1),
+                    ] {
+                        index.insert(
+                            member.endpoint_id,
+                            Threshold {
+                                service_id,
+                                kind,
+                                max_draw,
+                            },
+                        );
+                    }
                     index.complete_at = index.complete_at.min(time);
                 }
                 continue;

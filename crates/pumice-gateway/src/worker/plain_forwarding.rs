@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use pumice_wire::{
     AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, LinkToken, Packet,
     PacketBuilder, ParseError, SegmentHeader, SegmentSummary, SessionFlags, SessionId, TcpFlags,
-    Tuple, compute_draw, get_max_plain_packet_length,
+    Tuple, get_max_plain_packet_length,
 };
 
 use super::input::{Input, Sender};
@@ -233,9 +233,7 @@ impl<'a> Turn<'a> {
                 return Err(DropReason::FlowLogBlocked);
             }
             if side == Side::Acceptor {
-                let flow_hash =
-                    (self.snapshot.policy.placement_hasher).hash(&packet.tuple.reverse());
-                (endpoint.accepted_draws).record_draw(compute_draw(flow_hash, token.endpoint_id));
+                self.record_accepted_flow(endpoint, &packet.tuple.reverse());
             }
             self.log_plain_flow(FlowEventKind::Opened, endpoint, side, packet.tuple);
             self.send_to_peer(packet.tuple, &header);

@@ -162,10 +162,7 @@ impl<'a> Turn<'a> {
             service_id,
             is_ipv4: tuple.source.ip.is_ipv4(),
         })?;
-        let kind = match balancer.algorithm {
-            Algorithm::SourceAffinity => FlowHashKind::Source,
-            _ => FlowHashKind::Tuple,
-        };
+        let kind = get_hash_kind(balancer.algorithm);
         let flow_hash = self.compute_flow_hashes(tuple)[kind as usize];
         let (backend, port) = [false, true].into_iter().find_map(|allows_overdue| {
             balancer.pick_next(flow_hash, rejecter_id, |backend: &Backend| {
@@ -194,6 +191,25 @@ impl<'a> Turn<'a> {
         ))
     }
 
+    /// Records the SYN-ACK of `backend` for a client's `tuple`. A draw of either kind makes the backend a
+    /// candidate for it, and that of its placement is low.
+    pub(super) fn record_accepted_flow(&self, backend: &Endpoint, tuple: &Tuple) {
+        let balancer = (self.snapshot.policy.find_service(tuple.destination)).and_then(|service| {
+            self.snapshot.balancers.get(&BalancerKey {
+                service_id: service.service_id,
+                is_ipv4: tuple.source.ip.is_ipv4(),
+            })
+        });
+        let kind = balancer.map_or(FlowHashKind::Tuple, |balancer| {
+            get_hash_kind(balancer.algorithm)
+        });
+        let draw = compute_draw(
+            self.compute_flow_hashes(tuple)[kind as usize],
+            backend.get_id(),
+        );
+        backend.accepted_draws[kind as usize].record_draw(draw);
+    }
+
     pub(super) fn compute_flow_hashes(&self, tuple: &Tuple) -> FlowHashes {
         let hasher = &self.snapshot.policy.placement_hasher;
         [hasher.hash(tuple), hasher.hash(&tuple.source.ip)]
@@ -215,5 +231,12 @@ impl<'a> Turn<'a> {
             }
             result => Ok(result.map(|(_, block)| block)),
         }
+    }
+}
+
+fn get_hash_kind(algorithm: Algorithm) -> FlowHashKind {
+    match algorithm {
+        Algorithm::SourceAffinity => FlowHashKind::Source,
+        _ => FlowHashKind::Tuple,
     }
 }

@@ -230,7 +230,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::Census { process_id: 9, digest: token, warm_up_millis: 120_000 },
         Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
         Frame::PlainRelay { packet },
-        Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0] },
+        Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0, 0, 0, 0, 0] },
     ];
     let mut text = String::new();
     for frame in &frames {

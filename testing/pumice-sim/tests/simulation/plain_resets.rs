@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pumice_agent::FlowError;
 use pumice_check::SECOND;
-use pumice_gateway::Event;
+use pumice_gateway::{Algorithm, Event};
 use pumice_sim::{Connection, End, FilterAction, ProcessId, RuleId, SERVICE};
 use pumice_wire::Frame;
 use pumice_workload::iter_frames;
@@ -60,9 +60,17 @@ fn silent_backend_keeps_a_flow_that_its_last_threshold_does_not_cover() {
 
 #[test]
 fn silent_backend_keeps_a_flow_that_it_has_reported_to_no_gateway() {
-    for (accepting_index, is_killed) in [(0, false), (0, true), (1, false)] {
-        println!("accepting_index={accepting_index} is_killed={is_killed}");
-        let mut site = Site::new();
+    let cases = [(0, false), (0, true), (1, false)];
+    let algorithms = [Algorithm::ConsistentHash, Algorithm::SourceAffinity];
+    for (algorithm, (accepting_index, is_killed)) in algorithms
+        .into_iter()
+        .flat_map(|algorithm| cases.map(|case| (algorithm, case)))
+    {
+        println!("{algorithm:?} accepting_index={accepting_index} is_killed={is_killed}");
+        let mut site = Site::with_config(|cluster| {
+            let service_id = cluster.settings.services[0].service_id;
+            (cluster.settings.balancing.entry(service_id).or_default()).algorithm = algorithm;
+        });
         let ([first, second], backend) = (site.gateways, site.cluster.add_backend(1));
         site.cluster.run_for(70 * SECOND);
         let address = site.cluster.get_address(backend);
