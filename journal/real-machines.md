@@ -60,9 +60,17 @@ The same schedule and VM sizes, with real one-flow devices and a checker that al
 | `f126b17` | passed | 375,000 / 0 | 12 / 746 / 1,639 ms | 2,527 ms |
 | `a6b1803` | **failed** P4 for 2 flows, by 56 and 79 ms, during that loss. One device VM lost half of its time to its host. | 375,000 / 0 | 26 / 1,196 / 1,948 ms | 2,046 ms |
 | `a3c5e7c` | **failed** P4 for 1 flow, by 65 ms, during that loss | 375,000 / 0 | 9 / 942 / 2,065 ms | 1,671 ms |
+| `9af06dc` | **failed** P4 for 1 flow, by 237 ms, during that loss | 375,000 / 0 | 11 / 967 / 1,919 ms | 1,911 ms |
+| the same, with 20 skipped backoffs a second | passed. One device VM waited twice as long as it ran. | 375,000 / 0 | 17 / 1,004 / 1,883 ms | 1,967 ms |
 
 One run of each cannot tell the changes between them from chance. The failures are a geometric tail: an attempt needs two or three datagrams from a gateway, so about 12% fail,
 and a flow makes five attempts in 2 s. Of the 60,000 exchanges during the loss, one or two then lose all five.
+
+The last two late flows were both a backend's, which has no search to restart its backoff. Letting every flow of a busy host resend each 250 ms had [overloaded full links](failover.md#wrong-guesses).
+So a host lets only 20 resends a second skip the backoff. That covers random loss, and 3,000 backends add at most 2% to the full-size load. The longest stall during the loss fell from 2,240 and 1,759 ms to 1,284, in one run.
+In the scaled-down model the same rate is a tenth of the gateways' capacity. While that model could not [shed SYNs](query-window.md), the rule tipped its lasting overload into a collapse that lost 0, 28 and 67 flows
+in three variants. With the shedding (`64bd058`) it loses none. The committed rule also requires a short queue at the host, half of its tokens, and no `Queued`.
+The run's longest stalls are now those of the ten seconds in which one two-core VM carries all traffic.
 
 ## The soak
 

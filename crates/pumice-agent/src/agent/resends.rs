@@ -8,7 +8,8 @@ use rand::Rng;
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
 use crate::failover::{
-    BackoffInput, EARLY_PROBE_COUNT, Evidence, PathState, Silence, TimeoutAction, WaitReason,
+    BackoffInput, EARLY_PROBE_COUNT, Evidence, MIN_RESEND_INTERVAL, PathState, Silence,
+    TimeoutAction, WaitReason,
 };
 use crate::host::LOCAL_HOST;
 
@@ -168,7 +169,17 @@ impl Agent {
     }
 
     fn back_off(&mut self, now: Instant, index: u32) {
-        let input = self.build_backoff_input(now, index);
+        let mut input = self.build_backoff_input(now, index);
+        let flow = &self.flows[index];
+        let (silence, flow_count) = (now - flow.resend_timer.wait_start, self.flows.active_count);
+        if flow.host_index == LOCAL_HOST
+            && !flow.is_opening()
+            && flow.resend_timer.reason == WaitReason::Answer
+            && input.queue_timeout < MIN_RESEND_INTERVAL
+            && (self.resend_budget).try_skip_backoff(now, silence, flow_count)
+        {
+            input.horizon = MIN_RESEND_INTERVAL;
+        }
         self.flows[index].resend_timer.back_off(now, input);
     }
 

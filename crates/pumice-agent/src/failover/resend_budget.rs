@@ -1,14 +1,18 @@
 //! Paces the resends of a host with many flows by their answers.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use pumice_wire::Instant;
 
 use super::MIN_RESEND_INTERVAL;
+use super::resend_timer::RECOVERY_BOUND;
 
 const CAPACITY: u32 = 8;
 /// A host with at most this many flows needs no tokens. It cannot flood a path, and has too few answers to return them.
 const MAX_UNPACED_FLOW_COUNT: usize = 64;
+/// The least time between two resends that skip their backoff. Random loss needs few, and a storm gets no more.
+const SKIP_SPACING: Duration = Duration::from_millis(50);
 
 /// A token bucket. A flow's first move is free, and any other resend takes a token or waits for one.
 /// Answers return tokens, so resends double each round trip on a path that has returned, and nearly
@@ -19,6 +23,7 @@ pub(crate) struct ResendBudget<T> {
     /// When tokens return without any answer, or [`Instant::MAX`] while the bucket is full.
     pub deadline: Instant,
     deferred_flows: VecDeque<T>,
+    next_skip_time: Instant,
 }
 
 impl<T> ResendBudget<T> {
@@ -27,6 +32,7 @@ impl<T> ResendBudget<T> {
             spent_count: 0,
             deadline: Instant::MAX,
             deferred_flows: VecDeque::new(),
+            next_skip_time: Instant::ZERO,
         }
     }
 
@@ -51,6 +57,18 @@ impl<T> ResendBudget<T> {
             }
         }
         has_token
+    }
+
+    /// Whether a flow that resends after `silence` may skip its backoff, to meet P4 under random loss.
+    pub fn try_skip_backoff(&mut self, now: Instant, silence: Duration, flow_count: usize) -> bool {
+        let may_skip = flow_count > MAX_UNPACED_FLOW_COUNT
+            && (MIN_RESEND_INTERVAL..RECOVERY_BOUND).contains(&silence)
+            && self.spent_count <= CAPACITY / 2
+            && now >= self.next_skip_time;
+        if may_skip {
+            self.next_skip_time = now + SKIP_SPACING;
+        }
+        may_skip
     }
 
     /// Returns one token. The oldest queued flow that still `is_deferred` takes it, and is the result.
@@ -81,5 +99,17 @@ mod tests {
         assert_eq!([(); 2].map(&mut return_token), [Some(9), Some(11)]);
         assert_eq!([(); 8].map(&mut return_token), [None; 8]);
         assert!(budget.is_full() && budget.deadline == Instant::MAX);
+    }
+
+    #[test]
+    fn busy_host_skips_one_backoff_in_50_ms_within_p4() {
+        let mut budget = ResendBudget::<u32>::new();
+        let mut try_skip = |millis, silence_millis, flow_count| {
+            let silence = Duration::from_millis(silence_millis);
+            budget.try_skip_backoff(to_instant(millis), silence, flow_count)
+        };
+        assert!(!try_skip(5000, 500, 64) && !try_skip(5000, 100, 65) && !try_skip(5000, 2000, 65));
+        let skip_count = (5000..6000).filter(|&millis| try_skip(millis, 500, 65));
+        assert_eq!(skip_count.count(), 20);
     }
 }

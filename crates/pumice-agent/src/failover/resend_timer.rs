@@ -10,7 +10,7 @@ pub(crate) const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(250);
 /// The peer's ACK delay of 20 ms, and 15 ms for scheduling.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(35);
 /// P4's bound. No estimate or backoff may leave a flow fewer than two resends within it.
-const RECOVERY_BOUND: Duration = Duration::from_secs(2);
+pub(super) const RECOVERY_BOUND: Duration = Duration::from_secs(2);
 /// Half of [`RECOVERY_BOUND`]. It bounds the base timeout, and a longer silence starts a search.
 pub(super) const MAX_EARLY_SILENCE: Duration = Duration::from_secs(1);
 /// The longest interval that begins within [`EARLY_DURATION`], so that a fourth resend meets P4.
