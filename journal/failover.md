@@ -68,6 +68,13 @@ Their third resend fell just after 1 s, where the 667 ms bound ended, so the fou
 
 1.33 s also gives about a fifth of the flows on a fast path a sixth copy, and raised the p99 of one routed storm from 1.6 to 2.1 floors. Five transmissions can still all be lost, so P4 keeps its assumption about loss.
 
+On [VMs](real-machines.md#with-the-new-failover), `1750912` then let a busy host skip 20 backoffs a second. That is a trade-off, by one run of each model at it and at its parent:
+
+| lasting overload | longest stall, s | completed connections | recoveries |
+|---|---|---|---|
+| an outside host's CPU | 11.1 for 7.8 | 80,700 for 87,000 | 31,200 for 16,300 |
+| an outside host's link | 3.9 for 3.2 | 28,100 for 30,000 | 16,900 for 9,500 |
+
 With two gateways a search was a single round, and one lost probe cost 2 s. `storm-two-cores` with XDP missed P4 in 3 of 14 runs, only when its port dropped datagrams. A list of up to three is now probed twice.
 One more resend before 2 s would not do: it is the dead gateway's turn.
 
@@ -112,6 +119,7 @@ With two gateways or 40 flows, 15 of the other 18 cases are as fast or faster to
 and 1,920 just after they have doubled (4,200), nearly half of which is then never touched. A real host's whole stack takes 14.9 kB, against the 77 kB reported for `a584a08`.
 
 A lookup of the seeds' names at each list refresh would have needed no wake-up of its own, but an estimated 5 MB a month. Seeds matter only when the list fails, so the library looks them up after a timeout, or while a seed is not a usable gateway.
+With a `resolve_interval` of 1 s, an idle `pumice connect` made no lookup in 10 s. When its only gateway was replaced at another address under the same name, its next message took 51 ms (one run).
 
 ## What each rule gained when it was added
 
@@ -151,7 +159,7 @@ These rows have different baselines.
 The current table has a measured floor for each case. The bisection once gave 0.1 s for an outside host, because stalls do not grow within a very short burst; it now also requires a p99 under 3 s.
 A limit on the median failed: three hosts of four have no queue, and with four gateways of six dead the median is high without one.
 With those floors `3063189` misses a stall target in 10 runs and the packet target in 28, and `9af06dc` in 11 and 28, so the changes between them gain nothing here. The further miss is backends that send first:
-its p99 is 2.2 floors, and 1.2 to 1.7 if any one of three changes is undone, or all three.
+its p99 is 2.2 floors, and 1.2 to 1.7 if any one of three changes is undone, or all three. At `1750912` it is within the targets again, and the counts are 10 and 28.
 
 The **floor** is the shortest span over which the same burst builds no queue. Each row has eight runs at `5f55465`: both kinds of steering, both initiators, and bursts 2 and 20 times shorter than the floor.
 Stalls are less 300 ms, and in floors. The targets were no lost flow, and with up to a third dead 2 floors at p99, 3 at most, and 7 packets.
@@ -174,9 +182,9 @@ Its floors were measured at `e1e7c95`. `cargo test -p pumice-sim --test simulati
 
 ## Unsolved
 
-- The [stall and packet targets](#why-storms-miss-the-targets), and the [size](#an-attempt-to-shrink-the-agents-half): 2,570 lines (2,000 without comments and blank lines) and 39 named constants, without tests, discovery and sequence tracking.
+- The [stall and packet targets](#why-storms-miss-the-targets), and the [size](#an-attempt-to-shrink-the-agents-half): 2,610 lines at `1750912` (2,030 without comments and blank lines) and 39 named constants, without tests, discovery and sequence tracking.
   The targets were 1,500 and 30, and some factors are still unnamed.
-- In a simulated lasting overload, established flows miss P4 when a gateway dies: the storm comes on top of a full resource, and a datagram that a full socket drops costs up to a horizon. A SYN that is dropped unread waits about 90 s.
+- In a simulated lasting overload, established flows miss P4 when a gateway dies: the storm comes on top of a full resource, and a datagram that a full socket drops costs up to a horizon. A SYN that is dropped unread waits 71 s.
   An opener cannot tell that from an outage, which its connect must survive.
 - When every process lacks CPU, resends multiplied at `5f55465`: at a load average of 65 on 32 cores, a storm of 75,000 flows cost 80 packets a flow and stalled for 11 s. That was not measured again.
 - The TUN agent still looks up its seeds' names every `resolve_interval`.
