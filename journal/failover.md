@@ -58,7 +58,7 @@ and stayed there for 8 s. Moving it cut the longest stall from 11.9 to 7.7 s.
 
 ## The tail under loss
 
-On VMs, 2 of 375,000 flows missed P4 under 5% loss, by 56 and 79 ms. `15c7da1` had not cured that: a model with four gateways, a horizon of 1 s and a tenth of the round trips lost still had such flows.
+On VMs, 2 of 375,000 flows missed P4 under 5% loss, by 56 and 79 ms. `15c7da1` had not cured that: a model with four gateways, a horizon of at least 1 s and a tenth of the round trips lost still had such flows.
 Their third resend fell just after 1 s, where the 667 ms bound ended, so the fourth came a horizon later. That fits the misses on the VMs, whose traces were not kept.
 
 | the bound lasts | stalls over 2 s among 384,000 (four seeds), 50 ms of jitter | 150 ms of jitter |
@@ -68,7 +68,7 @@ Their third resend fell just after 1 s, where the 667 ms bound ended, so the fou
 
 1.33 s also gives about a fifth of the flows on a fast path a sixth copy, and raised the p99 of one routed storm from 1.6 to 2.1 floors. Five transmissions can still all be lost, so P4 keeps its assumption about loss.
 
-On [VMs](real-machines.md#with-the-new-failover), `1750912` then let a busy host skip 20 backoffs a second. That is a trade-off, by one run of each model at it and at its parent:
+That was not enough on [VMs](real-machines.md#with-the-new-failover), where one flow still missed P4, so `1750912` lets a busy host skip 20 backoffs a second. That is a trade-off, by one run of each model at it and at its parent:
 
 | lasting overload | longest stall, s | completed connections | recoveries |
 |---|---|---|---|
