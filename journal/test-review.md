@@ -74,3 +74,5 @@ By another reader that wrote none of the code, from the diffs and the checks as 
 | `0ac6a95`: the scheduler's unit test expects another order. | Accepted: it describes the mechanism. |
 | A drained gateway that has exited counts as a blackhole while routers keep its route, as they do when all drain. | **Looser, and accepted,** by the same documented rule. Its two seeds were not fixed in the product. |
 | The measured floor of a simulated storm also rejects a span whose median stall is high. | Accepted with a reservation. No test asserts on it, but it can only raise a floor, and so lower the published ratios. |
+| `a3c5e7c`: the failover's unit tests moved beside their types, and two follow changed constants. | Accepted. All 17 remain by name, and six are new. None holds a promise's limit. |
+| The simulated processor has a socket for probes, and reads SYNs in every turn while it sheds. | Accepted. It follows the real worker, and no limit, seed or load changed. The reservation on `affd2a5` still holds outside shedding. |
