@@ -180,14 +180,25 @@ Eight were wrong verdicts, and their [corrections were reviewed](test-review.md)
 | 55036147, 55064416 | Every gateway drained, and the emulated routers kept their last route after its gateway had exited. That rule counted only killed, paused and isolated gateways. |
 | 42043757, 4001151378, 4001010049 | The only gateway was new, and heartbeats to it were delayed by up to 1.7 s, so the sender could not register. P4 assumes that they arrive. The rule for lost probes now covers a first heartbeat. |
 
+| sweep | failing seeds | of them P1 |
+|---|---|---|
+| 300,000 from 50,000,000, and 200,000 with NATs from 4,001,000,000, at `165dea2` | 1 and 4 | 1 |
+| 300,000 from 52,000,000, and 300,000 from 4,002,000,000, at `ab1f0b9` | 4 and 1 | 1 |
+| 600,000 from 53,000,000 at `06dfcb8` | 4 | 1 |
+| 400,000 from 55,000,000, and 130,000 from 4,003,000,000, at `94cd035` | 4 and 1 | 0 |
+| 300,000 from 4,004,000,000 at `35efa65` | 2 | 0 |
+
+Each sweep found mostly new kinds, so the rate has hardly fallen: what remains is a long tail of triple faults.
+
 ## Open
 
 | seeds | late by | cause |
 |---|---|---|
-| 42405515 | 1.4 s (P5) | The sender's backup has a retired key, and the gateway takes that key for a peer's. The likely cause is a dead peer's `KeyReport`, duplicated up to 9 s late: a report does not name its process, so it looks like a restart. |
+| 42405515, 4004046874 | 1.4 and 0.4 s (P5) | The sender's backup has a retired key, and the gateway takes that key for a peer's. The likely cause is a dead peer's `KeyReport`, duplicated up to 9 s late: a report does not name its process, so it looks like a restart. |
 | 4001082828 | 1.5 s (P5) | The backend is dead, and the flow times out late. The likely cause is an answer to a window probe, replayed 10 s late, which restarts `user_timeout`. |
 | 52146245 | 0.5 s (P5) | Routers send the flow to a gateway that is cut off from the holder. It drops a denied session's segments while the holder's window is full, until the lease ends. Relaying them would pass a flood of ended sessions on to its peers. Not built. |
-| 53391663 | 0.6 s (P5) | The holder denies a forwarded segment, and no reset follows, probably because the entry was evicted. The device's next resend goes to a dead gateway. It passes since an unrelated change of timing. |
+| 53391663, 4004099659 | 0.6 and 0.4 s (P5) | The cache has one entry, and has evicted the session when the holder denies a forwarded segment. The device's next resend goes to a dead gateway. |
 | 55162571 | 0.5 s (P4) | A new device knows only dead gateways, and sends its last ACK to one. The backend spends two of its four resends on dead gateways too. |
 | 4003053431 | 0.04 s (P4) | The gateway is cut off from the holder, and its only peer joins 1.4 s later. It relays only after the horizon. |
 | 55040575 | 0.5 s (P4) | Two gateways are isolated in turn, under 50% loss. Not traced further. |
+| 60413817 | 0.06 s (P4) | A query waits 2 s at a gateway, and leaves together with a SYN. The likely cause is a shrunken window whose slot is held by a SYN with a lost answer. |
