@@ -294,3 +294,19 @@ A restored handshake now claims only the acknowledgment of its saved SYN-ACK, an
 The simulator has no state file, so no seed of its own could find this.
 
 **Open, by reading:** a restored *established* flow claims 2^25 numbers on each side of its own. If its client has vanished without an RST and reused the tuple at another backend, about one such flow in 64 is claimed wrongly.
+
+## The last checks of 0.3.0
+
+All at `1750912`, in release builds with XDP, on a shared 32-core VM at a load average of 40 to 80. Between the fix above and that commit, 80 of 80 seeds had passed.
+
+| check | result |
+|---|---|
+| this check, loopback 0 to 39 | 40 pass; 31,261 flows; longest delay 1,102 ms |
+| this check, routed 0 to 59 | 60 pass; 47,562 flows; 14 complete rotations; longest delay 616 ms, and 2,301 ms for a push |
+| the soak, on four cores that other runs also used | Passed. Of 912,000 flows none broke, and 4,850 were reset with their backends. P4 was waived 5,054 times for an unavailable end. Gateways 0 and 1 peaked at 14.3 and 14.5 MiB, and three sampled short-lived ones at 12.9 to 14.1. The endpoints' growth was not sampled. |
+| planted faults | 14 of 14 caught, each by a named test |
+| fuzzing, 11 targets | The first run was paused for minutes, and eight targets reported a timeout. Each of those inputs replays in at most 10 ms. A second run of 150 s, not paused, found nothing. |
+| 19 scripted reproductions of faults of `a584a08`: devices, fleet and overload | All pass. At 1% loss and 60 ms the built-in TCP moved 80.5 to 85.3 Mbit/s, and BBR 89.2 to 91.3. |
+
+From a fresh clone of `165dea2`, these ran as written: both `cargo install` commands, the demo, the README's trial, `plain-demo`, the package's build and installation, the library's examples, the lab's first commands, and the pages for operations, clouds and PostgreSQL.
+Not run: `systemctl`, the commands of the ECMP page and for Wireshark, which tests cover in part, and the lab on several hosts. The demo printed a negative cost for its storm, which `9f091e9` corrects.
