@@ -1,6 +1,6 @@
 # The storm's timed runs
 
-[The runs at `f126b17`](#runs-at-f126b17) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
+[The runs at `1750912`](#runs-at-1750912) are behind [the storm's figures](../docs/performance.md#the-storm), and the others behind earlier versions of them; none was discarded. [storm.md](storm.md) has the decisions.
 One 32-vCPU AMD EPYC VM alternated `de7367b` with `4717812`, and another `9a80884` with `4fec398`.
 
 A line has the commit, the seconds that the vCPUs together waited for the host during that round (all of the commit's scenarios, once each), the scenario and its exit code.
@@ -263,3 +263,104 @@ A cell is the stall's p50/p99/p99.9/max and the longest recovery in milliseconds
 
 Two runs of `storm-per-core` on other VMs, at `94f74c6` and soon after it with the miss buffer, met the target: p99.9 121 and 134 ms, max 126 and 142, at 5.7 and 5.1 µs a flow. A third, on untouched memory, had a max of 342.
 The cores are nearly full during the burst, so a small rise in cost builds a backlog. Whether the later commits or the VM caused that rise was not found out.
+
+## Runs at `1750912`
+
+Three rounds on each of two 32-vCPU EPYC VMs, in the order below. `old` is `storm` at `a584a08`, `busy` is `storm` beside 32 busy loops, and the other names lack the prefix `storm-`.
+`ref` is refusals, `s` the stall's p50/p99/p99.9/max, `r` the longest recovery, `us` and `pk` gateway µs and packets a flow, `late` the generator's lateness, `by` the bystanders' p99.9 before and during the storm,
+`lost` the trunk's lost datagrams, and `T` the stalls completed in each 100 ms after the kill. The hot holder's scenario has two bursts, so its `us` and `pk` do not apply.
+
+Zen 3, Linux 6.18. The vCPUs together waited for the host 26, 167 and 38 s in the rounds' socket halves of 295 s, and 3, **1,215** and 54 s in their XDP halves of about 180 s.
+
+```text
+old passed ref 0 s244/375/393/404 r299 T[271,49680,63225,84213,73018,30226,208,69,46]
+storm passed ref 0 s245/377/401/421 r294 us 13.9 pk 3.9 late 59 by 27>58 T[250,47392,67303,86500,83738,15180,2,0,0]
+nat passed ref 0 s709/1130/1188/1231 r1104 us 39.5 pk 5.3 late 80 by 27>72
+one-survivor passed ref 0 s342/528/541/549 r455 us 12.2 pk 4.5 late 12 by 26>62
+ecmp passed ref 0 s422/762/786/797 r715 us 16.5 pk 4.7 late 2 by 28>62
+surge passed ref 0 s872/1778/1794/1909 r1617 us 15 pk 5.4 late 4 by 26>39
+busy FAILED P4 67, invalid, ref 5025 s897/2376/2458/2618 r2027 us 28.2 pk 6.6 late 690 by 41>138
+storm--xdp passed ref 0 s236/481/516/556 r305 us 6.4 pk 4.1 late 236 by 28>137
+two-cores--xdp passed ref 613 s745/1450/1516/1607 r1514 us 6.2 pk 5.5 late 127 by 27>107 lost 550
+per-core--xdp passed ref 0 s101/106/108/112 r16 us 5.3 pk 3.9 late 6 by 29>30
+per-core-acceptor-first--xdp passed ref 0 s38/101/200/242 r120 us 4.7 pk 3.1 late 18 by 28>42
+per-core-outbound--xdp passed ref 0 s40/100/126/176 r80 us 5.1 pk 3.2 late 8 by 27>40
+per-core-hot-holder--xdp passed ref 0 s106/135/141/147 r52 us 12.7 pk 9.7 late 3 by 28>39
+
+old passed ref 0 s233/365/395/408 r289 T[255,53338,65106,87899,74054,19835,19,20,18]
+storm passed ref 0 s204/317/330/344 r222 us 11.9 pk 3.9 late 71 by 28>59 T[252,56721,83253,97742,62347,19,0,0,0]
+nat passed ref 0 s487/868/909/947 r823 us 31.2 pk 4.7 late 50 by 27>52
+one-survivor passed ref 0 s346/537/553/559 r467 us 12.7 pk 4.5 late 11 by 26>56
+ecmp passed ref 0 s403/766/791/800 r746 us 17.1 pk 4.8 late 2 by 28>58
+surge passed ref 0 s889/1835/1884/1889 r1594 us 15.2 pk 5.2 late 4 by 28>35
+busy FAILED P4 118, invalid, ref 17582 s1036/2408/2589/2638 r2102 us 25 pk 5.5 late 1209 by 262>545
+storm--xdp FAILED P4 4288, invalid, ref 8642 s1114/3244/4325/11652 r9953 us -1.1 pk 6.5 late 1961 by 426>1704 lost 883
+two-cores--xdp FAILED P4 208152, ref 61806 s3539/11141/13435/20047 r19919 us 3.4 pk 9.6 late 136 by 95>11338 lost 23264
+per-core--xdp passed ref 0 s285/360/377/403 r288 us 5.7 pk 3.9 late 40 by 63>164
+per-core-acceptor-first--xdp passed ref 0 s248/569/582/587 r509 us 9.3 pk 5.3 late 17 by 60>137
+per-core-outbound--xdp passed ref 0 s75/118/139/159 r89 us 5 pk 3.2 late 9 by 29>66
+per-core-hot-holder--xdp passed ref 0 s259/410/442/480 r322 us 15.2 pk 9.9 late 67 by 61>138
+
+old passed ref 0 s223/338/356/369 r264 T[276,57617,68385,93875,68781,11510,0,30,0]
+storm passed ref 0 s213/360/383/402 r271 us 12.7 pk 3.9 late 63 by 27>60 T[323,52316,79073,98859,61398,8371,0,0,0]
+nat passed ref 0 s594/1028/1073/1101 r976 us 36.3 pk 5.1 late 75 by 28>79
+one-survivor passed ref 0 s395/557/569/574 r480 us 13.2 pk 4.6 late 8 by 26>60
+ecmp passed ref 0 s430/758/786/805 r690 us 17.2 pk 4.7 late 2 by 28>72
+surge passed ref 0 s946/2040/2056/2172 r1881 us 16.5 pk 5.3 late 3 by 26>38
+busy passed, invalid, ref 4720 s877/2261/2376/2563 r1908 us 28.7 pk 6.6 late 534 by 39>138
+storm--xdp passed ref 0 s303/766/840/874 r625 us 8.4 pk 4.5 late 237 by 29>226
+two-cores--xdp passed ref 7370 s758/1425/1548/1712 r1692 us 6 pk 5.7 late 12 by 27>418 lost 169
+per-core--xdp passed ref 0 s101/105/106/112 r13 us 4.7 pk 3.9 late 3 by 28>29
+per-core-acceptor-first--xdp passed ref 0 s40/90/113/137 r51 us 4.6 pk 3.1 late 6 by 28>35
+per-core-outbound--xdp passed ref 0 s30/82/94/118 r38 us 4.7 pk 3.2 late 10 by 27>34
+per-core-hot-holder--xdp passed ref 0 s109/169/185/196 r101 us 13.9 pk 9.7 late 6 by 28>57
+```
+
+Zen 5, Linux 7.3, a development VM whose other work was paused. Its steal time was 3, 0 and 4%.
+
+```text
+old passed ref 0 s216/356/387/446 r281 T[174,56755,76190,78744,75630,12927,0,1,0]
+storm passed ref 0 s166/322/346/387 r292 us 10.6 pk 3.9 late 88 by 27>55 T[400,76382,88493,103337,31732,0,0,0,0]
+one-survivor passed ref 0 s227/332/340/350 r253 us 9.2 pk 3.9 late 6 by 26>35
+two-cores--xdp passed ref 2645 s696/1327/1442/1657 r1637 us 6.2 pk 5.4 late 99 by 29>105 lost 34
+per-core--xdp passed ref 0 s101/108/113/137 r85 us 4.3 pk 3.9 late 7 by 27>34
+per-core-acceptor-first--xdp passed ref 0 s29/101/109/118 r98 us 4 pk 3.2 late 3 by 28>32
+per-core-outbound--xdp passed ref 0 s60/103/121/166 r78 us 4.6 pk 3.1 late 26 by 40>48
+per-core-hot-holder--xdp passed ref 0 s109/133/138/147 r48 us 7 pk 6.4 late 3 by 29>44
+
+old passed ref 0 s169/243/279/319 r153 T[309,84615,91990,105084,18345,0,0,0,0]
+storm passed ref 0 s170/266/285/303 r159 us 10.5 pk 3.9 late 90 by 28>45 T[274,80933,88523,108077,22564,0,0,0,0]
+one-survivor passed ref 0 s261/367/379/392 r295 us 9.9 pk 4 late 21 by 28>49
+two-cores--xdp passed ref 215 s758/1376/1466/1482 r1388 us 6.3 pk 5.5 late 20 by 29>88 lost 119
+per-core--xdp passed ref 0 s101/109/115/134 r101 us 4.1 pk 3.9 late 10 by 27>34
+per-core-acceptor-first--xdp passed ref 0 s42/131/146/162 r101 us 4.5 pk 3.1 late 9 by 28>37
+per-core-outbound--xdp passed ref 0 s30/79/94/111 r40 us 4.7 pk 3.2 late 11 by 33>36
+per-core-hot-holder--xdp passed ref 0 s103/120/132/153 r34 us 7.5 pk 6.4 late 2 by 28>38
+
+old passed ref 0 s187/258/307/334 r167 T[411,73832,84920,98149,43038,0,0,0,0]
+storm passed ref 0 s201/315/348/382 r229 us 11.2 pk 3.9 late 69 by 40>73 T[438,67807,69025,107011,55835,324,0,0,0]
+one-survivor passed ref 0 s262/360/371/385 r283 us 9.7 pk 4 late 14 by 27>56
+two-cores--xdp passed ref 1650 s684/1196/1335/1361 r1264 us 5.6 pk 5.3 late 9 by 28>76 lost 65
+per-core--xdp passed ref 0 s100/108/111/126 r85 us 4.4 pk 3.9 late 8 by 28>33
+per-core-acceptor-first--xdp passed ref 0 s40/124/129/143 r94 us 4.5 pk 3.2 late 5 by 28>39
+per-core-outbound--xdp passed ref 0 s31/87/100/111 r32 us 4.1 pk 3.2 late 6 by 28>36
+per-core-hot-holder--xdp passed ref 0 s104/117/134/171 r27 us 11.4 pk 9.7 late 4 by 29>36
+```
+
+- **On sockets, `storm` is no faster than at `a584a08`.** The ranges overlap on both VMs, and on Zen 5 the old median is the better one. [One shortened run](storm-turns.md#short-turns-in-a-short-storm) at `417e1d0` had met
+  the targets on Zen 5, with the generator 18 ms late instead of 69 to 90. Whether the scenario's length, the later commits or the VM makes that difference was not found out.
+- **Beside busy loops, P4 held at `f126b17` and now fails narrowly,** and `storm-ecmp` took 647 ms there and 800 here. The VMs differ, and the two commits were not timed alternately.
+- **A starved VM takes `storm-two-cores` over the cliff** that [the miss queue](miss-queue.md#what-remains) describes. That round was not repeated.
+- `storm-nat` had a stall p99.9 of 569 ms (worst 602) at `ab1f0b9` on another VM, at 19.3 µs a flow.
+
+The benchmarks ran once in each round on Zen 3. The three memory runs ran together, on separate cores.
+
+| benchmark | Pumice with XDP | beside |
+|---|---|---|
+| `recovery`, µs | 4.59, 5.85, 4.75 | three hits: 2.68, 3.42, 2.93 |
+| with `attach_backup` | 3.12, 3.99, 3.86 | 2.64, 3.37, 3.05 |
+| `connections`, µs | 17.6, 25.5, 20.7 | conntrackd 55.5, 71.6, 63.4; HAProxy 108, 139, 110 |
+| with `--moderation 50` | 22.0, 27.8, 21.2 | 61.6, 78.3, 57.4; 126, 129, 136 |
+| `forwarding`, thousands a CPU-second | 1,029, 1,289, 1,146 | nftables 440, 386, 435 |
+| with `--sk-buffs` | 665, 563, 641 | 417, 383, 493 |
+| `memory`, bytes a flow | 82.7, 82.9, 82.6 | 70 at `413e2da`, where the fixed part was 14 MB larger |
