@@ -215,3 +215,36 @@ Both sizes **collapsed** when they were offered more. The 40 fell to 5,900 each,
 |---|---|---|---|
 | the gateways | 20, 30, 40, 50, 60, 60, 60 | 19.7, 27.9, 32.2, 32.2, 32.9, 32.9, 32.1 | 479 |
 | also one backend VM | 15, 20, 25, 30, 35, 40, 45 | 14.8, 19.7, 24.0, 28.3, 30.5, 31.9, 30.8 | 739 |
+
+## Runs at `1750912`
+
+Two sets of VMs ran side by side, with the trunk. No run violated a promise.
+
+| run | refused | stall p50 / p99.9 / max | in the storm | recovery max | exchange with no fault, max | trunk's longest delay | CPU-seconds run; waited for the host |
+|---|---|---|---|---|---|---|---|
+| `full-size` | 0 | 65 / 676 / 1,043 | 422 | 1,022 | 899 | 509 | 42,400; 9,500 |
+| | 0 | 95 / 516 / 795 | 705 | 733 | 643 | 248 | 41,700; 10,400 |
+| | 0 | 79 / 619 / 1,212 | 337 | 1,034 | 1,064 | 1,504 | 41,800; 9,900 |
+| the same on sockets | 0 | 100 / 467 / 1,012 | 673 | 991 | 746 | 255 | 44,500; 9,900 |
+| the same on 30 one-core gateways | 121,395 | 77 / 447 / 729 | 409 | 709 | 729 | 1,515 | 34,100; 8,300 |
+| `zone-loss`, by power loss | 0 | 136 / 1,827 / 3,735 | | 1,759 | 399 | 196 | 10,000; 3,600 |
+| | 0 | 132 / 1,827 / 2,210 | | 1,708 | 538 | 1,186 | 10,000; 2,500 |
+| | 0 | 134 / 1,819 / 3,198 | | 1,739 | 575 | 254 | 10,100; 4,000 |
+| `full-size-modulo` | 0 | 53 / 194 / 349 | | 325 | 564 | 126 | 15,700; 5,300 |
+
+- The tails of `full-size` are longer than at `47540fe` and `47b70b6`, and so are those of exchanges that met no fault. No run alternated the commits on one set of VMs, so the product's share of the difference is unknown.
+- The 30 one-core gateways refused 1,137 connections at `413e2da`. The likely cause of the rise is that a gateway now refuses on arrival what it used to queue.
+- In the one `zone-loss` whose time was kept, power failed between 0.6 s before and 0.1 s after the declared time.
+
+**Capacity is linear once the test bed is the same.** Every small cluster now spread its endpoints over all 24 VMs, so that a gateway had the same peers and trunk datagrams at each size.
+
+| gateways | clusters at once | highest step, in thousands of connections a second for each gateway | mean |
+|---|---|---|---|
+| 5 | 8 | 25.7, 25.2, 22.2, 24.9, 19.9, 23.5, 20.3, 15.6 | 22.2 |
+| 10 | 4 | 26.3, 25.8, 22.2, 18.3 | 23.2 |
+| 20 | 2 | 25.8, 21.3 | 23.5 |
+| 40 | 1 | 23.5 | 23.5 |
+
+The tunnel took 8 to 10% of a gateway's VM at both 5 and 40. So the earlier slope came from the backends' number and the trunk's datagrams, and not from the number of gateways.
+The VMs were starved, for up to half as long as they ran, and the smaller sizes also had more endpoint processes on each. Beyond its limit, the cluster of 40 violated P4 for 7 flows (up to 3.8 s), and one of 5 for one flow.
+A first attempt was void, because the summaries of eight VMs were too large to copy.

@@ -62,6 +62,7 @@ The same schedule and VM sizes, with real one-flow devices and a checker that al
 | `a3c5e7c` | **failed** P4 for 1 flow, by 65 ms, during that loss | 375,000 / 0 | 9 / 942 / 2,065 ms | 1,671 ms |
 | `9af06dc` | **failed** P4 for 1 flow, by 237 ms, during that loss | 375,000 / 0 | 11 / 967 / 1,919 ms | 1,911 ms |
 | the same, with 20 skipped backoffs a second | passed. One device VM waited twice as long as it ran. | 375,000 / 0 | 17 / 1,004 / 1,883 ms | 1,967 ms |
+| `1750912` | passed. The longest stall during that loss was 1,281 ms. | 375,000 / 0 | 9 / 959 / 1,874 ms | 2,697 ms |
 
 One run of each cannot tell the changes between them from chance. The failures are a geometric tail: an attempt needs two or three datagrams from a gateway, so about 12% fail,
 and a flow makes five attempts in 2 s. Of the 60,000 exchanges during the loss, one or two then lose all five.
