@@ -187,10 +187,15 @@ Eight were wrong verdicts, and their [corrections were reviewed](test-review.md)
 | 600,000 from 53,000,000 at `06dfcb8` | 4 | 1 |
 | 400,000 from 55,000,000, and 130,000 from 4,003,000,000, at `94cd035` | 4 and 1 | 0 |
 | 300,000 from 4,004,000,000 at `35efa65` | 2 | 0 |
+| a million from 60,000,000, and 100,000 from 4,006,000,000, at `1750912` | 3 and 1 | 1 |
 
-Each sweep found mostly new kinds, so the rate has hardly fallen: what remains is a long tail of triple faults.
+Each sweep found mostly new kinds: what remains is a long tail of triple faults.
 
 ## Open
+
+**Seed 60236510 loses a flow (P1).** A backend is cloned, and then every heartbeat is delayed by up to 1.6 s. A gateway fences the clone, but the clone's later heartbeats each draw a challenge to the original.
+Four of those have no answer within 40 ms, so the gateway accepts the clone although the original is in lease. The clone then denies a session. The seed also fails at `165dea2`.
+Not tried: letting a process that a gateway has once fenced take over only after the winner's lease has lapsed.
 
 | seeds | late by | cause |
 |---|---|---|
@@ -202,3 +207,4 @@ Each sweep found mostly new kinds, so the rate has hardly fallen: what remains i
 | 4003053431 | 0.04 s (P4) | The gateway is cut off from the holder, and its only peer joins 1.4 s later. It relays only after the horizon. |
 | 55040575 | 0.5 s (P4) | Two gateways are isolated in turn, under 50% loss. Not traced further. |
 | 60413817 | 0.06 s (P4) | A query waits 2 s at a gateway, and leaves together with a SYN. The likely cause is a shrunken window whose slot is held by a SYN with a lost answer. |
+| 60593506, 4006065064 | 0.15 s (P4), 0.8 s (P5) | Not traced. |
