@@ -102,3 +102,16 @@ With all 64 backends of `overload.toml` on one core beside two busy loops, and 8
 
 `one-machine-zone-loss` seemed to hang in its checker at 470 s. But its load takes 320 s and its sweep 131 s, and the checker needs 1.1 s for every 420,000 flows. Given the time, one run at `882651b` took 494 s.
 Its burst arrived over 14.9 s, because the generator ran 11 s late. The gateways took 30 µs a flow, or 4 s of all 32 cores.
+
+## Runs at `1750912`
+
+`surge`, alternating with `773f787`: recovery max 1,444, 1,798 and 1,723 ms, against 2,304, 2,826 and 2,180. Gateways took 13.0 to 16.5 µs a flow, against 18.7 to 23.1.
+Earlier builds had stalled for 6.9 s (`feccd86`, the old rules) and 5.8 s (`e1e7c95`), with 14 to 15 packets a flow.
+
+`overload-gateways` established 21,500, 21,200 and 21,800 connections a second after the kill, with stalls of up to 574, 795 and 733 ms, and connects of up to 36, 84 and 24 s. That is below the 28,000 of the short run above,
+and alternates between about 18,000 and 28,000. It was not profiled. A likely cause is that every device has one seed left, and so adds a probe and a list fetch to its connection.
+
+In the simulator, links with 5 s queues complete only 21%. Refusals and resent SYNs use the link, and the shared window probably stays small because its answers are late. That is unsolved.
+The older test of twice the gateways' capacity, which never sheds on arrival, completes 40,211 connections in 53 s, with a stall of 8.6 s and a connect of 71 s.
+
+The gateway's mechanisms have 918 lines, of which 678 are code, and 15 constants. Only the weights of the classes could be removed.
