@@ -122,6 +122,9 @@ The first of those runs, on a starved VM, failed the lab's verdict, and its repo
 **Short connections.** Placement among 1,000 backends was a third of the worker's time. An integer bound and a low initial limit gained nothing at that size (1.6 against 1.7 µs), since the hash dominates.
 Precomputing each backend's part of it halved the scan, from 1.24 to 0.63 µs.
 
+**Earlier figures, at `e7e5432`,** as median / worst: `storm-plain` had a recovery max of 527 / 536 ms and a stall max of 815 / 816, and `storm-plain-per-core` 223 / 226 and 527 / 527. A short connection took 18.1 / 19.8 µs, beside 50.6 / 54.5.
+With Linux hosts the p99.9 was 1,575 / 1,952 ms, beside 1,195 / 1,210 for conntrackd, and 2,348 / 2,508 and 2,384 / 2,718 under the two floods.
+
 ## What the simulator found
 
 Failing seeds in successive sweeps: 32 of 300, 26 of 1,000, 6 of 2,000, and about 20 of 30,000. The [bugs](bugs/plain-peers.md) are listed apart. The check was first relaxed for whole runs; `961dc63` and `0945cca` narrowed that to these:
@@ -132,5 +135,6 @@ Failing seeds in successive sweeps: 32 of 300, 26 of 1,000, 6 of 2,000, and abou
 The stricter check failed 3 of 100,000 seeds, by one bug (`53fdda4`). At `e7e5432`, a million seeds had 15.4 million live and 3.4 million lost flows. Eight failed, each with a lost flow that was vetoed until its timeout:
 the check took the peer's parting RST for a next segment, and so missed the last exemption. They passed with that corrected, by an exemption for cookie vetoes.
 The closed cookie window removed the vetoes, and the exemption with them. The check now also waits for a lost flow's next window probe, as it does for a retransmission.
+At `1750912` the first million seeds of the plain range pass, with no exemption for cookies.
 
 The 1,000 seeds of `cargo test` caught three of four planted faults. They missed an RST despite a silent backend, which now has a scripted test.
