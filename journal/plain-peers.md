@@ -92,14 +92,14 @@ With the same load for each core and a punctual generator, p99.9 is 99 to 108 ms
 One run before the queue, at `f126b17`, had a maximum of 413 ms at 6.1 µs, so the queue gains nothing in this scenario.
 
 `storm-plain-scaled` takes 142 s, so a limit of 100 s stopped its first runs. Its last exchange ends at 48 s, and its last flow just after the gateways become warm at 120 s.
-About 1,900 of the 414,000 flows of drained backends were still open at the kill, and a cold gateway resets only those that it has carried. A miss needs 2.6 queries there, against 1.0.
+About 1,900 of the 414,000 flows of drained backends were still open at the kill, and a cold gateway resets only those that it has carried. A miss needs 2.6 queries there, against 1.0. That run had a recovery max of 834 ms.
 
 A copy of the candidate scan takes 0.2 µs for 30 backends, 4.0 µs for 3,000 and 38 µs for 30,000. At the last size, 300,000 misses would need 11 CPU-seconds.
 
 ## Floods during a storm, and the second profile
 
 Call graphs of the storm with Linux hosts put 40% of the gateway cores under the workers' `AF_XDP` sends, and 10% in user space. A veth runs the router's softirq and an interrupt to the host's core for each sent frame.
-So a cheaper lookup cannot gain much, and the attempts went after frames. The variants are in `8cf407e`, which is not on main. Figures are the stall's p50 and p99.9 in ms, for three alternating runs on a VM with varying steal time.
+So a cheaper lookup cannot gain much, and the attempts went after frames. The variants are in `8cf407e`, on the branch `plain-variants`. Figures are the stall's p50 and p99.9 in ms, for three alternating runs on a VM with varying steal time.
 
 | variant | no flood | 100,000 SYNs a second |
 |---|---|---|
