@@ -304,7 +304,9 @@ local frames = {
         define_list(define_address("device address")), read_backup,
     } },
     [33] = { "NatRefresh", {} },
-    [34] = { "NatKeepalive", { read_address_hash, define_integer("lapse_counter", 2), define_repetition(read_endpoint_id) } },
+    [34] = { "NatKeepalive", {
+        read_address_hash, define_integer("lapse_counter", 2), define_repetition(read_endpoint_id),
+    } },
     [35] = { "PathFailure", { define_address("data address"), read_backup } },
     [27] = { "KeyReport", {
         define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
