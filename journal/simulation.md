@@ -168,6 +168,7 @@ Those 11 seeds, and those of the next sweeps, had these causes. The fixes have t
 | 52261563, 53088443, 4002271729 | The only gateway restarted and was ready at once. The holder registered a second later, and by then the sender had backed off. | Its `Unreachable` says NOT_READY during the first lease, which restarts the backoff. |
 | 52221798 (P1) | [`key retire` counted a crashed backend in place of a paused client.](key-rotation.md#a-dead-backend) | It checks again after a lease. Its test uses real processes. |
 | 53441343 (P1), 53073442 | [Delayed datagrams kept a lease alive](bugs/duplicates-renew-a-lease.md#delayed-originals-did-the-same) for a whole `user_timeout`. | Traffic extends a lease to half of it at most. |
+| 60236510 (P1) | Every heartbeat was up to 1.6 s late. Four challenges to a cloned backend's original had no answer within 160 ms, so a gateway accepted the clone, which denied a session. | The first challenge waits for four of the clone's own round trips, within the lease. Always waiting for the lease would stall a restored VM for up to 45 s. An original that is far slower than its clone can still lose. Its test is in `stale_endpoints.rs`. |
 | 4001119393 (P1) | [A device's segments overtook each of its proofs.](nat.md#segments-that-overtake-their-proof) | A proof is repeated only after a timeout. |
 
 Eight were wrong verdicts, and their [corrections were reviewed](test-review.md).
@@ -192,10 +193,6 @@ Eight were wrong verdicts, and their [corrections were reviewed](test-review.md)
 Each sweep found mostly new kinds: what remains is a long tail of triple faults.
 
 ## Open
-
-**Seed 60236510 loses a flow (P1).** A backend is cloned, and then every heartbeat is delayed by up to 1.6 s. A gateway fences the clone, but the clone's later heartbeats each draw a challenge to the original.
-Four of those have no answer within 40 ms, so the gateway accepts the clone although the original is in lease. The clone then denies a session. The seed also fails at `165dea2`.
-Not tried: letting a process that a gateway has once fenced take over only after the winner's lease has lapsed.
 
 | seeds | late by | cause |
 |---|---|---|

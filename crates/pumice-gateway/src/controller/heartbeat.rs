@@ -263,7 +263,7 @@ impl Controller {
             if is_leased {
                 return Some(Verdict::Fenced);
             }
-            if !self.confirm_silence(now, endpoint_id) {
+            if !self.confirm_silence(now, endpoint_id, Duration::ZERO) {
                 return None;
             }
         }
@@ -276,7 +276,15 @@ impl Controller {
     /// Whether the registered process of `endpoint_id` has departed, or has left several challenges on a
     /// claimant's behalf unanswered. Otherwise this sends the next one. A lapsed lease is not enough, because this gateway
     /// may have been paused or cut off.
-    fn confirm_silence(&mut self, now: Instant, endpoint_id: EndpointId) -> bool {
+    ///
+    /// The registered process's answers may be as late as the claimant's, which took `round_trip`. So the
+    /// first challenge waits for several of those, but not beyond the lease.
+    fn confirm_silence(
+        &mut self,
+        now: Instant,
+        endpoint_id: EndpointId,
+        round_trip: Duration,
+    ) -> bool {
         let entry = self.registry.entries.get_mut(&endpoint_id);
         let Some(entry) = entry.filter(|entry| !entry.endpoint.is_departed) else {
             return true;
@@ -289,6 +297,11 @@ impl Controller {
         }
         entry.contest_count += 1;
         entry.contest_deadline = now + CONTEST_CHALLENGE_TIMEOUT;
+        if entry.contest_count == 1 {
+            let answer_deadline = now + round_trip * CONTEST_CHALLENGE_COUNT.into();
+            let lease_end = entry.endpoint.lease_end.load();
+            entry.contest_deadline = entry.contest_deadline.max(answer_deadline.min(lease_end));
+        }
         let receiver = Receiver::for_endpoint(&entry.endpoint);
         self.send_ack(now, &receiver, Verdict::Challenge, None);
         false
@@ -314,7 +327,8 @@ impl Controller {
         if is_leased && now - entry.report.proven_at < time_since_move {
             return Some(Verdict::Fenced);
         }
-        (self.confirm_silence(now, endpoint_id)).then_some(Verdict::Accepted)
+        let round_trip = now - claimant.report.proven_at;
+        (self.confirm_silence(now, endpoint_id, round_trip)).then_some(Verdict::Accepted)
     }
 
     /// Settles who holds the claimant's inner addresses. Returns whether that is the claimant.

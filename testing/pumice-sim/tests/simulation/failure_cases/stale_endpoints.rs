@@ -168,6 +168,32 @@ fn heartbeats_that_queue_up_at_a_paused_gateway_do_not_move_an_endpoint_to_its_c
 }
 
 #[test]
+fn late_heartbeats_do_not_move_an_endpoint_to_its_clone() {
+    for offset in (0..10).map(|tenths| tenths * SECOND / 10) {
+        let (mut cluster, [gateway, _], original, device) = create_cluster(5 * SECOND);
+        let flows = open_flows(&mut cluster, device, SERVICE, 10);
+        cluster.run_for(offset);
+        let (original_address, address) =
+            (cluster.get_address(original), NEW_ADDRESS.parse().unwrap());
+        cluster.network.add_rule(move |datagram| {
+            let is_original = [datagram.source, datagram.destination].contains(&original_address);
+            match datagram.is_lease_traffic() {
+                true if is_original => FilterAction::Delay(SECOND / 2),
+                true => FilterAction::Delay(SECOND / 4),
+                false => FilterAction::Pass,
+            }
+        });
+        let clone = take_snapshot(5 * SECOND).resume(&mut cluster, address);
+        let end = cluster.now() + 5 * SECOND;
+        while cluster.run_step(end) {
+            assert_ne!(lookup_backend(&cluster, gateway), Some(address), "{offset}");
+        }
+        assert_fenced(&mut cluster, clone, &flows);
+        assert_no_reset(&cluster);
+    }
+}
+
+#[test]
 fn gateway_that_resumes_after_a_lease_does_not_serve_the_process_that_it_had_fenced() {
     for is_clone in [false, true] {
         let (mut cluster, [gateway, other], first, _) = create_cluster(5 * SECOND);
