@@ -212,3 +212,40 @@ fn clients_connect_and_recover_in_bounded_memory_under_100_000_forged_segments_a
         );
     }
 }
+
+#[test]
+fn syn_ack_echoes_the_timestamp_of_a_repeated_syn() {
+    let mut site = Site::new();
+    site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    for gateway in site.gateways {
+        site.cluster.cut_link(gateway, site.peer);
+    }
+    let cluster = &mut site.cluster;
+    cluster.start_connect(site.peer, 0, SERVICE);
+    cluster.run_for(SECOND / 100);
+    cluster.network.sent.clear();
+    cluster.wait_until(|cluster| {
+        cluster
+            .network
+            .sent
+            .iter()
+            .any(|(_, datagram)| datagram.destination == ANYCAST)
+    });
+    cluster
+        .network
+        .sent
+        .retain(|(_, datagram)| datagram.destination == ANYCAST);
+    cluster.run_for(SECOND / 100);
+    let packets = (cluster.network.sent.iter())
+        .flat_map(|(_, datagram)| unwrap_plain_packets(&datagram.bytes));
+    let timestamps = Vec::from_iter(packets.map(|bytes| {
+        Packet::parse(&bytes)
+            .unwrap()
+            .parse_header()
+            .unwrap()
+            .timestamps
+            .unwrap()
+    }));
+    assert_eq!(timestamps.last().unwrap().echo, timestamps[0].value);
+}
