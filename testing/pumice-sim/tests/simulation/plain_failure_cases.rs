@@ -6,8 +6,6 @@ use std::time::Duration;
 use pumice_agent::FlowError;
 use pumice_gateway::DropReason;
 use pumice_sim::{ANYCAST, Connection, End, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
-use pumice_wire::Packet;
-use pumice_workload::unwrap_plain_packets;
 
 use crate::fixtures::{count_flows, exchange_all, get_public_address};
 use crate::plain_site::Site;

@@ -4,10 +4,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use pumice_gateway::{Algorithm, Balancing, Event, FlowEventKind, FlowLogMode};
-use pumice_sim::{Connection, Datagram, End, ProcessId, SECOND, SERVICE};
+use pumice_sim::{ANYCAST, Connection, Datagram, End, ProcessId, SECOND, SERVICE};
 use pumice_wire::{
-    Frame, InnerAddress, PacketBuilder, SegmentHeader, SequenceNumber, TcpFlags, Tuple,
+    Frame, InnerAddress, Packet, PacketBuilder, SegmentHeader, SequenceNumber, TcpFlags, Tuple,
 };
+use pumice_workload::unwrap_plain_packets;
 
 use crate::plain_site::Site;
 
