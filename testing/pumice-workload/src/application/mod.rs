@@ -80,7 +80,7 @@ struct Opens<'a> {
 ///
 /// Call [`handle_events`](Self::handle_events) after each datagram that the stack takes, and
 /// [`handle_timeout`](Self::handle_timeout) when [`get_deadline`](Self::get_deadline) is due. Report
-/// each traced transmission to [`record_transmission`](Self::note_transmission).
+/// each traced transmission to [`Self::record_transmission`].
 ///
 /// Its tables grow with the scheduled load, which bounds them.
 pub struct Application<'a> {
