@@ -293,7 +293,20 @@ acknowledgment until its TCP has sent a segment, and a half-open one sends none.
 A restored handshake now claims only the acknowledgment of its saved SYN-ACK, and resends that. `restored_handshake_does_not_claim_the_connection_of_another_backend` hung for over 45 s before, and passes.
 The simulator has no state file, so no seed of its own could find this.
 
-**Open, by reading:** a restored *established* flow claims 2^25 numbers on each side of its own. If its client has vanished without an RST and reused the tuple at another backend, about one such flow in 64 is claimed wrongly.
+### A restored established flow did the same
+
+Found by reading: such a flow claimed 2^25 numbers on each side of its own, for as long as it lived. If its client had vanished without an RST and reused the tuple at another backend, one connection in 64 was claimed wrongly.
+`restored_flow_does_not_claim_the_connection_of_another_backend` does that 600 times, and failed.
+
+| option | verdict |
+|---|---|
+| Answer `Uncertain` for the margin. | Rejected: a gateway then delivers nothing. With lost ACKs in both directions, each end would ignore the other for good. |
+| Narrow the range at the socket's first pure ACK, whenever that comes. | Rejected: it gives `SND.NXT` only. The agent may be suppressing the retransmission that would show `SND.UNA`. |
+| Take `SND.UNA` and `SND.NXT` from the socket dump at the start. | Chosen. It is exact, and the dump was already made. |
+| Behind the host's NAT, take them from the challenge ACK that the agent already requests. | Chosen, if it is the first segment. A segment outside that range still counts if its sequence number is exact, since data may have been in flight. |
+
+If a translated socket sends data first, the range is still guessed. The sequence number must now lie within 2^25 as well, which by calculation leaves one connection in 4,096. An exact range would need a state write on the packet path, or a socket in another namespace.
+My first version of that check also rejected ICMP errors, which have no such number, and an existing test of a narrow hop stalled.
 
 ## The last checks of 0.3.0
 

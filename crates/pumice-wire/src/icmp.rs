@@ -66,7 +66,7 @@ impl IcmpError {
     }
 
     /// A segment of the peer that the same connection would claim: one that acknowledges all
-    /// bytes before the quoted ones.
+    /// bytes before the quoted ones. Its `sequence` is 0, since a quotation may omit that.
     pub fn get_summary(&self) -> SegmentSummary {
         SegmentSummary {
             tuple: self.tuple.reverse(),

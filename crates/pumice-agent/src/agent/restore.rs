@@ -1,6 +1,7 @@
 //! Continuing the flows of an earlier process, whose connections the kernel has kept.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use pumice_wire::{
     Backup, EndpointId, Incarnation, Instant, Nonce, SegmentHeader, SequenceNumber, SessionId,
@@ -106,6 +107,21 @@ impl Agent {
             self.flows[id.index]
                 .sequences
                 .set_provisional_sequences(send_unacknowledged, receive_next);
+        }
+    }
+
+    /// Gives a restored plain flow its socket's `SND.UNA..SND.NXT` and `RCV.NXT`. Without them it may
+    /// claim the segments of a later connection on its tuple, which another endpoint holds.
+    pub fn restore_claim_window(
+        &mut self,
+        id: FlowId,
+        in_flight: Range<SequenceNumber>,
+        receive_next: SequenceNumber,
+    ) {
+        if self.flows.get_by_id(id).is_some()
+            && let Some(flow) = self.plain.get_mut(id.index)
+        {
+            flow.restore_window(in_flight, receive_next);
         }
     }
 

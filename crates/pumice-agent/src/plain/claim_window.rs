@@ -4,6 +4,8 @@
 //! acknowledgment. The peer accepts it only if that is its `RCV.NXT`, which lies between this end's
 //! `SND.UNA` and `SND.NXT`. So a connection that claims that range is never reset by mistake.
 
+use std::ops::Range;
+
 use pumice_wire::{SegmentHeader, SegmentSummary, SequenceNumber, TcpFlags};
 
 /// An acknowledgment this far behind is still delivered, since paths reorder.
@@ -35,11 +37,29 @@ pub(crate) struct ClaimWindow {
     receive_next: SequenceNumber,
     /// Until the local TCP has sent a segment, only it can judge.
     pub is_known: bool,
-    /// An earlier process may have sent more than `send_next` says.
+    /// The connection's earlier segments passed through another process.
     pub is_restored: bool,
+    /// The bytes after `send_next` that such a process may have sent.
+    unseen_length: u32,
 }
 
 impl ClaimWindow {
+    /// Sets the numbers of a restored connection, unless it has already sent a segment. `in_flight`
+    /// is from `SND.UNA` to `SND.NXT`.
+    pub fn restore(&mut self, in_flight: Range<SequenceNumber>, receive_next: SequenceNumber) {
+        if self.is_restored && !self.is_known {
+            *self = Self {
+                send_unacknowledged: in_flight.start,
+                send_next: in_flight.start,
+                unseen_length: in_flight.end - in_flight.start,
+                last_acknowledgment: receive_next,
+                receive_next,
+                is_known: true,
+                ..*self
+            };
+        }
+    }
+
     #[inline]
     pub fn classify_segment(&self, segment: &SegmentSummary) -> Match {
         let is_within = |number: u32, first: SequenceNumber, last| {
@@ -47,22 +67,41 @@ impl ClaimWindow {
         };
         let (oldest, newest) = (
             self.send_unacknowledged,
-            self.send_next + MAX_FLIGHT * u32::from(self.is_restored),
+            self.send_next + self.unseen_length,
         );
         let expected = self.last_acknowledgment;
+        let is_sequence_near = || {
+            is_within(
+                segment.sequence,
+                expected - MAX_FLIGHT,
+                expected + MAX_FLIGHT,
+            )
+        };
         match segment.acknowledgment {
             _ if !self.is_known && !self.is_restored => Match::Foreign,
             Some(_) if !self.is_known => Match::Current,
             None if !self.is_known => Match::Distant,
-            Some(number) if is_within(number, oldest, newest) => Match::Current,
+            // A restored range that was guessed is 2^26 wide, so the sequence number must fit too.
+            // The summary of an ICMP error has none, and gives 0.
+            Some(number) if is_within(number, oldest, newest) => {
+                match !self.is_restored || segment.sequence == 0 || is_sequence_near() {
+                    true => Match::Current,
+                    false => Match::Distant,
+                }
+            }
             Some(number) if is_within(number, oldest - self.history_length, oldest) => {
-                match oldest - SequenceNumber(number) <= MAX_REORDERING
-                    && is_within(
-                        segment.sequence,
-                        expected - MAX_FLIGHT,
-                        expected + MAX_FLIGHT,
-                    ) {
+                match oldest - SequenceNumber(number) <= MAX_REORDERING && is_sequence_near() {
                     true => Match::Reordered,
+                    false => Match::Distant,
+                }
+            }
+            // The restored range may be too narrow, so an exact sequence number also counts.
+            Some(number)
+                if self.is_restored
+                    && is_within(number, oldest - MAX_FLIGHT, newest + MAX_FLIGHT) =>
+            {
+                match is_within(segment.sequence, expected - 1, self.receive_next) {
+                    true => Match::Current,
                     false => Match::Distant,
                 }
             }
@@ -78,10 +117,12 @@ impl ClaimWindow {
     pub fn handle_sent(&mut self, header: &SegmentHeader, payload_length: usize) {
         let end = header.get_end_sequence(payload_length);
         if !std::mem::replace(&mut self.is_known, true) {
-            self.send_unacknowledged = header.sequence - MAX_FLIGHT * u32::from(self.is_restored);
+            self.unseen_length = MAX_FLIGHT * u32::from(self.is_restored);
+            self.send_unacknowledged = header.sequence - self.unseen_length;
             (self.send_next, self.receive_next) = (end, header.acknowledgment);
         }
         if end.is_after(self.send_next) {
+            self.unseen_length = self.unseen_length.saturating_sub(end - self.send_next);
             self.send_next = end;
         }
         // A retransmission shows that TCP has rejected an ACK that this window took, such as a forged one.
@@ -111,5 +152,96 @@ impl ClaimWindow {
         if end.is_after(self.receive_next) && end - self.last_acknowledgment <= MAX_FLIGHT {
             self.receive_next = end;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use pumice_wire::Tuple;
+
+    use super::*;
+
+    const SEND_START: u32 = u32::MAX - 500;
+    const RECEIVE_NEXT: u32 = 7000;
+
+    fn restore_window(in_flight_length: u32) -> ClaimWindow {
+        let mut window = ClaimWindow {
+            is_restored: true,
+            ..ClaimWindow::default()
+        };
+        let start = SequenceNumber(SEND_START);
+        window.restore(
+            start..start + in_flight_length,
+            SequenceNumber(RECEIVE_NEXT),
+        );
+        window
+    }
+
+    /// Classifies a segment that acknowledges `SEND_START + offset`.
+    fn classify_acknowledgment(window: &ClaimWindow, offset: i32, sequence: u32) -> Match {
+        let address = SocketAddr::from(([192, 0, 2, 1], 80)).into();
+        let tuple = Tuple {
+            source: address,
+            destination: address,
+        };
+        let header = SegmentHeader {
+            sequence: SequenceNumber(sequence),
+            acknowledgment: SequenceNumber(SEND_START.wrapping_add_signed(offset)),
+            flags: TcpFlags::ACK,
+            ..SegmentHeader::default()
+        };
+        window.classify_segment(&SegmentSummary::new(tuple, &header))
+    }
+
+    #[test]
+    fn restored_window_claims_only_its_bytes_in_flight() {
+        let window = restore_window(1000);
+        let matches = [-1, 0, 1000, 1001, 1 << 26]
+            .map(|offset| classify_acknowledgment(&window, offset, RECEIVE_NEXT + 5000));
+        use Match::{Current, Distant, Foreign};
+        assert_eq!(matches, [Distant, Current, Current, Distant, Foreign]);
+    }
+
+    #[test]
+    fn exact_sequence_number_is_claimed_outside_the_restored_range() {
+        let window = restore_window(0);
+        for offset in [-100_000, 100_000] {
+            assert_eq!(
+                classify_acknowledgment(&window, offset, RECEIVE_NEXT),
+                Match::Current
+            );
+        }
+    }
+
+    #[test]
+    fn guessed_range_claims_only_near_sequence_numbers() {
+        let mut window = ClaimWindow {
+            is_restored: true,
+            ..ClaimWindow::default()
+        };
+        let header = SegmentHeader {
+            sequence: SequenceNumber(SEND_START),
+            acknowledgment: SequenceNumber(RECEIVE_NEXT),
+            flags: TcpFlags::ACK,
+            ..SegmentHeader::default()
+        };
+        window.handle_sent(&header, 600);
+        let matches =
+            [1 << 20, 1 << 30].map(|sequence| classify_acknowledgment(&window, 1 << 20, sequence));
+        assert_eq!(matches, [Match::Current, Match::Distant]);
+    }
+
+    #[test]
+    fn retransmission_does_not_widen_the_restored_range() {
+        let mut window = restore_window(1000);
+        let header = SegmentHeader {
+            sequence: SequenceNumber(SEND_START),
+            ..SegmentHeader::default()
+        };
+        window.handle_sent(&header, 600);
+        let matches = [1000, 1001].map(|offset| classify_acknowledgment(&window, offset, 0));
+        assert_eq!(matches, [Match::Current, Match::Distant]);
     }
 }

@@ -1,9 +1,11 @@
 //! The translation between what the transport sees of a plain flow and what its peer sees.
 
+use std::ops::Range;
+
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{
-    AddressCounter, Backup, BackupContents, KeyId, MAX_BACKUP_LENGTH, SegmentHeader, SessionId,
-    TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
+    AddressCounter, Backup, BackupContents, KeyId, MAX_BACKUP_LENGTH, SegmentHeader,
+    SequenceNumber, SessionId, TcpFlags, Threshold, Timestamps, Tuple, wire_struct,
 };
 
 use super::claim_window::ClaimWindow;
@@ -121,6 +123,22 @@ impl PlainFlow {
                 .and(Some(local_syn_ack.window_scale.unwrap_or(0))),
         });
         self.record_sent(cookie_syn_ack, 0);
+    }
+
+    /// Restores the claim window from numbers of the transport.
+    pub fn restore_window(
+        &mut self,
+        in_flight: Range<SequenceNumber>,
+        receive_next: SequenceNumber,
+    ) {
+        let offset = self
+            .record
+            .splice
+            .map_or(0, |splice| splice.sequence_offset);
+        (self.window).restore(
+            in_flight.start + offset..in_flight.end + offset,
+            receive_next,
+        );
     }
 
     /// The header that the peer gets for one of this end's, which is recorded as sent.

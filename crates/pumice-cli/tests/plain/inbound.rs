@@ -14,13 +14,13 @@ use crate::streams::{Transfer, assert_reset};
 
 const HOST_KINDS: [HostKind; 2] = [HostKind::Tun, HostKind::Proxy];
 
-fn open_connections(site: &Site, count: usize) -> Vec<EchoConnection> {
+pub fn open_connections(site: &Site, count: usize) -> Vec<EchoConnection> {
     (0..count)
         .map(|index| site.connect(SERVICES[index % 2]))
         .collect()
 }
 
-fn connect_from_port(site: &Site, port: u16, address: &str) -> EchoConnection {
+pub fn connect_from_port(site: &Site, port: u16, address: &str) -> EchoConnection {
     let socket = site
         .peer
         .call(|| Socket::new(Domain::IPV4, Type::STREAM, None))
@@ -178,51 +178,6 @@ fn gateway_that_never_saw_a_lost_flow_resets_it() {
     site.replace_gateways();
     (&connection.stream).write_all(b"?").unwrap();
     assert_reset(&connection.stream);
-}
-
-#[test]
-fn restarted_tun_agent_keeps_its_flows() {
-    let Some(mut site) = Site::start(&[]) else {
-        return;
-    };
-    let mut backend = site.add_echo_backend(1, HostKind::Tun);
-    let connections = open_connections(&site, 20);
-    let _other_backend = site.add_echo_backend(2, HostKind::Tun);
-    site.restart_endpoint(&mut backend);
-    site.replace_gateways();
-    assert_echoes(&connections);
-    assert!(
-        connections
-            .iter()
-            .all(|connection| connection.server_id == backend.id)
-    );
-}
-
-#[test]
-fn restored_handshake_does_not_claim_the_connection_of_another_backend() {
-    const COUNT: usize = 20;
-    let Some(mut site) = Site::start(&["nft", "ss"]) else {
-        return;
-    };
-    let mut first_backend = site.add_echo_backend(1, HostKind::Tun);
-    site.peer.run("nft add table ip loss");
-    (site.peer)
-        .run("nft add chain ip loss input { type filter hook input priority 0 ; policy drop ; }");
-    // The first backend answers every SYN, and the second one their retransmissions.
-    let (connections, _second_backend) = std::thread::scope(|scope| {
-        let threads = [(); COUNT].map(|()| scope.spawn(|| site.connect(SERVICES[0])));
-        wait_until("the first backend has every SYN", || {
-            let sockets = first_backend.namespace.run("ss -Htn state syn-recv");
-            sockets.lines().count() == COUNT
-        });
-        first_backend.process.kill();
-        let second_backend = site.add_echo_backend(2, HostKind::Tun);
-        site.peer.run("nft delete table ip loss");
-        (threads.map(|thread| thread.join().unwrap()), second_backend)
-    });
-    site.restart_endpoint(&mut first_backend);
-    site.replace_gateways();
-    assert_echoes(&connections);
 }
 
 #[test]

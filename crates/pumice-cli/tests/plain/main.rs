@@ -4,6 +4,7 @@ mod fixture;
 mod inbound;
 mod outbound;
 mod programs;
+mod restarts;
 #[path = "../tun/streams.rs"]
 #[allow(dead_code, reason = "the TUN agent's tests use the rest")]
 mod streams;

@@ -25,6 +25,8 @@ const BYTE_COUNT_OFFSETS: [usize; 2] = [120, 128];
 const TIME_OFFSETS: [usize; 3] = [8, 44, 56];
 /// The offset of `tcpi_retransmits`, the timeouts since the last acknowledged byte.
 const TIMEOUT_COUNT_OFFSET: usize = 2;
+/// The offset of `tcpi_notsent_bytes`.
+const UNSENT_LENGTH_OFFSET: usize = 144;
 /// The offset of `tcpi_backoff`.
 const BACKOFF_OFFSET: usize = 4;
 /// Each answer takes about 1 KiB of a receive buffer whose default size is 208 KiB.
@@ -49,6 +51,8 @@ pub struct SocketInfo {
     /// The sequence numbers that the peer has acknowledged, of which only an opener counts its SYN,
     /// and those received after the peer's SYN. A socket in TIME_WAIT or SYN-RECEIVED has none.
     pub byte_counts: Option<(u64, u64)>,
+    /// `SND.NXT` less `SND.UNA`, for a socket with `byte_counts`.
+    pub in_flight_length: u32,
     /// How often its retransmission timeout has doubled.
     pub backoff: u8,
     /// A lower bound of the time since its oldest unacknowledged segment was first sent, during which
@@ -157,7 +161,11 @@ fn convert_response(socket: &InetResponse) -> SocketInfo {
         Nla::TcpInfo(bytes) => Some(bytes),
         _ => None,
     });
+    let unsent_length = tcp_info
+        .and_then(|bytes| bytes.get(UNSENT_LENGTH_OFFSET..)?.first_chunk())
+        .map_or(0, |bytes| u32::from_ne_bytes(*bytes));
     SocketInfo {
+        in_flight_length: socket.header.send_queue.saturating_sub(unsent_length),
         tuple: Tuple {
             source: InnerAddress {
                 ip: id.source_address.to_canonical(),

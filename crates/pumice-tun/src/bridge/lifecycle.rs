@@ -94,6 +94,7 @@ impl Bridge {
         for SocketInfo {
             tuple,
             byte_counts,
+            in_flight_length,
             backoff,
             unanswered_duration,
         } in sockets
@@ -111,6 +112,8 @@ impl Bridge {
                         connection.handshake.get_sequences(byte_counts);
                     self.agent
                         .restore_sequences(id, send_unacknowledged, receive_next);
+                    let in_flight = send_unacknowledged..send_unacknowledged + in_flight_length;
+                    self.agent.restore_claim_window(id, in_flight, receive_next);
                     backoffs.extend((backoff > 0).then_some(Backoff {
                         tuple,
                         sequence: send_unacknowledged - connection.handshake.sequence_offset,

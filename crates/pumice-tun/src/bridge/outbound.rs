@@ -128,6 +128,11 @@ impl Bridge {
             }
             return;
         }
+        // The sequence number of a pure ACK is `SND.NXT`, and that of a probe is one less.
+        if connection.needs_sequences() && header.flags == TcpFlags::ACK && payload.is_empty() {
+            let in_flight = header.sequence..header.sequence + 1;
+            (self.agent).restore_claim_window(id, in_flight, header.acknowledgment);
+        }
         let segment_size = usize::from(limit.min(connection.handshake.get_peer_segment_size()))
             .saturating_sub(header.get_option_length())
             .max(MIN_SEGMENT_SIZE);
