@@ -150,6 +150,9 @@ The answer still had the old counter, so the gateway challenged again, and the d
 | The gateway remembers proofs in flight. | Behind routers the proof may reach another gateway. |
 | **Answer such a challenge only after a timeout.** | Chosen. One bit, and a lost proof needed that timeout before too. |
 
+That assumed that a flow with a lost proof times out. In seeds 4007046645 and 4007293158 it never did. The backend's FINs still reached the device through its old mapping, every 260 ms. Each counted as the answer to its probe and restarted its timer, so
+it ignored every challenge until the backend's `user_timeout` (P1). A proof now has its own timeout, in the one byte that a flow had left. Ending the wait at a duplicate of the peer would have needed no time, but a migration itself causes a duplicate, which was the livelock.
+
 ## Open
 
 - **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without. This was not measured again.

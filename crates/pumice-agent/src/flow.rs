@@ -1,6 +1,7 @@
 //! What the agent keeps for one flow.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use pumice_memory::prefetch::prefetch_bytes;
@@ -126,6 +127,27 @@ impl ReturnPath {
     }
 }
 
+/// A time in ticks of 64 ms, modulo 255. An `Option` of it takes the one byte that a flow has left.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CoarseTime(NonZeroU8);
+
+impl CoarseTime {
+    const TICK_MILLIS: u64 = 64;
+    const TICK_COUNT: u64 = 255;
+
+    pub fn new(now: Instant) -> Self {
+        let tick = now.as_millis() / Self::TICK_MILLIS % Self::TICK_COUNT;
+        Self(NonZeroU8::MIN.saturating_add(tick as u8))
+    }
+
+    /// The time until `now`, to within a tick, modulo 16.32 s.
+    pub fn get_age(self, now: Instant) -> Duration {
+        let [start, end] = [self, Self::new(now)].map(|time| u64::from(time.0.get()));
+        let tick_count = (end + Self::TICK_COUNT - start) % Self::TICK_COUNT;
+        Duration::from_millis(tick_count * Self::TICK_MILLIS)
+    }
+}
+
 /// The layout is fixed so that the backup, which segments do not need, comes last.
 #[derive(Debug)]
 #[repr(C)]
@@ -156,8 +178,8 @@ pub(crate) struct Flow {
     pub gateway_epoch: u32,
     /// The latest counter that this end has stored or claimed.
     pub address_counter: AddressCounter,
-    /// Whether this device has sent a proof since the flow's last timeout.
-    pub is_proof_recent: bool,
+    /// When this device sent its latest proof, unless the flow has timed out since.
+    pub proof_time: Option<CoarseTime>,
     pub return_path: ReturnPath,
     pub backup: StoredBackup,
 }
@@ -172,7 +194,7 @@ impl Flow {
             is_peer_connected: matches!(phase, Phase::Established),
             phase,
             is_suppressing_retransmissions: false,
-            is_proof_recent: false,
+            proof_time: None,
             tuple,
             session_id,
             peer_id: EndpointId::OUTSIDE,

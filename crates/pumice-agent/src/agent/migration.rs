@@ -6,8 +6,8 @@ use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SessionId};
 
 use super::input::DropReason;
 use super::{Agent, Arrival};
-use crate::failover::Evidence;
-use crate::flow::Phase;
+use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
+use crate::flow::{CoarseTime, Phase};
 use crate::link::Target;
 
 impl Agent {
@@ -34,13 +34,17 @@ impl Agent {
         }
         // The segment may have overtaken its proof, which takes longer if the holder must open the backup.
         // Another proof would be overtaken in turn, so only a timeout shows that the last one was lost.
-        if segment_counter.is_after(record_counter) && flow.is_proof_recent {
+        // The peer's resends can restart the flow's timer for ever, so the proof also has its own timeout.
+        let proof_timeout = flow.resend_timer.get_base_timeout() + MIN_RESEND_INTERVAL;
+        let is_proof_recent =
+            (flow.proof_time).is_some_and(|time| time.get_age(now) < proof_timeout);
+        if segment_counter.is_after(record_counter) && is_proof_recent {
             if !flow.sequences.is_waiting() {
                 self.probe_path(now, self.flows[index].get_id(index));
             }
             return Ok(());
         }
-        flow.is_proof_recent = true;
+        flow.proof_time = Some(CoarseTime::new(now));
         flow.address_counter = segment_counter.get_next_after(record_counter);
         let claim = AddressClaim {
             session_id,

@@ -17,7 +17,7 @@ impl Agent {
     /// Handles the expired resend timer of the flow at `index`.
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
-        flow.is_proof_recent = false;
+        flow.proof_time = None;
         if self.config.is_plain_peer {
             flow.sequences.cancel_confirmation();
             let deadline = now + self.config.user_timeout;

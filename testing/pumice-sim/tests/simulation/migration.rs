@@ -73,6 +73,36 @@ fn count_proofs(cluster: &TestCluster) -> usize {
 }
 
 #[test]
+fn lost_proof_is_repeated_while_the_peers_resends_restart_the_timer() {
+    let (mut cluster, [_]) = create_cluster();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    cluster.nats[0].clear_mappings();
+    let mut is_first = true;
+    cluster.network.add_rule(move |datagram| {
+        let is_repair = (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Repair { .. }));
+        match is_repair && std::mem::take(&mut is_first) {
+            true => FilterAction::Drop,
+            false => FilterAction::Pass,
+        }
+    });
+    cluster.send(connection.acceptor, b"push");
+    cluster.run_for(ROUND_TRIP);
+    // The peer's resends still arrive, as they do through the mapping for another gateway.
+    let mut resend = cluster.network.sent.last().unwrap().1.clone();
+    assert_eq!(resend.iter_packets().next().unwrap().payload, b"push");
+    resend.destination = cluster.get_address(connection.opener.process);
+    for _ in 0..25 {
+        cluster.inject(0, resend.clone());
+        cluster.run_for(ROUND_TRIP);
+    }
+    assert_eq!(count_proofs(&cluster), 2);
+    let length = cluster.update_flow(connection.acceptor, |stack, flow, _| {
+        stack.get_unacknowledged_length(flow)
+    });
+    assert_eq!(length, Some(0));
+}
+
+#[test]
 fn exchange_from_a_new_address_takes_at_most_three_round_trips() {
     for kind in NatKind::ALL {
         let (mut cluster, gateways) = create_cluster::<3>();
