@@ -192,16 +192,35 @@ Eight were wrong verdicts, and their [corrections were reviewed](test-review.md)
 
 Each sweep found mostly new kinds: what remains is a long tail of triple faults.
 
+## Late resets
+
+The fixes have tests in `prompt_reset.rs`, each of which fails without its fix.
+
+| seeds | cause | fix | rejected |
+|---|---|---|---|
+| 42405515, 4004046874 | Copies of a dead peer's `KeyReport` arrived up to 9 s late, and each counted for a lease. That peer still sealed with a key that had since been retired, so a backup under it was *not known yet*. | A report names its process, and counts only if it is that process's latest, for a lease from its first arrival. | Dating a report by its uptime: clock drift or a suspended VM would make a live peer's reports look old for ever. Ignoring non-members: a starting gateway needs its witnesses before it has members. |
+| 52146245 | Behind routers, a gateway was cut off from the holder, whose window stayed full. A session that the holder had once denied is never queued, so its segments were dropped until the lease ended. | While a silent holder's window is full, such a recovery fails at once, and so is relayed. A flood of ended sessions gains nothing: the same happens once the lease ends. | Queueing it, which waits for a second silence of up to 1 s. |
+| 53391663, 4004099659 | The holder's flow had been reset for its damaged backup. It still answered *damaged*, or confirmed a migration, so the gateway repaired it and forwarded the segment. A cache of one entry lost the session before the denial returned. | Every answer about an aborted flow's backup is followed by `Deny`. Before, only an intact backup was. | Answering *unknown* alone: a holder that still repeats its RST needs the `Reset` that *damaged* draws. |
+
+I had taken the last kind for a fault of the cache. An eviction can still cost a denial, if the holder loses the flow within that one round trip. The sender's next resend then draws the reset.
+
+Two verdicts are wrong under the documented assumptions. The checks are unchanged.
+
+| seed | evidence |
+|---|---|
+| 4001082828 | The backend died at 3.5 s. At 13.18 s the device received a replayed ACK that opened the window, and so answered its probes. No TCP can tell that from a live peer, so it sent data and timed out at 24.9 s, one `user_timeout` later. The workload counts an ACK with a closed window as an answer, and not one that opens it. |
+| 4006065064 | A client aborted its flows at 3.11 s, as its only gateway was isolated. Heartbeats to the two new gateways were delayed by up to 2 s: they first accepted the client at 5.34 s and the backend at 5.56 s, and the deadline was 5.11 s. The rule for a delayed first heartbeat counts only sends that reach the simulated network, and a host drops those to an isolated gateway itself. |
+
+400,000 seeds from 4,007,000,000 at `7eb20fd` had one late recovery (4007114446, by 0.1 s) and two P1 failures, both [a lost proof that was never repeated](nat.md#segments-that-overtake-their-proof).
+
 ## Open
 
 | seeds | late by | cause |
 |---|---|---|
-| 42405515, 4004046874 | 1.4 and 0.4 s (P5) | The sender's backup has a retired key, and the gateway takes that key for a peer's. The likely cause is a dead peer's `KeyReport`, duplicated up to 9 s late: a report does not name its process, so it looks like a restart. |
-| 4001082828 | 1.5 s (P5) | The backend is dead, and the flow times out late. The likely cause is an answer to a window probe, replayed 10 s late, which restarts `user_timeout`. |
-| 52146245 | 0.5 s (P5) | Routers send the flow to a gateway that is cut off from the holder. It drops a denied session's segments while the holder's window is full, until the lease ends. Relaying them would pass a flood of ended sessions on to its peers. Not built. |
-| 53391663, 4004099659 | 0.6 and 0.4 s (P5) | The cache has one entry, and has evicted the session when the holder denies a forwarded segment. The device's next resend goes to a dead gateway. |
+| 4001082828 | 1.5 s (P5), at `165dea2` | [A wrong verdict, not yet changed](#late-resets): a replayed answer to a window probe. |
 | 55162571 | 0.5 s (P4) | A new device knows only dead gateways, and sends its last ACK to one. The backend spends two of its four resends on dead gateways too. |
 | 4003053431 | 0.04 s (P4) | The gateway is cut off from the holder, and its only peer joins 1.4 s later. It relays only after the horizon. |
 | 55040575 | 0.5 s (P4) | Two gateways are isolated in turn, under 50% loss. Not traced further. |
 | 60413817 | 0.06 s (P4) | A query waits 2 s at a gateway, and leaves together with a SYN. The likely cause is a shrunken window whose slot is held by a SYN with a lost answer. |
-| 60593506, 4006065064 | 0.15 s (P4), 0.8 s (P5) | Not traced. |
+| 60593506 | 0.15 s (P4) | Not traced. |
+| 4006065064 | 0.8 s (P5) | [A wrong verdict, not yet changed](#late-resets): the survivors had not heard either end. |

@@ -309,7 +309,8 @@ local frames = {
     } },
     [35] = { "PathFailure", { define_address("data address"), read_backup } },
     [27] = { "KeyReport", {
-        define_address("data address"), define_integer("uptime_millis", 8), define_integer("sealing_key_id", 2),
+        define_address("data address"), define_hex("process_id", 8), define_integer("uptime_millis", 8),
+        define_integer("sealing_key_id", 2),
         define_list(read_key), define_list(read_secret), define_integer("is_confirmed", 1),
         define_integer("is_settled", 1), define_integer("old_backup_count", 8), define_integer("reported_count", 4),
         define_integer("unreported_count", 4), define_list(read_endpoint_id), define_list(read_endpoint_id),

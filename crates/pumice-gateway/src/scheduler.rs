@@ -110,6 +110,14 @@ impl<T> Scheduler<T> {
             })
     }
 
+    /// Whether the window of `holder_id` is full, and it has answered nothing since it counted as silent.
+    pub fn is_stalled(&self, now: Instant, holder_id: EndpointId) -> bool {
+        self.holders.get(&holder_id).is_some_and(|holder| {
+            holder.timing.last_answer_at < holder.timing.silent_at
+                && holder.get_free_slot_count(now, Class::Inward) == 0
+        })
+    }
+
     pub fn get_queued_count(&self, class: Class) -> usize {
         self.backlogs[class as usize].queued_count
     }

@@ -44,6 +44,8 @@ wire_struct! {
     pub struct KeyReport {
         /// The gateway.
         pub data_address: SocketAddr,
+        /// Random for each start of the gateway. `uptime_millis` orders the reports of one process.
+        pub process_id: u64,
         /// For how long it has seen endpoints.
         pub uptime_millis: u64,
         /// The key that seals its backups.

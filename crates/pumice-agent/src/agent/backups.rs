@@ -55,33 +55,44 @@ impl Agent {
             .filter(|index| self.flows[*index].has_session);
         // Anyone can give an outside acceptor a half-open flow, and a backup is longer than a query.
         let index = index.filter(|&index| !self.is_peer_unproven(index));
-        let reason = match index {
-            Some(index) => {
-                self.record_gateway_heard(arrival, index, Evidence::None);
-                let flow = &self.flows[index];
-                if let Some(backup) = flow.backup.get_intact(session_id) {
-                    self.counters.answer_count += 1;
-                    self.io.link.push_answer(arrival.sender, backup);
-                    self.io.link.add_trace(flow.token, false);
-                    // The backup lets an aborted flow's RST pass. A denial of the peer's segment would
-                    // come a round trip later, when the gateway may have evicted the session.
-                    if !flow.is_aborted() || !self.endpoint_id.is_inside() {
-                        return Ok(());
-                    }
-                    DenyReason::Unknown
-                } else {
-                    DenyReason::Damaged
-                }
-            }
+        let Some(index) = index else {
             // A denial is longer than the query, and anyone can query an outside endpoint.
-            None if !self.endpoint_id.is_inside() => return Err(DropReason::Unexpected),
-            None => self.get_deny_reason(session_id),
+            if !self.endpoint_id.is_inside() {
+                return Err(DropReason::Unexpected);
+            }
+            let reason = self.get_deny_reason(session_id);
+            self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);
+            return Ok(());
         };
-        self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);
-        if let Some(index) = index {
-            self.io.link.add_trace(self.flows[index].token, false);
+        self.record_gateway_heard(arrival, index, Evidence::None);
+        if let Some(backup) = self.flows[index].backup.get_intact(session_id) {
+            self.counters.answer_count += 1;
+            self.io.link.push_answer(arrival.sender, backup);
+        } else {
+            let reason = DenyReason::Damaged;
+            self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);
         }
+        self.io.link.add_trace(self.flows[index].token, false);
+        self.deny_if_aborted(arrival, index);
         Ok(())
+    }
+
+    /// Follows an answer about the backup of the flow at `index`, which lets an aborted flow's RST pass.
+    /// A denial of the peer's segment would come a round trip later, when the gateway may have evicted
+    /// the session.
+    #[inline]
+    pub(super) fn deny_if_aborted(&mut self, arrival: &Arrival, index: u32) {
+        let flow = &self.flows[index];
+        if flow.is_aborted() && self.endpoint_id.is_inside() {
+            let (session_id, token) = (flow.session_id, flow.token);
+            self.deny_session(
+                arrival,
+                session_id,
+                EndpointId::OUTSIDE,
+                DenyReason::Unknown,
+            );
+            self.io.link.add_trace(token, false);
+        }
     }
 
     pub(super) fn handle_repair(

@@ -85,6 +85,7 @@ impl Agent {
         // The gateway caches only what the holder has, and then releases the device's segments.
         let backup = flow.backup.as_backup();
         (self.io.link).push_frame(arrival.sender, &Frame::Backup { backup });
+        self.deny_if_aborted(arrival, index);
         if self.follow_migration(arrival, index) {
             self.repeat_segment(arrival.now, index);
         }

@@ -13,6 +13,16 @@ use super::peers::MAX_REPORT_COUNT;
 use crate::snapshot::KeyAgreement;
 use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret};
 
+/// TCP's maximum segment lifetime (RFC 9293, 3.4.2), after which no copy of a report arrives.
+const MAX_REPORT_DELAY: Duration = Duration::from_secs(120);
+
+/// The highest uptime that a process has reported, and when it first did.
+#[derive(Clone, Copy)]
+struct LatestUptime {
+    uptime_millis: u64,
+    arrived_at: Instant,
+}
+
 struct ReceivedReport {
     report: KeyReport,
     peer: PeerKeys,
@@ -47,6 +57,8 @@ pub(super) struct KeyReports {
     last_disagreement_at: Instant,
     /// The latest report of each peer, by data address.
     received: BTreeMap<SocketAddr, ReceivedReport>,
+    /// By process id. It outlasts `received`, so that a late copy does not revive a dead peer's keys.
+    latest_uptimes: BTreeMap<u64, LatestUptime>,
     /// This gateway's report, which goes with each `PeerStatus`. So a gateway with a wrong key
     /// learns of that before it has caught up.
     pub encoded_report: Vec<u8>,
@@ -68,6 +80,7 @@ impl KeyReports {
             start_time: now,
             last_disagreement_at: now,
             received: BTreeMap::new(),
+            latest_uptimes: BTreeMap::new(),
             encoded_report: Vec::new(),
             may_see_old_backups: true,
             arbiter: KeyArbiter::new(now, create_key_set(keys)),
@@ -76,6 +89,24 @@ impl KeyReports {
                 foreign_key_ids: BTreeSet::new(),
             },
         }
+    }
+
+    /// Returns when `report` first arrived, or `None` if its process has sent a later one.
+    fn record_arrival(&mut self, now: Instant, report: &KeyReport) -> Option<Instant> {
+        let uptimes = &mut self.latest_uptimes;
+        match uptimes.get(&report.process_id) {
+            Some(latest) if report.uptime_millis <= latest.uptime_millis => {
+                return (report.uptime_millis == latest.uptime_millis).then_some(latest.arrived_at);
+            }
+            None if uptimes.len() >= MAX_REPORT_COUNT => return Some(now),
+            _ => {}
+        }
+        let latest = LatestUptime {
+            uptime_millis: report.uptime_millis,
+            arrived_at: now,
+        };
+        uptimes.insert(report.process_id, latest);
+        Some(now)
     }
 
     fn get_sealing_key_id(&self) -> KeyId {
@@ -153,6 +184,11 @@ impl Controller {
             })
     }
 
+    /// Differs for each start of this gateway.
+    pub(super) fn get_process_id(&self) -> u64 {
+        self.seed_hasher.hash(&self.config.data_address)
+    }
+
     fn are_keys_confirmed(&self) -> bool {
         self.get_key_conflict().is_none() && !self.catch_up.is_waiting()
     }
@@ -164,6 +200,7 @@ impl Controller {
         let settled_at = self.key_reports.last_disagreement_at + self.get_lease_duration();
         let mut report = KeyReport {
             data_address: self.config.data_address,
+            process_id: self.get_process_id(),
             uptime_millis: (now - self.key_reports.start_time).as_millis() as u64,
             sealing_key_id,
             keys: (keys.iter_fingerprints().rev().take(MAX_REPORTED_KEYS)).collect(),
@@ -222,6 +259,12 @@ impl Controller {
         mut body: &[u8],
     ) -> Result<(), DropReason> {
         let report = KeyReport::read(&mut body)?;
+        let Some(expires_at) = (self.key_reports.record_arrival(now, &report))
+            .map(|arrived_at| arrived_at + self.get_lease_duration())
+            .filter(|&expires_at| now < expires_at)
+        else {
+            return Ok(());
+        };
         if report.sealing_key_id != self.key_reports.get_sealing_key_id() {
             self.key_reports.last_disagreement_at = now;
         }
@@ -251,7 +294,7 @@ impl Controller {
                 is_older,
             },
             report,
-            expires_at: now + self.get_lease_duration(),
+            expires_at,
         };
         self.key_reports.received.insert(address, received);
         // Only the timer ends a conflict. Each change of state sends reports, so gateways with
@@ -277,6 +320,7 @@ impl Controller {
     fn evaluate_keys(&mut self, now: Instant, was_confirmed: bool) {
         let reports = &mut self.key_reports;
         (reports.received).retain(|_, received| now < received.expires_at);
+        (reports.latest_uptimes).retain(|_, latest| now - latest.arrived_at < MAX_REPORT_DELAY);
         let peers = Vec::from_iter(reports.received.values().map(|received| &received.peer));
         let endpoints = (self.registry.entries.values())
             .filter(|entry| entry.endpoint.is_leased(now))

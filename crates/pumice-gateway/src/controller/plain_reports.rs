@@ -46,7 +46,7 @@ impl Controller {
         let Some(census) = &self.census else {
             return;
         };
-        let process_id = self.seed_hasher.hash(&self.config.data_address);
+        let process_id = self.get_process_id();
         let mut frames = vec![Frame::Census {
             process_id,
             digest: census.get_digest(),

@@ -134,6 +134,9 @@ impl<'a> Turn<'a> {
         }
         let interval = (timing.smoothed_round_trip.max(shared_delay) * 3).max(MIN_RETRY_INTERVAL);
         if recovery.phase != phase {
+            if self.state.scheduler.is_stalled(now, holder_id) {
+                return self.fail_recovery(id, Event::QueryTimedOut);
+            }
             if let Some(slot) =
                 (self.state.recoveries.get_mut(id)).and_then(|state| state.slot.replace(holder_id))
             {

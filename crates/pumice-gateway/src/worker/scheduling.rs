@@ -74,9 +74,13 @@ impl Turn<'_> {
             return Ok(false);
         }
         // A flood can replay the ids of ended sessions, so a denied session is never queued. It gets a
-        // query only while the window has a free slot.
+        // query only while the window has a free slot. If a silent holder frees none, the recovery fails
+        // at once, as for a holder without a lease.
         if state.recoveries.was_denied(holder_id, session_id) {
-            return Err(DropReason::RecoveryFull);
+            return match state.scheduler.is_stalled(now, holder_id) {
+                true => Ok(false),
+                false => Err(DropReason::RecoveryFull),
+            };
         }
         // An unbundled notice costs as much as three duplicates, so it saves CPU time only if it prevents
         // a move to a third gateway. Without one, only a duplicate draws `Queued`.

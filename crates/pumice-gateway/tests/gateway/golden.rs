@@ -153,6 +153,7 @@ fn every_frame_type_has_its_bytes() {
         }),
         encode_body(KeyReport {
             data_address: address,
+            process_id: 9,
             uptime_millis: 1,
             sealing_key_id: KeyId(2),
             keys: [key].into_iter().collect(),

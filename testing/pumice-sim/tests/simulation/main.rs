@@ -17,6 +17,7 @@ mod plain_resets;
 mod plain_services;
 mod plain_site;
 mod prompt_recovery;
+mod prompt_reset;
 mod readiness;
 mod regressions;
 mod seeds;
