@@ -92,3 +92,6 @@ A model that wrote none of the three changes read them.
 The wait of `a222ce3` cannot pass vacuously. The third field of `ss -Htn` is Send-Q, the old flow is the backend's only connection, and an empty output times out. The kill, both restarts
 and the final exchange are unchanged. The old flow is now always idle when its tuple is reused, which is the case that the test names. **Verdict: with `bdb40e8` the test is as strict as the original.**
 It does not cover a retransmission at that moment, and never did so reliably.
+
+With [NAT traversal](nat.md), a restarted client agent probes its flows, and may do so before its first socket check. The old server then answered and was rightly reset, but before the stale write: 15 of 200 runs failed, each after such a probe.
+Checking every socket before the first probe would lengthen a restart, and would lose a useful reset. So the test now drops that probe at the server's host, and changes no assertion.

@@ -285,7 +285,7 @@ fn tuple_is_held_until_the_kernel_has_no_socket_on_it() {
 
 #[test]
 fn new_socket_on_an_old_tuple_gets_a_new_session() {
-    let Some(network) = Network::start(&["ss"]) else {
+    let Some(network) = Network::start(&["nft", "ss"]) else {
         return;
     };
     let [mut client_agent, _agent] = network.start_agents();
@@ -317,9 +317,19 @@ fn new_socket_on_an_old_tuple_gets_a_new_session() {
     wait_until("the old socket is gone", || {
         network.client.run("ss -Htn").is_empty()
     });
+    // The restarted agent may probe the old flow, and would reset it if the server answered.
+    let old_port = old_server.peer_addr().unwrap().port();
+    for command in [
+        "add table ip loss",
+        "add chain ip loss input { type filter hook input priority 0 ; }",
+        &format!("add rule ip loss input tcp sport {old_port} tcp flags == ack drop"),
+    ] {
+        network.backend.run(&format!("nft {command}"));
+    }
     client_agent.restart(&network.client);
     let (client, server) = connect();
     client_agent.restart(&network.client);
+    network.backend.run("nft delete table ip loss");
     old_server.write_all(b"stale").unwrap();
     assert_reset(&old_server);
     exchange_messages(&server, &client);
