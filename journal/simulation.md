@@ -212,6 +212,8 @@ Two verdicts are wrong under the documented assumptions. The checks are unchange
 | 4006065064 | A client aborted its flows at 3.11 s, as its only gateway was isolated. Heartbeats to the two new gateways were delayed by up to 2 s: they first accepted the client at 5.34 s and the backend at 5.56 s, and the deadline was 5.11 s. The rule for a delayed first heartbeat counts only sends that reach the simulated network, and a host drops those to an isolated gateway itself. |
 
 400,000 seeds from 4,007,000,000 at `7eb20fd` had one late recovery (4007114446, by 0.1 s) and two P1 failures, both [a lost proof that was never repeated](nat.md#segments-that-overtake-their-proof).
+With these fixes, one of 300,000 seeds from 4,010,000,000 failed, and not by a reset. In 4010135439 a server could reach only one of two gateways. It diverted every second SYN-ACK to the gateway that had *not* delivered the SYN, and the client alternated
+in step, so all went to the wrong one and `connect` timed out. The diverted ones now visit every gateway, which no order of SYNs can defeat. Another period would only move the resonance to another number of gateways.
 
 ## Open
 

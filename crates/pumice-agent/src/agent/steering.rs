@@ -3,6 +3,7 @@
 use pumice_wire::{DatagramFlags, Horizon, Instant};
 
 use super::{Agent, Arrival};
+use crate::discovery::GatewayKey;
 use crate::failover::{Evidence, WaitReason};
 use crate::flow::Phase;
 use crate::link::Target;
@@ -87,7 +88,13 @@ impl Agent {
             return None;
         }
         let gateways = &self.hosts[flow.host_index as usize].gateways;
-        let key = gateways.select_any(flow.flow_key, flow.gateway, count / 2);
+        // A SYN-ACK is not copied but diverted, so its turns include the gateway that delivered the SYN.
+        // Otherwise an opener that alternates in step would never get one through that gateway.
+        let skipped_key = match flow.phase {
+            Phase::Accepting { .. } => GatewayKey::NONE,
+            _ => flow.gateway,
+        };
+        let key = gateways.select_any(flow.flow_key, skipped_key, count / 2);
         (gateways.get_target(key, flow.flow_key)).filter(|_| key != flow.gateway)
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pumice_agent::FlowError;
 use pumice_gateway::Secret;
-use pumice_sim::{FilterAction, NatKind, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{FilterAction, NatKind, ProcessId, RuleId, SECOND, SERVER, SERVICE, TestCluster};
 use pumice_wire::{Frame, Horizon, KeyId, ResetCause};
 
 use crate::fixtures::*;
@@ -184,5 +184,31 @@ fn segments_that_overtake_a_proof_cause_no_further_proof() {
     assert_eq!(proof_count, 1);
     for end in [connection.opener, connection.acceptor] {
         assert!(cluster.get_flow(end).received.len() >= 120_000);
+    }
+}
+
+#[test]
+fn acceptor_tries_each_gateway_while_its_opener_alternates_between_two() {
+    for seed in 0..8 {
+        let (mut cluster, gateways) = create_large_cluster::<2>(seed);
+        let server = cluster.add_server();
+        let client = cluster.add_client(1);
+        cluster.wait_until_ready();
+        cluster.run_for(SECOND);
+        // The first six SYN-ACKs are lost on every path, and the later ones on the way to one gateway.
+        let source = cluster.get_address(server);
+        let cut_address = cluster.get_address(gateways[seed as usize % 2]);
+        let mut accept_count = 0;
+        cluster.network.add_rule(move |datagram| {
+            let is_accept = datagram.source == source
+                && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Accept { .. }));
+            accept_count += usize::from(is_accept);
+            match is_accept && (accept_count <= 6 || datagram.destination == cut_address) {
+                true => FilterAction::Drop,
+                false => FilterAction::Pass,
+            }
+        });
+        cluster.connect(client, SERVER);
+        assert!(count_opens(&cluster) <= 10, "seed {seed}");
     }
 }
