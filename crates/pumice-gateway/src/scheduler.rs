@@ -238,6 +238,12 @@ impl<T> Scheduler<T> {
         self.schedule_holder(now, holder_id);
     }
 
+    /// Counts a SYN to an inside endpoint, until [`Self::release_syn_slot`].
+    pub fn acquire_syn_slot(&mut self, now: Instant, holder_id: EndpointId) {
+        self.get_holder(holder_id).in_flight_syn_count += 1;
+        self.acquire_slot(now, holder_id);
+    }
+
     /// Releases the slot of a SYN that was sent at `sent_at`, and returns when the next may follow.
     pub fn release_syn_slot(
         &mut self,
@@ -245,7 +251,9 @@ impl<T> Scheduler<T> {
         holder_id: EndpointId,
         sent_at: Instant,
     ) -> Instant {
-        let next_syn_at = self.get_holder(holder_id).pause_syns(now, now - sent_at);
+        let holder = self.get_holder(holder_id);
+        holder.in_flight_syn_count -= 1;
+        let next_syn_at = holder.pause_syns(now, now - sent_at);
         self.release_slot(now, holder_id);
         next_syn_at
     }

@@ -16,7 +16,8 @@ pub(crate) const QUEUED_NOTICE_DELAY: Duration = Duration::from_millis(200);
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A holder's shortest round trip is that of the last one or two periods, so a longer route is adopted.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
-/// However small its window, a holder may have this many queries unanswered.
+/// However small its window, and however many SYNs fill it, a holder may have this many queries
+/// unanswered. A SYN whose answer is lost keeps its slot for all of P4's 2 s.
 const MIN_QUERY_WINDOW: u32 = 2;
 
 /// A queued request.
@@ -81,6 +82,8 @@ pub(super) struct Holder<T> {
     pub queues: [Queue<T>; 4],
     pub window: Window,
     pub in_flight_count: u32,
+    /// The part of `in_flight_count` that is SYNs.
+    pub in_flight_syn_count: u32,
     pub timing: HolderTiming,
     pub timer_at: Instant,
     next_syn_at: Instant,
@@ -96,6 +99,7 @@ impl<T> Holder<T> {
             }),
             window: Window::new(initial_window),
             in_flight_count: 0,
+            in_flight_syn_count: 0,
             timing: HolderTiming::default(),
             timer_at: Instant::MAX,
             next_syn_at: Instant::ZERO,
@@ -108,7 +112,7 @@ impl<T> Holder<T> {
             Class::Idle => u32::MAX,
             Class::Syn if now < self.next_syn_at => 0,
             Class::Syn => self.window.get_size(),
-            _ => self.window.get_size().max(MIN_QUERY_WINDOW),
+            _ => (self.window.get_size()).max(MIN_QUERY_WINDOW + self.in_flight_syn_count),
         };
         size.saturating_sub(self.in_flight_count)
     }

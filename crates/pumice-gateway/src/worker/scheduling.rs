@@ -217,7 +217,7 @@ impl Turn<'_> {
         if acceptor_id.is_inside()
             && (state.admission).insert_sent(self.now, session.session_id, acceptor_id)
         {
-            state.scheduler.acquire_slot(self.now, acceptor_id);
+            state.scheduler.acquire_syn_slot(self.now, acceptor_id);
         }
         Ok(())
     }

@@ -212,3 +212,23 @@ fn acceptor_tries_each_gateway_while_its_opener_alternates_between_two() {
         assert!(count_opens(&cluster) <= 10, "seed {seed}");
     }
 }
+
+#[test]
+fn syns_with_lost_answers_do_not_delay_a_query() {
+    let (mut cluster, [gateway]) = create_large_cluster(0);
+    let connection = open_inbound_flow(&mut cluster);
+    cluster.run_for(SECOND);
+    let outage = cluster.cut_link(connection.acceptor.process, gateway);
+    // More SYNs than the holder's initial window of 64.
+    for _ in 0..70 {
+        cluster.start_connect(connection.opener.process, 0, SERVICE);
+    }
+    cluster.run_for(SECOND / 100);
+    cluster.network.remove_rule(outage);
+    (cluster.network).add_filter(FilterAction::Drop, |datagram| {
+        (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Accept { .. }))
+    });
+    clear_caches(&mut cluster, gateway);
+    let delay = transfer_all(&mut cluster, vec![(connection.opener, connection.acceptor)]);
+    assert!(delay < SECOND / 10, "{delay}");
+}
