@@ -52,6 +52,8 @@ pub(crate) struct Observation {
     pub has_progress: bool,
     /// It carries data, a SYN or a FIN, and so will be acknowledged.
     pub has_content: bool,
+    /// It is a SYN or a SYN-ACK.
+    pub is_syn: bool,
     /// The peer repeats itself, so its last answer may have been lost.
     pub is_duplicate: bool,
     /// The time since the previous segment.
@@ -361,6 +363,7 @@ impl SequenceTracker {
         let observation = Observation {
             has_progress,
             has_content: end != header.sequence,
+            is_syn,
             is_duplicate,
             idle_time,
         };
@@ -421,7 +424,7 @@ impl SequenceTracker {
     }
 
     /// A repetition of the last ACK.
-    fn build_ack(&self) -> SegmentHeader {
+    pub fn build_ack(&self) -> SegmentHeader {
         SegmentHeader {
             sequence: self.send_next,
             acknowledgment: self.last_acknowledgment,

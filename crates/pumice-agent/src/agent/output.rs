@@ -88,6 +88,31 @@ impl Agent {
         }
         let copy_target = self.route_copy(index, target, length == 0 || !was_waiting);
         let flow = &self.flows[index];
+        // A migrated device attaches no backup: the gateway would skip its query, and not detect that the
+        // holder lacks the new address.
+        let is_attached = self.config.attach_backup
+            && (!flow.is_opener || flow.address_counter == AddressCounter::INITIAL)
+            && expects_reply
+            && (flow.resend_timer.timeout_count > 0
+                || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
+        let is_reply_required = expects_reply && !flow.sequences.is_probe_optional();
+        for target in (copy_target.or(alternative).into_iter()).chain([target]) {
+            self.push_packet(index, target, header, payload, is_attached);
+        }
+        (self.io.link).add_trace(self.flows[index].token, is_reply_required);
+    }
+
+    /// Writes a segment of the flow at `index` to `target`, after the flow's backup if `is_attached`.
+    #[inline]
+    pub(super) fn push_packet(
+        &mut self,
+        index: u32,
+        target: Target,
+        header: &SegmentHeader,
+        payload: [&[u8]; 2],
+        is_attached: bool,
+    ) {
+        let (flow, may_have_nat) = (&self.flows[index], self.may_have_nat(index));
         let packet = PacketBuilder {
             tuple: flow.tuple,
             session: Some(SessionOption {
@@ -97,31 +122,19 @@ impl Agent {
             header,
             payload,
         };
-        // A migrated device attaches no backup: the gateway would skip its query, and not detect that the
-        // holder lacks the new address.
-        let is_attached = self.config.attach_backup
-            && (!flow.is_opener || flow.address_counter == AddressCounter::INITIAL)
-            && expects_reply
-            && (flow.resend_timer.timeout_count > 0
-                || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
         let backup = is_attached.then(|| flow.backup.get_intact(flow.session_id));
-        let may_have_nat = self.may_have_nat(index);
-        for target in (copy_target.or(alternative).into_iter()).chain([target]) {
-            let (link, length) = (&mut self.io.link, packet.get_length());
-            let bytes = match backup.flatten() {
-                Some(backup) => link.allocate_packet_with_backup(target, length, backup),
-                None => link.allocate_packet(target, length),
-            };
-            packet.write(bytes);
-            if may_have_nat {
-                set_nat_mark(bytes, flow.tuple.source.ip.is_ipv4());
-            }
-            if flow.address_counter != AddressCounter::INITIAL {
-                (flow.address_counter).write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
-            }
+        let (link, length) = (&mut self.io.link, packet.get_length());
+        let bytes = match backup.flatten() {
+            Some(backup) => link.allocate_packet_with_backup(target, length, backup),
+            None => link.allocate_packet(target, length),
+        };
+        packet.write(bytes);
+        if may_have_nat {
+            set_nat_mark(bytes, flow.tuple.source.ip.is_ipv4());
         }
-        let is_reply_required = expects_reply && !flow.sequences.is_probe_optional();
-        self.io.link.add_trace(flow.token, is_reply_required);
+        if flow.address_counter != AddressCounter::INITIAL {
+            (flow.address_counter).write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
+        }
     }
 
     /// Sends a SYN or a SYN-ACK, with its MSS clamped to the path.

@@ -270,6 +270,14 @@ impl Agent {
             let host_index = flow.host_index;
             self.handle_stale_list(arrival, host_index, !is_listed && !is_sender_unproven);
         }
+        // Every listed gateway may be dead, and a new list may take longer than P4 allows. The ACK is no
+        // longer than the duplicate, whose sender already knows the session. A first SYN-ACK can look like
+        // a duplicate, and has no ACK to repeat.
+        let is_ack_lost = observation.is_duplicate && !observation.is_syn;
+        if is_ack_lost && !is_listed && !is_sender_unproven && !self.endpoint_id.is_inside() {
+            let header = self.flows[index].sequences.build_ack();
+            self.push_packet(index, arrival.sender, &header, [&[], &[]], false);
+        }
         if is_reply_lost {
             self.request_resend(index);
         }

@@ -232,3 +232,28 @@ fn syns_with_lost_answers_do_not_delay_a_query() {
     let delay = transfer_all(&mut cluster, vec![(connection.opener, connection.acceptor)]);
     assert!(delay < SECOND / 10, "{delay}");
 }
+
+#[test]
+fn device_acknowledges_through_an_unlisted_gateway() {
+    for seed in 0..20 {
+        let (mut cluster, [first]) = create_large_cluster(seed);
+        let connection = open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        let device = cluster.get_address(connection.opener.process);
+        (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.destination == device
+                && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::List { .. }))
+        });
+        let [second] = cluster.add_gateways();
+        cluster.run_for(3 * SECOND);
+        cluster.kill(first);
+        transfer_all(&mut cluster, vec![(connection.acceptor, connection.opener)]);
+        cluster.network.sent.clear();
+        let link = [second, connection.acceptor.process].map(|id| cluster.get_address(id));
+        cluster.run_for(SECOND);
+        let ack_count = count_frames(&cluster, |datagram, frame| {
+            [datagram.source, datagram.destination] == link && matches!(frame, Frame::Packet { .. })
+        });
+        assert!(ack_count > 0, "seed {seed}");
+    }
+}
