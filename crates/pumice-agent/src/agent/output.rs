@@ -89,11 +89,12 @@ impl Agent {
         let copy_target = self.route_copy(index, target, length == 0 || !was_waiting);
         let flow = &self.flows[index];
         // A migrated device attaches no backup: the gateway would skip its query, and not detect that the
-        // holder lacks the new address.
+        // holder lacks the new address. Nor does a flow that has backed off: a gateway can evict the session
+        // before a segment's denial returns, but always passes on that of a query.
         let is_attached = self.config.attach_backup
             && (!flow.is_opener || flow.address_counter == AddressCounter::INITIAL)
             && expects_reply
-            && (flow.resend_timer.timeout_count > 0
+            && (flow.resend_timer.is_early_resend(now)
                 || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
         let is_reply_required = expects_reply && !flow.sequences.is_probe_optional();
         for target in (copy_target.or(alternative).into_iter()).chain([target]) {

@@ -137,6 +137,12 @@ impl ResendTimer {
         u32::try_from((time - self.wait_start).as_millis()).unwrap_or(u32::MAX)
     }
 
+    /// Whether a segment at `now` follows a timeout, and another resend can still meet P4 after it.
+    #[inline]
+    pub fn is_early_resend(&self, now: Instant) -> bool {
+        self.timeout_count > 0 && now - self.wait_start < MAX_EARLY_SILENCE
+    }
+
     /// Whether the flow may leave a failed gateway before its deadline. A first move needs no token.
     pub fn may_expedite(&self) -> bool {
         let is_deferred = self.reason == WaitReason::Budget && self.timeout_count > 0;

@@ -1,5 +1,6 @@
 //! Overlapping faults under which a recovery or a reset was once late.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_agent::FlowError;
@@ -21,6 +22,12 @@ fn isolate_host(cluster: &mut TestCluster, process: ProcessId) -> RuleId {
     let ip = cluster.get_address(process).ip();
     (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
         [datagram.source.ip(), datagram.destination.ip()].contains(&ip)
+    })
+}
+
+fn count_packets_to(cluster: &TestCluster, destination: SocketAddr) -> usize {
+    count_frames(cluster, |datagram, frame| {
+        datagram.destination == destination && matches!(frame, Frame::Packet { .. })
     })
 }
 
@@ -256,4 +263,30 @@ fn device_acknowledges_through_an_unlisted_gateway() {
         });
         assert!(ack_count > 0, "seed {seed}");
     }
+}
+
+#[test]
+fn late_resend_with_an_attached_backup_gets_its_reset_from_a_full_cache() {
+    let (mut cluster, [gateway]) = create_large_cluster(0);
+    cluster.agent_config.attach_backup = true;
+    cluster.network.latency = 5000;
+    let connection = open_inbound_flow(&mut cluster);
+    let outage = isolate_host(&mut cluster, connection.opener.process);
+    cluster.update_flow(connection.acceptor, |stack, flow, now| {
+        stack.abort(now, flow)
+    });
+    cluster.run_for(30 * SECOND);
+    cluster.send(connection.opener, b"request");
+    cluster.run_for(5 * SECOND);
+    let gateway = cluster.restart_gateway(gateway);
+    cluster.run_for(2 * SECOND);
+    cluster.network.remove_rule(outage);
+    cluster.network.sent.clear();
+    cluster.wait_until(|cluster| count_packets_to(cluster, cluster.get_address(gateway)) > 0);
+    // Each entry is evicted before the holder's answer returns.
+    for _ in 0..200 {
+        cluster.run_for(SECOND / 1000);
+        clear_caches(&mut cluster, gateway);
+    }
+    assert!(cluster.get_flow(connection.opener).error.is_some());
 }
