@@ -199,6 +199,8 @@ impl Agent {
             if !self.resend_budget.is_full() && !was_deferred {
                 self.resume_deferred_flows(arrival.now, 1 + u8::from(was_late));
             }
+        } else {
+            (flow.resend_timer).handle_peer_segment(arrival.now, observation.idle_time);
         }
         let flow = &self.flows[index];
         let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);

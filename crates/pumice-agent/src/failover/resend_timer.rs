@@ -252,6 +252,14 @@ impl ResendTimer {
         }
     }
 
+    /// Restarts the backoff if a segment of the peer ends a long `idle_time` but answers nothing.
+    #[inline]
+    pub fn handle_peer_segment(&mut self, now: Instant, idle_time: Duration) {
+        if self.timeout_count > 0 && self.may_expedite() && idle_time >= MAX_EARLY_SILENCE {
+            self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
+        }
+    }
+
     /// Restarts the backoff at the first `Unreachable`, and at each from a gateway that `is_starting` and so
     /// serves the flow a moment later. Returns whether this is the first, or the first since `Queued`.
     pub fn handle_unreachable(&mut self, now: Instant, is_starting: bool) -> bool {

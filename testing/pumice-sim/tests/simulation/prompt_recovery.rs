@@ -290,3 +290,23 @@ fn late_resend_with_an_attached_backup_gets_its_reset_from_a_full_cache() {
     }
     assert!(cluster.get_flow(connection.opener).error.is_some());
 }
+
+#[test]
+fn segment_of_the_peer_ends_a_long_backoff() {
+    let (mut cluster, [gateway]) = create_large_cluster(0);
+    let connection = open_inbound_flow(&mut cluster);
+    let link = [gateway, connection.opener.process].map(|id| cluster.get_address(id));
+    let outage = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        [datagram.source, datagram.destination] == link
+    });
+    cluster.send(connection.acceptor, b"request");
+    cluster.run_for(30 * SECOND);
+    let sent_count = count_packets_to(&cluster, link[1]);
+    cluster.wait_until(|cluster| count_packets_to(cluster, link[1]) > sent_count);
+    cluster.run_for(SECOND / 100);
+    cluster.network.remove_rule(outage);
+    cluster.send(connection.opener, b"message");
+    let delay = cluster
+        .wait_until(|cluster| (cluster.get_flow(connection.opener).received).ends_with(b"request"));
+    assert!(delay < SECOND / 2, "{delay}");
+}
