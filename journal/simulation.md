@@ -215,14 +215,45 @@ Two verdicts are wrong under the documented assumptions. The checks are unchange
 With these fixes, one of 300,000 seeds from 4,010,000,000 failed, and not by a reset. In 4010135439 a server could reach only one of two gateways. It diverted every second SYN-ACK to the gateway that had *not* delivered the SYN, and the client alternated
 in step, so all went to the wrong one and `connect` timed out. The diverted ones now visit every gateway, which no order of SYNs can defeat. Another period would only move the resonance to another number of gateways.
 
+## Late recoveries
+
+600,000 seeds from 80,000,000 at `7eb20fd` had six failures: four late recoveries, a late reset and an unanswered `connect`. With the open seeds, the late recoveries were of four kinds.
+The fixes have tests in `prompt_recovery.rs`, each of which fails without its fix.
+
+| seeds | cause | fix | rejected |
+|---|---|---|---|
+| 55162571, 55040575, 80052863, 80485959 | A device knew only dead gateways. It received segments through an unlisted one, and sent its ACKs to the dead ones. Its peer needed a further resend after the device had a new list. | An outside endpoint also acknowledges a duplicate through the unlisted gateway that delivered it. That ACK has no data, and its receiver already knows the session. | Doing so for new content too, which needs a reply address for each flow until TCP answers. |
+| 60413817 | SYNs whose answers were lost held every slot of a shrunken window for 2 s. In the scripted case a recovery took 2.03 s. | The two queries that a holder may always have unanswered no longer count its SYNs. | A shorter hold for SYNs, which would send more of them to a slow backend. |
+| 60593506, 80322567 | A backed-off resend carried its backup, so the gateway sent no query. A cache of one entry had lost the session when the holder's denial returned, and the next resend came over 1 s later. | After 1 s of waiting, a flow attaches no backup. A query's denial needs no cache entry. | Ignoring attachments at a full cache, where they gain most. |
+| 80091297 | After an outage, a flow heard an ACK that acknowledged nothing, and kept its interval of 1.3 s. Its next resend went to a dead gateway. | A segment of the peer after 1 s of silence brings the next resend to within 250 ms. | |
+
+The fixes were swept and modelled together, in one run of each model. They change the 72 [simulated storms](../docs/performance.md#simulated-storms) no more than unrelated edits do. In the lasting overloads, two tails are shorter and completed connections differ by under 0.4%.
+
+| | before | after |
+|---|---|---|
+| mean of the storms' p99 and longest stalls, in floors | 1.40 and 1.88 | 1.40 and 1.87 |
+| mean packets a flow | 9.15 | 9.13 |
+| storms above a stall target | 10 | 11: one p99 rose from 1.86 to 2.02 |
+| longest stall with overloaded backends, and links | 13.2 and 6.7 s | 5.4 and 3.7 s |
+
+Two wrong guesses:
+
+- **Every duplicate has an ACK to repeat.** A first SYN-ACK looks old for half of all sequence numbers, since the opener has acknowledged nothing yet. The first version answered it with an ACK of 0, which drew an RST in six seeds of a sweep that was stopped early.
+  The 2,000 quick seeds and every scripted test had passed. SYN-ACKs are now excluded, and three of those seeds are regression seeds.
+- **Every uncongested gateway should give up on a silent holder after 1 s,** and not only one that can relay. A sender ignores an `Unreachable` that follows `Queued` within a horizon, so a busy host then left a gateway that was cut off from the holder after 2.5 to 2.7 s in place of 2.1 s. Not committed.
+
+Two seeds are outside the documented assumptions. The checks are unchanged.
+
+| seed | evidence |
+|---|---|
+| 4003053431 | The only gateway was cut off from the holder in both directions from 1.76 s, so it heard no heartbeat and its queries were lost. A second one was ready at 3.78 s, and the relay followed at 3.90 s. The rule for an unheard holder needs a redirect within the wait's 2 s, which ended at 3.86 s. The session's own lost query precedes the wait, because its first segment reached the gateway during a pause. |
+| 81276047 | Two processes of one identity started 0.28 s apart, and half of all heartbeats were lost. One gateway served the old process until 1.85 s without hearing the new one, and told it to raise its counter. Another had dated the new one only to within 0.6 s, so the counters decided, and the old one won. Of two that start within a lease, either may win. The generator allows such starts, because without a clock step it takes the counters to be in order. |
+
 ## Open
 
 | seeds | late by | cause |
 |---|---|---|
 | 4001082828 | 1.5 s (P5), at `165dea2` | [A wrong verdict, not yet changed](#late-resets): a replayed answer to a window probe. |
-| 55162571 | 0.5 s (P4) | A new device knows only dead gateways, and sends its last ACK to one. The backend spends two of its four resends on dead gateways too. |
-| 4003053431 | 0.04 s (P4) | The gateway is cut off from the holder, and its only peer joins 1.4 s later. It relays only after the horizon. |
-| 55040575 | 0.5 s (P4) | Two gateways are isolated in turn, under 50% loss. Not traced further. |
-| 60413817 | 0.06 s (P4) | A query waits 2 s at a gateway, and leaves together with a SYN. The likely cause is a shrunken window whose slot is held by a SYN with a lost answer. |
-| 60593506 | 0.15 s (P4) | Not traced. |
 | 4006065064 | 0.8 s (P5) | [A wrong verdict, not yet changed](#late-resets): the survivors had not heard either end. |
+| 4003053431 | 0.04 s (P4) | [Outside the assumptions](#late-recoveries): the only gateway did not hear the holder. |
+| 81276047 | P1 | [Outside the assumptions](#late-recoveries): two processes of one identity started within a lease, and the older one won. |
