@@ -103,12 +103,17 @@ impl Controller {
                 .iter()
                 .any(|peer| peer.control_address == address)
             {
-                let token = self.seed_hasher.hash(&address);
+                let token = self.compute_check_token(address);
                 let route = create_single_route(address, Some(&self.policy.peer_signer));
                 self.outbox
                     .push_frame(&route, &Frame::SecretCheck { token });
             }
         }
+    }
+
+    /// It changes with the secret, so that a late rejection of an earlier one does not count.
+    fn compute_check_token(&self, address: SocketAddr) -> u64 {
+        (self.seed_hasher).hash(&(address, self.policy.secrets[0].fingerprint))
     }
 
     /// Answers a `SecretCheck` whose tag does not verify.
@@ -131,8 +136,9 @@ impl Controller {
         token: u64,
         has_endpoints: bool,
     ) -> Result<(), DropReason> {
+        let expected_token = self.compute_check_token(source);
         let rejection = (self.configured_peers.0.get_mut(&source))
-            .filter(|_| token == self.seed_hasher.hash(&source))
+            .filter(|_| token == expected_token)
             .ok_or(DropReason::Unauthenticated)?;
         *rejection = Some(has_endpoints);
         self.update_state(now);

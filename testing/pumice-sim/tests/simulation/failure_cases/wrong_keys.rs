@@ -263,6 +263,38 @@ fn gateway_of_another_cluster_is_unready_until_it_has_the_key_file() {
 }
 
 #[test]
+fn late_rejection_of_the_old_secret_does_not_count_against_the_new_one() {
+    let mut cluster = TestCluster::new();
+    let [peer] = cluster.add_gateways();
+    let peer_address = cluster.get_gateway(peer).unwrap().get_addresses()[1];
+    let keys = std::mem::replace(&mut cluster.settings.keys, ClusterKeys::from_seed([9; 32]));
+    let [rebuilt] = cluster.add_gateways();
+    cluster.update_gateway(rebuilt, |gateway, now| {
+        gateway.controller.set_peers(now, []);
+        gateway.controller.set_configured_peers(&[peer_address]);
+    });
+    cluster.run_for(10 * SECOND);
+    let cause = UnreadyCause::OtherClusterSecret(peer_address);
+    assert_eq!(get_cause(&cluster, rebuilt), Some(cause));
+    let (_, rejection) = (cluster.network.sent.iter().rev())
+        .find(|(_, datagram)| {
+            datagram.source == peer_address
+                && (datagram.iter_frames())
+                    .any(|frame| matches!(frame, Frame::SecretMismatch { .. }))
+        })
+        .cloned()
+        .unwrap();
+
+    cluster.kill(peer);
+    cluster.run_for(SECOND);
+    cluster.settings.keys = keys;
+    reload_gateway(&mut cluster, rebuilt);
+    cluster.inject(0, rejection);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(get_cause(&cluster, rebuilt), None);
+}
+
+#[test]
 fn device_leaves_its_cluster_for_its_seeds_new_one_only_after_its_own_has_gone() {
     let mut cluster = TestCluster::new();
     let [gateway, seed] = cluster.add_gateways();
