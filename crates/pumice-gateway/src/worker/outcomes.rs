@@ -71,7 +71,11 @@ impl<'a> Turn<'a> {
             return match self.find_translation(&session, sender, recovery.source.address) {
                 Ok(translation) => self.release_packets(id, &key, &translation),
                 Err(TranslationError::WrongSource) if session.is_device(sender) => {
-                    self.wait_for_proof(id, &recovery, &session)
+                    // No proof can move a record of another incarnation, so the holder's answer decides.
+                    match cached_receiver.is_some_and(|receiver| self.is_stale(receiver)) {
+                        true => self.wait_for_holder(id, &recovery, holder),
+                        false => self.wait_for_proof(id, &recovery, &session),
+                    }
                 }
                 Err(TranslationError::WrongSource) => {
                     let reason =

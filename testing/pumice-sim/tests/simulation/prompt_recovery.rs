@@ -310,3 +310,25 @@ fn segment_of_the_peer_ends_a_long_backoff() {
         .wait_until(|cluster| (cluster.get_flow(connection.opener).received).ends_with(b"request"));
     assert!(delay < SECOND / 2, "{delay}");
 }
+
+#[test]
+fn moved_device_of_a_replaced_holder_is_reset_without_a_challenge() {
+    let (mut cluster, [gateway]) = create_cluster();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    cluster.kill(connection.acceptor.process);
+    cluster.restart_gateway(gateway);
+    cluster.wall_clock_millis -= 86_400_000;
+    cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    cluster.nats[0].clear_mappings();
+    cluster.network.sent.clear();
+    cluster.send(connection.opener, b"request");
+    assert_eq!(
+        cluster.wait_for_error(connection.opener),
+        FlowError::Reset(ResetCause::PeerDeparted)
+    );
+    let challenge_count = count_frames(&cluster, |_, frame| {
+        matches!(frame, Frame::AddressChallenge { .. })
+    });
+    assert_eq!(challenge_count, 0);
+}
