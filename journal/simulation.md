@@ -248,11 +248,19 @@ Two wrong guesses:
   The 2,000 quick seeds and every scripted test had passed. SYN-ACKs are now excluded, and three of those seeds are regression seeds.
 - **Every uncongested gateway should give up on a silent holder after 1 s,** and not only one that can relay. A sender ignores an `Unreachable` that follows `Queued` within a horizon, so a busy host then left a gateway that was cut off from the holder after 2.5 to 2.7 s in place of 2.1 s. Not committed.
 
-Two seeds are outside the documented assumptions. The checks are unchanged.
+At `348ccbb`, one of 600,000 seeds from 82,000,000 failed, and three of 300,000 with NATs from 4,080,000,000. All four fail at `7eb20fd` too. In 4080125175 and 4080091297 a gateway challenged a moved device for a record of a replaced holder,
+and dropped the proof, so the reset came up to 0.35 s late. It now asks the holder.
+
+In several of these seeds a flow found its survivor through a new list and not by a search, and so kept its backoff. I tried restarting the backoff whenever a flow is expedited. The restart is allowed once in a wait, and in a scripted
+outage of 20 s the change gained nothing, probably because an earlier change of the list had used it. Allowing more restarts needs the storm models, and was not tried.
+
+These seeds are outside the documented assumptions. The checks are unchanged.
 
 | seed | evidence |
 |---|---|
 | 4003053431 | The only gateway was cut off from the holder in both directions from 1.76 s, so it heard no heartbeat and its queries were lost. A second one was ready at 3.78 s, and the relay followed at 3.90 s. The rule for an unheard holder needs a redirect within the wait's 2 s, which ended at 3.86 s. The session's own lost query precedes the wait, because its first segment reached the gateway during a pause. |
+| 4080276055 | The recovery table had three entries, so only one could wait for its sender. A second device's challenge evicted the first one's held segment, and that flow had backed off. P4 assumes free space in the table, but the rule for a shrunken table covers only the datagram that overflows it. |
+| 82561266 | An ACK of new data was delayed by 2.9 s, and arrived after its backend had died. The device timed out exactly one `user_timeout` after it, as in [4001082828](#late-resets). |
 | 81276047 | Two processes of one identity started 0.28 s apart, and half of all heartbeats were lost. One gateway served the old process until 1.85 s without hearing the new one, and told it to raise its counter. Another had dated the new one only to within 0.6 s, so the counters decided, and the old one won. Of two that start within a lease, either may win. The generator allows such starts, because without a clock step it takes the counters to be in order. |
 
 ## Open
@@ -264,4 +272,6 @@ Two seeds are outside the documented assumptions. The checks are unchanged.
 | 4011467102 | 0.9 s (P6) | [A wrong verdict, not yet changed](#late-resets): a paused process read old segments late. |
 | 4006065064 | 0.8 s (P5) | [A wrong verdict, not yet changed](#late-resets): the survivors had not heard either end. |
 | 4003053431 | 0.04 s (P4) | [Outside the assumptions](#late-recoveries): the only gateway did not hear the holder. |
+| 4080276055 | 0.04 s (P4) | [Outside the assumptions](#late-recoveries): a recovery table of three entries evicted a held segment. |
+| 82561266 | 0.3 s (P5) | [Outside the assumptions](#late-recoveries): a dead backend's delayed ACK restarted `user_timeout`. |
 | 81276047 | P1 | [Outside the assumptions](#late-recoveries): two processes of one identity started within a lease, and the older one won. |
