@@ -204,12 +204,13 @@ The fixes have tests in `prompt_reset.rs`, each of which fails without its fix.
 
 I had taken the last kind for a fault of the cache. An eviction can still cost a denial, if the holder loses the flow within that one round trip. The sender's next resend then draws the reset.
 
-Three verdicts are wrong under the documented assumptions. The checks are unchanged.
+Four verdicts are wrong under the documented assumptions. The checks are unchanged.
 
 | seed | evidence |
 |---|---|
 | 4001082828 | The backend died at 3.5 s. At 13.18 s the device received a replayed ACK that opened the window, and so answered its probes. No TCP can tell that from a live peer, so it sent data and timed out at 24.9 s, one `user_timeout` later. The workload counts an ACK with a closed window as an answer, and not one that opens it. |
 | 4006065064 | A client aborted its flows at 3.11 s, as its only gateway was isolated. Heartbeats to the two new gateways were delayed by up to 2 s: they first accepted the client at 5.34 s and the backend at 5.56 s, and the deadline was 5.11 s. The rule for a delayed first heartbeat counts only sends that reach the simulated network, and a host drops those to an isolated gateway itself. |
+| 71177011 | Both gateways were paused from 1.36 s to 5.6 s, and the resets came 14 ms after that. The check took a third one for a survivor, which had another cluster's key file. |
 | 4011467102 (P6) | Gateways sent the session's last segment to the client's address at 2.16 s, before its departure at 2.43 s, and every copy arrived by 3.2 s. The next process at that address was paused, and read them at 5.4 s. The check takes that for their arrival, and its bound was 4.49 s. |
 
 400,000 seeds from 4,007,000,000 at `7eb20fd` had one late recovery (4007114446, by 0.1 s) and two P1 failures, both [a lost proof that was never repeated](nat.md#segments-that-overtake-their-proof).
@@ -220,6 +221,9 @@ in step, so all went to the wrong one and `connect` timed out. The diverted ones
 |---|---|
 | 500,000 from 70,000,000, with the fixes of `61b7db1` | 70121027 and 70207842 miss P4 by under 0.1 s, as they did before. |
 | 500,000 from 4,011,000,000, with that of `f1def95` too | The P6 verdict above, and 4011208887: a late copy of a dead peer's `SecretMismatch` arrived after the reload of the right key file, and kept a gateway without endpoints unready for good. The check's token now depends on the secret. |
+| 500,000 from 71,000,000, at the same commit | Three miss P4 by under 0.25 s: 71161158, 71300207 and 71489139. The verdict of 71177011 is above. |
+| 300,000 from 72,000,000, and 300,000 from 4,012,000,000, at `7ebb14a` | 4012220327 (P1). A backend was replaced and the NAT forgot its mappings. Each dead flow was challenged, although no proof could count, and held a worker's only recovery for 1.5 s. A live flow starved for its `user_timeout`. Such a flow now goes straight to the successor's denial (`95e6754`). |
+| 200,000 from 4,013,000,000, with that fix | 4013144603: see below. |
 
 ## Late recoveries
 
@@ -268,7 +272,9 @@ These seeds are outside the documented assumptions. The checks are unchanged.
 | seeds | late by | cause |
 |---|---|---|
 | 4001082828 | 1.5 s (P5), at `165dea2` | [A wrong verdict, not yet changed](#late-resets): a replayed answer to a window probe. |
-| 70121027, 70207842 | 0.03 and 0.09 s (P4) | Not traced. |
+| 70207842, 71161158, 71489139 | 0.09, 0.02 and 0.08 s (P4) | Not traced. |
+| 4013144603 | 0.3 s (P5) | A device aborts as its gateway dies, and its first four RSTs go to three dead gateways. It finds the new one after 2.2 s. It also fails at `7eb20fd`. |
+| 71177011 | 2.3 s (P5) | [A wrong verdict, not yet changed](#late-resets): the only running gateway was of another cluster. |
 | 4011467102 | 0.9 s (P6) | [A wrong verdict, not yet changed](#late-resets): a paused process read old segments late. |
 | 4006065064 | 0.8 s (P5) | [A wrong verdict, not yet changed](#late-resets): the survivors had not heard either end. |
 | 4003053431 | 0.04 s (P4) | [Outside the assumptions](#late-recoveries): the only gateway did not hear the holder. |

@@ -140,3 +140,23 @@ fn holder_denies_a_flow_that_is_reset_during_its_migration() {
     lose_holders_backup(&mut cluster, connection);
     assert_reset_without_cache(&mut cluster, gateway, connection);
 }
+
+#[test]
+fn moved_device_of_a_replaced_holder_is_reset_and_leaves_no_recovery() {
+    let (mut cluster, [gateway]) = create_cluster();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    cluster.kill(connection.acceptor.process);
+    cluster.run_for(SECOND / 10);
+    cluster.add_backend(1);
+    cluster.run_for(SECOND);
+    cluster.nats[0].clear_mappings();
+    let start = cluster.now();
+    cluster.send(connection.opener, b"request");
+    assert_eq!(
+        cluster.wait_for_error(connection.opener),
+        FlowError::Reset(ResetCause::PeerDeparted)
+    );
+    assert!(cluster.now() - start < 2 * ROUND_TRIP);
+    let workers = &cluster.get_gateway(gateway).unwrap().workers;
+    assert!((workers.iter()).all(|worker| worker.get_gauges().recovery_count == 0));
+}
