@@ -24,6 +24,8 @@ pub(crate) const SYN_TIMEOUT: Duration = Duration::from_secs(4);
 const HOLDER_WINDOWS_PER_SHARED_WINDOW: u16 = 16;
 /// A queue delay that this many holders share is attributed to the gateway or its link.
 const RECENT_HOLDER_COUNT: usize = 8;
+/// The most by which the answers to SYNs multiply the shared window in a round trip.
+const MAX_SYN_GROWTH_FACTOR: f32 = 1.0625;
 
 /// The kind of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -261,6 +263,22 @@ impl<T> Scheduler<T> {
     /// Records the answer to a request that was first sent at `sent_at`. A sample that is too long is
     /// harmless, and discarding it after a retry would never measure a slow holder.
     pub fn record_answer(&mut self, now: Instant, holder_id: EndpointId, sent_at: Instant) {
+        self.record_round_trip(now, holder_id, sent_at, f32::INFINITY);
+    }
+
+    /// Like [`Self::record_answer`], but the shared window grows slowly: a connection's packets load the
+    /// link for several more round trips, so a window that doubled would overshoot many times over.
+    pub fn record_syn_answer(&mut self, now: Instant, holder_id: EndpointId, sent_at: Instant) {
+        self.record_round_trip(now, holder_id, sent_at, MAX_SYN_GROWTH_FACTOR);
+    }
+
+    fn record_round_trip(
+        &mut self,
+        now: Instant,
+        holder_id: EndpointId,
+        sent_at: Instant,
+        max_timeliness: f32,
+    ) {
         let delay = self.get_timing(holder_id).record_answer(now, now - sent_at);
         self.recent_delays.retain(|(id, _)| *id != holder_id);
         self.recent_delays.truncate(RECENT_HOLDER_COUNT - 1);
@@ -268,7 +286,10 @@ impl<T> Scheduler<T> {
         let shared_delay = self.get_shared_delay();
         let holder = self.get_holder(holder_id);
         holder.record_sample(now, sent_at, shared_delay);
-        let timeliness = holder.timing.get_timeliness(now - sent_at);
+        let timeliness = holder
+            .timing
+            .get_timeliness(now - sent_at)
+            .min(max_timeliness);
         (self.shared_window).record_sample(now, sent_at, timeliness, self.send_times.len() as u32);
         let earlier_count = self.send_times.partition_point(|&time| time < sent_at);
         self.send_times.drain(..earlier_count);

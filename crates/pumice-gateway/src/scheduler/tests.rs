@@ -138,3 +138,14 @@ fn delay_that_does_not_depend_on_the_load_throttles_only_until_it_is_the_baselin
     let sizes = run_rounds(|index, _| if index == 0 { 1 } else { 400 });
     assert!(sizes[170..].iter().all(|&size| size >= 64), "{sizes:?}");
 }
+
+#[test]
+fn answers_to_syns_grow_the_shared_window_slowly() {
+    let sizes = [Scheduler::record_answer, Scheduler::record_syn_answer].map(|record_answer| {
+        let mut scheduler = Scheduler::<EndpointId>::new(64, 10);
+        (0..200).for_each(|_| scheduler.acquire_slot(get_instant(1), FIRST));
+        record_answer(&mut scheduler, get_instant(11), FIRST, get_instant(1));
+        scheduler.shared_window.get_size()
+    });
+    assert_eq!(sizes, [129, 69]);
+}

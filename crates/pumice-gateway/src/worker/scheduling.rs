@@ -229,7 +229,7 @@ impl Turn<'_> {
         let Some((sent_at, acceptor_id)) = slot.flatten() else {
             return false;
         };
-        (self.state.scheduler).record_answer(self.now, acceptor_id, sent_at);
+        (self.state.scheduler).record_syn_answer(self.now, acceptor_id, sent_at);
         self.release_syn_slot(acceptor_id, sent_at);
         true
     }
