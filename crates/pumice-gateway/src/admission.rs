@@ -109,10 +109,11 @@ impl AdmissionController {
         self.frame_credit = self.frame_credit.map(|credit| credit.saturating_add(count));
     }
 
-    /// A SYN counts for more, so that a flood of them makes the worker refuse only about one for each
-    /// that it admits. The kernel drops the rest for less.
-    pub fn record_syn(&mut self) {
-        self.record_frames(FRAMES_PER_CONNECTION / 4);
+    /// A SYN counts for more, so that a flood of them makes the worker queue only about one for each that
+    /// it admits. While shedding it does not, since an unread SYN returns until it is answered: the
+    /// worker then admits about one in nine until it has read them all.
+    pub fn record_syn(&mut self, now: Instant) {
+        self.record_frames(FRAMES_PER_CONNECTION / 4 * i32::from(!self.is_shedding(now)));
     }
 
     /// How many requests of `class` the worker has the time for.
@@ -273,6 +274,27 @@ mod tests {
         assert_eq!(admission.get_allowance(Class::Inward), 1024);
         admission.set_unread_input(false);
         assert!((0..10_000).all(|_| admission.try_charge_accept()));
+    }
+
+    #[test]
+    fn shedding_worker_with_unread_syns_admits_one_in_nine() {
+        let (mut admission, now) = (AdmissionController::new(256, 8192), get_instant(200));
+        admission.record_syn_backlog(now, 8192, Some(Instant::ZERO));
+        admission.record_syn_backlog(now, 0, None);
+        admission.set_unread_input(true);
+        admission.record_frames(-64 * FRAMES_PER_CONNECTION);
+        let mut admitted_count = 0;
+        for _ in 0..916 {
+            admission.record_frames(1);
+            if !admission.try_shed_syn(now) {
+                admission.record_syn(now);
+                admission.charge_request(Class::Syn);
+                // The other frames of a short connection.
+                admission.record_frames(7);
+                admitted_count += 1;
+            }
+        }
+        assert_eq!(admitted_count, 101);
     }
 
     #[test]

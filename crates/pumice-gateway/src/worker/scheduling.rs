@@ -112,7 +112,7 @@ impl Turn<'_> {
         let acceptor_id = session.acceptor.get_endpoint_id();
         let digest = self.state.digests.compute_digest(session.session_id, ());
         let (now, state) = (self.now, &mut *self.state);
-        state.admission.record_syn();
+        state.admission.record_syn(now);
         if state.digests.contains(digest) {
             state
                 .counters
