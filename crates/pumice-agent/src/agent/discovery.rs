@@ -66,12 +66,32 @@ impl Agent {
     }
 
     pub(super) fn start_discovery(&mut self, now: Instant, host_index: u32) {
-        let is_urgent =
-            self.registration.is_some() || self.config.anycast.is_none() && self.io.seeds.len() < 2;
         self.set_refresh_deadline(
             host_index,
-            now + FIRST_REFRESH_DELAY * u32::from(!is_urgent),
+            now + FIRST_REFRESH_DELAY * u32::from(!self.is_list_urgent()),
         );
+    }
+
+    /// Schedules the first list fetch of a host whose first handshake took `duration`.
+    pub(super) fn schedule_first_refresh(
+        &mut self,
+        now: Instant,
+        host_index: u32,
+        duration: Duration,
+    ) {
+        // In proportion to `duration`, so that under overload a short connection still ends before it.
+        let delay = (16 * duration).min(self.get_refresh_interval(host_index));
+        let is_urgent = self.registration.is_none() && self.is_list_urgent();
+        let timer = &mut self.hosts[host_index as usize].refresh_timer;
+        match is_urgent && timer.is_pending() {
+            true => self.set_refresh_deadline(host_index, now),
+            false => timer.postpone(now + delay),
+        }
+    }
+
+    /// Whether a host cannot fail over until it has a list.
+    fn is_list_urgent(&self) -> bool {
+        self.registration.is_some() || self.config.anycast.is_none() && self.io.seeds.len() < 2
     }
 
     fn set_refresh_deadline(&mut self, host_index: u32, deadline: Instant) {
@@ -127,8 +147,11 @@ impl Agent {
             // Behind routers a host needs no list. It probes only to learn that the cluster exists.
             Some(_) if host.horizon.is_some() => host.refresh_timer = RefreshTimer::STOPPED,
             Some(address) => prober.send_probe(address),
-            // The SYNs of a new host already try one seed after another.
-            None if host.connect_limiter.is_first_handshake_pending() && prober.seeds.len() > 1 => {
+            // The SYNs of a new host already try one seed after another. With one seed, it first awaits
+            // their answer, since a refused host needs no list.
+            None if host.connect_limiter.is_first_handshake_pending()
+                && (prober.seeds.len() > 1 || !host.refresh_timer.is_retrying()) =>
+            {
                 prober.probe_unlisted_seeds(host.gateways.get_list())
             }
             None => {

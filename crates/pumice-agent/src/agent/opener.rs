@@ -194,13 +194,8 @@ impl Agent {
         host.connect_limiter
             .handle_completion(arrival.now, duration);
         if is_first {
-            // Postpones the first list fetch in proportion to `duration`, so that under overload a short
-            // connection still ends before it.
             let host_index = flow.host_index;
-            let delay = (16 * duration).min(self.get_refresh_interval(host_index));
-            self.hosts[host_index as usize]
-                .refresh_timer
-                .postpone(arrival.now + delay);
+            self.schedule_first_refresh(arrival.now, host_index, duration);
         }
         self.key_usages
             .store(&mut self.flows[index].backup, backup, Some(key_id));

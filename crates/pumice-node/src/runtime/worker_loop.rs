@@ -213,11 +213,11 @@ impl WorkerLoop {
             }
         }
         // Unread probes are no reason to admit fewer connections. Their socket stays readable.
+        // A reply costs as much as a refusal, so a shedding worker reads one batch.
+        let work_budget = if is_shedding { 1 } else { PROBING_WORK_BUDGET };
         for socket in PROBING_SOCKETS.filter_map(|index| sockets[index].filter(|_| readable[index]))
         {
-            (self.io).receive(socket, PROBING_WORK_BUDGET, |now, batch| {
-                handle(None, now, batch)
-            })?;
+            (self.io).receive(socket, work_budget, |now, batch| handle(None, now, batch))?;
         }
         Ok(has_input)
     }
