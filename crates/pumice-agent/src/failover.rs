@@ -17,7 +17,7 @@ pub(crate) use resend_budget::ResendBudget;
 pub(crate) use resend_timer::{
     BackoffInput, MIN_RESEND_INTERVAL, PathState, ResendTimer, TimeoutAction, WaitReason,
 };
-pub(crate) use search::{EARLY_PROBE_COUNT, Search, Silence};
+pub(crate) use search::{Search, Silence};
 
 #[cfg(test)]
 fn to_instant(millis: u64) -> pumice_wire::Instant {

@@ -8,8 +8,7 @@ use rand::Rng;
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
 use crate::failover::{
-    BackoffInput, EARLY_PROBE_COUNT, Evidence, MIN_RESEND_INTERVAL, PathState, Silence,
-    TimeoutAction, WaitReason,
+    BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, Silence, TimeoutAction, WaitReason,
 };
 use crate::host::LOCAL_HOST;
 
@@ -154,16 +153,12 @@ impl Agent {
     fn build_backoff_input(&mut self, now: Instant, index: u32) -> BackoffInput {
         let flow = &self.flows[index];
         let host = &self.hosts[flow.host_index as usize];
-        let attempt_count = match self.config.anycast {
-            Some(_) => 0,
-            None => host.gateways.get_list().len().min(EARLY_PROBE_COUNT),
-        };
         BackoffInput {
             horizon: host.get_horizon(),
             queue_timeout: host.queue_delay.get_timeout(),
             user_timeout: self.config.user_timeout,
             idle_time: flow.sequences.get_idle_time(now),
-            syn_attempt_count: flow.is_opening().then_some(attempt_count),
+            is_syn: flow.is_opening(),
             jitter: self.rng.random(),
         }
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
+use super::search::EARLY_PROBE_COUNT;
+
 /// A gateway sends `Queued` when it has held a segment for 200 ms, so resends are further apart. It is
 /// also the base timeout before the first round-trip sample.
 pub(crate) const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(250);
@@ -17,7 +19,8 @@ pub(super) const MAX_EARLY_SILENCE: Duration = Duration::from_secs(1);
 const MAX_EARLY_INTERVAL: Duration = Duration::from_micros(666_667);
 /// The third resend falls within this time, if the round trip is at most 100 ms.
 const EARLY_DURATION: Duration = Duration::from_millis(1250);
-/// The interval of a SYN while it tries one gateway after another.
+/// The interval of a SYN's first resends. They try one gateway after another in place of a search, and
+/// find an overloaded one at a moment when it reads its SYNs.
 const SYN_INTERVAL: Duration = Duration::from_millis(500);
 /// A flow waits this multiple of the delay that it has observed: a silence, a hold time or a queue.
 pub(super) const BACKOFF_FACTOR: u32 = 2;
@@ -72,8 +75,7 @@ pub(crate) struct BackoffInput {
     pub user_timeout: Duration,
     /// The time since the peer's last segment.
     pub idle_time: Duration,
-    /// For a SYN, how many gateways its first resends try in place of a search.
-    pub syn_attempt_count: Option<usize>,
+    pub is_syn: bool,
     /// Uniform in `0.0..1.0`.
     pub jitter: f32,
 }
@@ -198,13 +200,13 @@ impl ResendTimer {
         let silence = (now - contact_time).min(input.idle_time);
         let backoff = BACKOFF_FACTOR * silence;
         let limit = |interval: Duration| interval.min(input.horizon).max(silence / OUTAGE_DIVISOR);
-        let interval = match input.syn_attempt_count {
-            Some(count) if usize::from(self.timeout_count) < count => {
+        let interval = match input.is_syn {
+            true if usize::from(self.timeout_count) < EARLY_PROBE_COUNT => {
                 input.horizon.min(SYN_INTERVAL)
             }
-            Some(_) => limit(silence),
-            None if silence < EARLY_DURATION => limit(backoff.min(MAX_EARLY_INTERVAL)),
-            None => limit(backoff),
+            true => limit(silence),
+            false if silence < EARLY_DURATION => limit(backoff.min(MAX_EARLY_INTERVAL)),
+            false => limit(backoff),
         };
         self.timeout_count = self.timeout_count.checked_add(1).unwrap_or(128);
         self.wait(now, WaitReason::Answer, interval, input);
@@ -301,7 +303,7 @@ impl ResendTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::failover::{EARLY_PROBE_COUNT, to_instant};
+    use crate::failover::to_instant;
 
     const USER_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -318,7 +320,7 @@ mod tests {
             horizon: Duration::from_millis(horizon_millis),
             user_timeout: USER_TIMEOUT,
             queue_timeout: Duration::ZERO,
-            syn_attempt_count: None,
+            is_syn: false,
             idle_time: Duration::MAX,
             jitter,
         }
@@ -380,7 +382,7 @@ mod tests {
         let mut timer = ResendTimer::default();
         timer.restart(Instant::ZERO);
         let input = BackoffInput {
-            syn_attempt_count: Some(EARLY_PROBE_COUNT),
+            is_syn: true,
             ..build_input(16_000, 0.0)
         };
         let times = [(); 13].map(|()| {

@@ -10,7 +10,7 @@ use super::{MIN_RESEND_INTERVAL, QueueDelay};
 
 /// The probes that a host may send while its silence can still be a storm. With a third of the gateways
 /// dead, they and the moves before them all fail for fewer than one flow in 100 million.
-pub(crate) const EARLY_PROBE_COUNT: usize = 11;
+pub(super) const EARLY_PROBE_COUNT: usize = 11;
 /// The probes of the first round. A list of this length or less is probed twice, so that one lost
 /// datagram does not hide its only survivor.
 const FIRST_ROUND_LENGTH: usize = 3;
