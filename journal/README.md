@@ -18,6 +18,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | [endpoint-overload](endpoint-overload.md) | How do established flows survive an overload that lasts, wherever it is? |
 | [failover](failover.md) | How do endpoints fail over without multiplying a storm? |
 | [query-window](query-window.md) | Where does a storm wait, and how fast are its queries sent? |
+| [answering-syns](answering-syns.md) | How does every connect get a prompt answer at twice the capacity, and what does that leave? |
 | [recovery](recovery.md) | How does a gateway take 300,000 misses in 200 ms? |
 | [connection-cost](connection-cost.md) | What does a short connection cost a gateway? |
 | [worker-scaling](worker-scaling.md) | How do workers and large caches scale? |

@@ -111,7 +111,7 @@ Earlier builds had stalled for 6.9 s (`feccd86`, the old rules) and 5.8 s (`e1e7
 `overload-gateways` established 21,500, 21,200 and 21,800 connections a second after the kill, with stalls of up to 574, 795 and 733 ms, and connects of up to 36, 84 and 24 s. That is below the 28,000 of the short run above,
 and alternates between about 18,000 and 28,000. It was not profiled. A likely cause is that every device has one seed left, and so adds a probe and a list fetch to its connection.
 
-In the simulator, links with 5 s queues complete only 21%. Refusals and resent SYNs use the link, and the shared window probably stays small because its answers are late. That is unsolved.
+In the simulator, links with 5 s queues complete only 21%. Refusals and resent SYNs use the link, and the shared window probably stays small because its answers are late. That guess was wrong: see [answering-syns](answering-syns.md).
 The older test of twice the gateways' capacity, which never sheds on arrival, completes 40,211 connections in 53 s, with a stall of 8.6 s and a connect of 71 s.
 
 The gateway's mechanisms have 918 lines, of which 678 are code, and 15 constants. Only the weights of the classes could be removed.
