@@ -25,7 +25,7 @@ The alternatives in this table were rejected by reasoning, not built. The two th
 | loss that a probe reveals | the usual 0.7 reduction, but the missing segments go out at once, up to the old window | no reduction ignores tail drops from real congestion; obeying the new window delays 30% of the flight by a round trip |
 | backoff after an outage | any ACK cuts it to at most 3.2 s, and an RTT sample ends it | with a full reset, a path whose RTT has grown past the RTO never yields a sample (Karn) |
 | RTT samples | none from a segment sent before the last timeout or probe | if only ACKs were lost, the outage itself becomes a sample |
-| ACK loops | one answer in 100 ms for each connection, for invalid empty ACKs only | a shared limit drops keepalive answers in a storm |
+| ACK loops | one answer in 100 ms for each connection, for invalid empty ACKs, and four for old ones. Without the second limit, seed 83417824 sent 100,000 ACKs on a path that duplicated half of them; a limit of one ignored repeated probes | a shared limit drops keepalive answers in a storm |
 
 ### Undoing a reduction
 

@@ -281,4 +281,3 @@ These seeds are outside the documented assumptions. The checks are unchanged.
 | 4080276055 | 0.04 s (P4) | [Outside the assumptions](#late-recoveries): a recovery table of three entries evicted a held segment. |
 | 82561266 | 0.3 s (P5) | [Outside the assumptions](#late-recoveries): a dead backend's delayed ACK restarted `user_timeout`. |
 | 81276047 | P1 | [Outside the assumptions](#late-recoveries): two processes of one identity started within a lease, and the older one won. |
-| 83417824 | the limit of 100,000 datagrams | Half of all datagrams are duplicated and half delayed, and empty ACKs multiply on internal flows. The likely cause is that TCP answers each old empty segment, without a rate limit. It fails at `7eb20fd` too. |

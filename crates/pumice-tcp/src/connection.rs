@@ -106,6 +106,8 @@ pub struct Connection {
     reset_sequence: SequenceNumber,
     /// The rate-limit interval, from 1 to 255, in which an invalid empty ACK was last answered.
     last_challenge_interval: u8,
+    /// The empty ACKs answered in that interval.
+    challenge_count: u8,
 
     /// The local timestamp and `TS.Recent`.
     timestamps: Timestamps,

@@ -41,6 +41,7 @@ impl Connection {
             ack_deadline: NO_DEADLINE,
             reset_sequence: SequenceNumber(0),
             last_challenge_interval: 0,
+            challenge_count: 0,
             timestamps: Timestamps::default(),
             age_ticks: 0,
         }

@@ -8,6 +8,9 @@ use crate::{Config, Events, State};
 
 /// A connection answers one invalid empty ACK in each interval, which ends an ACK loop.
 const CHALLENGE_INTERVAL_MILLIS: u64 = 100;
+/// The old empty ACKs that are answered in each interval. An agent's probes can be old, but so are
+/// reordered ACKs, whose answers would multiply on a path that duplicates.
+const MAX_OLD_ACK_COUNT: u8 = 4;
 
 impl Connection {
     /// Processes one segment of this connection.
@@ -131,10 +134,13 @@ impl Connection {
         }
         let is_old = header.sequence.is_before(self.receive_next);
         let interval = (1 + now.as_millis() / CHALLENGE_INTERVAL_MILLIS % 255) as u8;
-        if end != header.sequence || (is_old && is_acknowledgment_valid) {
+        if end != header.sequence {
             self.request_ack();
         } else if self.last_challenge_interval != interval {
-            self.last_challenge_interval = interval;
+            (self.last_challenge_interval, self.challenge_count) = (interval, 1);
+            self.request_ack();
+        } else if is_old && is_acknowledgment_valid && self.challenge_count < MAX_OLD_ACK_COUNT {
+            self.challenge_count += 1;
             self.request_ack();
         }
         false

@@ -58,6 +58,18 @@ fn every_keepalive_and_duplicate_is_answered_at_once() {
 }
 
 #[test]
+fn burst_of_old_empty_acks_gets_four_answers() {
+    let mut script = Script::in_established();
+    script.receive(ACK, 1, 1, b"abcdef");
+    for index in 0..10 {
+        script.receive(ACK, 1, 1, b"");
+        script.expect(&[(ACK, 1, 7, 0)][..usize::from(index < 4)]);
+    }
+    script.receive(ACK, 6, 1, b"");
+    script.expect(&[(ACK, 1, 7, 0)]);
+}
+
+#[test]
 fn overlapping_segments_and_an_early_fin_are_reassembled() {
     let mut script = Script::in_established();
     assert_eq!(script.receive(FIN_ACK, 7, 1, b"gh"), Events::empty());
