@@ -61,7 +61,7 @@ at a load average of about 40, completed 9,900 a second, with connects of up to 
 Three more whole runs had only five cores for the endpoints, and their generator fell tens of seconds behind. The new code completed 18,700 and 17,700 a second and the old 20,100. Their stalls of 6.2, 8.5 and 1.9 s follow
 the bursts' late arrival (6.2, 8.4 and 1.7 s); recoveries took at most 0.6 s.
 
-`surge` ran alternately on 12 loaded cores, where even the old code misses P4. Its longest recoveries took 2.2, 2.5, 2.5 s with the old code, and 2.0, 2.9 s with the new. `storm` needs more cores, and was not run.
+`surge` ran alternately on 12 loaded cores, where even the old code misses P4. Its longest recoveries took 2.2, 2.5, 2.5 and 2.7 s with the old code, and 2.0, 2.9, 4.2 and 2.3 s with the new. A build began on the same cores during the run of 4.2 s. `storm` needs more cores, and was not run.
 
 ## Links
 
