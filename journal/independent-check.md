@@ -308,6 +308,9 @@ Found by reading: such a flow claimed 2^25 numbers on each side of its own, for 
 If a translated socket sends data first, the range is still guessed. The sequence number must now lie within 2^25 as well, which by calculation leaves one connection in 4,096. An exact range would need a state write on the packet path, or a socket in another namespace.
 My first version of that check also rejected ICMP errors, which have no such number, and an existing test of a narrow hop stalled.
 
+A second reading found the same guess without any NAT. The dump has no byte counts for a socket in TIME_WAIT, or for an orphan in FIN-WAIT-2, and its first ACK was not used. Its client need not have vanished, since it may reuse a closed tuple.
+Any socket's first segment now sets the range if it is a pure ACK. `restored_time_wait_claims_only_its_own_sequence_numbers` timed out before, and passes.
+
 ## The last checks of 0.3.0
 
 All at `1750912`, in release builds with XDP, on a shared 32-core VM at a load average of 40 to 80. Between the fix above and that commit, 80 of 80 seeds had passed.

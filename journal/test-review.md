@@ -76,3 +76,18 @@ By another reader that wrote none of the code, from the diffs and the checks as 
 | The measured floor of a simulated storm also rejects a span whose median stall is high. | Accepted with a reservation. No test asserts on it, but it can only raise a floor, and so lower the published ratios. |
 | `a3c5e7c`: the failover's unit tests moved beside their types, and two follow changed constants. | Accepted. All 17 remain by name, and six are new. None holds a promise's limit. |
 | The simulated processor has a socket for probes, and reads SYNs in every turn while it sheds. | Accepted. It follows the real worker, and no limit, seed or load changed. The reservation on `affd2a5` still holds outside shedding. |
+
+## A fourth reading
+
+By another model that wrote none of these changes, from the diffs since `6153c94` and with planted faults.
+
+| change | verdict |
+|---|---|
+| `c2f126b`: the test of tuple reuse drops the old flow's pure ACKs at the server's host until the stale write. | **As strict.** Assertions and timeouts are unchanged, and an RST or data still passes the rule. It passed 100 of 100 runs. It failed 6 of 6 when a released flow kept its slot in the state file, and 6 of 6 when a new socket's SYN counted as a retransmission. |
+| `5642b56`: two tests moved to `restarts.rs`. | Unchanged. But no test had a restored flow with a cookie's offset, a FIN in flight, closed windows or an outbound tuple. Each now has one, and all passed. The first fails if the offset is left out. |
+| `5642b56`: a restored flow claims only its socket's range. | No live flow was found that it resets or stalls for good. It [missed sockets in TIME_WAIT](independent-check.md#a-restored-established-flow-did-the-same), which is fixed. |
+| `61b7db1`: the golden bytes of `KeyReport` changed within version 3. | Accepted only because 0.3.0 has no release yet. Gateways built before and after it misread each other's reports. |
+| `fba0bcb` to `348ccbb`, otherwise | They add tests and seeds, and change no checker, limit or existing assertion. |
+
+Two delays remain after an agent's restart, both found by reading. Until a restored plain flow has sent a segment, its challenge ACK has a window of 0, so a stray SYN costs a live peer one window probe.
+The dump reads a socket's queue length and its unsent bytes at different times, so a concurrent write can shorten the range. An ACK beyond it then counts only with an exact sequence number, and is never denied.

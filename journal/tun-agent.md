@@ -94,4 +94,4 @@ and the final exchange are unchanged. The old flow is now always idle when its t
 It does not cover a retransmission at that moment, and never did so reliably.
 
 With [NAT traversal](nat.md), a restarted client agent probes its flows, and may do so before its first socket check. The old server then answered and was rightly reset, but before the stale write: 15 of 200 runs failed, each after such a probe.
-Checking every socket before the first probe would lengthen a restart, and would lose a useful reset. So the test now drops that probe at the server's host, and changes no assertion.
+Checking every socket before the first probe would lengthen a restart, and would lose a useful reset. So the test now drops that probe at the server's host, and changes no assertion. [A second reader](test-review.md#a-fourth-reading) found it as strict.

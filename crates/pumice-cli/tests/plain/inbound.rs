@@ -36,6 +36,37 @@ pub fn connect_from_port(site: &Site, port: u16, address: &str) -> EchoConnectio
     EchoConnection::from_stream(socket.into()).unwrap()
 }
 
+/// Fills the only backend's table of handshakes, so that it answers further SYNs with cookies.
+pub fn flood_with_syns(site: &Site) {
+    site.router.run("ip route add blackhole 100.64.0.0/10");
+    let socket = site
+        .peer
+        .call(|| Socket::new(Domain::IPV4, Type::RAW, Some(255.into())))
+        .unwrap();
+    let destination: SocketAddr = SERVICES[0].parse().unwrap();
+    let header = pumice_wire::SegmentHeader {
+        flags: pumice_wire::TcpFlags::SYN,
+        ..Default::default()
+    };
+    // A backend keeps 1,024 handshakes.
+    wait_until("the backend has answered 3,000 SYNs", || {
+        for _ in 0..100 {
+            let source = SocketAddr::from(([100, 64, 0, 1], rand::random())).into();
+            let tuple = pumice_wire::Tuple {
+                source,
+                destination: destination.into(),
+            };
+            socket
+                .send_to(
+                    &pumice_wire::PacketBuilder::for_plain_header(tuple, &header).to_vec(),
+                    &destination.into(),
+                )
+                .unwrap();
+        }
+        site.sum_counter("event.syn_forwarded") >= 3000
+    });
+}
+
 /// A child that another test forks keeps a dropped socket open until its `exec`.
 fn wait_until_port_closed(site: &Site, port: u16) {
     wait_until("the client's sockets are closed", || {
@@ -229,33 +260,7 @@ fn clients_connect_by_cookie_during_a_syn_flood() {
             return;
         };
         let _backend = site.add_echo_backend(1, kind);
-        site.router.run("ip route add blackhole 100.64.0.0/10");
-        let socket = site
-            .peer
-            .call(|| Socket::new(Domain::IPV4, Type::RAW, Some(255.into())))
-            .unwrap();
-        let destination: SocketAddr = SERVICES[0].parse().unwrap();
-        let header = pumice_wire::SegmentHeader {
-            flags: pumice_wire::TcpFlags::SYN,
-            ..Default::default()
-        };
-        // A backend keeps 1,024 handshakes.
-        wait_until("the backend has answered 3,000 SYNs", || {
-            for _ in 0..100 {
-                let source = SocketAddr::from(([100, 64, 0, 1], rand::random())).into();
-                let tuple = pumice_wire::Tuple {
-                    source,
-                    destination: destination.into(),
-                };
-                socket
-                    .send_to(
-                        &pumice_wire::PacketBuilder::for_plain_header(tuple, &header).to_vec(),
-                        &destination.into(),
-                    )
-                    .unwrap();
-            }
-            site.sum_counter("event.syn_forwarded") >= 3000
-        });
+        flood_with_syns(&site);
         let mut connections = open_connections(&site, 10);
         for option in ["tcp_timestamps", "tcp_window_scaling", "tcp_sack"] {
             site.peer.set_sysctl(&format!("net/ipv4/{option}"), "0");

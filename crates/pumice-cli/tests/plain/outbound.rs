@@ -129,6 +129,22 @@ fn host_reaches_any_server_by_a_default_route() {
 }
 
 #[test]
+fn restarted_tun_agent_keeps_its_outbound_flows() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let mut host = add_tun_client(&site, 1);
+    let connections =
+        SERVERS.map(|address| EchoConnection::open(&host.namespace, address).unwrap());
+    for _ in 0..2 {
+        site.restart_endpoint(&mut host);
+        site.replace_gateways();
+        assert_echoes(&connections);
+    }
+}
+
+#[test]
 fn server_is_reset_after_its_client_has_restarted() {
     let Some(site) = Site::start(&[]) else {
         return;

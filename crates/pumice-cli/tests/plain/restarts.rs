@@ -1,13 +1,16 @@
 //! Plain flows whose TUN agent restarts from its state file.
 
-use std::net::{TcpListener, TcpStream};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::ops::Range;
 
-use pumice_testbed::{set_timeouts, wait_until};
+use pumice_testbed::{set_timeouts, wait_for_value, wait_until};
+use pumice_wire::{Packet, PacketBuilder, SegmentHeader, SequenceNumber, TcpFlags, Tuple};
+use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::fixture::*;
-use crate::inbound::{connect_from_port, open_connections};
-use crate::streams::Transfer;
+use crate::inbound::{connect_from_port, flood_with_syns, open_connections};
+use crate::streams::{Transfer, build_payload};
 
 /// Starts backend 1. If `is_redirected`, its host's NAT hides the sockets from the agent.
 fn add_first_backend(site: &Site, is_redirected: bool) -> InsideHost {
@@ -23,6 +26,25 @@ fn add_first_backend(site: &Site, is_redirected: bool) -> InsideHost {
         backend.namespace.run(&format!("nft {command}"));
     }
     backend
+}
+
+/// Connects the peer to `backend`, and returns the client's and the server's socket.
+fn connect_pair(site: &Site, backend: &InsideHost) -> [TcpStream; 2] {
+    let listener = (backend.namespace).call(|| TcpListener::bind(("0.0.0.0", SERVER_PORT)));
+    let client = site.peer.call(|| TcpStream::connect(SERVICES[0])).unwrap();
+    [client, listener.unwrap().accept().unwrap().0].map(set_timeouts)
+}
+
+fn send_and_close(mut stream: &TcpStream, payload: &[u8]) {
+    stream.write_all(payload).unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+}
+
+#[track_caller]
+fn assert_received(mut stream: &TcpStream, expected: &[u8]) {
+    let mut received = Vec::new();
+    stream.read_to_end(&mut received).unwrap();
+    assert!(received == expected, "got {} bytes", received.len());
 }
 
 #[test]
@@ -77,10 +99,7 @@ fn transfer_in_both_directions_outlives_restarts_with_data_in_flight() {
             return;
         };
         let mut backend = add_first_backend(&site, is_redirected);
-        let listener = (backend.namespace).call(|| TcpListener::bind(("0.0.0.0", SERVER_PORT)));
-        let client = site.peer.call(|| TcpStream::connect(SERVICES[0])).unwrap();
-        let server = listener.unwrap().accept().unwrap().0;
-        let transfer = Transfer::start((set_timeouts(client), set_timeouts(server)));
+        let transfer = Transfer::start(connect_pair(&site, &backend).into());
         for _ in 0..3 {
             transfer.wait_for_progress();
             site.route_through(&[]);
@@ -120,4 +139,137 @@ fn restored_flow_does_not_claim_the_connection_of_another_backend() {
         assert_echoes(&connections);
         assert_echoes(&connections);
     }
+}
+
+#[test]
+fn flows_that_began_with_a_cookie_outlive_a_restart() {
+    for is_redirected in [false, true] {
+        let Some(mut site) = Site::start(&["nft"]) else {
+            return;
+        };
+        let mut backend = add_first_backend(&site, is_redirected);
+        start_echo_server(&backend.namespace, 1);
+        flood_with_syns(&site);
+        let connections = [(); 10].map(|()| site.connect(SERVICES[0]));
+        assert_echoes(&connections);
+        site.restart_endpoint(&mut backend);
+        site.replace_gateways();
+        assert_echoes(&connections);
+    }
+}
+
+#[test]
+fn half_closed_flow_outlives_a_restart_with_its_fin_in_flight() {
+    for is_redirected in [false, true] {
+        let Some(mut site) = Site::start(&["nft"]) else {
+            return;
+        };
+        let mut backend = add_first_backend(&site, is_redirected);
+        let ([client, server], payload) = (connect_pair(&site, &backend), build_payload(5000));
+        // Only the client's segments are lost, so it receives the FIN and the server gets no ACK.
+        for command in [
+            "add table ip loss",
+            "add chain ip loss forward { type filter hook forward priority 0 ; }",
+            "add rule ip loss forward tcp dport 80 drop",
+        ] {
+            site.router.run(&format!("nft {command}"));
+        }
+        send_and_close(&server, &payload);
+        assert_received(&client, &payload);
+        send_and_close(&client, &payload);
+        site.restart_endpoint(&mut backend);
+        site.replace_gateways();
+        site.router.run("nft delete table ip loss");
+        assert_received(&server, &payload);
+    }
+}
+
+#[test]
+fn flow_outlives_a_restart_with_both_windows_closed() {
+    // More than the socket buffers of one direction take.
+    let payload = &build_payload(8 << 20);
+    for is_redirected in [false, true] {
+        let Some(mut site) = Site::start(&["nft", "ss"]) else {
+            return;
+        };
+        let mut backend = add_first_backend(&site, is_redirected);
+        let streams = connect_pair(&site, &backend);
+        std::thread::scope(|scope| {
+            for stream in &streams {
+                scope.spawn(move || send_and_close(stream, payload));
+            }
+            wait_until("both ends probe a zero window", || {
+                [&site.peer, &backend.namespace]
+                    .iter()
+                    .all(|namespace| namespace.run("ss -Htno").contains("persist"))
+            });
+            site.restart_endpoint(&mut backend);
+            site.replace_gateways();
+            for stream in &streams {
+                assert_received(stream, payload);
+            }
+        });
+    }
+}
+
+#[test]
+fn restored_time_wait_claims_only_its_own_sequence_numbers() {
+    let Some(site) = Site::start_with(&["nft", "ss"], "holder_timeout = '5s'") else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, false);
+    let [client, server] = connect_pair(&site, &backend);
+    let destination = client.peer_addr().unwrap();
+    let tuple = Tuple {
+        source: client.local_addr().unwrap().into(),
+        destination: destination.into(),
+    };
+    send_and_close(&server, b"");
+    assert_received(&client, b"");
+    send_and_close(&client, b"");
+    wait_until("the server is in TIME_WAIT", || {
+        backend.namespace.run("ss -Htan").contains("TIME-WAIT")
+    });
+    // The peer's TCP has no socket for the segments below, and its RST would end TIME_WAIT.
+    for command in [
+        "add table ip loss",
+        "add chain ip loss output { type filter hook output priority 0 ; }",
+        "add rule ip loss output tcp flags rst drop",
+    ] {
+        site.peer.run(&format!("nft {command}"));
+    }
+    site.restart_endpoint(&mut backend);
+
+    let open_raw_socket = || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::TCP));
+    let socket = site.peer.call(open_raw_socket).unwrap();
+    socket.set_header_included_v4(true).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    // Repeats an ACK until a segment arrives for which `is_expected` holds.
+    let request_reply = |sequence, acknowledgment, is_expected: &dyn Fn(&SegmentHeader) -> bool| {
+        let header = SegmentHeader {
+            sequence,
+            acknowledgment,
+            flags: TcpFlags::ACK,
+            ..SegmentHeader::default()
+        };
+        let (packet, mut buffer) = (PacketBuilder::for_plain_header(tuple, &header), [0; 1500]);
+        wait_for_value("the expected reply arrives", || {
+            socket
+                .send_to(&packet.to_vec(), &destination.into())
+                .unwrap();
+            let replies = std::iter::from_fn(|| {
+                let length = (&socket).read(&mut buffer).ok()?;
+                Packet::parse(&buffer[..length]).ok()?.parse_header().ok()
+            });
+            replies.filter(is_expected).last()
+        })
+    };
+    let zero = SequenceNumber(0);
+    let ack = request_reply(zero, zero, &|reply| reply.flags == TcpFlags::ACK);
+    // A later connection with these numbers is within a guessed range. No backend has it, so it is reset.
+    let (sequence, acknowledgment) = (ack.acknowledgment + (1 << 20), ack.sequence + (1 << 20));
+    request_reply(sequence, acknowledgment, &|reply| {
+        reply.flags.contains(TcpFlags::RST) && reply.sequence == acknowledgment
+    });
+    assert!(backend.namespace.run("ss -Htan").contains("TIME-WAIT"));
 }

@@ -128,8 +128,10 @@ impl Bridge {
             }
             return;
         }
-        // The sequence number of a pure ACK is `SND.NXT`, and that of a probe is one less.
-        if connection.needs_sequences() && header.flags == TcpFlags::ACK && payload.is_empty() {
+        // The socket dump has no sequence numbers behind the host's NAT or in TIME_WAIT. The sequence
+        // number of a pure ACK is `SND.NXT`, and that of a probe is one less.
+        let is_first_segment = connection.get_receive_next().is_none();
+        if is_first_segment && header.flags == TcpFlags::ACK && payload.is_empty() {
             let in_flight = header.sequence..header.sequence + 1;
             (self.agent).restore_claim_window(id, in_flight, header.acknowledgment);
         }
