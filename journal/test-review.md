@@ -84,7 +84,7 @@ By another model that wrote none of these changes, from the diffs since `6153c94
 | change | verdict |
 |---|---|
 | `c2f126b`: the test of tuple reuse drops the old flow's pure ACKs at the server's host until the stale write. | **As strict.** Assertions and timeouts are unchanged, and an RST or data still passes the rule. It passed 100 of 100 runs. It failed 6 of 6 when a released flow kept its slot in the state file, and 6 of 6 when a new socket's SYN counted as a retransmission. |
-| `5642b56`: two tests moved to `restarts.rs`. | Unchanged. But no test had a restored flow with a cookie's offset, a FIN in flight, closed windows or an outbound tuple. Each now has one, and all passed. The first fails if the offset is left out. |
+| `5642b56`: two tests moved to `restarts.rs`. | Unchanged. But no test had a restored flow with a cookie's offset, a FIN in flight, closed windows or an outbound tuple. Each now has one. The first fails if the offset is left out, and the second found [an older bug](tun-agent.md#connection-tracking-reaches-time_wait-early). |
 | `5642b56`: a restored flow claims only its socket's range. | No live flow was found that it resets or stalls for good. It [missed sockets in TIME_WAIT](independent-check.md#a-restored-established-flow-did-the-same), which is fixed. |
 | `61b7db1`: the golden bytes of `KeyReport` changed within version 3. | Accepted only because 0.3.0 has no release yet. Gateways built before and after it misread each other's reports. |
 | `fba0bcb` to `348ccbb`, otherwise | They add tests and seeds, and change no checker, limit or existing assertion. |

@@ -95,3 +95,11 @@ It does not cover a retransmission at that moment, and never did so reliably.
 
 With [NAT traversal](nat.md), a restarted client agent probes its flows, and may do so before its first socket check. The old server then answered and was rightly reset, but before the stale write: 15 of 200 runs failed, each after such a probe.
 Checking every socket before the first probe would lengthen a restart, and would lose a useful reset. So the test now drops that probe at the server's host, and changes no assertion. [A second reader](test-review.md#a-fourth-reading) found it as strict.
+
+## Connection tracking reaches TIME_WAIT early
+
+Behind the host's NAT, `half_closed_flow_outlives_a_restart_with_its_fin_in_flight` had its server reset in 5 of 8 runs under load. In each captured failure the server had retransmitted its FIN and then its data.
+Connection tracking takes a second FIN for the peer's, and the next ACK for the last one, so it was in TIME_WAIT while the socket was in FIN-WAIT-1. The agent took that for a finished close, and released a live flow.
+The check every 60 s could do the same without a restart.
+
+That state now ends no flow, and the agent requests no challenge ACK in it, since the SYN would replace the entry. The cost is that a translated flow whose close an earlier process saw in part stays until its entry expires and the next check, up to 3 minutes by default.

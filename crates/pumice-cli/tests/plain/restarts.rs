@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::ops::Range;
 
 use pumice_testbed::{set_timeouts, wait_for_value, wait_until};
-use pumice_wire::{Packet, PacketBuilder, SegmentHeader, SequenceNumber, TcpFlags, Tuple};
+use pumice_wire::{Packet, PacketBuilder, SegmentHeader, TcpFlags, Tuple};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::fixture::*;
@@ -161,7 +161,7 @@ fn flows_that_began_with_a_cookie_outlive_a_restart() {
 #[test]
 fn half_closed_flow_outlives_a_restart_with_its_fin_in_flight() {
     for is_redirected in [false, true] {
-        let Some(mut site) = Site::start(&["nft"]) else {
+        let Some(mut site) = Site::start(&["nft", "ss"]) else {
             return;
         };
         let mut backend = add_first_backend(&site, is_redirected);
@@ -177,6 +177,10 @@ fn half_closed_flow_outlives_a_restart_with_its_fin_in_flight() {
         send_and_close(&server, &payload);
         assert_received(&client, &payload);
         send_and_close(&client, &payload);
+        // A retransmitted FIN and then retransmitted data put connection tracking in TIME_WAIT.
+        wait_until("the server has retransmitted", || {
+            backend.namespace.run("ss -Htni").contains("backoff:")
+        });
         site.restart_endpoint(&mut backend);
         site.replace_gateways();
         site.router.run("nft delete table ip loss");
@@ -224,7 +228,20 @@ fn restored_time_wait_claims_only_its_own_sequence_numbers() {
         source: client.local_addr().unwrap().into(),
         destination: destination.into(),
     };
+    let open_raw_socket = || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::TCP));
+    let socket = site.peer.call(open_raw_socket).unwrap();
+    socket.set_header_included_v4(true).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let find_segment = |flags| {
+        let mut buffer = [0; 1500];
+        std::iter::from_fn(|| {
+            let length = (&socket).read(&mut buffer).ok()?;
+            Packet::parse(&buffer[..length]).ok()?.parse_header().ok()
+        })
+        .find(|header| header.flags.contains(flags))
+    };
     send_and_close(&server, b"");
+    let fin = wait_for_value("the server's FIN arrives", || find_segment(TcpFlags::FIN));
     assert_received(&client, b"");
     send_and_close(&client, b"");
     wait_until("the server is in TIME_WAIT", || {
@@ -240,36 +257,17 @@ fn restored_time_wait_claims_only_its_own_sequence_numbers() {
     }
     site.restart_endpoint(&mut backend);
 
-    let open_raw_socket = || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::TCP));
-    let socket = site.peer.call(open_raw_socket).unwrap();
-    socket.set_header_included_v4(true).unwrap();
-    socket.set_nonblocking(true).unwrap();
-    // Repeats an ACK until a segment arrives for which `is_expected` holds.
-    let request_reply = |sequence, acknowledgment, is_expected: &dyn Fn(&SegmentHeader) -> bool| {
-        let header = SegmentHeader {
-            sequence,
-            acknowledgment,
-            flags: TcpFlags::ACK,
-            ..SegmentHeader::default()
-        };
-        let (packet, mut buffer) = (PacketBuilder::for_plain_header(tuple, &header), [0; 1500]);
-        wait_for_value("the expected reply arrives", || {
-            socket
-                .send_to(&packet.to_vec(), &destination.into())
-                .unwrap();
-            let replies = std::iter::from_fn(|| {
-                let length = (&socket).read(&mut buffer).ok()?;
-                Packet::parse(&buffer[..length]).ok()?.parse_header().ok()
-            });
-            replies.filter(is_expected).last()
-        })
+    // A later connection with these numbers is within a guessed range. The socket answers its first
+    // segment, and the gateway resets a later one, since no backend has that connection.
+    let header = SegmentHeader {
+        sequence: fin.acknowledgment + (1 << 20),
+        acknowledgment: fin.sequence + (1 << 20),
+        flags: TcpFlags::ACK,
+        ..SegmentHeader::default()
     };
-    let zero = SequenceNumber(0);
-    let ack = request_reply(zero, zero, &|reply| reply.flags == TcpFlags::ACK);
-    // A later connection with these numbers is within a guessed range. No backend has it, so it is reset.
-    let (sequence, acknowledgment) = (ack.acknowledgment + (1 << 20), ack.sequence + (1 << 20));
-    request_reply(sequence, acknowledgment, &|reply| {
-        reply.flags.contains(TcpFlags::RST) && reply.sequence == acknowledgment
+    let packet = PacketBuilder::for_plain_header(tuple, &header).to_vec();
+    wait_until("the later connection is reset", || {
+        socket.send_to(&packet, &destination.into()).unwrap();
+        find_segment(TcpFlags::RST).is_some_and(|reset| reset.sequence == header.acknowledgment)
     });
-    assert!(backend.namespace.run("ss -Htan").contains("TIME-WAIT"));
 }

@@ -29,7 +29,7 @@ impl ConnectionTracker {
     pub fn find_translated(&mut self, tuple: &Tuple) -> SocketState {
         match self.read_tcp_state(tuple) {
             None | Some(TCP_CONNTRACK_CLOSE) => SocketState::Absent,
-            Some(TCP_CONNTRACK_TIME_WAIT) => SocketState::TimeWait,
+            Some(TCP_CONNTRACK_TIME_WAIT) => SocketState::TranslatedClosing,
             Some(_) => SocketState::Open,
         }
     }

@@ -41,6 +41,9 @@ pub enum SocketState {
     TimeWait,
     /// A socket in any other state.
     Open,
+    /// Connection tracking is in TIME_WAIT. It takes a retransmitted FIN for the peer's, so the
+    /// socket may be only half-closed.
+    TranslatedClosing,
 }
 
 /// One socket of [`SocketDiagnostics::list_sockets`].

@@ -254,7 +254,10 @@ impl Bridge {
                 connection.reset_kernel(output);
                 return self.abort_connection(now, id);
             }
-            Stage::Established if connection.needs_sequences() => {
+            // A SYN would replace a tracking entry in TIME_WAIT, and so end the translation.
+            Stage::Established
+                if connection.needs_sequences() && state != SocketState::TranslatedClosing =>
+            {
                 // A reset makes a check due at once, so answering it with a request could loop.
                 if connection.pending_reset.take().is_none() {
                     connection.request_challenge_ack(output);
