@@ -29,7 +29,8 @@ pub fn exchange_messages(first: &TcpStream, second: &TcpStream) {
 }
 
 pub fn assert_reset(mut stream: &TcpStream) {
-    let error = stream.read(&mut [0]).unwrap_err();
+    // A read with a timeout can fail with `EINTR` even without a signal handler. `read_exact` retries it.
+    let error = stream.read_exact(&mut [0]).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::ConnectionReset, "{error}");
 }
 
