@@ -153,6 +153,11 @@ The answer still had the old counter, so the gateway challenged again, and the d
 That assumed that a flow with a lost proof times out. In seeds 4007046645 and 4007293158 it never did. The backend's FINs still reached the device through its old mapping, every 260 ms. Each counted as the answer to its probe and restarted its timer, so
 it ignored every challenge until the backend's `user_timeout` (P1). A proof now has its own timeout, in the one byte that a flow had left. Ending the wait at a duplicate of the peer would have needed no time, but a migration itself causes a duplicate, which was the livelock.
 
+## A retransmission is no answer
+
+Seed 4020747376, one of a million, lost a flow (P1). A device could hear its gateway, but no longer reach it, and its NAT passed no other. It acknowledged the backend's FIN in vain, and then probed.
+Each retransmission of that FIN counted as the probe's answer, so the device never timed out twice, and never moved. Content that was already acknowledged now answers no probe, since it shows that the ACK was lost.
+
 ## Open
 
 - **Keepalives lengthen a deep overload.** With 1,500 devices and gateways that handle 300 segments a second, the simulated backlog drained in 111 s with keepalives and 50 s without. This was not measured again.

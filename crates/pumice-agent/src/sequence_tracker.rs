@@ -348,13 +348,16 @@ impl SequenceTracker {
             has_acknowledgment && acknowledged_count <= self.send_next - self.send_unacknowledged;
         let is_window_shrunk =
             header.window == 0 && (self.is_window_shrunk() || is_zero_window_trusted);
-        let has_progress = is_current
-            && self.is_answer_required()
-            && (acknowledged_count > 0
-                || !is_syn && (is_window_shrunk || !self.has_unacknowledged_content()));
         let end = header.get_end_sequence(length);
         let is_old = header.sequence.is_before(self.last_acknowledgment)
             && !end.is_after(self.last_acknowledgment);
+        // Content that was acknowledged before shows that this end's segments are lost, so it answers
+        // no probe.
+        let is_probe_answered =
+            !self.has_unacknowledged_content() && !(is_old && end != header.sequence);
+        let has_progress = is_current
+            && self.is_answer_required()
+            && (acknowledged_count > 0 || !is_syn && (is_window_shrunk || is_probe_answered));
         // A loss probe repeats the newest segment, which is not old while an earlier one is missing.
         let is_repeated = end != header.sequence
             && std::mem::replace(&mut self.last_content_end, end.0 as u16) == end.0 as u16;
@@ -466,6 +469,20 @@ mod tests {
             flags: TcpFlags::ACK,
             window: 1000,
             ..SegmentHeader::default()
+        }
+    }
+
+    #[test]
+    fn retransmission_of_acknowledged_content_answers_no_probe() {
+        let mut tracker = SequenceTracker::new(Instant::ZERO);
+        tracker.set_initial_sequence(SequenceNumber(100));
+        tracker.handle_sent(&create_header(100, 17), 0);
+        tracker.expect_confirmation();
+        for (sequence, length, is_answer) in [(7, 10, false), (17, 0, true)] {
+            let header = create_header(sequence, 100);
+            let observation = tracker.handle_received(Instant::ZERO, &header, length, false);
+            assert_eq!(observation.has_progress, is_answer);
+            assert_eq!(tracker.is_answer_required(), !is_answer);
         }
     }
 
