@@ -91,8 +91,10 @@ A cell is the connections completed in 123 s, the longest stall and the slowest 
 
 Behind routers the slowest connect ranged from 4 to 23 s over small variants, so its change is not significant.
 
-## Found, and not fixed
+## An announced wait that was too long
 
 In one of five cut runs of the old code, and five of fourteen of the variants, one to seven short flows missed P4 by an acceptor's wait of 7 to 10 s that began 140 ms after the kill.
 A trace showed `Queued` announcing 6 to 46 s in a storm of 1 to 2 s. `RateMeter` had measured 360 to 2,400 requests a second, probably because it counts only the longest class, which is served last.
 A flow that then loses its answer waits a twelfth of `user_timeout`. In two of that trace's four runs, which shared their cores with a simulation, stalls reached 2.3 and 3.6 s.
+
+`RateMeter` now counts the requests of every class but SYNs. The 72 simulated storms do not show the fault: their mean longest stall is 1.84 floors before and 1.86 after, and 10 and 11 miss a stall target.

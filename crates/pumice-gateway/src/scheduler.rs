@@ -313,11 +313,9 @@ impl<T> Scheduler<T> {
         &mut self.get_holder(holder_id).timing
     }
 
-    /// The class with the most queued packets, of those that wait only for the worker or its link.
-    pub fn get_backlogged_class(&self) -> Option<Class> {
-        self.iter_ready_classes()
-            .filter(|&class| class != Class::Syn)
-            .max_by_key(|&class| self.get_queued_count(class))
+    /// Whether a request other than a SYN waits only for the worker or its link.
+    pub fn has_backlog(&self) -> bool {
+        self.iter_ready_classes().any(|class| class != Class::Syn)
     }
 
     /// When the oldest SYN arrived, of those that wait only for the worker or its link.

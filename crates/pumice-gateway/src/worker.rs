@@ -239,7 +239,7 @@ impl Worker {
 
     /// Whether packets of established flows are queued that wait only for the worker or its link.
     pub fn has_backlog(&self) -> bool {
-        self.state.scheduler.get_backlogged_class().is_some()
+        self.state.scheduler.has_backlog()
     }
 
     /// Whether the worker refuses the SYNs that it cannot start at once.

@@ -143,8 +143,7 @@ impl Turn<'_> {
 
     /// Starts the queued requests that the windows and the worker's time allow.
     pub(super) fn start_queued_requests(&mut self) {
-        let (mut run, mut request_counts) =
-            (std::mem::take(&mut self.state.run), [0; Class::ALL.len()]);
+        let (mut run, mut packet_count) = (std::mem::take(&mut self.state.run), 0);
         while let Some(class) = self.state.scheduler.get_sendable_class()
             && let allowance @ 1.. = self.state.admission.get_allowance(class)
         {
@@ -152,7 +151,7 @@ impl Turn<'_> {
                 .scheduler
                 .take_run(self.now, class, allowance, &mut run);
             self.prefetch_run(&run);
-            request_counts[class as usize] += run.len() as u32;
+            packet_count += run.len() as u32 * u32::from(class != Class::Syn);
             for entry in run.drain(..) {
                 self.state.admission.charge_request(class);
                 if let Err(reason) = self.start_request(entry) {
@@ -168,13 +167,8 @@ impl Turn<'_> {
             state.scheduler.get_queued_count(Class::Syn),
             state.scheduler.get_oldest_syn_time(),
         );
-        (state.rate_meter).record_turn(
-            self.now,
-            state
-                .scheduler
-                .get_backlogged_class()
-                .map(|class| request_counts[class as usize]),
-        );
+        let backlog_count = state.scheduler.has_backlog().then_some(packet_count);
+        state.rate_meter.record_turn(self.now, backlog_count);
     }
 
     fn prefetch_run(&self, run: &[Entry<Request>]) {
