@@ -290,10 +290,20 @@ impl Checker<'_> {
         let is_suspended = self
             .faults
             .has_outage(own_target, &(unanswered.first_sent_at..ended_at));
-        let long_deadline = (!is_suspended)
-            .then(|| unanswered.first_sent_at.max(loss.finished_at) + self.user_timeout);
+        let wait_start = (unanswered.first_sent_at.max(loss.finished_at))
+            .max(self.find_last_answer(end.record).unwrap_or(0));
+        let long_deadline = (!is_suspended).then(|| wait_start + self.user_timeout);
         let deadline = short_deadline.into_iter().chain(long_deadline).min()?;
         Some(deadline + RECOVERY_BOUND)
+    }
+
+    /// Returns the time of the last [`AnswerRecord`](crate::AnswerRecord) of `record` before it ended.
+    fn find_last_answer(&self, record: &EndRecord) -> Option<Micros> {
+        let limit = (record.session, record.side, record.ended_at);
+        let count = (self.answers)
+            .partition_point(|answer| (answer.session, answer.side, answer.at) < limit);
+        let answer = self.answers[..count].last()?;
+        (answer.session == record.session && answer.side == record.side).then_some(answer.at)
     }
 
     /// Returns when the end first sent a packet that some holder could deny.

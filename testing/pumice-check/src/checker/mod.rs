@@ -23,8 +23,8 @@ use faults::FaultIndex;
 use losses::ClassifiedEnd;
 
 use crate::{
-    DropRecord, EndRecord, History, LateAcknowledgementRecord, Micros, Report, SECOND,
-    ScenarioError, Schedule, Side, Summary, WindowRecord, merge_summaries, to_micros,
+    AnswerRecord, DropRecord, EndRecord, History, LateAcknowledgementRecord, Micros, Report,
+    SECOND, ScenarioError, Schedule, Side, Summary, WindowRecord, merge_summaries, to_micros,
 };
 
 /// The bound of P4, and the short bound of P5.
@@ -45,6 +45,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         .sort_by_cached_key(|exchange| exchange.flow);
     history.drops.sort_unstable();
     history.windows.sort_unstable();
+    history.answers.sort_unstable();
     (history.late_acknowledgements).sort_by_key(|wait| (wait.flow, wait.side));
 
     let mut checker = Checker {
@@ -56,6 +57,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
         schedule: &schedule,
         drops: &history.drops,
         windows: &history.windows,
+        answers: &history.answers,
         late_acknowledgements: &history.late_acknowledgements,
         tuple_uses: Vec::new(),
         summary: Summary::new(history.log.clone()),
@@ -125,6 +127,8 @@ struct Checker<'a> {
     drops: &'a [DropRecord],
     /// Sorted.
     windows: &'a [WindowRecord],
+    /// Sorted.
+    answers: &'a [AnswerRecord],
     /// Sorted by flow and side.
     late_acknowledgements: &'a [LateAcknowledgementRecord],
     bursts: Vec<load::UnconditionalBurst<'a>>,

@@ -46,6 +46,8 @@ pub struct History {
     pub unknown_sessions: Vec<UnknownSessionRecord>,
     /// Window updates.
     pub windows: Vec<WindowRecord>,
+    /// Segments that restarted a `user_timeout`. No stream has them.
+    pub answers: Vec<AnswerRecord>,
 }
 
 impl History {
@@ -62,6 +64,7 @@ impl History {
             late_acknowledgements: Vec::new(),
             unknown_sessions: Vec::new(),
             windows: Vec::new(),
+            answers: Vec::new(),
         }
     }
 

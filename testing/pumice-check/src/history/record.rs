@@ -285,6 +285,18 @@ pub struct WindowRecord {
     pub opened_at: Micros,
 }
 
+/// In the simulator: an end received a segment that acknowledged new data or opened a closed window.
+/// That restarts its `user_timeout`, even if TCP discards the segment's data as old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AnswerRecord {
+    /// The `session_id`.
+    pub session: u64,
+    /// The end that received it.
+    pub side: Side,
+    /// When.
+    pub at: Micros,
+}
+
 /// Why a flow need not meet the 2 s bounds of P4 and P5.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -88,6 +88,30 @@ fn each_fault_has_its_bound_from_the_next_packet() {
 }
 
 #[test]
+fn late_answer_restarts_only_the_user_timeout_of_its_receiver() {
+    for (action, side, answered_millis, ended_millis, expected) in [
+        (Action::Kill, Opener, 7000, 19_000, &[][..]),
+        (Action::Kill, Opener, 7000, 19_001, &[P5]),
+        (Action::Kill, Acceptor, 7000, 17_001, &[P5]),
+        (Action::Kill, Opener, 17_001, 17_001, &[P5]),
+        (Action::Restart, Opener, 6000, 7001, &[P5]),
+    ] {
+        let mut run = create_run_after(action);
+        end_opener(&mut run, Outcome::Reset, 5000, ended_millis);
+        let (session, at) = (
+            run.get_end(FLOW, Opener).session,
+            answered_millis * MILLISECOND,
+        );
+        run.0.answers.push(AnswerRecord { session, side, at });
+        assert_eq!(
+            list_violated(&run.check_alone()),
+            expected,
+            "{action}, ended at {ended_millis} ms"
+        );
+    }
+}
+
+#[test]
 fn clean_end_of_stream_is_not_a_reset() {
     for outcome in [Outcome::UnexpectedEof, Outcome::Closed] {
         let mut run = create_run_after(Action::Restart);

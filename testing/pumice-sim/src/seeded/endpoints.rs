@@ -9,6 +9,7 @@ use pumice_wire::{Instant, SessionId};
 use pumice_workload::{Host, HostId, IncomingDatagram, LISTEN_PORT};
 
 use super::addresses::get_socket_address;
+use super::answers::AnswerMonitor;
 use super::run::{Run, Task};
 use super::script::MILLISECOND;
 use super::stale_nodes::StaleNode;
@@ -32,12 +33,14 @@ pub struct LoadEndpoint<'a> {
     pub address: SocketAddr,
     /// Absent unless the seed stops applications reading.
     pub window_monitor: Option<WindowMonitor>,
+    answer_monitor: AnswerMonitor,
 }
 
 impl Process for LoadEndpoint<'_> {
     fn run_turn(&mut self, now: Instant, inbox: &[Datagram], outbox: &mut Vec<Datagram>) {
         let (time, first_sent_index) = (self.host.get_time(now), outbox.len());
         for datagram in inbox {
+            self.answer_monitor.record_received(time, datagram);
             if let Some(monitor) = &mut self.window_monitor {
                 for session_id in monitor.record_received(time, datagram) {
                     self.host.record_closed_window(now, session_id);
@@ -167,6 +170,7 @@ impl Run<'_> {
         let endpoint = LoadEndpoint {
             window_monitor: (tuning.has_closed_windows)
                 .then(|| WindowMonitor::new(id.endpoint.target.role.get_side())),
+            answer_monitor: AnswerMonitor::new(id.endpoint.target.role.get_side()),
             host,
             address,
         };
@@ -227,8 +231,10 @@ impl Run<'_> {
             let LoadEndpoint {
                 host,
                 window_monitor,
+                answer_monitor,
                 ..
             } = endpoint;
+            self.history.answers.append(&mut answer_monitor.records);
             (self.history.windows).extend(
                 window_monitor
                     .iter_mut()

@@ -1,6 +1,7 @@
 //! Runs in which a seed picks the cluster, the load and the faults.
 
 mod addresses;
+mod answers;
 mod endpoints;
 mod exemptions;
 mod faults;
