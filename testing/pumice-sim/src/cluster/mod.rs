@@ -72,6 +72,9 @@ pub trait Network {
 
     /// Observes a datagram that arrived at an address to which no process is bound.
     fn handle_unbound(&mut self, _now: Micros, _datagram: Datagram) {}
+
+    /// Observes a datagram that arrived at a paused endpoint.
+    fn handle_queued(&mut self, _now: Micros, _datagram: &Datagram) {}
 }
 
 /// The sans-I/O logic of one process.
@@ -341,6 +344,9 @@ impl<E: Process, N: Network> Cluster<E, N> {
             return self.network.handle_unbound(self.now, datagram);
         };
         let node = &mut self.nodes[id.0];
+        if node.is_paused && matches!(node.program, Some(Program::Endpoint(_))) {
+            self.network.handle_queued(self.now, &datagram);
+        }
         match &mut node.processor {
             Some(processor) if !datagram.is_for_controller(node.control_address) => {
                 processor.enqueue_datagram(datagram)

@@ -6,7 +6,7 @@ use std::ops::Range;
 use hashbrown::HashMap;
 use pumice_check::Micros;
 use pumice_wire::codec::Field;
-use pumice_wire::{Frame, Heartbeat, HeartbeatAck, Incarnation, RefuseReason, Verdict};
+use pumice_wire::{Frame, Heartbeat, HeartbeatAck, Incarnation, RefuseReason, SessionId, Verdict};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -100,6 +100,8 @@ pub struct FaultyNetwork {
     pub loss_log: LossLog,
     /// The datagrams with flow traffic that arrived where no process was bound, with the time.
     pub unbound: Vec<(Micros, Datagram)>,
+    /// When a packet of each session last arrived at each address while its endpoint was paused.
+    pub queued_times: HashMap<(SocketAddr, SessionId), Micros>,
     /// For each gateway host and endpoint address, the incarnation that it last accepted.
     pub acceptances: HashMap<(IpAddr, SocketAddr), Incarnation>,
     /// For each endpoint address, whether its latest heartbeat had a rank.
@@ -119,6 +121,7 @@ impl FaultyNetwork {
             disturbances,
             loss_log: LossLog::default(),
             unbound: Vec::new(),
+            queued_times: HashMap::new(),
             acceptances: HashMap::new(),
             ranked_addresses: HashMap::new(),
             not_listening_times: Vec::new(),
@@ -198,6 +201,16 @@ impl Network for FaultyNetwork {
             self.loss_log.record_loss(now..now + extra_delay, &datagram);
         }
         deliver(self.latency + extra_delay, datagram);
+    }
+
+    fn handle_queued(&mut self, now: Micros, datagram: &Datagram) {
+        for option in datagram
+            .iter_packets()
+            .flat_map(|packet| packet.get_session_option())
+        {
+            self.queued_times
+                .insert((datagram.destination, option.session_id), now);
+        }
     }
 
     fn handle_unbound(&mut self, now: Micros, datagram: Datagram) {

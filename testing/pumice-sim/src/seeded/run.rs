@@ -86,6 +86,9 @@ pub struct Run<'a> {
     /// The index of the gateway that has a wrong key file now, and that file.
     pub wrong_key_file: Option<(u32, WrongKeyFile)>,
     pub wrong_key_file_count: u64,
+    /// When the last packet arrived that a superseded process read on resuming, by its target, the
+    /// time of the resumption and the session.
+    pub backlog_arrivals: BTreeMap<(Target, Micros, u64), Micros>,
     task_queue: BTreeMap<(Micros, u64), Task>,
     task_count: u64,
 }
@@ -187,6 +190,7 @@ impl<'a> Run<'a> {
             counted_endpoints: Default::default(),
             wrong_key_file: None,
             wrong_key_file_count: 0,
+            backlog_arrivals: BTreeMap::new(),
             task_queue: BTreeMap::new(),
             task_count: 0,
         };
@@ -249,7 +253,7 @@ impl<'a> Run<'a> {
                 }
             }
             Task::PollRegistration { id, event } => self.poll_registration(id, event),
-            Task::Resume(id) => self.cluster.set_paused(id, false),
+            Task::Resume(id) => self.resume_superseded_host(id),
             Task::SetPeers(index) => self.set_peers(index),
             Task::Reload(index) => self.reload_settings(index),
             Task::Seal { key_id, lag } => self.start_sealing(key_id, lag),

@@ -47,6 +47,24 @@ impl Run<'_> {
         }
     }
 
+    /// Continues the process `id`. Its pause is in no schedule, so its host takes the time at which it
+    /// reads its backlog for the arrival. This records the true one for P6.
+    pub fn resume_superseded_host(&mut self, id: ProcessId) {
+        self.cluster.set_paused(id, false);
+        let Some(((target, _), endpoint)) = (self.iter_superseded_hosts())
+            .find(|&(_, other)| other == id)
+            .zip(self.cluster.get_endpoint(id))
+        else {
+            return;
+        };
+        for (&(address, session_id), &at) in &self.cluster.network.queued_times {
+            if address == endpoint.address {
+                self.backlog_arrivals
+                    .insert((target, self.cluster.now(), session_id.0), at);
+            }
+        }
+    }
+
     /// Whether gateways can tell that the process `id` preceded a successor without its uptime: it was
     /// first accepted over a lease ago, and its host's wall clock never steps.
     fn has_rank(&self, target: Target, id: ProcessId) -> bool {

@@ -188,6 +188,10 @@ impl Run<'_> {
     }
 
     fn evaluate_history(&mut self) -> SeedResult {
+        for stray in &mut self.history.strays {
+            let key = (stray.departed.target, stray.at, stray.session);
+            stray.at = *self.backlog_arrivals.get(&key).unwrap_or(&stray.at);
+        }
         self.record_strays();
         for id in Vec::from_iter(self.iter_gateways().map(|(_, id, _)| id)) {
             self.record_overflows(id);
