@@ -367,6 +367,11 @@ impl<'a> Host<'a> {
         }
     }
 
+    /// Returns the link, to set or read [`EmulatedLink::isolated_sends`].
+    pub fn get_link_mut(&mut self) -> &mut EmulatedLink<'a> {
+        &mut self.link
+    }
+
     /// Returns the stack, for inspection.
     pub fn get_stack(&self) -> &Stack {
         &self.stack

@@ -164,6 +164,7 @@ impl Run<'_> {
             && id.endpoint.target.index > 0;
         stack.set_deferred_port(LISTEN_PORT, has_dead_server);
         let mut host = Host::with_stack((plan, self.tally), id, stack, clock);
+        host.get_link_mut().isolated_sends = Some(Vec::new());
         host.start_load(Instant::from_micros(clock.as_micros() - time));
         let mut address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
         address.set_port(address.port() + port_offset);
@@ -227,7 +228,16 @@ impl Run<'_> {
     /// Collects the records and notices of a host, with `outcome` for the flows that it still has.
     /// If that is [`Outcome::Open`], it then closes those flows.
     pub fn finish_host(&mut self, id: ProcessId, outcome: Outcome) {
+        let mut isolated_sends = Vec::new();
         self.cluster.update_endpoint(id, |endpoint, now| {
+            let sends = endpoint
+                .host
+                .get_link_mut()
+                .isolated_sends
+                .replace(Vec::new());
+            let sender = endpoint.address.ip();
+            isolated_sends
+                .extend((sends.into_iter().flatten()).map(|(at, sessions)| (at, sender, sessions)));
             let LoadEndpoint {
                 host,
                 window_monitor,
@@ -261,6 +271,11 @@ impl Run<'_> {
                 }
             }
         });
+        self.cluster
+            .network
+            .loss_log
+            .isolated_sends
+            .extend(isolated_sends);
     }
 
     pub fn list_hosts(&self) -> Vec<(ProcessId, HostId)> {

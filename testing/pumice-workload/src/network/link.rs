@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pumice_check::{DropRecord, Micros, Record, Waiver, to_micros};
-use pumice_wire::{Instant, Transmit};
+use pumice_wire::{Instant, SessionId, Transmit};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -90,6 +90,8 @@ pub struct EmulatedLink<'a> {
     sorter: Option<OffloadSorter>,
     outbound: DelayQueue,
     inbound: DelayQueue,
+    /// If present, collects the time and the sessions of each datagram that is sent to an isolated gateway.
+    pub isolated_sends: Option<Vec<(Micros, Vec<SessionId>)>>,
 }
 
 impl<'a> EmulatedLink<'a> {
@@ -110,6 +112,7 @@ impl<'a> EmulatedLink<'a> {
             sorter: plan.is_emulating_devices(host).then(OffloadSorter::default),
             outbound: DelayQueue::default(),
             inbound: DelayQueue::default(),
+            isolated_sends: None,
         }
     }
 
@@ -151,6 +154,9 @@ impl<'a> EmulatedLink<'a> {
             is_immediate: false,
         };
         if plan.routes.is_isolated(gateway, arrival_time) {
+            if let Some(sends) = &mut self.isolated_sends {
+                sends.push((time, iter_sessions(transmit.bytes).collect()));
+            }
             return Some(departure);
         }
         let copy_count = self.draw_copy_count(time, destination, transmit.bytes);
