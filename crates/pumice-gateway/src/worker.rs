@@ -303,6 +303,11 @@ impl Worker {
         self.state.cache.iter()
     }
 
+    /// The session of each recovery, in no order.
+    pub fn iter_recovering_sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.state.recoveries.iter_session_ids()
+    }
+
     /// A cached session with `session_id`.
     pub fn find_session(&self, session_id: SessionId) -> Option<Session> {
         self.state.cache.find(session_id, Some)
