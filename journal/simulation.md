@@ -204,7 +204,7 @@ The fixes have tests in `prompt_reset.rs`, each of which fails without its fix.
 
 I had taken the last kind for a fault of the cache. An eviction can still cost a denial, if the holder loses the flow within that one round trip. The sender's next resend then draws the reset.
 
-Four verdicts are wrong under the documented assumptions. The checks are unchanged.
+Four verdicts are wrong under the documented assumptions. Three of the checks have since been [corrected](#corrected-checks).
 
 | seed | evidence |
 |---|---|
@@ -258,7 +258,7 @@ and dropped the proof, so the reset came up to 0.35 s late. It now asks the hold
 In several of these seeds a flow found its survivor through a new list and not by a search, and so kept its backoff. I tried restarting the backoff whenever a flow is expedited. The restart is allowed once in a wait, and in a scripted
 outage of 20 s the change gained nothing, probably because an earlier change of the list had used it. Allowing more restarts needs the storm models, and was not tried.
 
-These seeds are outside the documented assumptions. The checks are unchanged.
+These seeds were judged to be outside the documented assumptions. That [held for the first three](#corrected-checks), whose checks have since been corrected.
 
 | seed | evidence |
 |---|---|
@@ -267,17 +267,44 @@ These seeds are outside the documented assumptions. The checks are unchanged.
 | 82561266 | An ACK of new data was delayed by 2.9 s, and arrived after its backend had died. The device timed out exactly one `user_timeout` after it, as in [4001082828](#late-resets). |
 | 81276047 | Two processes of one identity started 0.28 s apart, and half of all heartbeats were lost. One gateway served the old process until 1.85 s without hearing the new one, and told it to raise its counter. Another had dated the new one only to within 0.6 s, so the counters decided, and the old one won. Of two that start within a lease, either may win. The generator allows such starts, because without a clock step it takes the counters to be in order. |
 
+## Corrected checks
+
+Each verdict was traced again and compared with the guarantees. No bound, assumption or draw of the generator changed.
+
+| seeds | what the check missed | correction | control test |
+|---|---|---|---|
+| 4001082828, 82561266 | A dead peer's late segment opened the window, or had a new ACK with data that TCP discarded as old. Both restart `user_timeout`. | The simulator records both from the received headers. They move only the receiver's `user_timeout` deadline. | `late_answer_restarts_only_the_user_timeout_of_its_receiver`, `only_a_new_acknowledgment_or_an_opened_window_is_an_answer` |
+| 4011467102 | The pause of a superseded process is in no schedule. | P6 uses the true arrival of the session's last queued packet. | none |
+| 4006065064 | A host drops what it sends to an isolated gateway before the simulated network sees it. | The lost-probe rule gets those sends too. | none |
+| 4003053431 | The lost query preceded the checked wait, and the redirection followed it. | Heartbeats and probes that were lost between the two count. | `unheard_holder_exempts_only_the_wait_from_a_lost_query_to_the_redirection` |
+| 4080276055 | The evicted flow is not in the datagram that overflows the table. | Sessions that leave a shrunken table during that datagram count. | none |
+
+No correction exempts a further wait in 200,000 seeds: none fails before or after, and the totals are equal. Some waits that were already exempt are now attributed to another rule, because the earliest loss names the waiver.
+
+| waits above 2 s, before and after, at `c9110da` | 100,000 seeds from 100,000,000 | 100,000 from 4,100,000,000 |
+|---|---|---|
+| all | 9,862 and 9,862 | 17,310 and 17,310 |
+| `lost_packet` | 8,549 and 8,532 | 15,641 and 15,616 |
+| `unheard_holder` | 267 and 283 | 383 and 405 |
+| `lost_probe` | 5 and 6 | 22 and 25 |
+| `full_recovery_table` | 54 and 54 | 169 and 169 |
+
+At `c9110da`, changed timing lets 4001082828 and 4080276055 pass without a correction. The first still fails in its other size, 5001082828. The second fails at `951cff8`, and passes there with its correction.
+
+Two seeds are not faults of the check, and stay open.
+
+- **81276047.** The earlier reading, that the old process won, was wrong: the identity changes hands twice. The old process raises its counter at 1.75 s, and the three gateways accept it between 1.88 and 3.21 s, although each had accepted the new one. The new one is then told to raise its own counter, all accept it again at 5.18 s,
+  and the old one ends fenced. So the flows that were reset are the final winner's, and a check that accepted either winner would still fail. An untried fix is to remember a predecessor's counter from when it was replaced. Alone, that makes the order depend on what a gateway heard first, so that each process could be fenced by some gateway.
+  It needs a challenge that first narrows the registered process's start time.
+- **70207842,** traced at `951cff8`. The only gateway resumes at 7.99 s and challenges the holder's queued heartbeats. The holder takes the 0.58 s that the last one was queued for its round trip, and so answers only at 8.50 s. Meanwhile the device gets `Unreachable` twice and backs off until 9.96 s.
+  The holder's next heartbeat, which would have given a short sample, was lost on its way to the paused gateway. At `c9110da` the seed passes, but the rule for the heartbeat interval is the same.
+
 ## Open
 
 | seeds | late by | cause |
 |---|---|---|
-| 4001082828 | 1.5 s (P5), at `165dea2` | [A wrong verdict, not yet changed](#late-resets): a replayed answer to a window probe. |
-| 70207842, 71161158, 71489139 | 0.09, 0.02 and 0.08 s (P4) | Not traced. |
+| 70207842 | 0.09 s (P4), at `951cff8` | [A gateway's pause inflates the holder's heartbeat interval](#corrected-checks). |
+| 71161158, 71489139 | 0.02 and 0.08 s (P4) | Not traced. |
 | 4013144603 | 0.3 s (P5) | A device aborts as its gateway dies, and its first four RSTs go to three dead gateways. It finds the new one after 2.2 s. It also fails at `7eb20fd`. |
 | 71177011 | 2.3 s (P5) | [A wrong verdict, not yet changed](#late-resets): the only running gateway was of another cluster. |
-| 4011467102 | 0.9 s (P6) | [A wrong verdict, not yet changed](#late-resets): a paused process read old segments late. |
-| 4006065064 | 0.8 s (P5) | [A wrong verdict, not yet changed](#late-resets): the survivors had not heard either end. |
-| 4003053431 | 0.04 s (P4) | [Outside the assumptions](#late-recoveries): the only gateway did not hear the holder. |
-| 4080276055 | 0.04 s (P4) | [Outside the assumptions](#late-recoveries): a recovery table of three entries evicted a held segment. |
-| 82561266 | 0.3 s (P5) | [Outside the assumptions](#late-recoveries): a dead backend's delayed ACK restarted `user_timeout`. |
-| 81276047 | P1 | [Outside the assumptions](#late-recoveries): two processes of one identity started within a lease, and the older one won. |
+| 81276047 | P1 | [A raised counter](#corrected-checks) lets the older of two processes, which started within a lease, displace the newer one for 3 s. |
