@@ -354,7 +354,7 @@ impl SequenceTracker {
         // Content that was acknowledged before shows that this end's segments are lost, so it answers
         // no probe.
         let is_probe_answered =
-            !self.has_unacknowledged_content() && !(is_old && end != header.sequence);
+            !(self.has_unacknowledged_content() || is_old && end != header.sequence);
         let has_progress = is_current
             && self.is_answer_required()
             && (acknowledged_count > 0 || !is_syn && (is_window_shrunk || is_probe_answered));
