@@ -299,12 +299,21 @@ Two seeds are not faults of the check, and stay open.
 - **70207842,** traced at `951cff8`. The only gateway resumes at 7.99 s and challenges the holder's queued heartbeats. The holder takes the 0.58 s that the last one was queued for its round trip, and so answers only at 8.50 s. Meanwhile the device gets `Unreachable` twice and backs off until 9.96 s.
   The holder's next heartbeat, which would have given a short sample, was lost on its way to the paused gateway. At `c9110da` the seed passes, but the rule for the heartbeat interval is the same.
 
+## A raised counter displaced a successor
+
+Seeds 81276047 and 4022908821 reset a successor's flows (P1), and in the second the older process won for good. A gateway that heard only the older process had raised its counter. Another gateway knew the successor's start only from late heartbeats, so the counters decided.
+Now both processes are challenged first, which narrows their start times. The counters decide only if the registered one is silent, or after a lease. Without that limit, two that really started together would each keep the gateways that heard it first.
+An ordinary restart has no overlap, and waits for nothing.
+
 ## Open
 
 | seeds | late by | cause |
 |---|---|---|
 | 70207842 | 0.09 s (P4), at `951cff8` | [A gateway's pause inflates the holder's heartbeat interval](#corrected-checks). |
-| 71161158, 71489139 | 0.02 and 0.08 s (P4) | Not traced. |
+| 71161158 | 0.02 s (P4) | Every datagram from the holder is up to 1.2 s late, and a query waits 1.9 s for its window. |
+| 71489139 | 0.08 s (P4) | A request joins the backoff of a keepalive, whose answers routers had been losing for 0.6 s. |
+| 110638603 | 1.1 s (P4) | Behind routers, the gateway cannot reach the holder. Each direction waits at it, for 2 s and 1 s, before it is relayed. |
+| 111060094 | 0.8 s (P4) | Every datagram is replayed and half are duplicated, up to 9 s late, while a gateway fails. Not traced further. |
+| 4023239405 | 0.01 s (P4) | Not traced. |
 | 4013144603 | 0.3 s (P5) | A device aborts as its gateway dies, and its first four RSTs go to three dead gateways. It finds the new one after 2.2 s. It also fails at `7eb20fd`. |
 | 71177011 | 2.3 s (P5) | [A wrong verdict, not yet changed](#late-resets): the only running gateway was of another cluster. |
-| 81276047 | P1 | [A raised counter](#corrected-checks) lets the older of two processes, which started within a lease, displace the newer one for 3 s. |

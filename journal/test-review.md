@@ -91,3 +91,14 @@ By another model that wrote none of these changes, from the diffs since `6153c94
 
 Two delays remain after an agent's restart, both found by reading. Until a restored plain flow has sent a segment, its challenge ACK has a window of 0, so a stray SYN costs a live peer one window probe.
 The dump reads a socket's queue length and its unsent bytes at different times, so a concurrent write can shorten the range. An ACK beyond it then counts only with an exact sequence number, and is never denied.
+
+## A fifth reading
+
+By a model that wrote none of these changes.
+
+| change | verdict |
+|---|---|
+| `59bd5e0`: the checked `user_timeout` counts from the last new ACK or window opening. | **Looser, and accepted.** That is the documented timeout. It is read from headers, and not from the agent, and no 2 s bound moves. |
+| `264ebb6`: P6 uses the arrival of a paused process's packets. | As strict. It takes the last arrival, so a late packet still fails. It has no control test. |
+| `e2d53c2`, `0b7ae71`, `bdbfa53`: three exemptions see losses that they had missed. | **Looser, and accepted.** Each is a documented assumption with an unchanged bound, and 200,000 seeds excuse as many waits as before. Their seeds were not fixed in the product. |
+| `c9110da`: `assert_reset` retries an interrupted read. | As strict. |

@@ -259,18 +259,35 @@ impl Controller {
             };
         }
         let is_counter_low = claimant.heartbeat.counter <= rival.endpoint.counter;
-        if !(claimant.get_contender()).is_successor_of(&rival.get_contender(now)) {
+        let (own, other) = (claimant.get_contender(), rival.get_contender(now));
+        if !own.is_successor_of(&other) {
             if is_leased {
                 return Some(Verdict::Fenced);
             }
             if !self.confirm_silence(now, endpoint_id, Duration::ZERO) {
                 return None;
             }
+        } else if is_leased
+            && !own.is_proven_successor_of(&other)
+            && !self.may_order_by_counters(now, claimant)
+        {
+            return Some(Verdict::Challenge);
         }
         Some(match is_counter_low {
             true => Verdict::RaiseCounter,
             false => Verdict::Accepted,
         })
+    }
+
+    /// Whether counters may decide against the registered process. A gateway that heard only the older
+    /// process may have raised its counter, so both first get one lease to narrow their `start_bounds`
+    /// by answering challenges.
+    fn may_order_by_counters(&mut self, now: Instant, claimant: &Claimant<'_>) -> bool {
+        let endpoint_id = claimant.heartbeat.claims.endpoint_id;
+        let lease_end = now + self.heartbeat_period * LEASE_PERIOD_COUNT;
+        (self.registry.entries.get_mut(&endpoint_id))
+            .is_none_or(|entry| *entry.order_deadline.get_or_insert(lease_end) <= now)
+            || self.confirm_silence(now, endpoint_id, now - claimant.report.proven_at)
     }
 
     /// Whether the registered process of `endpoint_id` has departed, or has left several challenges on a

@@ -147,6 +147,25 @@ fn displaced_process_does_not_return_by_a_delayed_heartbeat_with_a_raised_counte
 }
 
 #[test]
+fn raised_counter_does_not_displace_a_successor_whose_heartbeat_was_late() {
+    let mut gateway = Gateway::new(10, |_| {});
+    let mut old = Peer {
+        started_at: gateway.now,
+        counter: 102,
+        ..Peer::create_inside(1)
+    };
+    gateway.advance(MILLISECOND * 300);
+    let mut new = old.create_successor(gateway.now, 101);
+    gateway.send_heartbeat(&mut new);
+    gateway.advance(SECOND);
+    assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
+    assert_eq!(gateway.register(&mut old), Verdict::Challenge);
+    gateway.send_heartbeat(&mut new);
+    assert_eq!(gateway.send_heartbeat(&mut old).verdict, Verdict::Fenced);
+    assert_eq!(gateway.lookup(&old), Some(new.address));
+}
+
+#[test]
 fn routine_heartbeat_does_not_make_its_process_look_older() {
     let mut gateway = Gateway::new(10, |_| {});
     let mut old = Peer {

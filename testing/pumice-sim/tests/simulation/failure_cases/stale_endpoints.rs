@@ -226,33 +226,45 @@ fn gateway_that_resumes_after_a_lease_does_not_serve_the_process_that_it_had_fen
 
 #[test]
 fn late_first_heartbeat_of_a_dead_predecessor_resets_no_flow_of_its_successor() {
-    let mut cluster = TestCluster::new();
-    let [gateway] = cluster.add_gateways();
-    let device = cluster.add_device();
-    cluster.wait_until_ready();
-    let first = cluster.add_backend(1);
-    let address = cluster.get_address(first);
-    cluster.wait_until(|cluster| {
-        count_frames(cluster, |_, frame| {
-            matches!(frame, Frame::HeartbeatAck { .. })
-        }) > 0
-    });
-    (cluster.network).add_filter(FilterAction::Delay(2 * SECOND), move |datagram| {
-        datagram.source == address
-    });
-    cluster.run_for(SECOND / 10);
-    cluster.kill(first);
-    cluster.wall_clock_millis -= 5000;
-    let successor = cluster.add_backend(1);
-    cluster.run_for(SECOND / 2);
-    let flow = cluster.connect(device, SERVICE);
-    let cut = cluster.cut_link(successor, gateway);
-    cluster.wait_until(|cluster| lookup_backend(cluster, gateway) == Some(address));
-    cluster.send(flow.opener, b"late");
-    cluster.run_for(5 * SECOND);
-    cluster.network.remove_rule(cut);
-    assert_no_reset(&cluster);
-    cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received.ends_with(b"late"));
+    // Only a heartbeat that arrives after the successor's lease displaces it.
+    for is_displaced in [false, true] {
+        let mut cluster = TestCluster::new();
+        let [gateway] = cluster.add_gateways();
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let first = cluster.add_backend(1);
+        let address = cluster.get_address(first);
+        cluster.wait_until(|cluster| {
+            count_frames(cluster, |_, frame| {
+                matches!(frame, Frame::HeartbeatAck { .. })
+            }) > 0
+        });
+        (cluster.network).add_filter(FilterAction::Delay(2 * SECOND), move |datagram| {
+            datagram.source == address
+        });
+        cluster.run_for(SECOND / 10);
+        if !is_displaced {
+            cluster.kill(first);
+        }
+        cluster.wall_clock_millis -= 5000;
+        let successor = cluster.add_backend(1);
+        cluster.run_for(SECOND / 2);
+        let flow = cluster.connect(device, SERVICE);
+        let cut = cluster.cut_link(successor, gateway);
+        cluster.run_for(2 * SECOND);
+        let expected = Some(cluster.get_address(successor));
+        assert_eq!(lookup_backend(&cluster, gateway), expected);
+        if is_displaced {
+            cluster.run_for(SECOND);
+            cluster.kill(first);
+            cluster.wait_until(|cluster| lookup_backend(cluster, gateway) == Some(address));
+        }
+        cluster.send(flow.opener, b"late");
+        cluster.run_for(5 * SECOND);
+        cluster.network.remove_rule(cut);
+        assert_no_reset(&cluster);
+        cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received.ends_with(b"late"));
+    }
 }
 
 #[test]
