@@ -102,3 +102,15 @@ By a model that wrote none of these changes.
 | `264ebb6`: P6 uses the arrival of a paused process's packets. | As strict. It takes the last arrival, so a late packet still fails. It has no control test. |
 | `e2d53c2`, `0b7ae71`, `bdbfa53`: three exemptions see losses that they had missed. | **Looser, and accepted.** Each is a documented assumption with an unchanged bound, and 200,000 seeds excuse as many waits as before. Their seeds were not fixed in the product. |
 | `c9110da`: `assert_reset` retries an interrupted read. | As strict. |
+
+## A sixth reading
+
+By a model that wrote none of these changes. The last three rows rest on reading alone.
+
+| change | verdict |
+|---|---|
+| `101ad8f`: the rewritten test of a dead predecessor's late heartbeat. | **Weaker, and corrected.** It passed, as did every regression seed, with `is_successor_of` planted for `is_proven_successor_of` in `register_claimant`. The predecessor's lease now lasts 3.6 s of the test's 5 s, and only its end allows the reset. The test now waits for that end, and fails with the planted fault. |
+| `101ad8f`: both processes are challenged before their counters decide. | No new way to fence both was found. But **only an entry's first contest is protected**, since `order_deadline` stays set. In a gateway test, the older process's heartbeat was 1 s late and was challenged. Another, 5 s later, displaced the leased successor at once. That is the behaviour from before the commit. |
+| `e432f6d`: acknowledged content answers no probe. | Accepted. A keepalive with a garbage byte or a repeated FIN no longer ends the wait, but a live peer answers the probe itself with an empty ACK, which does. A window probe's byte is not old. |
+| `4504de5`: four answers to old empty ACKs in 100 ms. | Accepted. Segments with a byte or a FIN are always answered, and so are empty keepalives and window probes at `receive_next - 1` that pass the other checks. Older probes get an answer in each interval. |
+| `0ad05e9`: the recovery rate counts every class but SYNs. | Accepted. It changes only estimates, and ends no flow. It has no test that fails without it. |

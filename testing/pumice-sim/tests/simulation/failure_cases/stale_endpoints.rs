@@ -260,7 +260,9 @@ fn late_first_heartbeat_of_a_dead_predecessor_resets_no_flow_of_its_successor() 
             cluster.wait_until(|cluster| lookup_backend(cluster, gateway) == Some(address));
         }
         cluster.send(flow.opener, b"late");
-        cluster.run_for(5 * SECOND);
+        // A gateway consults the former incarnations only while no process is in lease.
+        cluster.wait_until(|cluster| lookup_backend(cluster, gateway).is_none());
+        cluster.run_for(10 * SECOND);
         cluster.network.remove_rule(cut);
         assert_no_reset(&cluster);
         cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received.ends_with(b"late"));
