@@ -281,12 +281,18 @@ impl Controller {
 
     /// Whether counters may decide against the registered process. A gateway that heard only the older
     /// process may have raised its counter, so both first get one lease to narrow their `start_bounds`
-    /// by answering challenges.
+    /// by answering challenges. A claim that follows a lease without any starts that time again.
     fn may_order_by_counters(&mut self, now: Instant, claimant: &Claimant<'_>) -> bool {
         let endpoint_id = claimant.heartbeat.claims.endpoint_id;
-        let lease_end = now + self.heartbeat_period * LEASE_PERIOD_COUNT;
-        (self.registry.entries.get_mut(&endpoint_id))
-            .is_none_or(|entry| *entry.order_deadline.get_or_insert(lease_end) <= now)
+        let lease = self.heartbeat_period * LEASE_PERIOD_COUNT;
+        let Some(entry) = self.registry.entries.get_mut(&endpoint_id) else {
+            return true;
+        };
+        let first_claimed_at = (entry.counter_claim_times.take())
+            .filter(|times| now < *times.end() + lease)
+            .map_or(now, |times| *times.start());
+        entry.counter_claim_times = Some(first_claimed_at..=now);
+        now >= first_claimed_at + lease
             || self.confirm_silence(now, endpoint_id, now - claimant.report.proven_at)
     }
 

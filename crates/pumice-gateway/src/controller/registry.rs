@@ -81,8 +81,8 @@ pub(super) struct Entry {
     pub contest_count: u8,
     /// Until then, the latest of those may still be answered.
     pub contest_deadline: Instant,
-    /// When counters begin to decide between this process and one whose start may be as early.
-    pub order_deadline: Option<Instant>,
+    /// The first and the latest of a series of claims that only a higher counter supports.
+    pub counter_claim_times: Option<RangeInclusive<Instant>>,
     /// The incarnation that this one has displaced, and its start bounds. It may still run.
     pub predecessor: Option<(Incarnation, RangeInclusive<i128>)>,
     /// What the balancers have of this endpoint.
@@ -200,7 +200,7 @@ impl Registry {
             challenge_count: 0,
             contest_count: 0,
             contest_deadline: Instant::ZERO,
-            order_deadline: None,
+            counter_claim_times: None,
             offers: Vec::new(),
             has_offer_history: false,
         };

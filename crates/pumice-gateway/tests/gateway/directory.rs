@@ -146,10 +146,10 @@ fn displaced_process_does_not_return_by_a_delayed_heartbeat_with_a_raised_counte
     assert_eq!(output.get_acks(&old)[0].verdict, Verdict::Fenced);
 }
 
-#[test]
-fn raised_counter_does_not_displace_a_successor_whose_heartbeat_was_late() {
+/// An older process with the higher counter, and its successor, which a late heartbeat has registered.
+fn register_late_successor() -> (Gateway, Peer, Peer) {
     let mut gateway = Gateway::new(10, |_| {});
-    let mut old = Peer {
+    let old = Peer {
         started_at: gateway.now,
         counter: 102,
         ..Peer::create_inside(1)
@@ -159,9 +159,27 @@ fn raised_counter_does_not_displace_a_successor_whose_heartbeat_was_late() {
     gateway.send_heartbeat(&mut new);
     gateway.advance(SECOND);
     assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
+    (gateway, old, new)
+}
+
+#[test]
+fn raised_counter_does_not_displace_a_successor_whose_heartbeat_was_late() {
+    let (mut gateway, mut old, mut new) = register_late_successor();
     assert_eq!(gateway.register(&mut old), Verdict::Challenge);
     gateway.send_heartbeat(&mut new);
     assert_eq!(gateway.send_heartbeat(&mut old).verdict, Verdict::Fenced);
+    assert_eq!(gateway.lookup(&old), Some(new.address));
+}
+
+#[test]
+fn claimant_that_returns_after_a_lease_is_challenged_again() {
+    let (mut gateway, mut old, mut new) = register_late_successor();
+    assert_eq!(gateway.register(&mut old), Verdict::Challenge);
+    for _ in 0..4 {
+        gateway.advance(SECOND);
+        assert_eq!(gateway.send_heartbeat(&mut new).verdict, Verdict::Accepted);
+    }
+    assert_eq!(gateway.register(&mut old), Verdict::Challenge);
     assert_eq!(gateway.lookup(&old), Some(new.address));
 }
 
