@@ -56,7 +56,7 @@ Old and new alternated, with the scenario cut to 10 s of overload. On the loaded
 ¹ This run missed P4, as the last section describes.
 
 **Beyond about three times the capacity the change is a loss.** The refusals alone then exceed the worker, so openers pile up anyway, and one in nine completes less than one in five. The one whole run of the new code at 90,000,
-at a load average of about 40, completed 9,900 a second, with connects of up to 119 s (p99 57 s). It kept every promise, with a stall of 1.2 s. There is no whole run on a quiet machine yet.
+at a load average of about 40, completed 9,900 a second, with connects of up to 119 s (p99 57 s). It kept every promise, with a stall of 1.2 s. [On a quiet machine](#on-a-quiet-machine) that rate is twice the capacity.
 
 Three more whole runs had only five cores for the endpoints, and their generator fell tens of seconds behind. The new code completed 18,700 and 17,700 a second and the old 20,100. Their stalls of 6.2, 8.5 and 1.9 s follow
 the bursts' late arrival (6.2, 8.4 and 1.7 s); recoveries took at most 0.6 s.
@@ -98,3 +98,16 @@ A trace showed `Queued` announcing 6 to 46 s in a storm of 1 to 2 s. `RateMeter`
 A flow that then loses its answer waits a twelfth of `user_timeout`. In two of that trace's four runs, which shared their cores with a simulation, stalls reached 2.3 and 3.6 s.
 
 `RateMeter` now counts the requests of every class but SYNs. The 72 simulated storms do not show the fault: their mean longest stall is 1.84 floors before and 1.86 after, and 10 and 11 miss a stall target.
+
+## On a quiet machine
+
+`6153c94` and `0ad05e9` alternated on a quiet 32-core VM, with the whole scenarios. The host was starved during the old code's last round (†), in which `surge` violated P4 for 11 flows. All other runs passed.
+
+| scenario | measure | old | new |
+|---|---|---|---|
+| `overload-gateways` | connections a second | 23,318; 23,721; 21,205† | 22,293; 22,242; 23,420 |
+| | slowest connect, s | 6.0; 9.0; 73.8† | 2.8; 5.4; 2.7 |
+| | stall max, s | 0.97; 1.46; 0.61† | 0.69; 0.42; 0.76 |
+| `surge` | recovery max, s | 1.55; 1.52; 2.09† | 1.53; 1.37; 1.78 |
+
+So the slowest connect is answered in about half the time, and the goodput is no better: 52% of the 43,000 a second that the core can open.

@@ -248,3 +248,11 @@ Two sets of VMs ran side by side, with the trunk. No run violated a promise.
 The tunnel took 8 to 10% of a gateway's VM at both 5 and 40. So the earlier slope came from the backends' number and the trunk's datagrams, and not from the number of gateways.
 The VMs were starved, for up to half as long as they ran, and the smaller sizes also had more endpoint processes on each. Beyond its limit, the cluster of 40 violated P4 for 7 flows (up to 3.8 s), and one of 5 for one flow.
 A first attempt was void, because the summaries of eight VMs were too large to copy.
+
+## Later runs
+
+With the same test bed and columns. No run violated a promise.
+
+| run | refused | stall p50 / p99.9 / max | recovery max | exchange with no fault, max | trunk's longest delay | CPU-seconds run; waited for the host |
+|---|---|---|---|---|---|---|
+| `full-size` at `101ad8f` | 0 | 122 / 565 / 1,260 | 1,031 | 728 | 422 | 54,900; 10,300 |
