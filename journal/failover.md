@@ -118,8 +118,10 @@ With two gateways or 40 flows, 15 of the other 18 cases are as fast or faster to
 `cargo test -p pumice-sim --test device_memory -- --nocapture` counts the heap that dropping a stack frees, after a failover among 40 gateways. An emulated device takes 1,070 bytes when the tables are full (4,000 devices),
 and 1,920 just after they have doubled (4,200), nearly half of which is then never touched. A real host's whole stack takes 14.9 kB, against the 77 kB reported for `a584a08`.
 
-A lookup of the seeds' names at each list refresh would have needed no wake-up of its own, but an estimated 5 MB a month. Seeds matter only when the list fails, so the library looks them up after a timeout, or while a seed is not a usable gateway.
+A lookup of the seeds' names at each list refresh would have needed no wake-up of its own, but an estimated 5 MB a month. Seeds matter only when the list fails, so an outside endpoint looks them up after a timeout, or while a seed is not a usable gateway.
 With a `resolve_interval` of 1 s, an idle `pumice connect` made no lookup in 10 s. When its only gateway was replaced at another address under the same name, its next message took 51 ms (one run).
+The library and the TUN agent share that rule as `LookupTrigger`. The library applies it after its timers, and the TUN agent in its 50 ms tick, outside the packet threads.
+With a `resolve_interval` of 100 ms, an idle `pumice agent` makes no lookup in 2 s, and still finds a gateway at a new address (`cargo test -p pumice-cli --test tun dns`).
 
 ## What each rule gained when it was added
 
@@ -187,5 +189,5 @@ Its floors were measured at `e1e7c95`. `cargo test -p pumice-sim --test simulati
 - In a simulated lasting overload, established flows miss P4 when a gateway dies: the storm comes on top of a full resource, and a datagram that a full socket drops costs up to a horizon. A SYN that is dropped unread waits 71 s.
   An opener cannot tell that from an outage, which its connect must survive.
 - When every process lacks CPU, resends multiplied at `5f55465`: at a load average of 65 on 32 cores, a storm of 75,000 flows cost 80 packets a flow and stalled for 11 s. That was not measured again.
-- The TUN agent still looks up its seeds' names every `resolve_interval`.
+- An idle TUN agent still wakes every 50 ms, to check its threads, sockets and routes.
 - The lab's endpoints grow by 2.7 kB for each device (peak resident set with 20,000 and 220,000 devices, 40 gateways), which includes the backend's end and the generator.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pumice::offer::{Offer, warn_of_unknown_service};
-use pumice::underlay::{AddressMonitor, CredentialWatcher, Resolver, Underlay};
+use pumice::underlay::{AddressMonitor, CredentialWatcher, LookupTrigger, Resolver, Underlay};
 use pumice_agent::AgentState;
 use pumice_agent::{Statistics, Status};
 use pumice_io::read_clock;
@@ -31,6 +31,7 @@ pub struct TunAgent {
     output: Output,
     saved_cluster: ClusterRecord,
     address_monitor: AddressMonitor,
+    lookup_trigger: LookupTrigger,
     /// For each listener, its latest offer, and the one that the agent has.
     listener_states: Vec<(watch::Receiver<Offer>, Option<Offer>)>,
     is_draining: bool,
@@ -111,6 +112,7 @@ impl TunAgent {
             local_addresses.collect(),
         ));
         tasks.spawn(follow_credential(credential_watcher, path.clone()));
+        let lookup_trigger = resolver.get_trigger();
         tasks.spawn(follow_seeds(resolver, path.clone()));
         for name in (config.listeners.iter()).filter_map(|listener| listener.service.clone()) {
             let path = path.clone();
@@ -132,6 +134,7 @@ impl TunAgent {
             output: Output::default(),
             saved_cluster: ClusterRecord::default(),
             address_monitor: AddressMonitor::default(),
+            lookup_trigger,
             is_draining: false,
             has_been_ready: false,
         })
@@ -209,6 +212,7 @@ impl TunAgent {
             {
                 bridge.agent.set_local_address(now, address);
             }
+            self.lookup_trigger.request_lookup_if_needed(&bridge.agent);
         });
         self.save_cluster();
         check_sockets(&self.path, &mut self.diagnostics, &mut self.output)
@@ -289,7 +293,7 @@ async fn follow_credential(mut watcher: CredentialWatcher, path: Arc<DataPath>) 
 
 async fn follow_seeds(mut resolver: Resolver, path: Arc<DataPath>) {
     loop {
-        let seeds = resolver.wait_for_change(None).await;
+        let seeds = resolver.wait_for_change().await;
         path.update_bridge(&mut Output::default(), |bridge, now, _| {
             bridge.agent.set_seeds(now, &seeds)
         });

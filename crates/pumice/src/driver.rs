@@ -14,11 +14,11 @@ use pumice_io::{
     read_clock,
 };
 use pumice_wire::Instant;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::Sleep;
 
 use crate::credential::CredentialWatcher;
-use crate::resolver::Resolver;
+use crate::resolver::{LookupTrigger, Resolver};
 use crate::state::State;
 use crate::underlay::AddressMonitor;
 use crate::uplink::UplinkMonitor;
@@ -52,8 +52,7 @@ pub(crate) struct Driver {
     timer_deadline: Instant,
     busy_poll: BusyPoll,
     address_monitor: AddressMonitor,
-    /// Lets the resolver look up the seeds again.
-    lookup_request: Arc<Notify>,
+    lookup_trigger: LookupTrigger,
     wakers: Vec<Waker>,
     close_phase: ClosePhase,
     /// Its receivers see the channel close when the driver has ended.
@@ -65,6 +64,7 @@ impl Driver {
         state: Arc<Mutex<State>>,
         socket: UdpSocket,
         busy_poll: BusyPoll,
+        lookup_trigger: LookupTrigger,
         is_ready: watch::Sender<bool>,
     ) -> io::Result<Self> {
         let is_outside = (state.lock().stack.get_agent().get_config().credential).is_none();
@@ -82,7 +82,7 @@ impl Driver {
                 true => AddressMonitor::with_notifications(),
                 false => AddressMonitor::default(),
             },
-            lookup_request: Arc::default(),
+            lookup_trigger,
             wakers: Vec::new(),
             close_phase: ClosePhase::Open,
             is_ready,
@@ -91,10 +91,10 @@ impl Driver {
 
     /// Runs until the endpoint has closed, or the cluster has fenced or revoked it.
     pub async fn run(mut self, mut resolver: Resolver, mut credential_watcher: CredentialWatcher) {
-        let (state, lookup_request) = (self.state.clone(), self.lookup_request.clone());
+        let state = self.state.clone();
         let update_seeds = async {
             loop {
-                let seeds = resolver.wait_for_change(Some(&lookup_request)).await;
+                let seeds = resolver.wait_for_change().await;
                 let mut state = state.lock();
                 state.stack.set_seeds(read_clock(), &seeds);
                 state.wake_driver();
@@ -144,9 +144,7 @@ impl Driver {
         let is_timer_due = now >= self.timer_deadline;
         if is_timer_due {
             state.stack.handle_timeout(now);
-            if state.stack.get_agent().may_need_new_seeds() {
-                self.lookup_request.notify_one();
-            }
+            (self.lookup_trigger).request_lookup_if_needed(state.stack.get_agent());
         }
         state.dispatch_events(now, &mut self.wakers);
         let close_deadline = self.advance_lifecycle(&mut state, now);

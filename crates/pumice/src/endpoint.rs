@@ -60,6 +60,7 @@ impl Endpoint {
             state.clone(),
             underlay.socket,
             config.create_busy_poll(),
+            underlay.resolver.get_trigger(),
             ready_sender,
         )
         .map_err(|source| StartError::Bind { address, source })?;

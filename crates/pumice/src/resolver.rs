@@ -3,9 +3,11 @@
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
+use pumice_agent::Agent;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpStream, lookup_host};
@@ -116,6 +118,20 @@ pub struct ParseHostAddressError(String);
 pub struct Resolver {
     hosts: Vec<(HostAddress, Vec<SocketAddr>)>,
     interval: Duration,
+    trigger: LookupTrigger,
+}
+
+/// Enables the lookups of a [`Resolver`] whose hosts all have an address.
+#[derive(Clone, Default)]
+pub struct LookupTrigger(Arc<Notify>);
+
+impl LookupTrigger {
+    /// Enables one lookup if [`Agent::may_need_new_seeds`]. Call it after the timers of `agent` have run.
+    pub fn request_lookup_if_needed(&self, agent: &Agent) {
+        if agent.may_need_new_seeds() {
+            self.0.notify_one();
+        }
+    }
 }
 
 impl Resolver {
@@ -124,7 +140,16 @@ impl Resolver {
             .iter()
             .map(|host| (host.clone(), Vec::new()))
             .collect();
-        Self { hosts, interval }
+        Self {
+            hosts,
+            interval,
+            trigger: LookupTrigger::default(),
+        }
+    }
+
+    /// Returns the trigger that [`Self::wait_for_change`] waits for.
+    pub fn get_trigger(&self) -> LookupTrigger {
+        self.trigger.clone()
     }
 
     /// Looks up every host once, and returns all known addresses, sorted.
@@ -138,9 +163,9 @@ impl Resolver {
         self.get_addresses()
     }
 
-    /// Repeats the lookups every interval until they change, and returns the new addresses. With
-    /// `lookup_request`, each lookup also waits for its notification, once every host has an address.
-    pub async fn wait_for_change(&mut self, lookup_request: Option<&Notify>) -> Vec<SocketAddr> {
+    /// Repeats the lookups every interval until they change, and returns the new addresses. Once
+    /// every host has an address, each lookup also waits for the [`LookupTrigger`].
+    pub async fn wait_for_change(&mut self) -> Vec<SocketAddr> {
         if (self.hosts.iter()).all(|(host, _)| host.0.parse::<SocketAddr>().is_ok()) {
             return std::future::pending().await;
         }
@@ -157,8 +182,8 @@ impl Resolver {
         };
         loop {
             let start = Instant::now();
-            if let Some(request) = lookup_request.filter(|_| is_resolved) {
-                request.notified().await;
+            if is_resolved {
+                self.trigger.0.notified().await;
             }
             tokio::time::sleep(delay.min(max_delay).saturating_sub(start.elapsed())).await;
             delay = delay.saturating_mul(2);
@@ -241,11 +266,11 @@ mod tests {
         let hosts = ["localhost:7400".parse().unwrap()];
         let mut resolver = Resolver::new(&hosts, Duration::from_millis(1));
         resolver.hosts[0].1 = vec!["127.0.0.9:7400".parse().unwrap()];
-        let request = Notify::new();
-        let mut change = std::pin::pin!(resolver.wait_for_change(Some(&request)));
+        let trigger = resolver.get_trigger();
+        let mut change = std::pin::pin!(resolver.wait_for_change());
         let result = tokio::time::timeout(Duration::from_millis(100), &mut change).await;
         assert!(result.is_err(), "{result:?}");
-        request.notify_one();
+        trigger.0.notify_one();
         assert!(change.await.contains(&"127.0.0.1:7400".parse().unwrap()));
     }
 
@@ -254,7 +279,8 @@ mod tests {
         let hosts = ["localhost:7400".parse().unwrap()];
         let mut resolver = Resolver::new(&hosts, Duration::from_millis(1));
         resolver.hosts[0].1 = vec!["127.0.0.9:7400".parse().unwrap()];
-        let addresses = resolver.wait_for_change(None).await;
+        resolver.trigger.0.notify_one();
+        let addresses = resolver.wait_for_change().await;
         assert!(addresses.contains(&"127.0.0.1:7400".parse().unwrap()));
         assert!(!addresses.contains(&"127.0.0.9:7400".parse().unwrap()));
     }

@@ -10,7 +10,7 @@ use pumice_io::{SocketOptions, SourceTable, UdpSocket};
 
 pub use self::address_monitor::AddressMonitor;
 pub use crate::credential::{CREDENTIAL_TIMEOUT, CredentialWatcher};
-pub use crate::resolver::Resolver;
+pub use crate::resolver::{LookupTrigger, Resolver};
 use crate::{EndpointConfig, StartError};
 
 /// The inner sources of an outside endpoint that has none configured: the IPv4 dummy address

@@ -1,6 +1,7 @@
 //! `pumice agent` with Linux's TCP and real programs, in network namespaces. These tests need root.
 
 mod differential;
+mod dns;
 mod fixture;
 mod handshake;
 mod host;
