@@ -18,7 +18,7 @@ mod namespace;
 mod process;
 pub mod scripted;
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::TcpStream;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -58,7 +58,7 @@ pub fn skip_test(reason: &str) {
     let thread = std::thread::current();
     let line = format!("SKIPPED {}: {reason}\n", thread.name().unwrap_or("test"));
     // The test harness captures `eprintln!`, but not the stream itself.
-    let _ = std::io::stderr().write_all(line.as_bytes());
+    let _ = io::stderr().write_all(line.as_bytes());
 }
 
 /// Makes each read and write of `stream` fail after [`TIMEOUT`], and each write leave at once.
@@ -67,6 +67,17 @@ pub fn set_timeouts(stream: TcpStream) -> TcpStream {
     stream.set_write_timeout(Some(TIMEOUT)).unwrap();
     stream.set_nodelay(true).unwrap();
     stream
+}
+
+/// Repeats `operation` while it fails with `EINTR`. Linux does not restart a call on a socket that has a
+/// timeout, even without a signal handler (signal(7)).
+pub fn retry_on_interrupt<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match operation() {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => return result,
+        }
+    }
 }
 
 /// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].

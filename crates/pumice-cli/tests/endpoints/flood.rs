@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use pumice::Stream;
 use pumice_sim::{CraftedSegment, Datagram};
-use pumice_testbed::TIMEOUT;
+use pumice_testbed::{TIMEOUT, retry_on_interrupt};
 use pumice_wire::codec::Padding;
 use pumice_wire::{
     DenyReason, EndpointId, Frame, MIN_OUTSIDE_OPEN_LENGTH, SegmentHeader, SessionId,
@@ -64,7 +64,7 @@ fn collect_ended_sessions(gateway: SocketAddr) -> Vec<CraftedSegment> {
             padding: Padding(MIN_OUTSIDE_OPEN_LENGTH as u16),
             packet: &segment.build_packet(&[]),
         });
-        let length = socket.recv(&mut buffer).unwrap();
+        let length = retry_on_interrupt(|| socket.recv(&mut buffer)).unwrap();
         let answer = Datagram::new(gateway, source, &buffer[..length]);
         segment.option = answer
             .iter_packets()

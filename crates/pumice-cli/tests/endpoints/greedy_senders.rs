@@ -8,7 +8,7 @@ use pumice::{Endpoint, EndpointConfig};
 use pumice_io::{PortReservation, Signal};
 use pumice_node::config::{Prefix, RouteConfig};
 use pumice_testbed::scripted::encode_datagram;
-use pumice_testbed::{TIMEOUT, wait_for_value};
+use pumice_testbed::{TIMEOUT, retry_on_interrupt, wait_for_value};
 use pumice_wire::codec::Padding;
 use pumice_wire::{Datagram, DatagramFlags, DatagramHeader, DatagramToken, Frame};
 
@@ -52,7 +52,7 @@ fn priority_flag_passes_no_queued_datagram_and_the_token_passes_all() {
     fixture.cluster.signal_gateway(0, Signal::CONT).unwrap();
     let (mut buffer, mut answered_indexes) = ([0; 1500], Vec::new());
     while answered_indexes.len() < headers.len() {
-        let length = socket.recv(&mut buffer).unwrap();
+        let length = retry_on_interrupt(|| socket.recv(&mut buffer)).unwrap();
         for frame in Datagram::parse(&buffer[..length]).unwrap().iter_frames() {
             let Ok(Frame::ProbeReply { token, .. }) = frame else {
                 panic!("expected a probe reply, found {frame:?}");

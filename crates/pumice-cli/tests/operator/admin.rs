@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use pumice_config::{ExistingFile, write_secret_file};
-use pumice_testbed::{Process, TIMEOUT, wait_for_value};
+use pumice_testbed::{Process, TIMEOUT, retry_on_interrupt, wait_for_value};
 use serde_json::Value;
 
 use crate::{build_command, create_cluster_directory, expect_exit};
@@ -69,7 +69,7 @@ fn loopback_without_a_token_refuses_web_pages_and_dns_names() {
         );
     }
     assert_eq!(
-        silent_stream.read(&mut [0]).unwrap(),
+        retry_on_interrupt(|| silent_stream.read(&mut [0])).unwrap(),
         0,
         "a silent connection is closed"
     );

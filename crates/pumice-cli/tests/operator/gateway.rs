@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use pumice_io::{PortReservation, Signal};
 use pumice_node::admin::{Status, fetch_status};
 use pumice_node::config::{AdminAddress, NodeConfig};
-use pumice_testbed::{Process, TIMEOUT};
+use pumice_testbed::{Process, TIMEOUT, retry_on_interrupt};
 use pumice_wire::codec::Padding;
 use pumice_wire::{Datagram, DatagramFlags, DatagramHeader, Frame, GatewayState, Outbox, Route};
 
@@ -102,7 +102,7 @@ fn send_probe(address: SocketAddr, flags: DatagramFlags, lane: u8) -> (SocketAdd
         .send_to(outbox.finish().next().unwrap().bytes, address)
         .unwrap();
     let mut buffer = [0; 1500];
-    let (length, source) = socket.recv_from(&mut buffer).unwrap();
+    let (length, source) = retry_on_interrupt(|| socket.recv_from(&mut buffer)).unwrap();
     let reply = Datagram::parse(&buffer[..length]).unwrap();
     let frame = reply.iter_frames().next();
     assert!(

@@ -6,7 +6,7 @@ use std::io::Read;
 use std::net::SocketAddr;
 
 use pumice::{Endpoint, Listener};
-use pumice_testbed::{Namespace, Process, TIMEOUT, wait_for_value, wait_until};
+use pumice_testbed::{Namespace, Process, TIMEOUT, retry_on_interrupt, wait_for_value, wait_until};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
@@ -153,7 +153,7 @@ fn proxy_frees_a_connection_that_its_server_has_closed_and_its_client_keeps() {
     let _serve = start_proxy(network, &network.backend, &arguments);
     let mut client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
     drop(accept_stream(&listener));
-    assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    assert_eq!(retry_on_interrupt(|| client.read(&mut [0])).unwrap(), 0);
     // The proxy's first keepalive, after 30 s, finds that the server's socket is gone.
     wait_until("the proxy has closed its socket", || {
         std::thread::sleep(std::time::Duration::from_millis(500));

@@ -8,7 +8,9 @@ use pumice_io::Signal;
 use pumice_node::admin::Status;
 use pumice_node::config::{NodeConfig, RouteConfig, ServiceConfig};
 use pumice_node::local_cluster::LocalCluster;
-use pumice_testbed::{Namespace, Process, TIMEOUT, check_requirements, set_timeouts, wait_until};
+use pumice_testbed::{
+    Namespace, Process, TIMEOUT, check_requirements, retry_on_interrupt, set_timeouts, wait_until,
+};
 use pumice_tun::{TunInstance, TunStatus};
 use tempfile::TempDir;
 
@@ -241,5 +243,5 @@ pub fn accept_stream(listener: &TcpListener) -> TcpStream {
     socket2::SockRef::from(listener)
         .set_read_timeout(Some(TIMEOUT))
         .unwrap();
-    set_timeouts(listener.accept().unwrap().0)
+    set_timeouts(retry_on_interrupt(|| listener.accept()).unwrap().0)
 }

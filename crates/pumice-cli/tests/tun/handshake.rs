@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use pumice_config::PortRange;
-use pumice_testbed::{FilterAction, LinkFilter, set_timeouts, wait_until};
+use pumice_testbed::{FilterAction, LinkFilter, retry_on_interrupt, set_timeouts, wait_until};
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -263,7 +263,7 @@ fn tuple_is_held_until_the_kernel_has_no_socket_on_it() {
     let listener = network.listen();
     let close_pair = |first: TcpStream, mut second: TcpStream| {
         drop(first);
-        assert_eq!(second.read(&mut [0]).unwrap(), 0);
+        assert_eq!(retry_on_interrupt(|| second.read(&mut [0])).unwrap(), 0);
     };
     // The client closes first, so the backend's socket is gone at once.
     let (client, server) = network.open_pair(&listener, SERVICE_IPV4);
@@ -346,7 +346,7 @@ fn client_reuses_its_only_port_while_that_is_in_time_wait() {
     (network.client).set_sysctl("net/ipv4/ip_local_port_range", "40000 40000");
     let (client, mut server) = network.open_pair(&listener, SERVICE_IPV4);
     drop(client);
-    assert_eq!(server.read(&mut [0]).unwrap(), 0);
+    assert_eq!(retry_on_interrupt(|| server.read(&mut [0])).unwrap(), 0);
     drop(server);
     let is_in_time_wait = || !network.client.run("ss -Htn state time-wait").is_empty();
     wait_until("the client's socket is in TIME-WAIT", is_in_time_wait);

@@ -3,7 +3,9 @@
 use std::io::{ErrorKind, Read};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 
-use pumice_testbed::{Namespace, TIMEOUT, set_timeouts, wait_for_value, wait_until};
+use pumice_testbed::{
+    Namespace, TIMEOUT, retry_on_interrupt, set_timeouts, wait_for_value, wait_until,
+};
 
 use crate::fixture::{Agent, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
 use crate::streams::exchange_messages;
@@ -176,7 +178,7 @@ fn flows_through_the_hosts_nat_outlive_socket_checks() {
     for (client, mut server) in pairs {
         exchange_messages(&server, &client);
         drop(client);
-        assert_eq!(server.read(&mut [0]).unwrap(), 0);
+        assert_eq!(retry_on_interrupt(|| server.read(&mut [0])).unwrap(), 0);
     }
     for agent in &agents {
         assert_eq!(agent.get_status().counters.orphaned_sockets, 0);

@@ -9,7 +9,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use pumice_io::Signal;
-use pumice_testbed::{Namespace, Process, check_requirements, skip_test, wait_until};
+use pumice_testbed::{
+    Namespace, Process, check_requirements, retry_on_interrupt, skip_test, wait_until,
+};
 use pumice_tun::TunStatus;
 
 use crate::fixture::{CLIENT_IP, Network, OUTSIDE_SERVER_IP, PROGRAM, SERVER_PORT};
@@ -345,7 +347,7 @@ fn outbound_connection_keeps_its_public_tuple() {
     // The kernel matches on the tuple, so this socket hears from no other public address.
     writeln!(server, "after {}", server.peer_addr().unwrap()).unwrap();
     server.shutdown(std::net::Shutdown::Write).unwrap();
-    assert_eq!(server.read(&mut [0]).unwrap(), 0);
+    assert_eq!(retry_on_interrupt(|| server.read(&mut [0])).unwrap(), 0);
     assert_eq!(
         client.wait_for_success(),
         format!("before {public_address}\nafter {public_address}\n")

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use pumice_testbed::{TIMEOUT, wait_until};
+use pumice_testbed::{TIMEOUT, retry_on_interrupt, wait_until};
 
 const CHUNK_LENGTH: usize = 1 << 16;
 
@@ -29,8 +29,7 @@ pub fn exchange_messages(first: &TcpStream, second: &TcpStream) {
 }
 
 pub fn assert_reset(mut stream: &TcpStream) {
-    // A read with a timeout can fail with `EINTR` even without a signal handler. `read_exact` retries it.
-    let error = stream.read_exact(&mut [0]).unwrap_err();
+    let error = retry_on_interrupt(|| stream.read(&mut [0])).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::ConnectionReset, "{error}");
 }
 
@@ -97,7 +96,7 @@ fn send_chunks(mut stream: TcpStream, is_finishing: &AtomicBool) -> u64 {
 fn verify_chunks(mut stream: TcpStream, byte_count: &AtomicU64) {
     let mut source = blake3::Hasher::new().finalize_xof();
     let (mut received, mut expected) = ([0; CHUNK_LENGTH], [0; CHUNK_LENGTH]);
-    while let length @ 1.. = stream.read(&mut received).unwrap() {
+    while let length @ 1.. = retry_on_interrupt(|| stream.read(&mut received)).unwrap() {
         source.fill(&mut expected[..length]);
         assert!(
             received[..length] == expected[..length],

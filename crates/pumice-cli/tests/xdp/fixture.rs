@@ -9,7 +9,9 @@ use pumice_testbed::scripted::{
     ScriptedBackend, create_device_header, create_inside_header, create_segment_header,
     encode_datagram, encode_open, encode_packet,
 };
-use pumice_testbed::{Namespace, TIMEOUT, check_requirements, wait_for_value, wait_until};
+use pumice_testbed::{
+    Namespace, TIMEOUT, check_requirements, retry_on_interrupt, wait_for_value, wait_until,
+};
 use pumice_wire::codec::Field;
 use pumice_wire::{
     Datagram, DatagramHeader, EndpointId, Frame, HeartbeatAck, LeaseNonce, Packet, SessionId,
@@ -247,7 +249,7 @@ impl Fixture {
         let (socket, mut buffer) = (&self.sockets[receiver as usize], [0; 2048]);
         socket.set_read_timeout(Some(timeout)).unwrap();
         loop {
-            let (length, source) = socket.recv_from(&mut buffer).ok()?;
+            let (length, source) = retry_on_interrupt(|| socket.recv_from(&mut buffer)).ok()?;
             let mut configs = self
                 .cluster
                 .gateways()

@@ -8,7 +8,7 @@ use pumice_config::ExistingFile;
 use pumice_io::Signal;
 use pumice_node::keys::{add_sealing_key, save_keys};
 use pumice_testbed::scripted::{create_device_header, create_inside_header, encode_datagram};
-use pumice_testbed::{Process, wait_for_value, wait_until};
+use pumice_testbed::{Process, retry_on_interrupt, wait_for_value, wait_until};
 use pumice_wire::{Backup, Datagram, DenyReason, EndpointId, Frame, Packet, TcpFlags};
 
 use crate::fixture::{End, Fixture, LANE, Options, select_packet};
@@ -62,7 +62,7 @@ fn receive_query(fixture: &Fixture) {
         session_id: fixture.flow.session_id,
     };
     loop {
-        let length = socket.recv(&mut buffer).unwrap();
+        let length = retry_on_interrupt(|| socket.recv(&mut buffer)).unwrap();
         let datagram = Datagram::parse(&buffer[..length]).unwrap();
         let frames: Vec<_> = datagram.iter_frames().map(Result::unwrap).collect();
         assert!(

@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use pumice_testbed::wait_until;
+use pumice_testbed::{retry_on_interrupt, wait_until};
 use pumice_wire::{DatagramFlags, DatagramHeader, Packet, TcpFlags};
 
 use crate::fixture::{End, Fixture, Options, select_packet};
@@ -218,9 +218,9 @@ fn device_that_opened_through_the_anycast_address_is_answered_from_it() {
         fixture.wait_for_offload();
         let receive_datagram = || {
             let mut buffer = [0; 2048];
-            let (length, source) = fixture.sockets[End::Device as usize]
-                .recv_from(&mut buffer)
-                .unwrap();
+            let (length, source) =
+                retry_on_interrupt(|| fixture.sockets[End::Device as usize].recv_from(&mut buffer))
+                    .unwrap();
             (source, buffer[..length].to_vec())
         };
         let old_count = fixture.get_metric("xdp.forwarded");
