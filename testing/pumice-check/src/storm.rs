@@ -18,6 +18,8 @@ const BASELINE_LENGTH: Micros = 2 * SECOND;
 /// least [`MIN_SAMPLE_INTERVAL`]. That gives about 400 samples for a storm of ten minutes.
 const SAMPLE_INTERVAL_DIVISOR: u64 = 50;
 const MIN_SAMPLE_INTERVAL: Micros = 10_000;
+/// A cost is reported only if connections that were not admitted can change it by at most this fraction.
+const MAX_RELATIVE_COST_ERROR: f64 = 0.1;
 /// A connection counts as admitted if it is established this soon after its scheduled SYN.
 pub(crate) const ADMISSION_BOUND: Micros = SECOND;
 
@@ -26,10 +28,11 @@ pub(crate) const ADMISSION_BOUND: Micros = SECOND;
 pub struct StormReport {
     /// The flows of the burst, or 0 if the run has none.
     pub flows: u64,
-    /// CPU time of the surviving gateways above their rate before the fault.
-    pub gateway_cpu_us_per_flow: f64,
-    /// Segments and probes that endpoints sent above their rate before the fault.
-    pub packets_per_flow: f64,
+    /// CPU time of the surviving gateways above their rate before the fault. `None` if the other
+    /// traffic did not keep that rate, so that the storm's share is unknown.
+    pub gateway_cpu_us_per_flow: Option<f64>,
+    /// Segments and probes that endpoints sent above their rate before the fault, or `None` likewise.
+    pub packets_per_flow: Option<f64>,
     /// The longest time from an exchange's scheduled time to its first transmission.
     pub generator_lateness_ms: f64,
     /// From the storm's end to the end of the last 100 ms in which over 1% of the scheduled
@@ -119,6 +122,8 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
     let last_sample_time = summary.samples.last_key_value().map_or(0, |(&at, _)| at);
     let sampled_end = (schedule.get_next_sample_time(span.end)).min(last_sample_time);
     let sampled_span = span.start..sampled_end.max(span.start);
+    let unadmitted_fraction = compute_unadmitted_fraction(summary, &baseline)
+        .max(compute_unadmitted_fraction(summary, &sampled_span));
     let compute_excess = |get_increase: &dyn Fn(&Sample) -> u64| {
         let [(total, length), (baseline_total, baseline_length)] =
             [&sampled_span, &baseline].map(|span| {
@@ -126,7 +131,10 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
                 let total: u64 = samples.map(|(_, sample)| get_increase(sample)).sum();
                 (total as f64, (span.end - span.start) as f64)
             });
-        (total - baseline_total * length / baseline_length.max(1.0)) / burst.flow_count as f64
+        let background = baseline_total * length / baseline_length.max(1.0);
+        let excess = total - background;
+        (background * unadmitted_fraction <= excess * MAX_RELATIVE_COST_ERROR)
+            .then(|| excess / burst.flow_count as f64)
     };
     let faults = FaultIndex::new(&summary.log);
     let sum_survivors = |sample: &Sample| {
@@ -160,4 +168,12 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
         ),
         bystander_during_ms: compute_bystander_p999(span.start, bystander_end),
     }
+}
+
+/// Returns the fraction of the connections scheduled in `span` that missed [`ADMISSION_BOUND`].
+fn compute_unadmitted_fraction(summary: &Summary, span: &Span) -> f64 {
+    let bins = (summary.timeline).range(span.start / BIN_WIDTH..span.end.div_ceil(BIN_WIDTH));
+    let attempted_count: u64 = bins.clone().map(|(_, bin)| bin.attempted).sum();
+    let admitted_count: u64 = bins.map(|(_, bin)| bin.admitted).sum();
+    (attempted_count - admitted_count) as f64 / attempted_count.max(1) as f64
 }

@@ -57,12 +57,12 @@ impl Report {
         ];
         if let storm @ StormReport { flows: 1.., .. } = self.storm {
             let costs = match (storm.gateway_cpu_us_per_flow, storm.packets_per_flow) {
-                (cpu_micros @ 0.0.., packet_count @ 0.0..) => {
+                (Some(cpu_micros), Some(packet_count)) => {
                     format!(
                         "{cpu_micros:.1} µs of gateway CPU and {packet_count:.1} packets a flow"
                     )
                 }
-                _ => "less load than before the fault".to_owned(),
+                _ => "cost not measurable".to_owned(),
             };
             let text = format!(
                 "{costs}, generator {:.0} ms late, admission back after {:.0} ms",

@@ -116,8 +116,9 @@ fn class_names_stay_text_in_the_terminal_and_in_html() {
     assert!(!html.contains("NaN"));
 }
 
-#[test]
-fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() {
+/// A storm of one flow at 5 s, which costs 4 packets and 15 µs of the survivor. In addition, each counter
+/// rises by `get_background_rate(sample_time)` a microsecond.
+fn create_storm_run(get_background_rate: impl Fn(Micros) -> u64) -> Run {
     let events = "[[events]]\nat = '5s'\naction = 'kill'\ntargets = ['gateway:0']\n\
         [[events]]\nat = '5s'\naction = 'burst'\nflows = 'device'\ncount = 1";
     let mut run = Run::from_scenario(&format!("{SCENARIO}{events}"));
@@ -133,8 +134,7 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
             (Counter::GatewayCpuMicros(0), 1000),
             (Counter::GatewayCpuMicros(1), 15),
         ] {
-            // Each counter rises by one a microsecond, and twice as fast from 6 s on.
-            let steady_increase = (at - previous_time) * (1 + u64::from(at > 6 * SECOND));
+            let steady_increase = (at - previous_time) * get_background_rate(at);
             let increase = steady_increase + excess * u64::from(is_during_storm);
             (run.0.samples).push(SampleRecord {
                 at,
@@ -144,11 +144,44 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
         }
         previous_time = at;
     }
+    run
+}
+
+/// Refuses the first connection after `start`, and returns its scheduled time.
+fn refuse_connection(run: &mut Run, start: Micros) -> Micros {
+    let schedule = Schedule::new(run.0.log.scenario.clone()).unwrap();
     let (refused_at, refused_flow) = (schedule.iter_opens(1, 0, 1))
-        .find(|&(at, _)| at > 7 * SECOND)
+        .find(|&(at, _)| at > start)
         .unwrap();
     let end = run.get_end(refused_flow, Side::Opener);
     (end.established_at, end.outcome) = (None, Outcome::Refused);
+    refused_at
+}
+
+#[test]
+fn storm_costs_are_absent_if_the_other_traffic_does_not_keep_its_rate() {
+    let slower_run = create_storm_run(|at| 1 + u64::from(at <= 5 * SECOND));
+    let mut refusing_run = create_storm_run(|_| 1);
+    refuse_connection(&mut refusing_run, 5 * SECOND);
+    for run in [slower_run, refusing_run] {
+        let report = run.check_alone();
+        assert_eq!(report.storm.packets_per_flow, None);
+        assert_eq!(report.storm.gateway_cpu_us_per_flow, None);
+        assert!(report.to_string().contains("cost not measurable"));
+    }
+}
+
+#[test]
+fn refusal_does_not_hide_the_cost_of_a_storm_without_other_traffic() {
+    let mut run = create_storm_run(|_| 0);
+    refuse_connection(&mut run, 5 * SECOND);
+    assert_eq!(run.check_alone().storm.packets_per_flow, Some(4.0));
+}
+
+#[test]
+fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() {
+    let mut run = create_storm_run(|at| 1 + u64::from(at > 6 * SECOND));
+    let refused_at = refuse_connection(&mut run, 7 * SECOND);
     for (start_ms, latency_ms) in [(2000, 90), (4000, 30), (5000, 45), (5300, 90)] {
         let bystander = (run.0.exchanges.iter_mut())
             .find(|exchange| {
@@ -160,8 +193,8 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
     let admitted_from_ms = (refused_at / MILLISECOND / 100 + 1) * 100;
     let expected = StormReport {
         flows: 1,
-        gateway_cpu_us_per_flow: 15.0,
-        packets_per_flow: 4.0,
+        gateway_cpu_us_per_flow: Some(15.0),
+        packets_per_flow: Some(4.0),
         generator_lateness_ms: 7.0,
         admission_recovery_ms: (admitted_from_ms - 5250) as f64,
         bystander_before_ms: 30.0,
