@@ -323,6 +323,42 @@ fn long_queued_miss_draws_a_notice_and_its_repetition_is_not_forwarded() {
 }
 
 #[test]
+fn announced_wait_uses_the_rate_of_every_class_of_misses() {
+    // A turn starts 8 requests and takes 2 ms, so the worker needs 500 ms for 2,000 misses.
+    let (mut gateway, backend) = Gateway::with_backend(|config| config.initial_query_window = 32);
+    let device = Peer::create_device();
+    let flows = open_uncached_flows(&mut gateway, &backend, 3000);
+    // The shorter class is served first, so no queued inward miss starts before the notices at 200 ms.
+    let (outward_flows, inward_flows) = flows.split_at(1000);
+    let deliver_frame = |gateway: &mut Gateway, frame: Frame<'_>| {
+        (gateway.worker).handle_datagram(gateway.now, backend.address, &backend.encode(&[frame]));
+    };
+    for packet in outward_flows.iter().map(|flow| &flow.response[0]) {
+        deliver_frame(&mut gateway, Frame::Packet { packet });
+    }
+    let mut output = send_requests(&mut gateway, inward_flows);
+    let mut max_wait_millis = 0;
+    for _ in 0..110 {
+        gateway.now += 2 * MILLISECOND;
+        for frame in output.get_frames(&backend) {
+            if let Frame::Query { session_id } = frame {
+                let flow = flows.iter().find(|flow| flow.session_id == session_id);
+                let backup = Backup(&flow.unwrap().backup);
+                deliver_frame(&mut gateway, Frame::Backup { backup });
+            }
+        }
+        gateway.worker.handle_timeout(gateway.now);
+        output = Output::take(gateway.worker.flush(gateway.now));
+        for frame in output.get_frames(&device) {
+            if let Frame::Queued { wait_millis, .. } = frame {
+                max_wait_millis = max_wait_millis.max(wait_millis);
+            }
+        }
+    }
+    assert!((400..600).contains(&max_wait_millis), "{max_wait_millis}");
+}
+
+#[test]
 fn one_flow_device_without_a_third_gateway_gets_a_notice_only_for_a_repetition() {
     for (peer_ports, expected_count) in [(&[20][..], 0), (&[20, 30], 1)] {
         let (mut gateway, backend) = Gateway::with_backend(|_| {});
