@@ -171,6 +171,7 @@ impl RecoveryTable {
     }
 
     /// The session of each recovery, in no order.
+    #[cfg(feature = "fault-injection")]
     pub fn iter_session_ids(&self) -> impl Iterator<Item = SessionId> {
         self.storage.index.iter().map(|&(session_id, _)| session_id)
     }

@@ -76,7 +76,7 @@ pub(crate) struct Scheduler<T> {
     recent_delays: VecDeque<(EndpointId, Duration)>,
     /// The latest request or answer. [`LATE_INTERVAL`] after it, the shared window's requests count as lost.
     last_activity_at: Instant,
-    /// Until then, after a refusal, the overload is no passing storm, so SYNs wait only briefly.
+    /// [`SYN_TIMEOUT`] after the latest refusal. A SYN that arrives before it waits at most [`QUEUED_NOTICE_DELAY`].
     overloaded_until: Instant,
     run_length: u16,
     max_holder_count: usize,

@@ -25,7 +25,7 @@ use std::net::SocketAddr;
 
 use hdrhistogram::Histogram;
 use pumice_memory::prefetch::visit_sessions;
-use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, SessionId, get_datagram_limit};
+use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, get_datagram_limit};
 
 pub use self::inspection::Prediction;
 use self::plain_forwarding::PlainState;
@@ -304,13 +304,9 @@ impl Worker {
     }
 
     /// The session of each recovery, in no order.
-    pub fn iter_recovering_sessions(&self) -> impl Iterator<Item = SessionId> {
+    #[cfg(feature = "fault-injection")]
+    pub fn iter_recovering_sessions(&self) -> impl Iterator<Item = pumice_wire::SessionId> {
         self.state.recoveries.iter_session_ids()
-    }
-
-    /// A cached session with `session_id`.
-    pub fn find_session(&self, session_id: SessionId) -> Option<Session> {
-        self.state.cache.find(session_id, Some)
     }
 
     /// Empties the cache, which is always safe.

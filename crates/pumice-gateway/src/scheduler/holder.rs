@@ -130,7 +130,8 @@ impl<T> Holder<T> {
         self.next_syn_at
     }
 
-    /// When the oldest SYN is refused. One that arrived before `overloaded_until` waits only briefly.
+    /// When the oldest SYN is refused. One that arrived before `overloaded_until` waits only
+    /// [`QUEUED_NOTICE_DELAY`].
     pub fn get_refusal_time(&self, overloaded_until: Instant) -> Instant {
         match self.queues[Class::Syn as usize].entries.front() {
             Some(entry) if entry.arrived_at < overloaded_until => {

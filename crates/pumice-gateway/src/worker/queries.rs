@@ -221,7 +221,8 @@ impl<'a> Turn<'a> {
         self.send_query(id, Phase::AskingSender, route, SILENCE_TIMEOUT / 6);
     }
 
-    /// Waits briefly for the directory or the keys to change, and then gives up with `event`.
+    /// Polls for a change of the directory or the keys, and fails with `event` after [`BLOCKED_TIMEOUT`],
+    /// or after [`SILENCE_TIMEOUT`] if the directory is behind.
     /// The last capacity of the table is left to recoveries that can proceed, and a packet that
     /// a ready peer can take does not wait at all.
     pub(super) fn block_recovery(&mut self, id: RecoveryId, event: Event) {

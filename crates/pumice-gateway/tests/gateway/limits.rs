@@ -168,7 +168,7 @@ fn entry_is_freed_when_only_one_direction_of_the_close_is_seen() {
     );
     gateway.send_backup(&backend, &flow.backup);
     gateway.advance(MILLISECOND * 900);
-    assert!(gateway.worker.find_session(flow.session_id).is_some());
+    assert!((gateway.worker.iter_sessions()).any(|session| session.session_id == flow.session_id));
     gateway.advance(SECOND * 10);
     assert_eq!(
         (gateway.worker.get_gauges(), gateway.worker.get_deadline()),

@@ -26,7 +26,7 @@ pub const MAX_MEMBER_COUNT: usize = 4096;
 
 const FIRST_JOIN_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(1);
-/// Members that are down and are invited back in each join interval.
+/// How many members that are down get an announcement in each join interval.
 const REJOIN_FANOUT: usize = 3;
 
 /// Why [`Membership::handle_message`] refused a message.
