@@ -85,7 +85,7 @@ gateway cannot tell that file from a forced one. So `retire` writes the silence 
 
 Seed 52221798 lost a flow through `--endpoint-count`. A client was paused, and a backend had died 50 ms before the count. Its lease still ran, so the number in lease was right, and the client was taken for dead.
 No gateway can tell that from its heartbeats. So when the count is what declares an endpoint dead, the command now checks again after one and a half leases: whoever is in lease then was alive after the count.
-For the same reason, an endpoint that has reported and then lost its lease no longer counts toward the minimum.
+It has since [done so for every count](simulation.md#a-dead-endpoint-was-counted-for-an-unknown-one). For the same reason, an endpoint that has reported and then lost its lease no longer counts toward the minimum.
 
 ## The cluster secret
 

@@ -305,6 +305,12 @@ Seeds 81276047 and 4022908821 reset a successor's flows (P1), and in the second 
 Now both processes are challenged first, which narrows their start times. The counters decide only if the registered one is silent, or after a lease. Without that limit, two that really started together would each keep the gateways that heard it first.
 An ordinary restart has no overlap, and waits for nothing.
 
+## A dead endpoint was counted for an unknown one
+
+In seed 4030761985, `key retire --endpoint-count 2` removed a key that a backend's flows needed (P1). The only gateway had started after that backend's datagrams became 1.6 s late, and had never registered it.
+A client had died 0.13 s before the count and was still in lease, so two endpoints had reported. The command waited out such a lease only if a report showed a silent endpoint, and no report shows an unknown one.
+It now waits for every count, which makes it take at least 4.5 s. Waiting only while every gateway is cold was rejected: an old gateway does not know an endpoint that has never reached it either.
+
 ## Open
 
 | seeds | late by | cause |

@@ -144,10 +144,8 @@ impl ClusterKeyReports {
 
     /// How old an [`EndpointCoverage::Count`] must be for these reports. An endpoint that died just
     /// before the count keeps its lease, and until then would be counted in place of a silent one.
+    /// That holds even if no report shows a silent one, which may be missing from every directory.
     pub fn compute_min_count_age(&self) -> Duration {
-        if self.find_dead_endpoint_silence().is_none() {
-            return Duration::ZERO;
-        }
         let leased_count = self.find_maximum(|report| report.leased_count);
         let lease =
             compute_min_lease(leased_count).max(DEFAULT_HEARTBEAT_PERIOD * LEASE_PERIOD_COUNT);

@@ -137,6 +137,28 @@ fn crashed_backend_blocks_only_until_it_is_shown_to_be_dead() {
 }
 
 #[test]
+fn crashed_backend_in_lease_is_not_counted_for_an_unknown_endpoint() {
+    let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
+    gateway.advance(SECOND * 10);
+    gateway.register(&mut backend);
+    // The backend crashes now. The one endpoint that runs has never reached this gateway.
+    let (key, coverage) = (get_newest_key(&gateway), EndpointCoverage::Count(1));
+    let reports = gateway.controller.get_key_reports(gateway.now);
+    assert_eq!(reports.find_retirement_blockers(key, 1, coverage), []);
+
+    gateway.advance(reports.compute_min_count_age());
+    let reports = gateway.controller.get_key_reports(gateway.now);
+    let expected = RotationBlocker::MissingEndpoints {
+        expected_count: 1,
+        found_count: 0,
+    };
+    assert_eq!(
+        reports.find_retirement_blockers(key, 1, coverage),
+        [expected]
+    );
+}
+
+#[test]
 fn previous_secret_counts_until_it_retires_and_blocks_that_while_in_use() {
     let (mut gateway, mut backend) = Gateway::with_backend(|_| {});
     let mut stale_peer = Gateway::new(20, |_| {});

@@ -199,6 +199,12 @@ impl Run<'_> {
             self.counted_endpoints = (inside_ids, self.cluster.now());
         }
         let count_age = Duration::from_micros(self.cluster.now() - self.counted_endpoints.1);
+        // The count's age matters only after a departure. Omitting that wait otherwise lets more
+        // retirements overlap the seed's faults.
+        let timeline = &self.plan.timeline;
+        let has_departure = (timeline.iter_targets())
+            .flat_map(|target| timeline.get_lifetimes(target))
+            .any(|lifetime| lifetime.endpoint_id.is_inside() && lifetime.end <= self.cluster.now());
         let Some(key) = (self.settings.keys.iter_fingerprints()).find(|key| key.key_id == key_id)
         else {
             // A later rotation has overtaken this one.
@@ -208,7 +214,7 @@ impl Run<'_> {
         if self.iter_gateways().any(|(_, id, gateway)| {
             let reports = (gateway.controller).get_key_reports(self.cluster.read_clock(id));
             (reports.find_retirement_blockers(key, gateway_count, coverage)).is_empty()
-                && count_age >= reports.compute_min_count_age()
+                && (!has_departure || count_age >= reports.compute_min_count_age())
         }) {
             self.settings
                 .keys
