@@ -100,6 +100,7 @@ impl SessionCache {
         self.fin_source = Some((source, Instant::ZERO));
     }
 
+    #[cfg(feature = "fault-injection")]
     pub fn clear(&mut self) {
         self.iter_tables_mut().for_each(Table::clear);
     }
@@ -115,6 +116,7 @@ impl SessionCache {
         .sum()
     }
 
+    #[cfg(feature = "fault-injection")]
     pub fn iter(&self) -> impl Iterator<Item = Session> {
         self.iter_tables().flat_map(Table::iter)
     }

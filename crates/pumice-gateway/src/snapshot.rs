@@ -155,6 +155,7 @@ impl Subscriber {
     }
 
     /// Like [`Self::load`], but slower, and without exclusive access.
+    #[cfg(feature = "fault-injection")]
     pub fn load_shared(&self) -> Arc<Snapshot> {
         self.publisher.snapshot.load_full()
     }

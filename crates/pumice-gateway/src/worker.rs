@@ -3,6 +3,8 @@
 mod answers;
 mod dispatch;
 mod enrollment;
+#[cfg(feature = "fault-injection")]
+mod fault_injection;
 mod forwarding;
 mod handshake;
 mod input;
@@ -25,7 +27,7 @@ use std::net::SocketAddr;
 
 use hdrhistogram::Histogram;
 use pumice_memory::prefetch::visit_sessions;
-use pumice_wire::{DatagramFlags, EndpointId, Instant, Outbox, get_datagram_limit};
+use pumice_wire::{DatagramFlags, Instant, Outbox, get_datagram_limit};
 
 pub use self::inspection::Prediction;
 use self::plain_forwarding::PlainState;
@@ -254,12 +256,6 @@ impl Worker {
             || self.state.recoveries.is_nearly_full()
     }
 
-    /// Makes the worker refuse every new connection.
-    #[cfg(feature = "fault-injection")]
-    pub fn set_refusing(&mut self, is_refusing: bool) {
-        self.state.is_refusing = is_refusing;
-    }
-
     /// Whether the answers of all holders are late, so that the worker paces queries and SYNs.
     pub fn is_congested(&self) -> bool {
         self.state.scheduler.is_congested()
@@ -290,29 +286,6 @@ impl Worker {
     /// Microseconds from a miss to the forwarding of its packet.
     pub fn get_recovery_latency(&self) -> &Histogram<u64> {
         &self.state.recovery_latency
-    }
-
-    /// The address to which this worker would now forward packets for `endpoint_id`.
-    pub fn lookup_endpoint(&self, now: Instant, endpoint_id: EndpointId) -> Option<SocketAddr> {
-        let snapshot = self.subscriber.load_shared();
-        Some(snapshot.directory.get_leased(now, endpoint_id)?.address)
-    }
-
-    /// The cached sessions.
-    pub fn iter_sessions(&self) -> impl Iterator<Item = Session> {
-        self.state.cache.iter()
-    }
-
-    /// The session of each recovery, in no order.
-    #[cfg(feature = "fault-injection")]
-    pub fn iter_recovering_sessions(&self) -> impl Iterator<Item = pumice_wire::SessionId> {
-        self.state.recoveries.iter_session_ids()
-    }
-
-    /// Empties the cache, which is always safe.
-    pub fn clear_cache(&mut self) {
-        self.state.cache.clear();
-        self.state.plain.holders.clear();
     }
 }
 

@@ -10,7 +10,9 @@ use std::{io, thread};
 
 use pumice_config::{ConfigError, CredentialFile, CredentialKind, ExistingFile};
 use pumice_gateway::{ClusterKeys, issue_credential};
-use pumice_io::{PortReservation, Signal, kill_on_parent_exit, send_signal};
+use pumice_io::{PortReservation, kill_on_parent_exit};
+#[cfg(feature = "fault-injection")]
+use pumice_io::{Signal, send_signal};
 use pumice_wire::{Claims, EndpointId, GatewayState, MAX_SERVICES, ServiceId};
 
 use crate::admin::{AdminClient, AdminError, Status};
@@ -112,11 +114,13 @@ impl LocalCluster {
     }
 
     /// The configuration of the gateways that are added from now on.
+    #[cfg(feature = "fault-injection")]
     pub fn get_template_mut(&mut self) -> &mut NodeConfig {
         &mut self.template
     }
 
     /// The cluster's keys.
+    #[cfg(feature = "fault-injection")]
     pub fn get_keys(&self) -> &ClusterKeys {
         &self.keys
     }
@@ -132,6 +136,7 @@ impl LocalCluster {
     }
 
     /// The configuration that gateway `index` gets at its next restart.
+    #[cfg(feature = "fault-injection")]
     pub fn get_gateway_config_mut(&mut self, index: usize) -> &mut NodeConfig {
         &mut self.gateways[index].config
     }
@@ -143,6 +148,7 @@ impl LocalCluster {
 
     /// Applies `edit` to the configuration of every gateway, and of those added later, and rewrites
     /// their files. A running gateway reads its file at the next reload.
+    #[cfg(feature = "fault-injection")]
     pub fn edit_configs(&mut self, edit: impl Fn(&mut NodeConfig)) -> Result<(), ConfigError> {
         edit(&mut self.template);
         for index in 0..self.gateways.len() {
@@ -214,6 +220,7 @@ impl LocalCluster {
     }
 
     /// Sends `signal` to gateway `index` if it runs. SIGTERM drains it.
+    #[cfg(feature = "fault-injection")]
     pub fn signal_gateway(&mut self, index: usize, signal: Signal) -> io::Result<()> {
         let process = self.gateways[index].process.as_mut();
         process.map_or(Ok(()), |process| send_signal(process, signal))

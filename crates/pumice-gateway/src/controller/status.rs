@@ -1,12 +1,11 @@
 //! What a controller reports to the operator.
 
+#[cfg(feature = "fault-injection")]
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{
-    Claims, EndpointId, GatewayState, Incarnation, Instant, KeyId, KeyUsage, ServiceOffer,
-};
+use pumice_wire::{Claims, EndpointId, GatewayState, Incarnation, Instant, KeyUsage, ServiceOffer};
 
 use super::Controller;
 
@@ -89,7 +88,8 @@ impl Controller {
     }
 
     /// The backups under each key, as last reported by every endpoint that has not departed.
-    pub fn get_key_usage(&self) -> BTreeMap<KeyId, u64> {
+    #[cfg(feature = "fault-injection")]
+    pub fn get_key_usage(&self) -> BTreeMap<pumice_wire::KeyId, u64> {
         let mut totals = BTreeMap::new();
         for usage in self
             .registry

@@ -91,6 +91,7 @@ impl HolderCache {
         }
     }
 
+    #[cfg(feature = "fault-injection")]
     pub(crate) fn clear(&self) {
         let buckets = (*self.slots).as_ref().iter();
         (buckets.flat_map(|bucket| &bucket.entries)).for_each(|slot| slot.store(0, Relaxed));

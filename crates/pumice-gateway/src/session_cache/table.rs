@@ -59,6 +59,7 @@ impl<S: SessionStore + ?Sized> Table<S> {
         self.store.get_length(Region::Open) + self.store.get_length(Region::Closing)
     }
 
+    #[cfg(feature = "fault-injection")]
     pub fn iter(&self) -> impl Iterator<Item = Session> {
         Region::ALL.into_iter().flat_map(move |region| {
             (0..self.store.get_length(region))
@@ -66,6 +67,7 @@ impl<S: SessionStore + ?Sized> Table<S> {
         })
     }
 
+    #[cfg(feature = "fault-injection")]
     pub fn clear(&mut self) {
         for region in Region::ALL {
             for index in (0..self.store.get_length(region)).rev() {

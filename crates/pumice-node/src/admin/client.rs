@@ -70,6 +70,7 @@ impl AdminClient {
     }
 
     /// Sends `GET path` and returns the response's text.
+    #[cfg(feature = "fault-injection")]
     pub fn fetch_text(&self, path: &str) -> Result<String, AdminError> {
         self.block_on(async {
             let body = self.send_request(Method::GET, path, Body::empty()).await?;
