@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::IsTerminal;
-use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use tracing::callsite::Identifier;
@@ -61,6 +61,7 @@ pub fn init_logging(format: LogFormat) -> WorkerGuard {
         .init();
     std::thread::spawn(|| {
         loop {
+            limiter.wait_for_first_line();
             std::thread::sleep(RATE_INTERVAL);
             for (source, count) in limiter.start_interval() {
                 tracing::warn!(count, source, "log lines suppressed");
@@ -95,13 +96,21 @@ pub fn finish_logging(guard: WorkerGuard, format: LogFormat, error: Option<&anyh
 
 /// The lines of each call site in the current interval.
 #[derive(Default)]
-struct RateLimiter(Mutex<HashMap<Identifier, (&'static Metadata<'static>, u64)>>);
+struct RateLimiter {
+    counts: Mutex<HashMap<Identifier, (&'static Metadata<'static>, u64)>>,
+    first_line: Condvar,
+}
 
 impl RateLimiter {
     fn lock_counts(
         &self,
     ) -> MutexGuard<'_, HashMap<Identifier, (&'static Metadata<'static>, u64)>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.counts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Blocks until the current interval has a line, so that a process that logs nothing does not wake.
+    fn wait_for_first_line(&self) {
+        drop((self.first_line).wait_while(self.lock_counts(), |counts| counts.is_empty()));
     }
 
     /// Returns each call site that exceeded the limit, with the number of lines suppressed.
@@ -123,6 +132,9 @@ impl<S: Subscriber> Layer<S> for &'static RateLimiter {
             return true;
         }
         let mut counts = self.lock_counts();
+        if counts.is_empty() {
+            self.first_line.notify_one();
+        }
         let (_, count) = counts.entry(metadata.callsite()).or_insert((metadata, 0));
         *count += 1;
         *count <= MAX_LINE_COUNT
