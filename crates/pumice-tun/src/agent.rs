@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pumice::offer::{Offer, warn_of_unknown_service};
 use pumice::underlay::{AddressMonitor, CredentialWatcher, LookupTrigger, Resolver, Underlay};
@@ -9,7 +10,7 @@ use pumice_agent::AgentState;
 use pumice_agent::{Statistics, Status};
 use pumice_io::read_clock;
 use pumice_io::tun::SocketDiagnostics;
-use pumice_wire::ServiceId;
+use pumice_wire::{Instant, ServiceId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -30,8 +31,12 @@ pub struct TunAgent {
     diagnostics: SocketDiagnostics,
     output: Output,
     saved_cluster: ClusterRecord,
+    has_save_failed: bool,
+    /// The earliest time of the next tick.
+    next_tick_time: Instant,
     address_monitor: AddressMonitor,
     lookup_trigger: LookupTrigger,
+    lookup_interval: Option<Duration>,
     /// For each listener, its latest offer, and the one that the agent has.
     listener_states: Vec<(watch::Receiver<Offer>, Option<Offer>)>,
     is_draining: bool,
@@ -113,6 +118,7 @@ impl TunAgent {
         ));
         tasks.spawn(follow_credential(credential_watcher, path.clone()));
         let lookup_trigger = resolver.get_trigger();
+        let lookup_interval = resolver.get_lookup_interval();
         tasks.spawn(follow_seeds(resolver, path.clone()));
         for name in (config.listeners.iter()).filter_map(|listener| listener.service.clone()) {
             let path = path.clone();
@@ -120,12 +126,17 @@ impl TunAgent {
                 (path.bridge.lock().agent).is_service_unknown(ServiceId::from_name(name))
             }));
         }
-        let start_check = |listener: &TunListener| (listener.offer.clone().spawn(), None);
+        let start_check = |listener: &TunListener| {
+            let offer = listener.offer.clone().spawn();
+            tasks.spawn(follow_offer(offer.clone(), path.clone()));
+            (offer, None)
+        };
+        let listener_states = config.listeners.iter().map(start_check).collect();
         Ok(Self {
             threads: path
                 .spawn_threads()
                 .map_err(TunError::describe("start a thread"))?,
-            listener_states: config.listeners.iter().map(start_check).collect(),
+            listener_states,
             config,
             path,
             host,
@@ -133,8 +144,11 @@ impl TunAgent {
             diagnostics,
             output: Output::default(),
             saved_cluster: ClusterRecord::default(),
+            has_save_failed: false,
+            next_tick_time: read_clock() + TICK_INTERVAL,
             address_monitor: AddressMonitor::default(),
             lookup_trigger,
+            lookup_interval,
             is_draining: false,
             has_been_ready: false,
         })
@@ -143,7 +157,7 @@ impl TunAgent {
     /// Runs until `stop_count` is 1 and the flows have drained, or until it is 2. Then it resets
     /// the remaining flows, says goodbye, and removes the device and the state file. It does the
     /// same when it is fenced or revoked, but after any other error it leaves them in place.
-    pub async fn run(mut self, stop_count: watch::Receiver<u8>) -> Result<(), TunError> {
+    pub async fn run(mut self, mut stop_count: watch::Receiver<u8>) -> Result<(), TunError> {
         self.path.bridge.lock().agent.refresh_gateways(read_clock());
         let mut drain_deadline = None;
         let result = loop {
@@ -160,15 +174,17 @@ impl TunAgent {
                 }
                 _ => {}
             }
-            let (stop_count, now) = (*stop_count.borrow(), read_clock());
-            if stop_count > 0 {
+            let (signal_count, now) = (*stop_count.borrow_and_update(), read_clock());
+            if signal_count == 0 {
+                self.wait_for_work(&mut stop_count).await?;
+            } else {
                 let deadline = *drain_deadline.get_or_insert_with(|| {
                     tracing::info!(flows = status.active_flow_count, "draining");
                     self.path.bridge.lock().expedite_checks(now);
                     now + self.config.drain_timeout
                 });
                 self.is_draining = true;
-                if stop_count > 1 || status.active_flow_count == 0 || deadline <= now {
+                if signal_count > 1 || status.active_flow_count == 0 || deadline <= now {
                     break Ok(());
                 }
             }
@@ -195,8 +211,42 @@ impl TunAgent {
         }
     }
 
+    /// Waits until an input of [`Self::run_tick`] or `stop_count` may have changed.
+    async fn wait_for_work(
+        &mut self,
+        stop_count: &mut watch::Receiver<u8>,
+    ) -> Result<(), TunError> {
+        let now = read_clock();
+        let deadlines = {
+            let bridge = self.path.bridge.lock();
+            [
+                bridge.get_check_deadline(),
+                (self.lookup_interval)
+                    .filter(|_| bridge.agent.may_need_new_seeds())
+                    .map(|interval| now + interval),
+                self.address_monitor.get_deadline(),
+                self.has_save_failed.then_some(self.next_tick_time),
+            ]
+        };
+        let timeout = (deadlines.into_iter().flatten().min()).map(|time| time - now);
+        tokio::select! {
+            () = self.path.tick_request.notified() => {}
+            () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {}
+            Ok(()) = stop_count.changed() => {}
+            result = self.host.wait_until_repair_due() => {
+                result.map_err(TunError::describe("monitor the host's routing"))?;
+            }
+        }
+        Ok(())
+    }
+
     async fn run_tick(&mut self) -> Result<(), TunError> {
-        tokio::time::sleep(TICK_INTERVAL).await;
+        let delay = self.next_tick_time - read_clock();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        // This tick serves every earlier request, so it consumes the stored permit.
+        std::pin::pin!(self.path.tick_request.notified()).enable();
         if self.threads.is_any_finished() {
             self.threads
                 .join_all()
@@ -206,7 +256,7 @@ impl TunAgent {
             self.repair_host();
         }
         self.update_weights();
-        self.path.update_bridge(&mut self.output, |bridge, now, _| {
+        (self.path).update_bridge_without_tick(&mut self.output, |bridge, now, _| {
             if let Some(address) =
                 (self.address_monitor).poll_local_address(now, &self.path.socket, &bridge.agent)
             {
@@ -215,7 +265,9 @@ impl TunAgent {
             self.lookup_trigger.request_lookup_if_needed(&bridge.agent);
         });
         self.save_cluster();
-        check_sockets(&self.path, &mut self.diagnostics, &mut self.output)
+        check_sockets(&self.path, &mut self.diagnostics, &mut self.output)?;
+        self.next_tick_time = read_clock() + TICK_INTERVAL;
+        Ok(())
     }
 
     fn repair_host(&mut self) {
@@ -273,10 +325,14 @@ impl TunAgent {
                 .take(MAX_SAVED_GATEWAYS)
                 .collect(),
         };
+        self.has_save_failed = false;
         if cluster != self.saved_cluster && !cluster.gateways.is_empty() {
             match bridge.state_file.write_cluster(&cluster) {
                 Ok(()) => self.saved_cluster = cluster,
-                Err(error) => bridge.count_state_file_error(&error),
+                Err(error) => {
+                    bridge.count_state_file_error(&error);
+                    self.has_save_failed = true;
+                }
             }
         }
     }
@@ -288,6 +344,12 @@ async fn follow_credential(mut watcher: CredentialWatcher, path: Arc<DataPath>) 
         path.update_bridge(&mut Output::default(), |bridge, now, _| {
             bridge.agent.replace_keys(now, &credential)
         });
+    }
+}
+
+async fn follow_offer(mut offer: watch::Receiver<Offer>, path: Arc<DataPath>) {
+    while offer.changed().await.is_ok() {
+        path.tick_request.notify_one();
     }
 }
 

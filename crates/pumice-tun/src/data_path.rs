@@ -15,6 +15,7 @@ use pumice_io::{
     BusyPoll, ReceiveBatch, SendBatch, Transmit, UdpSocket, Waker, read_clock, wait_readable,
 };
 use pumice_wire::Instant;
+use tokio::sync::Notify;
 
 use super::bridge::Bridge;
 use super::coalescer::Coalescer;
@@ -41,11 +42,14 @@ pub(super) struct DataPath {
     pub bridge: Mutex<Bridge>,
     pub socket: UdpSocket,
     pub queues: Vec<TunQueue>,
+    /// Requests a tick of the agent's maintenance task, which otherwise sleeps until its next deadline.
+    pub tick_request: Notify,
     /// When the receiver thread runs the timers next, in microseconds. Changed under the lock.
     planned_timeout: AtomicU64,
     timer_waker: Waker,
     stop_waker: Waker,
     is_stopping: AtomicBool,
+    has_thread_exited: AtomicBool,
     /// Each thread starts with a copy.
     busy_poll: BusyPoll,
     /// The least duration of a turn while the bridge's moderator is active.
@@ -60,7 +64,7 @@ pub(super) struct Threads {
 
 impl Threads {
     pub fn is_any_finished(&self) -> bool {
-        self.handles.iter().any(JoinHandle::is_finished)
+        self.path.has_thread_exited.load(Ordering::Acquire)
     }
 
     /// Stops the threads, and returns the first error that ended one.
@@ -81,6 +85,16 @@ impl Drop for Threads {
         self.handles
             .drain(..)
             .for_each(|handle| drop(handle.join()));
+    }
+}
+
+/// Reports the exit of its thread, by return or by panic, to the maintenance task.
+struct ExitGuard<'a>(&'a DataPath);
+
+impl Drop for ExitGuard<'_> {
+    fn drop(&mut self) {
+        self.0.has_thread_exited.store(true, Ordering::Release);
+        self.0.tick_request.notify_one();
     }
 }
 
@@ -111,10 +125,12 @@ impl DataPath {
             bridge: Mutex::new(bridge),
             socket,
             queues,
+            tick_request: Notify::new(),
             planned_timeout: AtomicU64::new(0),
             timer_waker: Waker::new()?,
             stop_waker: Waker::new()?,
             is_stopping: AtomicBool::new(false),
+            has_thread_exited: AtomicBool::new(false),
             busy_poll,
             max_batch_delay,
         }))
@@ -142,8 +158,19 @@ impl DataPath {
         self.stop_waker.wake();
     }
 
-    /// Calls `action` under the lock, and then sends all that it has caused.
+    /// Calls `action` under the lock, sends all that it has caused, and requests a tick.
     pub fn update_bridge<T>(
+        &self,
+        output: &mut Output,
+        action: impl FnOnce(&mut Bridge, Instant, &mut Coalescer) -> T,
+    ) -> T {
+        let result = self.update_bridge_without_tick(output, action);
+        self.tick_request.notify_one();
+        result
+    }
+
+    /// Like [`Self::update_bridge`], for the update that every tick makes.
+    pub fn update_bridge_without_tick<T>(
         &self,
         output: &mut Output,
         action: impl FnOnce(&mut Bridge, Instant, &mut Coalescer) -> T,
@@ -197,6 +224,7 @@ impl DataPath {
     }
 
     fn run_receiver(&self) -> io::Result<()> {
+        let _exit_guard = ExitGuard(self);
         raise_priority();
         let (mut output, mut reader) = (Output::default(), PacketReader::new());
         let mut batch = ReceiveBatch::for_gro(RECEIVE_BATCH_LENGTH);
@@ -264,6 +292,7 @@ impl DataPath {
     }
 
     fn run_queue(&self, index: usize) -> io::Result<()> {
+        let _exit_guard = ExitGuard(self);
         raise_priority();
         let (mut output, mut reader) = (Output::default(), PacketReader::new());
         let sources = [self.queues[index].as_fd(), self.stop_waker.as_fd()];

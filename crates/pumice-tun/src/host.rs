@@ -1,18 +1,23 @@
 //! Creating the device, and keeping it and its routing as configured.
 
 use std::collections::HashSet;
+use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_io::tun::{Device, DeviceSettings, RoutingMonitor, TunQueue, list_host_addresses};
+use pumice_io::{ReadReadiness, read_clock};
 use pumice_wire::{Instant, get_max_segment_size};
 
 use crate::{TunConfig, TunError};
 
 /// The least time between two repairs, which bounds their cost on a host whose routes keep changing.
 const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
+/// The delay from a notification to its repair. A command such as `ip address flush` makes several
+/// changes, and those that follow a repair would wait for [`REPAIR_INTERVAL`].
+const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
 /// IPv4 and TCP headers without options.
 const IPV4_HEADERS_LENGTH: u16 = 40;
 
@@ -28,15 +33,18 @@ pub(super) struct HostSetup {
     device_name: String,
     settings: DeviceSettings,
     monitor: RoutingMonitor,
+    monitor_readiness: ReadReadiness,
     /// The device that the queues are attached to, once a repair has found it.
     device_index: Option<u32>,
     next_repair_time: Instant,
-    has_failed: bool,
+    /// Whether a notification has been read since the last repair, or that repair has failed.
+    needs_repair: bool,
 }
 
 impl HostSetup {
     pub fn new(config: &TunConfig, addresses: &[IpAddr]) -> io::Result<Self> {
         let mtu = config.endpoint.path_mtu;
+        let monitor = RoutingMonitor::open()?;
         Ok(Self {
             device_name: config.instance.device.clone(),
             settings: DeviceSettings {
@@ -45,21 +53,37 @@ impl HostSetup {
                 addresses: addresses.to_vec(),
                 routes: config.routes.iter().map(IpNet::trunc).collect(),
             },
-            monitor: RoutingMonitor::open()?,
+            monitor_readiness: ReadReadiness::register(&monitor)?,
+            monitor,
             device_index: None,
             next_repair_time: Instant::ZERO,
-            has_failed: false,
+            needs_repair: false,
         })
     }
 
     /// Whether the host has changed since the last repair, or that repair has failed.
     pub fn is_repair_due(&self, now: Instant) -> bool {
-        self.next_repair_time <= now && (self.monitor.take_changes() || self.has_failed)
+        self.next_repair_time <= now && (self.monitor.take_changes() || self.needs_repair)
+    }
+
+    /// Waits until [`Self::is_repair_due`]. It is cancellation safe.
+    pub async fn wait_until_repair_due(&mut self) -> io::Result<()> {
+        while !self.needs_repair {
+            let mut guard = poll_fn(|context| self.monitor_readiness.poll_ready(context)).await?;
+            if self.monitor.take_changes() {
+                self.needs_repair = true;
+                self.next_repair_time = self.next_repair_time.max(read_clock() + DEBOUNCE_DELAY);
+            } else {
+                guard.clear_ready();
+            }
+        }
+        tokio::time::sleep(self.next_repair_time - read_clock()).await;
+        Ok(())
     }
 
     /// Restores whatever is missing. If the device has been deleted, `queues` move to a new one.
     pub fn repair(&mut self, now: Instant, queues: &[TunQueue]) -> io::Result<Repair> {
-        (self.next_repair_time, self.has_failed) = (now + REPAIR_INTERVAL, true);
+        (self.next_repair_time, self.needs_repair) = (now + REPAIR_INTERVAL, true);
         let name = &self.device_name;
         let is_attached = |device: &Device| {
             self.device_index
@@ -81,7 +105,7 @@ impl HostSetup {
                 .map(|address| address.prefix.addr())
                 .collect(),
         };
-        self.has_failed = false;
+        self.needs_repair = false;
         Ok(repair)
     }
 }

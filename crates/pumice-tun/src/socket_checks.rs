@@ -10,7 +10,7 @@ use crate::data_path::{DataPath, Output};
 
 /// Sockets are checked in batches of this length, so that the bridge's lock is held briefly.
 const BATCH_LENGTH: usize = 256;
-/// The period of socket checks.
+/// The least time between two ticks, which run the socket checks and the agent's other maintenance.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest wait for the kernel's sockets to take their resets before the device is deleted.
 const RESET_TIMEOUT: Duration = Duration::from_secs(5);

@@ -152,6 +152,12 @@ impl Resolver {
         self.trigger.clone()
     }
 
+    /// The least time between two triggered lookups, or `None` if no host is a DNS name.
+    pub fn get_lookup_interval(&self) -> Option<Duration> {
+        let has_name = (self.hosts.iter()).any(|(host, _)| host.0.parse::<SocketAddr>().is_err());
+        has_name.then_some(self.interval)
+    }
+
     /// Looks up every host once, and returns all known addresses, sorted.
     pub async fn resolve(&mut self) -> Vec<SocketAddr> {
         for (host, addresses) in &mut self.hosts {
@@ -166,7 +172,7 @@ impl Resolver {
     /// Repeats the lookups every interval until they change, and returns the new addresses. Once
     /// every host has an address, each lookup also waits for the [`LookupTrigger`].
     pub async fn wait_for_change(&mut self) -> Vec<SocketAddr> {
-        if (self.hosts.iter()).all(|(host, _)| host.0.parse::<SocketAddr>().is_ok()) {
+        if self.get_lookup_interval().is_none() {
             return std::future::pending().await;
         }
         let previous_addresses = self.get_addresses();

@@ -5,6 +5,7 @@ mod dns;
 mod fixture;
 mod handshake;
 mod host;
+mod idle;
 mod interoperation;
 mod network;
 mod operation;

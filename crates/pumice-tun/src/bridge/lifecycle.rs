@@ -181,6 +181,11 @@ impl Bridge {
         }
     }
 
+    /// When the earliest socket check is due.
+    pub fn get_check_deadline(&self) -> Option<Instant> {
+        self.checks.first().map(|(time, _)| *time)
+    }
+
     /// Removes and returns up to `limit` due checks.
     pub fn take_due_checks(&mut self, now: Instant, limit: usize) -> Vec<SocketCheck> {
         let mut checks = Vec::new();

@@ -16,6 +16,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct AddressMonitor {
     next_check_time: Instant,
+    is_check_deferred: bool,
     notifications: Option<(RoutingMonitor, ReadReadiness)>,
 }
 
@@ -45,6 +46,11 @@ impl AddressMonitor {
         }
     }
 
+    /// When to repeat [`Self::poll_local_address`], if its last call came before a check was due.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.is_check_deferred.then_some(self.next_check_time)
+    }
+
     /// Updates the socket's source table, if a check is due, and then returns the argument for
     /// [`Agent::set_local_address`].
     pub fn poll_local_address(
@@ -54,7 +60,11 @@ impl AddressMonitor {
         agent: &Agent,
     ) -> Option<SocketAddr> {
         let config = agent.get_config();
-        if now < self.next_check_time || config.credential.is_some() {
+        if config.credential.is_some() {
+            return None;
+        }
+        self.is_check_deferred = now < self.next_check_time;
+        if self.is_check_deferred {
             return None;
         }
         self.next_check_time = now + CHECK_INTERVAL;
