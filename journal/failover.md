@@ -120,8 +120,28 @@ and 1,920 just after they have doubled (4,200), nearly half of which is then nev
 
 A lookup of the seeds' names at each list refresh would have needed no wake-up of its own, but an estimated 5 MB a month. Seeds matter only when the list fails, so an outside endpoint looks them up after a timeout, or while a seed is not a usable gateway.
 With a `resolve_interval` of 1 s, an idle `pumice connect` made no lookup in 10 s. When its only gateway was replaced at another address under the same name, its next message took 51 ms (one run).
-The library and the TUN agent share that rule as `LookupTrigger`. The library applies it after its timers, and the TUN agent in its 50 ms tick, outside the packet threads.
+The library and the TUN agent share that rule as `LookupTrigger`. The library applies it after its timers, and the TUN agent in its tick, outside the packet threads.
 With a `resolve_interval` of 100 ms, an idle `pumice agent` makes no lookup in 2 s, and still finds a gateway at a new address (`cargo test -p pumice-cli --test tun dns`).
+
+## An idle TUN agent
+
+The agent's maintenance task ran a tick every 50 ms, to check its threads, sockets, routes, address and offers. A tick now needs a cause: an update of the bridge (any packet or timer), a netlink notification, a changed offer, a signal,
+an exiting thread or a deadline. The deadlines are the next socket check, a deferred address check, the retry of a failed repair or write, and a DNS lookup while the seeds may be stale. Ticks stay 50 ms apart, and a drain still ticks periodically.
+A request from every update was chosen over one from each relevant state change, since a forgotten change would go unnoticed until the next packet. It costs up to three ticks for an isolated exchange.
+
+The figures are the context switches of all threads (`/proc/PID/task/*/status`) in 60 s, from 15 s after the start: release builds, one gateway, network namespaces, three runs of each build, all at the same time.
+
+| build | outside, no flow | outside, one idle flow | backend, one idle flow |
+|---|---|---|---|
+| periodic tick | 2,148 to 2,157 | 2,128 to 2,157 | 2,434 to 2,472 |
+| ticks on demand | 66 | 72 to 75 | 735 to 738 |
+| and a log rate limiter that waits for a line | 6 | 13 to 16 | 670 to 682 |
+
+The guess that the tick was the only periodic wake-up was wrong. `cargo test -p pumice-cli --test tun idle::` waits for 2.5 s without a context switch, and still failed: the log's rate limiter woke every second, in every command.
+`strace` shows what remains: the kernel's router solicitations on the new device, the agent's own timers, and socket checks. Tokio's timer wheel wakes up to three times for one long sleep.
+
+A repair follows its notification after 20 ms. An immediate one could run between the changes of one `ip` command, and leave the rest for the next repair, 200 ms later.
+In ten runs each, a deleted rule was back after 21 to 29 ms (8 to 51 ms before), and SIGTERM ended an idle agent after 327 to 352 ms (342 to 407 ms before).
 
 ## What each rule gained when it was added
 
@@ -189,5 +209,5 @@ Its floors were measured at `e1e7c95`. `cargo test -p pumice-sim --test simulati
 - In a simulated lasting overload, established flows miss P4 when a gateway dies: the storm comes on top of a full resource, and a datagram that a full socket drops costs up to a horizon. A SYN that is dropped unread waits 71 s.
   An opener cannot tell that from an outage, which its connect must survive.
 - When every process lacks CPU, resends multiplied at `5f55465`: at a load average of 65 on 32 cores, a storm of 75,000 flows cost 80 packets a flow and stalled for 11 s. That was not measured again.
-- An idle TUN agent still wakes every 50 ms, to check its threads, sockets and routes.
+- An idle TUN agent with a credential still has [11 context switches a second](#an-idle-tun-agent). Each heartbeat causes ticks, and it polls its credential file every 2 s and its service names every second.
 - The lab's endpoints grow by 2.7 kB for each device (peak resident set with 20,000 and 220,000 devices, 40 gateways), which includes the backend's end and the generator.
