@@ -87,6 +87,13 @@ pub(super) fn open_plain_queues(config: &NodeConfig) -> io::Result<Vec<PlainQueu
     Ok(queues)
 }
 
+/// The host's kernel sends router solicitations and MLD reports on every device. They come from no
+/// peer, so they do not count as drops.
+fn is_ipv6_multicast(packet: &[u8]) -> bool {
+    const DESTINATION_OFFSET: usize = 24;
+    packet.get(DESTINATION_OFFSET) == Some(&0xff) && packet[0] >> 4 == 6
+}
+
 /// One worker's queue of the device.
 pub(super) struct PlainQueue {
     queue: TunQueue,
@@ -116,7 +123,9 @@ impl PlainQueue {
             let Some(length) = self.queue.read_bytes(&mut self.buffer)? else {
                 return Ok(false);
             };
-            if let Some(now) = self.check_clock() {
+            if let Some(now) = self.check_clock()
+                && !is_ipv6_multicast(&self.buffer[..length])
+            {
                 worker.handle_plain_packet(now, &self.buffer[..length]);
             }
         }
@@ -162,5 +171,29 @@ impl PlainQueue {
 impl AsFd for PlainQueue {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.queue.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv6Addr;
+
+    use super::*;
+
+    #[test]
+    fn only_ipv6_multicast_is_filtered() {
+        for (version, destination, expected) in [
+            (6, "ff02::2", true),
+            (6, "ff02::16", true),
+            (6, "2001:db8::ff", false),
+            // In IPv4, the TCP sequence number is at this offset.
+            (4, "ff02::2", false),
+        ] {
+            let mut packet = [0; 40];
+            packet[0] = version << 4;
+            packet[24..].copy_from_slice(&destination.parse::<Ipv6Addr>().unwrap().octets());
+            assert_eq!(is_ipv6_multicast(&packet), expected, "{packet:?}");
+        }
+        assert!(!is_ipv6_multicast(&[]));
     }
 }
