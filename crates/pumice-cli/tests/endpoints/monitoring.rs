@@ -353,6 +353,12 @@ fn explain_predicts_where_real_connections_go() {
         explain(&format!("--endpoint 1 --from 10.0.0.1:5 --to {address}")).outcome,
         expected
     );
+    for (destination, is_outbound) in [("198.51.100.1:443", true), ("192.0.2.1:80", false)] {
+        let options = format!("--endpoint 1 --from 10.0.0.1:5 --to {destination}");
+        let text = explain(&options).reasons.join(" ");
+        assert!(text.contains("public source"), "{text}");
+        assert_eq!(text.contains("outbound flows"), is_outbound, "{text}");
+    }
     for (options, expected_verdict, expected_reason) in [
         (
             "--from 10.0.0.1:5 --to 198.51.100.1:443",

@@ -125,9 +125,13 @@ pub(super) async fn get_explanation(
                 &cluster,
             ));
             reasons.push(format!(
-                "The public source is one of {} with this IP version, drawn with the SYN's random nonce. The outbound flows of one host share their IP address. The acceptor names another if it is in use.",
+                "The public source is one of {} with this IP version, drawn with the SYN's random nonce. The acceptor names another if it is in use.",
                 config.public.count_tuples(query.source.ip()),
             ));
+            if cluster.find_service(query.destination).is_none() {
+                reasons
+                    .push("The outbound flows of one host share their public IP address.".into());
+            }
             let subject = FlowEnd::from(locator).to_string();
             let problems = (cluster.problems.iter()).filter(|problem| problem.subject == subject);
             reasons.extend(
