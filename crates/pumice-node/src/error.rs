@@ -22,7 +22,7 @@ pub enum NodeError {
     },
     /// The kernel refused the XDP program or an interface.
     #[error(
-        "cannot start the XDP path (key `xdp.interfaces`), which needs CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN and CAP_NET_RAW"
+        "cannot start the XDP path (key `xdp.interfaces`), which needs CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN, CAP_NET_RAW and CAP_IPC_LOCK"
     )]
     Xdp(#[source] io::Error),
     /// The operating system refused a thread, a file descriptor or a signal handler.

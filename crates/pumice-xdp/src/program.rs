@@ -117,6 +117,23 @@ pub(crate) fn erase_bounds(value: usize) -> usize {
     hide_value(hide_value(value) ^ ZERO.load(core::sync::atomic::Ordering::Relaxed) as usize)
 }
 
+/// Returns `index` if it is below `LENGTH`, and otherwise 0. The compiler may spill a register before
+/// an ordinary comparison, and the verifier of Linux 6.1 then has no bounds for the copy on the stack.
+#[inline(always)]
+fn bound_index<const LENGTH: usize>(mut index: usize) -> usize {
+    // SAFETY: the instructions change only the register of `index`.
+    unsafe {
+        core::arch::asm!(
+            "if {0} < {1} goto +1",
+            "{0} = 0",
+            inout(reg) index,
+            const LENGTH,
+            options(nomem, nostack)
+        )
+    };
+    index
+}
+
 /// Under this licence the kernel refuses its GPL-only helpers, such as `bpf_fib_lookup`.
 #[unsafe(link_section = "license")]
 #[unsafe(no_mangle)]

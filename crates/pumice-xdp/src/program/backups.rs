@@ -105,7 +105,11 @@ fn handle_answer<const IS_IPV4: bool>(
     let mut lock =
         maps::get_recovery_table(dispatch.lane)?.lock_slot(dispatch.session_id.0, Phase::Parked)?;
     let (slot, parked) = (lock.slot, lock.get_datagram());
-    if authenticate(datagram, get_backup_end(datagram), dispatch).is_none()
+    // The verifier of Linux 6.12 ends SipHash's loop only if the upper bound of the length is a
+    // multiple of 8. The bound in `authenticate` is one, and that of `get_backup_end` is not.
+    const { assert!((MAX_DATAGRAM_LENGTH - TRAILER_LENGTH).is_multiple_of(8)) };
+    let trailer_offset = erase_bounds(get_backup_end(datagram));
+    if authenticate(datagram, trailer_offset, dispatch).is_none()
         || open_backup::<IS_IPV4>(context, datagram, dispatch, slot).is_none()
         || Underlay::<IS_IPV4>::replace_datagram(
             context,

@@ -46,11 +46,11 @@ fn forward_datagram<const IS_IPV4: bool>(
 }
 
 #[inline(always)]
-fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>, const LENGTH: usize>(
+fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>>(
     underlay: &mut Underlay<IS_IPV4>,
     dispatch: &mut Dispatch,
     is_inner_ipv4: bool,
-    table: FlowTable<V, LENGTH>,
+    table: FlowTable<V>,
 ) -> Result<(), Outcome> {
     let header_length = PACKET_OFFSET + get_base_header_length(is_inner_ipv4);
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;

@@ -1,9 +1,13 @@
 //! The maps. The loader finds them by name, and sets the lengths of the tables.
 
+use core::ffi::c_void;
+use core::ptr::NonNull;
 use core::sync::atomic::Ordering;
 
+use aya_ebpf::bindings::bpf_map_type::BPF_MAP_TYPE_ARRAY;
 use aya_ebpf::bindings::{BPF_F_MMAPABLE, BPF_F_NO_PREALLOC};
-use aya_ebpf::btf_maps::{self, ArrayOfMaps};
+use aya_ebpf::btf_maps::ArrayOfMaps;
+use aya_ebpf::helpers::bpf_map_lookup_elem;
 use aya_ebpf::macros::{btf_map, map};
 use aya_ebpf::maps::{Array, HashMap, LpmTrie, PerCpuArray, lpm_trie::Key};
 use pumice_wire::{DatagramFlags, DatagramHeader, DatagramToken, KeyId, SealingKey};
@@ -16,13 +20,23 @@ use crate::{
     SEALING_KEY_COUNT, Slot, UnderlayAddress, WideFlowEntry, get_first_index,
 };
 
-const IPV4_CHUNK_LENGTH: usize = Ipv4FlowEntry::CHUNK_LENGTH as usize;
-const WIDE_CHUNK_LENGTH: usize = WideFlowEntry::CHUNK_LENGTH as usize;
-
 /// The kernel pads an array's values to 8 bytes, so each has two heads.
 type Heads = Array<[AtomicU32; 2]>;
-type Chunks<V, const LENGTH: usize> =
-    ArrayOfMaps<btf_maps::Array<Slot<V>, LENGTH, { BPF_F_MMAPABLE as usize }>, 1>;
+type Ipv4Chunk =
+    ChunkTemplate<{ size_of::<Slot<Ipv4FlowEntry>>() }, { Ipv4FlowEntry::CHUNK_LENGTH as usize }>;
+type WideChunk =
+    ChunkTemplate<{ size_of::<Slot<WideFlowEntry>>() }, { WideFlowEntry::CHUNK_LENGTH as usize }>;
+
+/// The definition of a chunk's map; each array length is a field's value. It gives sizes instead of
+/// types, because workers create chunks without BTF, and Linux 6.1 refuses those if the template has it.
+#[repr(C)]
+struct ChunkTemplate<const SLOT_BYTES: usize, const LENGTH: usize> {
+    r#type: *const [i32; BPF_MAP_TYPE_ARRAY as usize],
+    key_size: *const [i32; size_of::<u32>()],
+    value_size: *const [i32; SLOT_BYTES],
+    max_entries: *const [i32; LENGTH],
+    map_flags: *const [i32; BPF_F_MMAPABLE as usize],
+}
 
 /// A copy of a datagram and its source. A driver's frame is at most one page.
 #[repr(C)]
@@ -34,11 +48,11 @@ pub(super) struct RingRecord {
 #[map]
 static IPV4_HEADS: Heads = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[btf_map]
-static IPV4_CHUNKS: Chunks<Ipv4FlowEntry, IPV4_CHUNK_LENGTH> = ArrayOfMaps::new();
+static IPV4_CHUNKS: ArrayOfMaps<Ipv4Chunk, 1> = ArrayOfMaps::new();
 #[map]
 static WIDE_HEADS: Heads = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[btf_map]
-static WIDE_CHUNKS: Chunks<WideFlowEntry, WIDE_CHUNK_LENGTH> = ArrayOfMaps::new();
+static WIDE_CHUNKS: ArrayOfMaps<WideChunk, 1> = ArrayOfMaps::new();
 #[map]
 static ENDPOINTS: Array<Slot<EndpointEntry>> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 #[map]
@@ -83,34 +97,49 @@ pub(super) fn get_parameters() -> &'static Parameters {
 }
 
 /// The maps of one flow table.
-pub(super) struct FlowTable<V: 'static, const LENGTH: usize> {
+pub(super) struct FlowTable<V: 'static> {
     heads: &'static Heads,
-    chunks: &'static Chunks<V, LENGTH>,
+    /// An array of maps whose values are `Slot<V>`.
+    chunks: *const c_void,
     layout: &'static FlowTableLayout,
     select_entry: fn(&RecoverySlot) -> &Slot<V>,
 }
 
 #[inline(always)]
-pub(super) fn get_ipv4_table() -> FlowTable<Ipv4FlowEntry, IPV4_CHUNK_LENGTH> {
+pub(super) fn get_ipv4_table() -> FlowTable<Ipv4FlowEntry> {
     FlowTable {
         heads: &IPV4_HEADS,
-        chunks: &IPV4_CHUNKS,
+        chunks: (&raw const IPV4_CHUNKS).cast(),
         layout: &get_parameters().ipv4_layout,
         select_entry: |slot| &slot.ipv4_entry,
     }
 }
 
 #[inline(always)]
-pub(super) fn get_wide_table() -> FlowTable<WideFlowEntry, WIDE_CHUNK_LENGTH> {
+pub(super) fn get_wide_table() -> FlowTable<WideFlowEntry> {
     FlowTable {
         heads: &WIDE_HEADS,
-        chunks: &WIDE_CHUNKS,
+        chunks: (&raw const WIDE_CHUNKS).cast(),
         layout: &get_parameters().wide_layout,
         select_entry: |slot| &slot.wide_entry,
     }
 }
 
-impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
+impl<V: FlowValue> FlowTable<V> {
+    #[inline(always)]
+    fn get_slot(&self, chunk_index: u32, slot_index: u32) -> Option<&'static Slot<V>> {
+        // SAFETY: both maps have `u32` keys, and the kernel frees a chunk only after the program returns.
+        unsafe {
+            let chunk =
+                bpf_map_lookup_elem(self.chunks.cast_mut(), (&raw const chunk_index).cast());
+            let slot = bpf_map_lookup_elem(
+                NonNull::new(chunk)?.as_ptr(),
+                (&raw const slot_index).cast(),
+            );
+            slot.cast::<Slot<V>>().as_ref()
+        }
+    }
+
     /// The entry of `session_id` that worker `lane` has not adopted yet.
     #[inline(always)]
     pub fn find_recovered_slot(&self, lane: u8, session_id: u64) -> Option<&'static Slot<V>> {
@@ -131,7 +160,7 @@ impl<V: FlowValue, const LENGTH: usize> FlowTable<V, LENGTH> {
             }
             let (region, index) = link.split();
             let chunk_index = (self.layout).get_chunk_index(lane, region, index / V::CHUNK_LENGTH);
-            let slot = (self.chunks).get_value(chunk_index, &(index % V::CHUNK_LENGTH))?;
+            let slot = self.get_slot(chunk_index, index % V::CHUNK_LENGTH)?;
             if slot.get_key() == session_id {
                 return Some(slot);
             }

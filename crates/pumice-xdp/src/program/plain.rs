@@ -10,15 +10,15 @@ use aya_ebpf::programs::XdpContext;
 use pumice_wire::checksum::sum_bytes;
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    DatagramFlags, DatagramHeader, HolderBucket, HolderEntry, Incarnation, LinkToken,
-    PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet, SequenceNumber, SequenceTag, TcpFlags, Tuple,
-    sum_valid_packet,
+    DatagramFlags, DatagramHeader, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation,
+    LinkToken, PLAIN_FRAME_TYPE, PLAIN_PACKET_OFFSET, Packet, SequenceNumber, SequenceTag,
+    TcpFlags, Tuple, sum_valid_packet,
 };
 
 use super::atomic::{AtomicU32, AtomicU64};
 use super::maps::{self, get_parameters};
 use super::underlay::{Underlay, select_output};
-use super::{PACKET_OFFSET, erase_bounds, get_worker_lane, hide_value, rings};
+use super::{PACKET_OFFSET, bound_index, erase_bounds, get_worker_lane, hide_value, rings};
 use crate::headers::ETHERNET_HEADER_LENGTH;
 use crate::{
     EndpointEntry, Headers, Outcome, PackedIp, PrefixKey, RingClass, write_ethernet_header,
@@ -309,7 +309,7 @@ fn find_holder(segment: &mut Segment) -> Option<&'static AtomicU32> {
     let bucket = HOLDERS.get(segment.bucket_index)?;
     let index = (0..bucket.entries.len())
         .find(|&index| HolderEntry(bucket.entries[index].load(Relaxed)).has_key(segment.entry))?;
-    let index = erase_bounds(index);
+    let index = bound_index::<HOLDER_BUCKET_LENGTH>(erase_bounds(index));
     let entry = HolderEntry(bucket.entries.get(index)?.load(Relaxed));
     segment.entry = Some(entry).filter(|entry| entry.has_key(segment.entry))?;
     bucket.tags.get(index)
