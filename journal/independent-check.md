@@ -326,3 +326,28 @@ All at `1750912`, in release builds with XDP, on a shared 32-core VM at a load a
 
 From a fresh clone of `165dea2`, these ran as written: both `cargo install` commands, the demo, the README's trial, `plain-demo`, the package's build and installation, the library's examples, the lab's first commands, and the pages for operations, clouds and PostgreSQL.
 Not run: `systemctl`, the commands of the ECMP page and for Wireshark, which tests cover in part, and the lab on several hosts. The demo printed a negative cost for its storm, which `9f091e9` corrects.
+
+### The guides at `263c9b3`
+
+A model ran them from a fresh clone, in network namespaces. Paths, and addresses that stand for other machines, were replaced.
+
+| page | what ran |
+|---|---|
+| README | the demo, the trial with all three gateways killed during a download, `plain-demo` |
+| Operations, PostgreSQL, Clouds | every `sh` block, unchanged |
+| Installation | both `cargo install` commands with `--root`, completions, the package, and [the units in a VM](systemd-trial.md#repeated-with-xdp) |
+| Agent, Endpoints, NATs, Plain peers, Migration | the agent's four roles, `lookup`, `status`, `cleanup`, the outbound proxies, the three examples, `advertise` with a masqueraded device, plain flows in both directions, `--test plain` |
+| Configuration, Monitoring, Runbook | every command, example file and admin path, the Prometheus file, `tshark` on a real capture |
+| ECMP, XDP | the static route, BIRD through a kill and a drain with and without XDP, and the tests of both pages, XDP's with the fixes below |
+| Lab | `run`, `run --xdp`, `check`, `host` and `merge` in two namespaces, `configure` |
+
+| what failed or misled | change |
+|---|---|
+| A gateway with XDP did not start on Linux 6.1 or 6.12. | [Fixed](systemd-trial.md#repeated-with-xdp). |
+| An idle gateway with `[plain]` warned of `unsupported_packet`. The packets were its own kernel's router solicitations. | It ignores IPv6 multicast on that device. |
+| `pumice explain` described paired pooling for a flow to a service. | Only for outbound flows. |
+| `sudo -E cargo test` found no `cargo`, since `sudo` resets `PATH`. | The page says to run it as root. |
+| The package has no XDP, and no page said so. Two example files lacked a key. The runbook's advice for `unsupported_version` contradicted the changelog. | The pages are corrected. |
+
+Not run: `rustup component add` and `apt-get install postgresql`, since both were installed; `--open` of `cargo doc` and Wireshark's window, for lack of a display;
+the test of 3,000 hosts, which needs eight idle cores; `lab configure --run`; and Migration's steps on HAProxy and DNS. `cargo test --workspace` and the whole of `.ci/xdp` were left to CI.

@@ -43,6 +43,24 @@ The first backend restored 84 to 100 flows from its old state file, and lost no 
 Four earlier runs to `6bb2ea9`, while the hypervisor took about half of the VM's CPU time, had stalls of 3.0 to 3.8 s and 38.4 s, and no failed TUN flow. One of them accounted for only 288 flows.
 The script's threads shared a counter without a lock, so it was corrected and all four were repeated.
 
+### Repeated to `263c9b3`
+
+The steps and the load were the same. The ECMP runs routed the anycast address to the old gateways in step 2, and to the new ones between the backends and the clients.
+
+| steering | between the restarts | TUN to TUN | longest stall | flows through a proxy |
+|---|---|---|---|---|
+| endpoint | 3.1 s | 146 of 146 continue | 3.3 s | all 154 reset |
+| endpoint | 3.1 s | 141 of 141 | 3.1 s | all 159 reset |
+| endpoint | 3.1 s | 155 of 155 | 3.1 s | all 145 reset |
+| endpoint | 32.1 s | 155 of 155 | 32.1 s | all 145 reset |
+| endpoint | 132.1 s | the 51 idle ones continue, and the 103 active ones are reset | | all 146 reset |
+| ECMP | 3.1 s | 145 of 145 | 3.1 s | all 155 reset |
+| ECMP | 3.1 s | 155 of 155 | 3.5 s | all 145 reset |
+| ECMP | 3.1 s | 139 of 139 | 3.4 s | all 161 reset |
+
+That is what the changelog's table says. No flow saw a wrong byte, a false end of stream or a hang, and 60 of 60 new connections worked after each run. Neither half of the gateways stalled a TUN flow for more than 0.1 s.
+In the first run the backends restored all 85 and 105 flows of their old state files, and the client the 146 that no proxy had reset. No slot was lost. A return to 0.1.0 was not tried.
+
 ## Documented names of 0.1.0
 
 The builds of `a584a08` and `47b70b6` were compared, the new one on the old one's files.
