@@ -311,6 +311,11 @@ In seed 4030761985, `key retire --endpoint-count 2` removed a key that a backend
 A client had died 0.13 s before the count and was still in lease, so two endpoints had reported. The command waited out such a lease only if a report showed a silent endpoint, and no report shows an unknown one.
 It now waits for every count, which makes it take at least 4.5 s. Waiting only while every gateway is cold was rejected: an old gateway does not know an endpoint that has never reached it either.
 
+## Two openers of one flow
+
+Seed 4030408294 (P2) was a fault of the workload. A client was replaced in the microsecond in which a flow was due, and both processes opened that flow. The first died without a session, and the checker rightly found two openers.
+Nothing was misdelivered. A process now opens only the flows that are due before its successor starts. The checker is unchanged.
+
 ## Open
 
 | seeds | late by | cause |

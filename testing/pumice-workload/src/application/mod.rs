@@ -139,9 +139,16 @@ impl<'a> Application<'a> {
             };
             (stack.listen(now, listener)).expect("the credential has the plan's claims");
         }
+        // Each flow has one opener, even if this lifetime still runs when its successor is due.
+        let successor = pumice_check::Endpoint {
+            generation: endpoint.generation + 1,
+            ..endpoint
+        };
+        let successor_start = (plan.find_lifetime(successor)).map_or(NEVER, |next| next.start);
         let opens = (0..plan.schedule.scenario().flows.len()).filter_map(|class| {
             let (shard, shard_count) = plan.find_open_shard(host, class)?;
-            let mut rest = Box::new(plan.schedule.iter_opens(class, shard, shard_count));
+            let all_opens = plan.schedule.iter_opens(class, shard, shard_count);
+            let mut rest = Box::new(all_opens.take_while(move |&(at, _)| at < successor_start));
             let next = rest.find(|&(at, _)| at >= lifetime_start);
             Some(Opens { next, rest })
         });
