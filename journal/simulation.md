@@ -316,6 +316,11 @@ It now waits for every count, which makes it take at least 4.5 s. Waiting only w
 Seed 4030408294 (P2) was a fault of the workload. A client was replaced in the microsecond in which a flow was due, and both processes opened that flow. The first died without a session, and the checker rightly found two openers.
 Nothing was misdelivered. A process now opens only the flows that are due before its successor starts. The checker is unchanged.
 
+## An unanswered migration
+
+In seed 4030712521 a device moved just after its holder had lost the flow. The gateway still had the session, and sent the holder a `Repair`, which it ignored. The device had backed off during an outage, so the reset waited 2 s for its next segment (P5).
+A holder now denies a `Repair` of an unknown session, as it does a `Query`.
+
 ## Open
 
 | seeds | late by | cause |

@@ -101,11 +101,17 @@ impl Agent {
         backup: Backup<'_>,
     ) -> Result<(), DropReason> {
         let contents = backup.parse()?;
-        let index = self
-            .flows
-            .find_by_session(contents.session_id)
-            .filter(|index| self.endpoint_id.is_inside() && self.flows[*index].has_session)
-            .ok_or(DropReason::Unexpected)?;
+        if !self.endpoint_id.is_inside() {
+            return Err(DropReason::Unexpected);
+        }
+        let index = (self.flows.find_by_session(contents.session_id))
+            .filter(|index| self.flows[*index].has_session);
+        let Some(index) = index else {
+            // In a migration, the gateway holds the device's segments until this endpoint answers.
+            let reason = self.get_deny_reason(contents.session_id);
+            self.deny_session(arrival, contents.session_id, EndpointId::OUTSIDE, reason);
+            return Ok(());
+        };
         let flow = &mut self.flows[index];
         let stored = &mut flow.backup;
         // A delayed frame must not bring back an earlier address, or a key that has been reported as unused.

@@ -106,6 +106,10 @@ fn assert_reset_without_cache(cluster: &mut TestCluster, gateway: ProcessId, flo
 fn lose_holders_backup(cluster: &mut TestCluster, flow: Connection) {
     cluster.update_flow(flow.acceptor, |stack, flow, _| stack.set_backup(flow, &[]));
     cluster.send(flow.acceptor, b"push");
+    drop_request_resends(cluster);
+}
+
+fn drop_request_resends(cluster: &mut TestCluster) {
     let mut request_count = 0;
     let gateway_address = cluster.get_address(cluster.list_gateways()[0]);
     cluster.network.add_rule(move |datagram| {
@@ -139,6 +143,23 @@ fn holder_denies_a_flow_that_is_reset_during_its_migration() {
     cluster.nats[0].clear_mappings();
     lose_holders_backup(&mut cluster, connection);
     assert_reset_without_cache(&mut cluster, gateway, connection);
+}
+
+#[test]
+fn holder_denies_the_migration_of_a_forgotten_flow() {
+    let (mut cluster, [_]) = create_cluster();
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    cluster.update_flow(connection.acceptor, |stack, flow, _| stack.forget(flow));
+    cluster.run_for(2 * SECOND);
+    cluster.nats[0].clear_mappings();
+    drop_request_resends(&mut cluster);
+    let start = cluster.now();
+    cluster.send(connection.opener, b"request");
+    assert_eq!(
+        cluster.wait_for_error(connection.opener),
+        FlowError::Reset(ResetCause::Denied)
+    );
+    assert!(cluster.now() - start < 5 * ROUND_TRIP);
 }
 
 #[test]
