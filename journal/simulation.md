@@ -321,6 +321,11 @@ Nothing was misdelivered. A process now opens only the flows that are due before
 In seed 4030712521 a device moved just after its holder had lost the flow. The gateway still had the session, and sent the holder a `Repair`, which it ignored. The device had backed off during an outage, so the reset waited 2 s for its next segment (P5).
 A holder now denies a `Repair` of an unknown session, as it does a `Query`.
 
+## A probe confirmed a window update
+
+In seed 130163073 a client's window updates went to a dead gateway. A late copy of the backend's window probe counted as their answer, so the client stopped repeating them, and the backend waited 2.9 s for its next probe (P4).
+A peer's probe still answers a keepalive, but no longer confirms an ACK.
+
 ## Open
 
 | seeds | late by | cause |
@@ -333,3 +338,5 @@ A holder now denies a `Repair` of an unknown session, as it does a `Query`.
 | 4023239405 | 0.01 s (P4) | Not traced. |
 | 4013144603 | 0.3 s (P5) | A device aborts as its gateway dies, and its first four RSTs go to three dead gateways. It finds the new one after 2.2 s. It also fails at `7eb20fd`. |
 | 71177011 | 2.3 s (P5) | [A wrong verdict, not yet changed](#late-resets): the only running gateway was of another cluster. |
+| 130476939 | 1.1 s (P4) | Behind routers, one gateway's datagrams to the holder are lost, and the other gateway is isolated for the first 1.6 s. The request waits in the first one's queue, so no query of its own is lost. The answer then waits 1 s for its relay. |
+| 4030900621 | 0.3 s (P5) | A client aborts as the last gateway is replaced, and all five RSTs go to the dead one. Half of all control datagrams are lost and the rest are delayed. The backend's own segment draws the reset at the new gateway after 2.3 s. |

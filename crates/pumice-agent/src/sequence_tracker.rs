@@ -352,9 +352,9 @@ impl SequenceTracker {
         let is_old = header.sequence.is_before(self.last_acknowledgment)
             && !end.is_after(self.last_acknowledgment);
         // Content that was acknowledged before shows that this end's segments are lost, so it answers
-        // no probe.
-        let is_probe_answered =
-            !(self.has_unacknowledged_content() || is_old && end != header.sequence);
+        // no probe. The peer's own probe, an empty old segment, does not show that it has the last ACK.
+        let is_probe_answered = !(self.has_unacknowledged_content()
+            || is_old && (end != header.sequence || self.flags.contains(Flags::ACK_UNCONFIRMED)));
         let has_progress = is_current
             && self.is_answer_required()
             && (acknowledged_count > 0 || !is_syn && (is_window_shrunk || is_probe_answered));
@@ -483,6 +483,24 @@ mod tests {
             let observation = tracker.handle_received(Instant::ZERO, &header, length, false);
             assert_eq!(observation.has_progress, is_answer);
             assert_eq!(tracker.is_answer_required(), !is_answer);
+        }
+    }
+
+    #[test]
+    fn window_probe_of_the_peer_confirms_no_window_update() {
+        let mut tracker = SequenceTracker::new(Instant::ZERO);
+        tracker.set_initial_sequence(SequenceNumber(100));
+        for window in [0, 1000] {
+            let header = SegmentHeader {
+                window,
+                ..create_header(100, 17)
+            };
+            tracker.handle_sent(&header, 0);
+        }
+        tracker.handle_sent(&tracker.build_probe(), 0);
+        for (sequence, is_confirmed) in [(16, false), (17, true)] {
+            tracker.handle_received(Instant::ZERO, &create_header(sequence, 100), 0, false);
+            assert_eq!(tracker.build_unconfirmed_segment().is_none(), is_confirmed);
         }
     }
 
