@@ -351,3 +351,4 @@ A model ran them from a fresh clone, in network namespaces. Paths, and addresses
 
 Not run: `rustup component add` and `apt-get install postgresql`, since both were installed; `--open` of `cargo doc` and Wireshark's window, for lack of a display;
 the test of 3,000 hosts, which needs eight idle cores; `lab configure --run`; and Migration's steps on HAProxy and DNS. `cargo test --workspace` and the whole of `.ci/xdp` were left to CI.
+After the fixes, Operations, PostgreSQL, Clouds, Agent and ECMP ran again at `27a757b`.

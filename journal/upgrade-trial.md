@@ -60,6 +60,7 @@ The steps and the load were the same. The ECMP runs routed the anycast address t
 
 That is what the changelog's table says. No flow saw a wrong byte, a false end of stream or a hang, and 60 of 60 new connections worked after each run. Neither half of the gateways stalled a TUN flow for more than 0.1 s.
 In the first run the backends restored all 85 and 105 flows of their old state files, and the client the 146 that no proxy had reset. No slot was lost. A return to 0.1.0 was not tried.
+On `27a757b`, the first row had 152 of 152 flows continue, with a longest stall of 3.3 s.
 
 ## Documented names of 0.1.0
 
