@@ -340,3 +340,6 @@ A peer's probe still answers a keepalive, but no longer confirms an ACK.
 | 71177011 | 2.3 s (P5) | [A wrong verdict, not yet changed](#late-resets): the only running gateway was of another cluster. |
 | 130476939 | 1.1 s (P4) | Behind routers, one gateway's datagrams to the holder are lost, and the other gateway is isolated for the first 1.6 s. The request waits in the first one's queue, so no query of its own is lost. The answer then waits 1 s for its relay. |
 | 4030900621 | 0.3 s (P5) | A client aborts as the last gateway is replaced, and all five RSTs go to the dead one. Half of all control datagrams are lost and the rest are delayed. The backend's own segment draws the reset at the new gateway after 2.3 s. |
+
+At `0552c80`, 70207842, 71161158 and 4023239405 pass, although no fix was aimed at them. The others still fail.
+At `263c9b3`, none of 500,000 seeds from 4,040,000,000 failed, and two of 500,000 from 130,000,000: 130163073 and 130476939.
