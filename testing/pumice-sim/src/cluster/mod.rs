@@ -75,6 +75,9 @@ pub trait Network {
 
     /// Observes a datagram that arrived at a paused endpoint.
     fn handle_queued(&mut self, _now: Micros, _datagram: &Datagram) {}
+
+    /// Observes a datagram that arrived at a paused gateway.
+    fn handle_queued_at_gateway(&mut self, _now: Micros, _datagram: &Datagram) {}
 }
 
 /// The sans-I/O logic of one process.
@@ -344,8 +347,14 @@ impl<E: Process, N: Network> Cluster<E, N> {
             return self.network.handle_unbound(self.now, datagram);
         };
         let node = &mut self.nodes[id.0];
-        if node.is_paused && matches!(node.program, Some(Program::Endpoint(_))) {
-            self.network.handle_queued(self.now, &datagram);
+        match node.program {
+            Some(Program::Endpoint(_)) if node.is_paused => {
+                self.network.handle_queued(self.now, &datagram)
+            }
+            Some(Program::Gateway(_)) if node.is_paused => {
+                self.network.handle_queued_at_gateway(self.now, &datagram)
+            }
+            _ => {}
         }
         match &mut node.processor {
             Some(processor) if !datagram.is_for_controller(node.control_address) => {

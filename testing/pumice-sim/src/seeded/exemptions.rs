@@ -55,6 +55,8 @@ pub struct LossLog {
     pub overflows: Vec<(Micros, SessionId)>,
     /// The time, sender and sessions of each datagram for an isolated gateway, which its host drops.
     pub isolated_sends: Vec<(Micros, IpAddr, Vec<SessionId>)>,
+    /// The arrival time, sender and sessions of each datagram with flow traffic for a paused gateway.
+    pub paused_sends: Vec<(Micros, IpAddr, Vec<SessionId>)>,
 }
 
 impl LossLog {
@@ -120,6 +122,7 @@ impl LossLog {
             futile_losses.map(|loss| (loss.span.start, loss.source.ip(), loss.sessions)),
         );
         futile_sends.append(&mut self.isolated_sends);
+        futile_sends.append(&mut self.paused_sends);
         futile_sends.extend(
             (unbound.iter())
                 .map(|(at, datagram)| (*at, datagram.source.ip(), datagram.list_sessions())),
@@ -210,7 +213,7 @@ impl LossLog {
             .collect()
     }
 
-    /// Yields those of `futile_sends`, which went to a dead gateway, that left just after the loss of
+    /// Yields those of `futile_sends`, which went to a failed gateway, that left just after the loss of
     /// their sender's probe of a live one, or of its first heartbeat to one.
     fn iter_failed_searches(
         &self,

@@ -213,6 +213,13 @@ impl Network for FaultyNetwork {
         }
     }
 
+    fn handle_queued_at_gateway(&mut self, now: Micros, datagram: &Datagram) {
+        if datagram.iter_packets().next().is_some() {
+            let send = (now, datagram.source.ip(), datagram.list_sessions());
+            self.loss_log.paused_sends.push(send);
+        }
+    }
+
     fn handle_unbound(&mut self, now: Micros, datagram: Datagram) {
         if datagram.destination.port() > crate::Nat::PORT_BASE {
             self.loss_log.record_loss(now..now, &datagram);
