@@ -117,10 +117,20 @@ pub(crate) struct FaultIndex {
     pub flow_faults: Vec<Fault>,
     /// Spans in which no gateway was running and reachable.
     cluster_outages: Vec<Span>,
+    /// Spans in which no gateway with the cluster secret was running and reachable.
+    survivor_outages: Vec<Span>,
 }
 
 impl FaultIndex {
     pub(crate) fn new(log: &RunLog) -> Self {
+        Self::with_foreign_gateway(log, None)
+    }
+
+    /// Like [`Self::new`], but `foreign_gateway` is no survivor for the 2 s bounds during its span.
+    pub(crate) fn with_foreign_gateway(
+        log: &RunLog,
+        foreign_gateway: Option<&(Target, Span)>,
+    ) -> Self {
         let mut faults = log.faults.clone();
         faults.sort_by_key(|fault| fault.started_at);
         for fault in &mut faults {
@@ -164,11 +174,13 @@ impl FaultIndex {
                 Operation::Forget { .. } | Operation::DamageBackups { .. }
             )
         });
-        let cluster_outages = find_cluster_outages(&targets, cluster.gateways);
+        let cluster_outages = find_cluster_outages(&targets, cluster.gateways, None);
+        let survivor_outages = find_cluster_outages(&targets, cluster.gateways, foreign_gateway);
         Self {
             targets,
             flow_faults: faults,
             cluster_outages,
+            survivor_outages,
         }
     }
 
@@ -215,8 +227,8 @@ impl FaultIndex {
         })
     }
 
-    pub(crate) fn has_cluster_outage(&self, window: &Span) -> bool {
-        self.cluster_outages
+    pub(crate) fn has_survivor_outage(&self, window: &Span) -> bool {
+        self.survivor_outages
             .iter()
             .any(|span| overlaps(span, window))
     }
@@ -245,7 +257,11 @@ impl FaultIndex {
     }
 }
 
-fn find_cluster_outages(targets: &BTreeMap<Target, TargetFaults>, initial_count: u32) -> Vec<Span> {
+fn find_cluster_outages(
+    targets: &BTreeMap<Target, TargetFaults>,
+    initial_count: u32,
+    foreign_gateway: Option<&(Target, Span)>,
+) -> Vec<Span> {
     let mut available_count = i64::from(initial_count);
     let mut changes = Vec::new();
     for (target, faults) in targets
@@ -253,9 +269,12 @@ fn find_cluster_outages(targets: &BTreeMap<Target, TargetFaults>, initial_count:
         .filter(|(target, _)| target.role == Role::Gateway)
     {
         available_count += i64::from(target.index >= initial_count);
+        let foreign_span =
+            foreign_gateway.and_then(|(gateway, span)| (gateway == target).then_some(span));
         let spans = faults
             .iter_outages()
             .chain(&faults.downtimes)
+            .chain(foreign_span)
             .cloned()
             .collect();
         for span in join_spans(spans, 0) {

@@ -51,7 +51,7 @@ pub fn summarize_history(history: &mut History) -> Result<Summary, ScenarioError
     let mut checker = Checker {
         user_timeout: to_micros(history.log.scenario.get_user_timeout()),
         is_single_host: history.log.host_count == 1,
-        faults: &FaultIndex::new(&history.log),
+        faults: &FaultIndex::with_foreign_gateway(&history.log, history.foreign_gateway.as_ref()),
         bursts: load::list_unconditional_bursts(&schedule),
         bystander_bins: schedule.list_bins_near_bursts(),
         schedule: &schedule,

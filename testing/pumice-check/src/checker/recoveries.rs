@@ -77,7 +77,7 @@ impl Checker<'_> {
             .then_some(Waiver::UnavailableEnd))
         .or_else(|| {
             self.faults
-                .has_cluster_outage(window)
+                .has_survivor_outage(window)
                 .then_some(Waiver::NoGateway)
         })
         .or_else(|| self.find_drop(end, window))

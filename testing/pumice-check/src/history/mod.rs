@@ -4,12 +4,15 @@ mod record;
 mod run_log;
 mod stream;
 
+use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
 pub use record::*;
 pub use run_log::*;
 pub use stream::*;
+
+use crate::{Micros, Target};
 
 const RUN_LOG_FILE_NAME: &str = "run.json";
 
@@ -48,6 +51,8 @@ pub struct History {
     pub windows: Vec<WindowRecord>,
     /// Segments that restarted a `user_timeout`. No stream has them.
     pub answers: Vec<AnswerRecord>,
+    /// A gateway that had another cluster's secret, and when. No stream has it.
+    pub foreign_gateway: Option<(Target, Range<Micros>)>,
 }
 
 impl History {
@@ -65,6 +70,7 @@ impl History {
             unknown_sessions: Vec::new(),
             windows: Vec::new(),
             answers: Vec::new(),
+            foreign_gateway: None,
         }
     }
 

@@ -112,6 +112,31 @@ fn late_answer_restarts_only_the_user_timeout_of_its_receiver() {
 }
 
 #[test]
+fn foreign_gateway_waives_the_short_bound_only_without_a_survivor() {
+    let foreign_gateway = Target::new(Role::Gateway, 1);
+    for (is_paused, foreign_until, ended_millis, expected) in [
+        (true, 8 * SECOND, 8001, &[][..]),
+        (false, 8 * SECOND, 8001, &[P5]),
+        (true, 4 * SECOND, 8001, &[P5]),
+        (true, NEVER, 17_001, &[P5]),
+    ] {
+        let mut run = create_run_after(Action::Restart);
+        run.0.log.scenario.cluster.gateways = 1;
+        run.add_fault(Action::Add, foreign_gateway, SECOND);
+        run.0.foreign_gateway = Some((foreign_gateway, SECOND..foreign_until));
+        if is_paused {
+            run.add_fault(Action::Pause, Target::new(Role::Gateway, 0), 2 * SECOND);
+        }
+        end_opener(&mut run, Outcome::Reset, 5000, ended_millis);
+        assert_eq!(
+            list_violated(&run.check_alone()),
+            expected,
+            "is_paused = {is_paused}, foreign_until = {foreign_until}"
+        );
+    }
+}
+
+#[test]
 fn clean_end_of_stream_is_not_a_reset() {
     for outcome in [Outcome::UnexpectedEof, Outcome::Closed] {
         let mut run = create_run_after(Action::Restart);

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use pumice_check::{Action, Event, Micros, Role, SECOND, Target, to_micros};
+use pumice_check::{Action, Event, Micros, NEVER, Role, SECOND, Target, to_micros};
 use pumice_gateway::{ClusterKeys, Secret, Settings};
 use pumice_wire::{GatewayState, KeyId};
 
@@ -178,8 +178,13 @@ impl Run<'_> {
             .filter(|_| self.has_witness())
             .map(|file| (index, file));
         self.wrong_key_file_count += u64::from(self.wrong_key_file.is_some());
+        let (target, now) = (Target::new(Role::Gateway, index), self.cluster.now());
+        if self.has_other_secret(index) {
+            self.history.foreign_gateway = Some((target, now..NEVER));
+        } else if let Some((_, span)) = &mut self.history.foreign_gateway {
+            span.end = now;
+        }
         if needs_restart {
-            let target = Target::new(Role::Gateway, index);
             self.stop_lifetime(target);
             self.start_lifetime(target, 0);
         }
