@@ -204,7 +204,7 @@ The fixes have tests in `prompt_reset.rs`, each of which fails without its fix.
 
 I had taken the last kind for a fault of the cache. An eviction can still cost a denial, if the holder loses the flow within that one round trip. The sender's next resend then draws the reset.
 
-Four verdicts are wrong under the documented assumptions. Three of the checks have since been [corrected](#corrected-checks).
+Four verdicts are wrong under the documented assumptions. Three of the checks have since been [corrected](#corrected-checks), and [the fourth](#paused-and-foreign-gateways) later.
 
 | seed | evidence |
 |---|---|
@@ -326,6 +326,18 @@ A holder now denies a `Repair` of an unknown session, as it does a `Query`.
 In seed 130163073 a client's window updates went to a dead gateway. A late copy of the backend's window probe counted as their answer, so the client stopped repeating them, and the backend waited 2.9 s for its next probe (P4).
 A peer's probe still answers a keepalive, but no longer confirms an ACK.
 
+## Paused and foreign gateways
+
+Two P5 verdicts contradicted the documented assumptions. No bound, assumption or draw of the generator changed.
+
+| seed | what the check missed | correction | control test |
+|---|---|---|---|
+| 140853126 | A client aborted at 1.89 s while its only gateway was paused. Heartbeats to a new one were delayed by up to 1.7 s, so it accepted the client at 5.25 s. Until then every RST went to the paused gateway. The lost-probe rule saw such a send only if the network also lost or delayed it. | It gets the sends to a paused gateway, like those to a killed or isolated one. The length of the pause is not considered. | none |
+| 71177011 | Both gateways were paused, and a third with another cluster's secret counted as a survivor. | It is no survivor for the 2 s bounds while it has that secret. The check of P1 still counts it, and so excuses nothing more. | `foreign_gateway_waives_the_short_bound_only_without_a_survivor` |
+
+Of 50,000 seeds from 150,000,000, none fails before or after both corrections, and 4,888 waits above 2 s are excused in each run. Nine move from `lost_packet` (4,225 to 4,216) to `no_gateway` (92 to 101), and `lost_probe` stays at 5.
+These counts cover P4 only: a waived bound of P5 is not counted.
+
 ## Open
 
 | seeds | late by | cause |
@@ -337,9 +349,18 @@ A peer's probe still answers a keepalive, but no longer confirms an ACK.
 | 111060094 | 0.8 s (P4) | Every datagram is replayed and half are duplicated, up to 9 s late, while a gateway fails. Not traced further. |
 | 4023239405 | 0.01 s (P4) | Not traced. |
 | 4013144603 | 0.3 s (P5) | A device aborts as its gateway dies, and its first four RSTs go to three dead gateways. It finds the new one after 2.2 s. It also fails at `7eb20fd`. |
-| 71177011 | 2.3 s (P5) | [A wrong verdict, not yet changed](#late-resets): the only running gateway was of another cluster. |
 | 130476939 | 1.1 s (P4) | Behind routers, one gateway's datagrams to the holder are lost, and the other gateway is isolated for the first 1.6 s. The request waits in the first one's queue, so no query of its own is lost. The answer then waits 1 s for its relay. |
 | 4030900621 | 0.3 s (P5) | A client aborts as the last gateway is replaced, and all five RSTs go to the dead one. Half of all control datagrams are lost and the rest are delayed. The backend's own segment draws the reset at the new gateway after 2.3 s. |
+| 131199635 | 0.17 s (P5) | A server backs off while its client is dead. The client restarts at 5.05 s, and three of four gateways die between 4.1 and 5.8 s. Three resends in a row go to dead gateways, although the survivor, which had said `Unreachable`, answers probes at 5.8 and 6.3 s. The fourth draws the reset within 15 ms. The network loses nothing. |
+| 4050350879 | 1.35 s (P5) | The same kind. The client restarts at 5.53 s, 1 ms before a gateway says `Unreachable`. The server's next two resends, about 1.5 s apart, go to drained gateways that have exited. The third draws the reset at once. |
+| 4043076811 | 1.1 s (P4) | A quarter of all datagrams are lost, and the cache's idle timeout is 0.2 s. Other flows' lost queries and answers fill the holder's window, with retries up to 0.8 s apart. This flow's query is queued for 3 s, so none of its own packets is lost. |
+| 4050704163 | 0.6 s (P4) | Like 130476939. Behind routers, four fifths of one gateway's datagrams to the holder are lost, while the other gateway drains and restarts. Two requests wait for over 2 s behind other flows' queries before they are relayed, and their answers for another 0.4 s. |
 
 At `0552c80`, 70207842, 71161158 and 4023239405 pass, although no fix was aimed at them. The others still fail.
 At `263c9b3`, none of 500,000 seeds from 4,040,000,000 failed, and two of 500,000 from 130,000,000: 130163073 and 130476939.
+
+| sweep at `0552c80` | failing seeds |
+|---|---|
+| 1,000,000 from 140,000,000 | 140853126, [a wrong verdict](#paused-and-foreign-gateways) |
+| 1,000,000 with NATs from 4,050,000,000 | 4050350879 (P5) and 4050704163 (P4) |
+| 100,000 with plain peers from 9,000,000,000,002,000,000 | none |
