@@ -196,10 +196,14 @@ impl Scoreboard {
         }
     }
 
-    /// Marks every segment that is not SACKed as lost. A SACKed first segment shows that the
-    /// receiver has discarded data (RFC 2018, 8), and then the SACKed ones are lost too.
+    /// Whether the first segment is SACKed, which shows that the receiver has discarded data (RFC 2018, 8).
+    pub fn has_reneged(&self) -> bool {
+        self.segments.get(0).is_some_and(SentSegment::is_sacked)
+    }
+
+    /// Marks every segment that is not SACKed as lost, and the others too if the receiver has reneged.
     pub fn mark_all_lost(&mut self) {
-        let has_reneged = self.segments.get(0).is_some_and(SentSegment::is_sacked);
+        let has_reneged = self.has_reneged();
         let mut repair = RepairQueues::default();
         for position in 0..self.segments.len() {
             if has_reneged || !self.segments[position].is_sacked() {

@@ -62,11 +62,16 @@ impl Connection {
     /// The next poll yields one segment that the peer must answer: the SYN, the newest missing
     /// data or FIN, or else a window probe, which also serves as a keepalive. The retransmission
     /// timer restarts without backoff. When the probe is acknowledged, everything sent before it
-    /// and still missing is retransmitted. Does nothing in `SynReceived`, `TimeWait` and `Closed`.
+    /// and still missing is retransmitted. If the peer has discarded SACKed data, this is a
+    /// retransmission timeout instead. Does nothing in `SynReceived`, `TimeWait` and `Closed`.
     pub fn resend(&mut self, now: Instant) {
         match self.state {
             State::SynSent => self.flags.insert(Flags::SYN_PENDING),
             State::SynReceived | State::TimeWait | State::Closed => {}
+            // No probe repeats SACKed data, and each would postpone the timeout that does.
+            _ if (self.sender.as_ref()).is_some_and(|sender| sender.scoreboard.has_reneged()) => {
+                self.handle_retransmission_timeout();
+            }
             _ => {
                 self.flags.insert(Flags::PROBE_PENDING);
                 if self.send_unacknowledged != self.send_next {

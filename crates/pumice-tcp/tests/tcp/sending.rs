@@ -132,6 +132,18 @@ fn reneged_data_is_retransmitted_after_a_timeout() {
 }
 
 #[test]
+fn reneged_data_is_retransmitted_by_a_resend() {
+    for segment_count in [2, 4] {
+        let mut script = Script::with_flight(segment_count);
+        script.advance(RTT_MILLIS);
+        script.receive_sack(1, &[(1001, 2001)]);
+        script.receive_sack(1001, &[]);
+        script.connection.resend(script.now);
+        script.expect_data([1]);
+    }
+}
+
+#[test]
 fn three_duplicate_acks_retransmit_for_a_peer_without_sack() {
     let mut syn = build_syn(SYN);
     syn.sack_permitted = false;
