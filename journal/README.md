@@ -134,3 +134,5 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [The XDP path ignored path MTUs and stripped VLAN tags](bugs/xdp-ignores-link-settings.md)
 - [A restored flow ignored data from before the restart](bugs/restored-flow-ignores-older-data.md)
 - [The program forwarded by a removed cache entry](bugs/xdp-stale-entry.md)
+- [Resends kept discarded data from ever being repeated](bugs/reneged-data-never-resent.md)
+- [Two denials doubled the queries in each round trip](bugs/denials-multiply-queries.md)

@@ -284,6 +284,11 @@ impl<'a> Turn<'a> {
                     replace_value(&mut recovery.holder_answer, Some(answer))
                 });
             }
+            // An aborted flow with a damaged copy answers each query with both denials. If they replaced
+            // each other, each change would cause a query, and so double their number in a round trip.
+            Answer::Damaged
+                if matches!(recovery.holder_answer, Some(HolderAnswer::Unknown(denier))
+                    if denier.incarnation == incarnation) => {}
             Answer::Damaged => {
                 let answer = HolderAnswer::Damaged(incarnation);
                 self.update_recovery(id, |recovery| {

@@ -221,6 +221,26 @@ fn each_row_has_its_result() {
 }
 
 #[test]
+fn repeated_denials_of_an_aborted_flow_with_a_damaged_copy_cause_no_query() {
+    let (mut first, mut backend) = Gateway::with_backend(|_| {});
+    let device = Peer::create_device();
+    let flow = first.open_flow(&device, 1, SERVICE, &backend);
+    let mut gateway = create_survivor(Holder::Same, &mut backend);
+    gateway.send_packet(&device, &flow.request[0]);
+    for expected_count in [1, 0, 0] {
+        for reason in [DenyReason::Damaged, DenyReason::Unknown] {
+            let denial = Frame::Deny {
+                session_id: flow.session_id,
+                peer_id: EndpointId::OUTSIDE,
+                reason,
+            };
+            let output = gateway.send_frame(&backend, denial);
+            assert_eq!(output.get_frames(&device).len(), expected_count);
+        }
+    }
+}
+
+#[test]
 fn sender_is_the_holder_toward_the_outside() {
     let rows: [(_, &[Received], &[Received]); _] = [
         (Reply::Intact, &[], &[Received::Packet]),
