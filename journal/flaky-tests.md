@@ -40,3 +40,13 @@ The likely cause is a child of a concurrent test, which holds every descriptor b
 
 `library_backend_matches_linux` failed once under load: after a shutdown and a reset, the peer read a reset and not the end of the stream. The first guess, that pacing held the FIN, was wrong, since so small a flow is not paced.
 The script, like the proxy, resets only when nothing is unacknowledged. Linux counts a FIN in that, and `get_unacknowledged_length` did not, so a denial could pass the FIN on its way. It now counts it.
+
+## At a load average of 100
+
+Three tests failed once each at `4939075`, beside builds, fuzzers and the simulator.
+
+| test | cause | change |
+|---|---|---|
+| `outside_agent_looks_up_its_seeds_only_after_its_gateways_fail` | A late answer left a gateway suspected, which permits lookups until the next list refresh, 3 min later. With a paused gateway, 5 of 20 runs failed so. | The test now pauses each gateway, and refreshes every second. All 20 runs pass. |
+| `gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key` | It asked for the status before the admin socket existed. | It waits for that socket. |
+| `trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames` | It counted 109 stalls for the burst's 101, on two cores that it shared with that load. Not traced. | None: [lab tests need about one core](../docs/testing.md#continuous-integration). |

@@ -1,12 +1,13 @@
 //! When the agent looks up the names of its seeds.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::process::Command;
 use std::time::Duration;
 
 use pumice_testbed::wait_until;
 use pumice_tun::TunInstance;
+use rustix::process::Signal;
 
 use crate::fixture::{Network, PROGRAM, SERVICE_IPV4, format_instance_options};
 use crate::streams::exchange_messages;
@@ -25,7 +26,7 @@ fn outside_agent_looks_up_its_seeds_only_after_its_gateways_fail() {
     write_file("nsswitch.conf", "hosts: files\n");
     write_file("hosts", &format!("{} gateways.test\n", seed.ip()));
     let config = format!(
-        "gateways = ['gateways.test:{}']\nresolve_interval = '{RESOLVE_INTERVAL:?}'\n",
+        "gateways = ['gateways.test:{}']\nresolve_interval = '{RESOLVE_INTERVAL:?}'\nrefresh_interval = '1s'\n",
         seed.port()
     );
     write_file("client.toml", &config);
@@ -48,6 +49,16 @@ fn outside_agent_looks_up_its_seeds_only_after_its_gateways_fail() {
     agent.wait_for_output("the agent is ready");
     let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
     exchange_messages(&client, &server);
+
+    // A late answer leaves its gateway suspected, which permits lookups until the next list refresh.
+    for index in 0..network.cluster.gateways().len() {
+        network.cluster.signal_gateway(index, Signal::STOP).unwrap();
+        for (mut sender, mut receiver) in [(&client, &server), (&server, &client)] {
+            sender.write_all(&[0]).unwrap();
+            receiver.read_exact(&mut [0]).unwrap();
+        }
+        network.cluster.signal_gateway(index, Signal::CONT).unwrap();
+    }
 
     // Without an entry, each lookup logs a warning. The startup may have requested one.
     write_file("hosts", "");

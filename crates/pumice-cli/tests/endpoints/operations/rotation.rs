@@ -170,6 +170,7 @@ fn gateway_that_missed_a_rotation_is_not_ready_until_it_has_the_key() {
             .arg(config_path),
     );
     process.wait_for_output("have retired this one's sealing key");
+    process.wait_for_output("admin API listening");
     let get_state = |index: usize| {
         let status = site.fixture.cluster.gateways()[index].fetch_status();
         status.unwrap().state
