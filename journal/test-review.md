@@ -114,3 +114,17 @@ By a model that wrote none of these changes. The last three rows rest on reading
 | `e432f6d`: acknowledged content answers no probe. | Accepted. A keepalive with a garbage byte or a repeated FIN no longer ends the wait, but a live peer answers the probe itself with an empty ACK, which does. A window probe's byte is not old. |
 | `4504de5`: four answers to old empty ACKs in 100 ms. | Accepted. Segments with a byte or a FIN are always answered, and so are empty keepalives and window probes at `receive_next - 1` that pass the other checks. Older probes get an answer in each interval. |
 | `0ad05e9`: the recovery rate counts every class but SYNs. | Accepted. It changes only estimates, and ends no flow. It has no test that fails without it. |
+
+## A seventh reading
+
+By a model that wrote none of these changes, by reading alone.
+
+| change | verdict |
+|---|---|
+| `edaaa33`: the DNS test pauses each gateway, and refreshes the list every second. | **Looser, and accepted.** Lookups that last until the first refresh now pass, and a failed refresh can cause the lookup that the flow's timeout should. `device_requests_a_dns_lookup_only_after_a_timeout` still checks both in the simulator. That lookups stop after a pause is new coverage. |
+| `edaaa33`: the rotation test waits for the admin socket. | As strict. |
+| `98ef120`: interrupted socket calls are retried. | As strict. Only `EINTR` is retried, and `assert_reset` still fails on data or the end of the stream. |
+| `585606f`: a process opens no flow that is due at or after its successor's start. | As strict. The successor opens those flows, and the checker is unchanged. |
+| `d0cac05`: the simulated operator waits out a lease only after a departure. | Accepted. It never waits longer than `key retire` does, and without a departure it retires sooner. |
+| `d229dc2`: the rule for lost probes counts sends to a paused gateway. | **Looser, and accepted.** A lost or delayed probe or first heartbeat is still required, as documented. But a pause of any length counts, although the datagram is only queued, and there is no control test. Its seed was not fixed in the product. |
+| `10388fb`: a gateway with another cluster's secret is no survivor. | **Looser, and accepted.** That is a documented assumption. The controls still fail with a survivor, after the right secret returns, and beyond `user_timeout`. Its seed was not fixed in the product. |
