@@ -266,7 +266,10 @@ impl<'a> Turn<'a> {
                 if receiver.is_none_or(|receiver| self.is_stale(receiver)) {
                     return self.abandon_recovery(id, DropReason::RecordMismatch);
                 }
-                if !self.try_wait_for_proof(id, recovery, &record.session) {
+                // An outdated record changes nothing, so only the recovery's timer repeats the query.
+                if !self.try_wait_for_proof(id, recovery, &record.session)
+                    && !record.session.is_outdated_by(&key)
+                {
                     self.advance_recovery(id);
                 }
             }

@@ -241,6 +241,31 @@ fn repeated_denials_of_an_aborted_flow_with_a_damaged_copy_cause_no_query() {
 }
 
 #[test]
+fn repeated_record_that_is_older_than_the_packet_causes_no_query() {
+    let (mut first, mut backend) = Gateway::with_backend(|_| {});
+    let mut client = Peer::create_inside(9);
+    client.weight = 0;
+    first.register(&mut client);
+    let flow = first.open_flow(&client, 1, SERVICE, &backend);
+    let mut gateway = create_survivor(Holder::Same, &mut backend);
+    gateway.register(&mut client);
+    let mut packet = flow.request[0].clone();
+    AddressCounter(1).write_to_packet(&mut packet, true);
+    gateway.send_packet(&client, &packet);
+    let denial = Frame::Deny {
+        session_id: flow.session_id,
+        peer_id: EndpointId::OUTSIDE,
+        reason: DenyReason::Unknown,
+    };
+    let output = gateway.send_frame(&backend, denial);
+    assert_eq!(output.get_frames(&client).len(), 1);
+    let output = gateway.send_backup(&backend, &flow.backup);
+    assert_eq!(output.get_frames(&client).len(), 0);
+    gateway.advance(SECOND * 2);
+    assert_eq!(gateway.worker.get_gauges().recovery_count, 0);
+}
+
+#[test]
 fn sender_is_the_holder_toward_the_outside() {
     let rows: [(_, &[Received], &[Received]); _] = [
         (Reply::Intact, &[], &[Received::Packet]),
