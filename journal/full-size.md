@@ -256,3 +256,4 @@ With the same test bed and columns. No run violated a promise.
 | run | refused | stall p50 / p99.9 / max | recovery max | exchange with no fault, max | trunk's longest delay | CPU-seconds run; waited for the host |
 |---|---|---|---|---|---|---|
 | `full-size` at `101ad8f` | 0 | 122 / 565 / 1,260 | 1,031 | 728 | 422 | 54,900; 10,300 |
+| the same at `0552c80` | 0 | 93 / 573 / 1,200 | 1,034 | 954 | 250 | 43,000; 13,000 |
