@@ -36,6 +36,7 @@ use crate::backup_store::KeyUsages;
 use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec};
 use crate::failover::ResendBudget;
 use crate::flow_table::FlowTable;
+use crate::former_sessions::FormerSessions;
 use crate::host::{Host, LOCAL_HOST};
 use crate::link::{Link, Target};
 use crate::listeners::Listeners;
@@ -128,6 +129,7 @@ pub struct Agent {
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
+    former_sessions: FormerSessions,
     /// The source of this host's datagrams before any NAT, if the runtime reports it.
     local_address_hash: Option<u32>,
     has_accepted_flow: bool,
@@ -225,6 +227,7 @@ impl Agent {
             ),
             quotas: SourceQuotas::default(),
             listeners: Listeners::default(),
+            former_sessions: FormerSessions::default(),
             tombstones: Tombstones::new(config.user_timeout, rng.random()),
             key_usages: KeyUsages::default(),
             local_address_hash: None,

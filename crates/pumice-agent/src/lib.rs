@@ -12,6 +12,7 @@ mod error;
 mod failover;
 mod flow;
 mod flow_table;
+mod former_sessions;
 mod host;
 mod link;
 mod listeners;

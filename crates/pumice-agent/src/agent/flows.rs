@@ -103,6 +103,10 @@ impl Agent {
     /// Drops a flow in any phase, with its tuple and backup, and sends nothing.
     pub fn remove_flow(&mut self, id: FlowId) {
         if let Some(host_index) = self.flows.get_by_id(id).map(|flow| flow.host_index) {
+            let flow = &self.flows[id.index];
+            if host_index == LOCAL_HOST && flow.has_session && !self.endpoint_id.is_inside() {
+                self.former_sessions.insert(flow.session_id);
+            }
             self.expire_flow(id.index);
             self.schedule_flow(id.index);
             self.flows.remove(id.index);

@@ -14,6 +14,7 @@ use crate::discovery::{GatewayKey, ListPage};
 use crate::flow::{Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
 use crate::link::Target;
+use crate::nat_keepalive::NatPresence;
 use crate::{Ending, FlowError};
 
 /// A lower bound on a full segment's payload: the minimum MSS minus the longest TCP options.
@@ -349,6 +350,9 @@ impl Agent {
             return Err(DropReason::Unexpected);
         }
         let reason = self.get_deny_reason(session_id);
+        if reason == DenyReason::Unknown && self.may_be_foreign_session(session_id) {
+            return Err(DropReason::Unexpected);
+        }
         self.deny_session(arrival, session_id, endpoint_id, reason);
         // The peer has missed the last ACK, so the path to this gateway may be broken one way.
         if reason == DenyReason::Closed && self.config.anycast.is_none() {
@@ -367,6 +371,16 @@ impl Agent {
             }
         }
         Ok(())
+    }
+
+    /// Whether `session_id` may be that of another device, whose public port a NAT has given to this one.
+    /// A gateway would take this one's denial for that device's, and reset its flow.
+    fn may_be_foreign_session(&self, session_id: SessionId) -> bool {
+        let presence = self.hosts[LOCAL_HOST as usize].nat.presence;
+        !self.endpoint_id.is_inside()
+            && matches!(presence, NatPresence::Present | NatPresence::Moved)
+            && self.flows.find_by_session(session_id).is_none()
+            && !self.former_sessions.contains(session_id)
     }
 
     pub(super) fn get_deny_reason(&self, session_id: SessionId) -> DenyReason {

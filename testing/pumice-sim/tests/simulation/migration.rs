@@ -430,3 +430,21 @@ fn device_migrates_through_a_gateway_that_still_seals_with_the_old_key() {
     cluster.nats[0].clear_mappings();
     assert!(measure_exchange(&mut cluster, connection) <= 12 * cluster.network.latency);
 }
+
+#[test]
+fn device_that_gets_the_public_port_of_another_resets_none_of_its_flows() {
+    let (mut cluster, [_]) = create_cluster();
+    let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1);
+    let old_ip = cluster.nats[0].public_ip;
+    cluster.nats[0].public_ip = cluster.create_address(7, 2).ip();
+    let other = cluster.add_device();
+    let address = cluster.get_address(other);
+    (cluster.nats).push(Nat::new(NatKind::PortRestricted, address, old_ip));
+    cluster.update_stack(other, |stack, now| stack.set_local_address(now, address));
+    cluster.wait_until_ready();
+    cluster.connect(other, SERVICE);
+    cluster.send(connections[0].acceptor, b"push");
+    cluster.run_for(MAX_PUSH_DELAY);
+    assert_no_reset(&cluster);
+    assert!((cluster.get_flow(connections[0].opener).received).ends_with(b"push"));
+}
