@@ -136,3 +136,4 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [The program forwarded by a removed cache entry](bugs/xdp-stale-entry.md)
 - [Resends kept discarded data from ever being repeated](bugs/reneged-data-never-resent.md)
 - [Two denials doubled the queries in each round trip](bugs/denials-multiply-queries.md)
+- [A device denied its neighbour's flows](bugs/neighbour-denies-a-flow.md)

@@ -352,3 +352,16 @@ A model ran them from a fresh clone, in network namespaces. Paths, and addresses
 Not run: `rustup component add` and `apt-get install postgresql`, since both were installed; `--open` of `cargo doc` and Wireshark's window, for lack of a display;
 the test of 3,000 hosts, which needs eight idle cores; `lab configure --run`; and Migration's steps on HAProxy and DNS. `cargo test --workspace` and the whole of `.ci/xdp` were left to CI.
 After the fixes, Operations, PostgreSQL, Clouds, Agent and ECMP ran again at `27a757b`.
+
+## Many seeds in one process
+
+At `438abfb`, 20 routed seeds ran at a time.
+
+| processes | cores | seeds that fail | longest delay outside the NAT |
+|---|---|---|---|
+| one | 8 | 35 of 60 | 12.5 s |
+| one | 32 | 4 of 20 | 3.0 s |
+| one for each seed | 32 | none of 60 | 0.6 s in the same 20 |
+
+In one process, the check's own steps took seconds: it recorded a reset 1.4 s after the proxy had logged it. So its delays say little about the product, and the manual now gives each seed a process.
+One failure was no delay. Seed 18 lost two flows, which led to [a real bug](bugs/neighbour-denies-a-flow.md).

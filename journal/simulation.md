@@ -364,3 +364,9 @@ At `263c9b3`, none of 500,000 seeds from 4,040,000,000 failed, and two of 500,00
 | 1,000,000 from 140,000,000 | 140853126, [a wrong verdict](#paused-and-foreign-gateways) |
 | 1,000,000 with NATs from 4,050,000,000 | 4050350879 (P5) and 4050704163 (P4) |
 | 100,000 with plain peers from 9,000,000,000,002,000,000 | none |
+
+| later sweep | failing seeds |
+|---|---|
+| 1,000,000 from 160,000,000 at `4939075` | 160599630 (P4, 0.3 s; a fifth of all datagrams are lost; not traced). 160314951 (P5, 3.5 s; behind routers, a gateway whose datagrams never reach the holder relays the denial only after 5 s). Both also fail at `0bf105d`. |
+| 1,000,000 with plain peers from 9,000,000,000,003,000,000 at `4939075` | none |
+| 1,000,000 from 170,000,000 at `438abfb` | 170447719 (P4, 1.0 s; not traced) |
