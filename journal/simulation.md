@@ -370,3 +370,4 @@ At `263c9b3`, none of 500,000 seeds from 4,040,000,000 failed, and two of 500,00
 | 1,000,000 from 160,000,000 at `4939075` | 160599630 (P4, 0.3 s; a fifth of all datagrams are lost; not traced). 160314951 (P5, 3.5 s; behind routers, a gateway whose datagrams never reach the holder relays the denial only after 5 s). Both also fail at `0bf105d`. |
 | 1,000,000 with plain peers from 9,000,000,000,003,000,000 at `4939075` | none |
 | 1,000,000 from 170,000,000 at `438abfb` | 170447719 (P4, 1.0 s; not traced) |
+| 300,000 from 181,000,000, and as many with NATs from 4,071,000,000, at `c2fbd64` | none |
