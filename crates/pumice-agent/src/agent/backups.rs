@@ -49,20 +49,11 @@ impl Agent {
         arrival: &Arrival,
         session_id: SessionId,
     ) -> Result<(), DropReason> {
-        let index = self
-            .flows
-            .find_by_session(session_id)
-            .filter(|index| self.flows[*index].has_session);
         // Anyone can give an outside acceptor a half-open flow, and a backup is longer than a query.
-        let index = index.filter(|&index| !self.is_peer_unproven(index));
+        let index =
+            (self.find_session_flow(session_id)).filter(|&index| !self.is_peer_unproven(index));
         let Some(index) = index else {
-            // A denial is longer than the query, and anyone can query an outside endpoint.
-            if !self.endpoint_id.is_inside() {
-                return Err(DropReason::Unexpected);
-            }
-            let reason = self.get_deny_reason(session_id);
-            self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);
-            return Ok(());
+            return self.deny_absent_session(arrival, session_id);
         };
         self.record_gateway_heard(arrival, index, Evidence::None);
         if let Some(backup) = self.flows[index].backup.get_intact(session_id) {
@@ -74,6 +65,27 @@ impl Agent {
         }
         self.io.link.add_trace(self.flows[index].token, false);
         self.deny_if_aborted(arrival, index);
+        Ok(())
+    }
+
+    /// The index of the flow that has the session `session_id`, and not only a nonce of that value.
+    #[inline]
+    fn find_session_flow(&self, session_id: SessionId) -> Option<u32> {
+        (self.flows.find_by_session(session_id)).filter(|&index| self.flows[index].has_session)
+    }
+
+    /// Answers a `Query` or a `Repair` of a session that this endpoint does not have.
+    fn deny_absent_session(
+        &mut self,
+        arrival: &Arrival,
+        session_id: SessionId,
+    ) -> Result<(), DropReason> {
+        // A denial is longer than a query, and anyone can query an outside endpoint.
+        if !self.endpoint_id.is_inside() {
+            return Err(DropReason::Unexpected);
+        }
+        let reason = self.get_deny_reason(session_id);
+        self.deny_session(arrival, session_id, EndpointId::OUTSIDE, reason);
         Ok(())
     }
 
@@ -104,13 +116,9 @@ impl Agent {
         if !self.endpoint_id.is_inside() {
             return Err(DropReason::Unexpected);
         }
-        let index = (self.flows.find_by_session(contents.session_id))
-            .filter(|index| self.flows[*index].has_session);
-        let Some(index) = index else {
+        let Some(index) = self.find_session_flow(contents.session_id) else {
             // In a migration, the gateway holds the device's segments until this endpoint answers.
-            let reason = self.get_deny_reason(contents.session_id);
-            self.deny_session(arrival, contents.session_id, EndpointId::OUTSIDE, reason);
-            return Ok(());
+            return self.deny_absent_session(arrival, contents.session_id);
         };
         let flow = &mut self.flows[index];
         let stored = &mut flow.backup;
