@@ -274,7 +274,7 @@ impl Run<'_> {
         self.cluster
             .network
             .loss_log
-            .isolated_sends
+            .undelivered_sends
             .extend(isolated_sends);
     }
 

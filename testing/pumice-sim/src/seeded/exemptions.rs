@@ -53,10 +53,9 @@ pub struct LossLog {
     redirections: Vec<(Micros, IpAddr, SessionId)>,
     /// Packets that arrived while a recovery table that the seed has shrunk was overflowing.
     pub overflows: Vec<(Micros, SessionId)>,
-    /// The time, sender and sessions of each datagram for an isolated gateway, which its host drops.
-    pub isolated_sends: Vec<(Micros, IpAddr, Vec<SessionId>)>,
-    /// The arrival time, sender and sessions of each datagram with flow traffic for a paused gateway.
-    pub paused_sends: Vec<(Micros, IpAddr, Vec<SessionId>)>,
+    /// The time, sender and sessions of each datagram that a host dropped for an isolated gateway, or
+    /// that arrived with flow traffic at a paused one.
+    pub undelivered_sends: Vec<(Micros, IpAddr, Vec<SessionId>)>,
 }
 
 impl LossLog {
@@ -121,8 +120,7 @@ impl LossLog {
         let mut futile_sends = Vec::from_iter(
             futile_losses.map(|loss| (loss.span.start, loss.source.ip(), loss.sessions)),
         );
-        futile_sends.append(&mut self.isolated_sends);
-        futile_sends.append(&mut self.paused_sends);
+        futile_sends.append(&mut self.undelivered_sends);
         futile_sends.extend(
             (unbound.iter())
                 .map(|(at, datagram)| (*at, datagram.source.ip(), datagram.list_sessions())),

@@ -216,7 +216,7 @@ impl Network for FaultyNetwork {
     fn handle_queued_at_gateway(&mut self, now: Micros, datagram: &Datagram) {
         if datagram.iter_packets().next().is_some() {
             let send = (now, datagram.source.ip(), datagram.list_sessions());
-            self.loss_log.paused_sends.push(send);
+            self.loss_log.undelivered_sends.push(send);
         }
     }
 
