@@ -20,6 +20,7 @@ pub mod scripted;
 
 use std::io::{self, Write};
 use std::net::TcpStream;
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -61,6 +62,20 @@ pub fn skip_test(reason: &str) {
     let _ = io::stderr().write_all(line.as_bytes());
 }
 
+/// Runs `test`, which asserts the correct behaviour for a known issue, and panics unless it fails with
+/// a message that contains `expected_message`. Unlike `#[should_panic]`, it lets the caller skip first.
+#[track_caller]
+pub fn expect_failure(expected_message: &str, test: impl FnOnce()) {
+    let Err(payload) = panic::catch_unwind(AssertUnwindSafe(test)) else {
+        panic!("the test passed: remove its expected failure and its known issue in README.md");
+    };
+    let formatted_message = payload.downcast_ref::<String>().map(String::as_str);
+    let message = formatted_message.or_else(|| payload.downcast_ref::<&str>().copied());
+    if !message.is_some_and(|message| message.contains(expected_message)) {
+        panic::resume_unwind(payload);
+    }
+}
+
 /// Makes each read and write of `stream` fail after [`TIMEOUT`], and each write leave at once.
 pub fn set_timeouts(stream: TcpStream) -> TcpStream {
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -99,5 +114,23 @@ pub fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Optio
             "timed out after {TIMEOUT:?} waiting until {description}"
         );
         std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::expect_failure;
+
+    #[test]
+    #[should_panic(expected = "the test passed")]
+    fn expected_failure_rejects_a_passing_test() {
+        expect_failure("flow was reset", || panic!("the flow was reset"));
+        expect_failure("flow was reset", || {});
+    }
+
+    #[test]
+    #[should_panic(expected = "setup failed")]
+    fn expected_failure_propagates_another_panic() {
+        expect_failure("flow was reset", || panic!("setup failed"));
     }
 }
