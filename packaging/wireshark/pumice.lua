@@ -103,6 +103,15 @@ local function define_repetition(read)
     end
 end
 
+-- Older senders omit these fields, which take `length` bytes.
+local function define_suffix(length, readers)
+    return function(cursor, tree)
+        if count_remaining(cursor) >= length then
+            read_all(readers, cursor, tree)
+        end
+    end
+end
+
 local read_ipv4, read_ipv6 = define_fixed("ipv4", 4, "ipv4"), define_fixed("ipv6", 16, "ipv6")
 
 local function read_ip(cursor, tree)
@@ -269,7 +278,9 @@ local frames = {
             define_list(define_integer("response_time_bit_lengths", 1)),
         })),
         define_list(read_key_usage),
-        define_list(read_threshold), define_rest("padding", "bytes"),
+        define_list(read_threshold),
+        define_suffix(9, { define_hex("socket_identity", 8), define_integer("answering_gateway_count", 1) }),
+        define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
         define_enum("verdict", { "accepted", "challenge", "raise counter", "fenced", "revoked" }),
@@ -323,6 +334,7 @@ local frames = {
         define_integer("prefix_length", 1),
     } },
     [39] = { "Enrolled", { read_public_key, define_rest("sealed_enrollment", "bytes") } },
+    [40] = { "TaggedDeny", { read_session_id, define_integer("peer_id", 4), define_hex("nonce_tag", 2) } },
     [45] = { "Plain", { read_link_token, read_packet } },
     [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_quota, read_packet } },
     [47] = { "PlainReject", { define_integer("plain_reject_reason", 1), read_attempt, read_packet } },

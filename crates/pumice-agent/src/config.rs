@@ -10,6 +10,9 @@ use pumice_wire::{Credential, DEFAULT_PATH_MTU};
 pub struct AgentConfig {
     /// The identity of an inside endpoint. An outside endpoint has none.
     pub credential: Option<Credential>,
+    /// Names the endpoint's socket, whatever a NAT makes of its address. A process that binds the same
+    /// address on the same host has the same value, and no other has. It is 0 if unknown.
+    pub socket_identity: u64,
     /// Data addresses of gateways, from which the agent learns the others.
     pub seeds: Vec<SocketAddr>,
     /// If set, all flows go to this address and routers choose the gateway.
@@ -51,6 +54,7 @@ impl Default for AgentConfig {
     fn default() -> Self {
         Self {
             credential: None,
+            socket_identity: 0,
             seeds: Vec::new(),
             anycast: None,
             is_plain_peer: false,

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use pumice::underlay::compute_socket_identity;
 use pumice_agent::{AgentConfig, AgentState};
 use pumice_io::tun::{Device, SocketDiagnostics, TunQueue, list_host_addresses};
 use pumice_io::{BusyPoll, SocketOptions, UdpSocket, read_clock};
@@ -39,13 +40,14 @@ pub fn remove_instance(instance: &TunInstance) -> Result<(), TunError> {
             .map_err(TunError::describe("delete the state file"))?;
     }
     if let Some((device, queue)) = attached? {
-        reset_connections(state_file, &device, queue)?;
+        reset_connections(instance, state_file, &device, queue)?;
     }
     delete_device(instance)
 }
 
 /// Continues the saved incarnation only to reset its flows and say goodbye.
 fn reset_connections(
+    instance: &TunInstance,
     state_file: StateFile,
     device: &Device,
     queue: TunQueue,
@@ -64,6 +66,9 @@ fn reset_connections(
     };
     let config = AgentConfig {
         anycast: access.anycast,
+        socket_identity: saved.map_or(0, |saved| {
+            compute_socket_identity(saved.underlay_address, Some(&instance.get_state_path()))
+        }),
         credential: endpoint.load_credential(JOIN_TIMEOUT).ok().flatten(),
         ..AgentConfig::default()
     };

@@ -5,7 +5,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use pumice::underlay::{Underlay, read_wall_clock_millis};
+use pumice::underlay::{Underlay, compute_socket_identity, read_wall_clock_millis};
 use pumice::{EndpointConfig, StartError};
 use pumice_agent::{Agent, AgentConfig, Identity, Listener};
 use pumice_io::read_clock;
@@ -79,13 +79,15 @@ pub(super) fn get_listener_address(port: u16) -> InnerAddress {
 /// Creates the agent: as `saved` if that can continue, and otherwise as a new incarnation.
 pub(super) fn create_bridge(
     config: &TunConfig,
-    agent_config: AgentConfig,
+    mut agent_config: AgentConfig,
     mut state_file: StateFile,
     saved: Option<IdentityRecord>,
     underlay_address: SocketAddr,
     addresses: Vec<IpAddr>,
 ) -> Result<Bridge, TunError> {
     let now = read_clock();
+    let state_path = config.instance.get_state_path();
+    agent_config.socket_identity = compute_socket_identity(underlay_address, Some(&state_path));
     let credential = agent_config.credential.as_ref();
     let endpoint_id = credential.map_or(EndpointId::OUTSIDE, |credential| {
         credential.claims.endpoint_id

@@ -205,6 +205,34 @@ impl Field<'_> for Padding {
     }
 }
 
+/// The last field of a message, which older senders omit. The default value is not encoded, and a
+/// truncated one reads as the default, since those senders may pad the message with zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Suffix<T>(pub T);
+
+impl<'a, T: Field<'a> + Default + PartialEq> Field<'a> for Suffix<T> {
+    fn get_length(&self) -> usize {
+        if self.0 == T::default() {
+            0
+        } else {
+            self.0.get_length()
+        }
+    }
+
+    fn write(&self, output: &mut &mut [u8]) {
+        if self.0 != T::default() {
+            self.0.write(output);
+        }
+    }
+
+    fn read(input: &mut &'a [u8]) -> Result<Self, ParseError> {
+        match T::read(input) {
+            Err(ParseError::Truncated) => Ok(Self::default()),
+            result => result.map(Self),
+        }
+    }
+}
+
 /// Defines a struct whose [`Field`] encoding is its fields in order.
 #[macro_export]
 macro_rules! wire_struct {

@@ -5,6 +5,7 @@ use core::time::Duration;
 
 use arrayvec::ArrayVec;
 
+use crate::codec::Suffix;
 use crate::{
     EndpointId, GroupMember, HEADER_LENGTH, HEARTBEAT_FRAME_TYPE, Incarnation, KeyId, KeySummary,
     MAX_THRESHOLDS, ServiceId, Threshold, wire_enum, wire_struct,
@@ -172,6 +173,20 @@ wire_struct! {
         pub key_usages: ArrayVec<KeyUsage, MAX_KEY_USAGES>,
         /// How gateways find the endpoint's flows with plain clients.
         pub thresholds: ArrayVec<Threshold, MAX_THRESHOLDS>,
+        /// The fields that an older sender omits.
+        pub suffix: Suffix<HeartbeatSuffix>,
+    }
+}
+
+wire_struct! {
+    /// The last fields of a [`Heartbeat`]. In each, 0 means that the sender does not report it.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct HeartbeatSuffix {
+        /// Equal for two processes only if the later one has bound the earlier one's socket address on
+        /// the same host, which proves that the earlier one has ended.
+        pub socket_identity: u64,
+        /// The number of gateways that answered the sender's latest heartbeat to them, at most 255.
+        pub answering_gateway_count: u8,
     }
 }
 
@@ -193,6 +208,7 @@ impl Heartbeat {
             offers: ArrayVec::new(),
             key_usages: ArrayVec::new(),
             thresholds: ArrayVec::new(),
+            suffix: Suffix::default(),
         }
     }
 }

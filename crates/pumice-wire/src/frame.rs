@@ -346,6 +346,9 @@ frames! {
     Enroll = 38 { request: EnrollmentRequest, padding: Padding, claims: &'a [u8] }
     /// The answer to a [`Frame::Enroll`]: the gateway's X25519 key, and a sealed `Enrollment`.
     Enrolled = 39 { answer: &'a [u8] }
+    /// Device to gateway: the answer to a segment of a session that it does not remember. It counts as a
+    /// [`Frame::Deny`] only if `nonce_tag` is the [tag](Nonce::get_tag) of the session's nonce.
+    TaggedDeny = 40 { session_id: SessionId, peer_id: EndpointId, nonce_tag: u16 }
     /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
     Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
     /// Gateway to backend: a plain client's SYN.
@@ -394,6 +397,7 @@ impl<'a> Frame<'a> {
         match *self {
             Self::Query { session_id }
             | Self::Deny { session_id, .. }
+            | Self::TaggedDeny { session_id, .. }
             | Self::Reset { session_id, .. }
             | Self::AddressChallenge { session_id, .. }
             | Self::Queued { session_id, .. }

@@ -64,6 +64,13 @@ impl EndpointId {
     }
 }
 
+impl Nonce {
+    /// The low 16 bits, which a device derives from its socket and the flow's tuple.
+    pub const fn get_tag(self) -> u16 {
+        self.0 as u16
+    }
+}
+
 #[cfg(feature = "std")]
 impl ServiceId {
     /// SipHash-2-4, under the all-zero key, of `name` in ASCII lower case.

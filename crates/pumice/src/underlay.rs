@@ -1,6 +1,7 @@
 //! Turns an [`EndpointConfig`] into a bound socket and the agent's configuration.
 
 mod address_monitor;
+mod socket_identity;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::SystemTime;
@@ -9,6 +10,7 @@ use pumice_agent::AgentConfig;
 use pumice_io::{SocketOptions, SourceTable, UdpSocket};
 
 pub use self::address_monitor::AddressMonitor;
+pub use self::socket_identity::compute_socket_identity;
 pub use crate::credential::{CREDENTIAL_TIMEOUT, CredentialWatcher};
 pub use crate::resolver::{LookupTrigger, Resolver};
 use crate::{EndpointConfig, StartError};
@@ -59,6 +61,7 @@ impl Underlay {
             .map_err(|source| StartError::Bind { address, source })?;
         let agent_config = AgentConfig {
             credential,
+            socket_identity: compute_socket_identity(socket.local_address(), None),
             seeds,
             anycast: config.anycast,
             user_timeout: config.user_timeout.0,

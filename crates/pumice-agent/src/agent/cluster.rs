@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pumice_wire::codec::Field;
+use pumice_wire::codec::{Field, Suffix};
 use pumice_wire::{
-    Credential, Frame, Heartbeat, HeartbeatAck, InnerAddress, Instant, ServiceId, Verdict,
+    Credential, Frame, Heartbeat, HeartbeatAck, HeartbeatSuffix, InnerAddress, Instant, ServiceId,
+    Verdict,
 };
 
 use super::input::DropReason;
@@ -150,6 +151,10 @@ impl Agent {
             offers,
             key_usages: self.key_usages.get_report(),
             thresholds: self.plain.thresholds.build_report(now),
+            suffix: Suffix(HeartbeatSuffix {
+                socket_identity: self.config.socket_identity,
+                ..HeartbeatSuffix::default()
+            }),
             ..registration.build_heartbeat(now)
         };
         let horizon = self.hosts[LOCAL_HOST as usize].get_horizon();

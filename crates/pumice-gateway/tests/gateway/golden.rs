@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use pumice_wire::codec::{Field, Padding, encode};
+use pumice_wire::codec::{Field, Padding, Suffix, encode};
 use pumice_wire::*;
 
 use crate::fixture::*;
@@ -95,6 +95,7 @@ fn every_frame_type_has_its_bytes() {
                 salt: 7,
             }),
             thresholds: [threshold].into_iter().collect(),
+            suffix: Suffix::default(),
             claims: claims.clone(),
             counter: 1,
             uptime_millis: 2,
@@ -232,6 +233,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
         Frame::PlainRelay { packet },
         Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0, 0, 0, 0, 0] },
+        Frame::TaggedDeny { session_id, peer_id: endpoint_id, nonce_tag: nonce.get_tag() },
     ];
     let mut text = String::new();
     for frame in &frames {
@@ -331,6 +333,25 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         heartbeat.key_usages,
         heartbeat.thresholds
     );
+    heartbeat.suffix.0.socket_identity = 1;
     // An IPv6 header and a UDP header take 48 bytes.
     assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
+}
+
+#[test]
+fn heartbeat_suffix_follows_the_older_fields_and_is_optional() {
+    let datagram = hex::decode(find_golden(FRAMES, "type-19").unwrap()).unwrap();
+    let old_body = &datagram[11..datagram.len() - pumice_wire::TRAILER_LENGTH];
+    let mut heartbeat = Heartbeat::read(&mut &old_body[..]).unwrap();
+    for padding_length in 0..=12 {
+        let body = [old_body, &vec![0; padding_length]].concat();
+        assert_eq!(Heartbeat::read(&mut &body[..]).as_ref(), Ok(&heartbeat));
+    }
+    heartbeat.suffix.0 = pumice_wire::HeartbeatSuffix {
+        socket_identity: 0x0102_0304_0506_0708,
+        answering_gateway_count: 9,
+    };
+    let body = [old_body, &[1, 2, 3, 4, 5, 6, 7, 8, 9]].concat();
+    assert_eq!(encode(&heartbeat), body);
+    assert_eq!(Heartbeat::read(&mut &body[..]), Ok(heartbeat));
 }
