@@ -216,6 +216,9 @@ impl Membership {
     }
 
     fn collect_output(&mut self, now: Instant) {
+        // An identity change cancels foca's timers until it next applies updates, which no message
+        // may ever cause. An empty batch restarts the probes.
+        log_failure((self.swim).apply_many(std::iter::empty(), false, &mut self.output));
         while let Some(notification) = self.output.to_notify() {
             self.has_changed = true;
             if let OwnedNotification::MemberUp(identity) = notification {

@@ -147,6 +147,19 @@ fn killed_seed_is_removed_and_a_partition_of_the_survivors_heals() {
 }
 
 #[test]
+fn last_peer_is_removed_although_the_survivor_changes_its_state() {
+    // The change precedes the first failed probe, or interrupts the suspicion.
+    for delay_millis in [0, 700, 1500, 2500] {
+        let mut cluster = Cluster::start(2);
+        cluster.nodes.remove(&1);
+        cluster.advance_by(Duration::from_millis(delay_millis));
+        cluster.set_state(0, GatewayState::Starting);
+        let elapsed = cluster.wait_until_converged();
+        assert!(elapsed < Duration::from_secs(4), "{elapsed:?}");
+    }
+}
+
+#[test]
 fn leaving_member_is_removed_before_any_probe_fails() {
     let mut cluster = Cluster::start(10);
     cluster
