@@ -191,6 +191,8 @@ impl Bridge {
             syn_timestamp: connection.handshake.syn.timestamp,
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
             has_delivered_data: connection.has_delivered_data,
+            added_timestamps: (connection.added_timestamps)
+                .map(|added| (added.option.value, added.option.echo)),
         };
         let backup = Backup(self.agent.get_backup(id));
         let result = (self.state_file).write_flow(&mut connection.slot, record, backup, trailer);

@@ -1,8 +1,12 @@
 //! What the agent knows of one kernel connection. Sequence numbers are those that the peer sees.
 
 use pumice_agent::FlowId;
-use pumice_wire::{Instant, Origin, SegmentHeader, SequenceNumber, TcpFlags, Timestamps, Tuple};
+use pumice_wire::{
+    Instant, Origin, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags, Timestamps,
+    Tuple,
+};
 
+use super::added_timestamps::AddedTimestamps;
 use super::coalescer::Coalescer;
 use super::records::Handshake;
 
@@ -120,6 +124,8 @@ pub(super) struct Connection {
     pub pending_reset: Option<SequenceNumber>,
     /// Whether the flow was restored without a socket on its tuple, as behind the host's NAT.
     pub is_socket_unlisted: bool,
+    /// Present if the peer uses timestamps and the kernel does not.
+    pub added_timestamps: Option<AddedTimestamps>,
     /// Those of the kernel's last segment.
     timestamps: Option<Timestamps>,
     local_fin: Fin,
@@ -153,6 +159,7 @@ impl Connection {
             has_delivered_data: false,
             pending_reset: None,
             is_socket_unlisted: false,
+            added_timestamps: None,
             timestamps: None,
             local_fin: Fin::Absent,
             remote_fin: Fin::Absent,
@@ -170,6 +177,25 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         (self.local_fin, self.remote_fin) == (Fin::Acknowledged, Fin::Acknowledged)
+    }
+
+    /// Gives `header`, which is from the kernel, the timestamps that the kernel does not send.
+    #[inline]
+    pub fn add_timestamps(&self, header: &mut SegmentHeader) {
+        if let Some(added) = self.added_timestamps {
+            header.timestamps = Some(added.option);
+        }
+    }
+
+    /// Advances the added timestamp to the kernel's segment `header`, before [`Self::record_sent`].
+    /// Returns whether it has changed.
+    #[inline]
+    pub fn advance_added_timestamp(&mut self, header: &SegmentHeader, length: usize) -> bool {
+        let (Some(added), Some(old)) = (&mut self.added_timestamps, self.position) else {
+            return false;
+        };
+        added.count_bytes(old.send_next, header.get_end_sequence(length))
+            | added.count_bytes(old.receive_next, header.acknowledgment)
     }
 
     /// Records the last segment of a packet from the kernel, which has neither SYN nor RST.
@@ -210,6 +236,14 @@ impl Connection {
         {
             return;
         }
+        if let (Some(added), Some(peer)) = (&mut self.added_timestamps, header.timestamps) {
+            let initial_value = self.handshake.get_own_syn().timestamp.unwrap_or_default();
+            let is_in_order =
+                (self.position).is_none_or(|own| !header.sequence.is_after(own.receive_next));
+            if !added.try_accept(peer, initial_value, is_in_order) {
+                return;
+            }
+        }
         self.remote_fin.record_segment(header, payload.len());
         self.local_fin.record_acknowledgment(header);
         self.peer_position = Some(Position::from_segment(header, payload.len()));
@@ -226,6 +260,11 @@ impl Connection {
         let offset = self.handshake.sequence_offset;
         let mut header = header.clone();
         header.acknowledgment = header.acknowledgment - offset;
+        if self.added_timestamps.is_some() {
+            header.timestamps = None;
+            header.max_segment_size = (header.max_segment_size)
+                .map(|size| size.saturating_sub(TIMESTAMPS_OPTION_LENGTH as u16));
+        }
         for block in &mut header.sack_blocks {
             (block.start, block.end) = (block.start - offset, block.end - offset);
         }
@@ -321,8 +360,7 @@ impl Connection {
     pub fn build_reset_for_peer(&self) -> SegmentHeader {
         let sequence = match self.position {
             Some(position) => position.send_next,
-            None if self.handshake.is_opener => self.handshake.syn.get_end(),
-            None => self.handshake.syn_ack.get_end(),
+            None => self.handshake.get_own_syn().get_end(),
         };
         build_header(
             self.pending_reset.unwrap_or(sequence),
@@ -334,12 +372,7 @@ impl Connection {
     /// Resets the kernel's socket. Linux accepts only the exact sequence number, so a probe follows
     /// whose answer, if the socket has survived, gets an exact reset (RFC 5961, 3.2).
     pub fn reset_kernel(&self, output: &mut Coalescer) {
-        let Handshake { syn, syn_ack, .. } = self.handshake;
-        let peer_syn = if self.handshake.is_opener {
-            syn_ack
-        } else {
-            syn
-        };
+        let (syn, peer_syn) = (self.handshake.syn, self.handshake.get_peer_syn());
         let sequence = (self.position).map_or(peer_syn.get_end(), |position| position.receive_next);
         // In SYN-SENT only the acknowledgment counts.
         let reset = build_header(sequence, syn.get_end(), TcpFlags::RST | TcpFlags::ACK);

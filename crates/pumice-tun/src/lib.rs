@@ -3,6 +3,7 @@
 //! Programs use ordinary sockets. The device, its routes and a state file outlive the process, so
 //! killing and restarting it breaks no flow. `docs/agent.md` is the user's guide.
 
+mod added_timestamps;
 mod agent;
 mod backoff;
 mod bridge;

@@ -202,12 +202,23 @@ impl Handshake {
 
     /// The MSS that the peer has announced, or the default of RFC 9293.
     pub fn get_peer_segment_size(&self) -> u16 {
-        let fields = if self.is_opener {
-            self.syn_ack
-        } else {
-            self.syn
-        };
-        fields.max_segment_size.unwrap_or(536)
+        self.get_peer_syn().max_segment_size.unwrap_or(536)
+    }
+
+    /// The SYN or SYN-ACK of the local end.
+    pub fn get_own_syn(&self) -> SynFields {
+        match self.is_opener {
+            true => self.syn,
+            false => self.syn_ack,
+        }
+    }
+
+    /// The SYN or SYN-ACK of the peer.
+    pub fn get_peer_syn(&self) -> SynFields {
+        match self.is_opener {
+            true => self.syn_ack,
+            false => self.syn,
+        }
     }
 }
 
@@ -234,5 +245,7 @@ wire_struct! {
         /// Whether the kernel was given the peer's data before it had shown a socket.
         pub has_delivered_data: bool,
         pub migration_key: Option<Nonce>,
+        /// `TSval` and `TSecr` of the option that the bridge adds for a kernel without timestamps.
+        pub added_timestamps: Option<(u32, u32)>,
     }
 }

@@ -200,6 +200,7 @@ mod tests {
         syn_timestamp: Some(8),
         syn_ack_timestamp: Some(9),
         has_delivered_data: true,
+        added_timestamps: Some((10, 11)),
     };
 
     fn get_address() -> SocketAddr {

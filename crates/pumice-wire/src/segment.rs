@@ -4,6 +4,8 @@ use core::ops::{Add, AddAssign, Sub};
 
 use arrayvec::ArrayVec;
 
+use crate::Instant;
+
 /// The blocks that a header holds. A packet with both the session option and timestamps has room
 /// for only the first in TCP's 40 option bytes.
 pub const MAX_SACK_BLOCKS: usize = 2;
@@ -98,6 +100,38 @@ pub struct Timestamps {
     pub value: u32,
     /// `TSecr`: a recent `value` of the peer. Significant with [`TcpFlags::ACK`].
     pub echo: u32,
+}
+
+/// The option of a sender whose `value` counts the bytes of both directions, not time. The age of an
+/// echo then shows whether sequence numbers may have wrapped, at any rate, delay and idle time.
+impl Timestamps {
+    /// `value` advances once for each 2^24 bytes. That is slower than a millisecond clock up to
+    /// 134 Gbit/s, so a later connection starts at a later value.
+    const TICK_BYTES_LOG2: u32 = 24;
+    /// 2.5 GiB. A current segment's echo lags by at most one window in each direction, which is 2 GiB.
+    /// A wrapped number is acceptable only after 4 GiB less one window.
+    pub const MAX_ECHO_AGE_TICKS: u8 = 160;
+
+    /// The first `value` of a connection that opens at `now`. Linux takes an echo of 0 for none.
+    pub fn compute_initial_value(now: Instant) -> u32 {
+        (now.as_millis() as u32).max(1)
+    }
+
+    /// Counts the bytes from `previous` forward to `current`, and returns the ticks added to `value`.
+    #[inline]
+    pub fn count_bytes(&mut self, previous: SequenceNumber, current: SequenceNumber) -> u8 {
+        let [previous, current] =
+            [previous, current].map(|number| (number.0 >> Self::TICK_BYTES_LOG2) as u8);
+        let tick_count = current.wrapping_sub(previous);
+        self.value = self.value.wrapping_add(tick_count.into());
+        tick_count
+    }
+
+    /// Whether the segment that carries `echo` may be from before a wrap.
+    #[inline]
+    pub fn is_stale_echo(self, echo: u32) -> bool {
+        self.value.wrapping_sub(echo) > Self::MAX_ECHO_AGE_TICKS.into()
+    }
 }
 
 /// The fields of a TCP header that a TCP state machine reads and writes.

@@ -1,6 +1,6 @@
 //! Segments of a live session that its socket must not take: late copies and inexact resets.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{BufReader, ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use pumice_wire::{Datagram, Frame, Packet, PacketBuilder, SegmentHeader, TcpFlag
 use socket2::SockRef;
 
 use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4};
-use crate::streams::assert_reset;
+use crate::streams::{assert_reset, exchange_messages};
 
 const CLIENT_PORT: u16 = 7500;
 
@@ -21,7 +21,7 @@ struct CapturedFlow {
     datagrams: Receiver<Vec<u8>>,
     socket: UdpSocket,
     _filter: LinkFilter,
-    _agents: [Agent; 2],
+    agents: [Agent; 2],
 }
 
 impl CapturedFlow {
@@ -46,7 +46,7 @@ impl CapturedFlow {
             datagrams,
             socket,
             _filter: filter,
-            _agents: agents,
+            agents,
         }
     }
 
@@ -109,6 +109,64 @@ fn old_segment_at_the_expected_sequence_number_is_discarded() {
     // The control: with a current timestamp, such a copy is delivered.
     flow.repeat_datagram(&new_datagram, |header| header.sequence += 4);
     flow.assert_next_bytes(b"new ");
+}
+
+#[test]
+fn old_segment_is_discarded_after_a_wrap_on_hosts_without_timestamps() {
+    const TRANSFER_LENGTH: u32 = 3 << 30;
+    const PATH_MTU: u16 = 9000;
+    let Some(network) = Network::start_with(&[], |config| config.path_mtu = PATH_MTU) else {
+        return;
+    };
+    for (host, link) in [
+        (&network.client, "client"),
+        (&network.backend, "backend"),
+        (&network.gateways, "gateways"),
+    ] {
+        host.set_sysctl("net/ipv4/tcp_timestamps", "0");
+        host.run(&format!("ip link set eth0 mtu {PATH_MTU}"));
+        (network.router).run(&format!("ip link set {link} mtu {PATH_MTU}"));
+    }
+    let mut flow = CapturedFlow::open(&network);
+    let old_datagram = flow.send_message(b"old ");
+    // The transfer bypasses the link's filter.
+    (network.router).run("ip rule add priority 0 lookup main");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let chunk = vec![0; 1 << 20];
+            (0..TRANSFER_LENGTH >> 20).for_each(|_| (&flow.server).write_all(&chunk).unwrap());
+        });
+        let mut reader =
+            BufReader::with_capacity(1 << 20, (&flow.client).take(TRANSFER_LENGTH.into()));
+        std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+    });
+    (network.router).run("ip rule delete priority 0 lookup main");
+    flow.agents[0].restart(&network.client);
+    flow.repeat_datagram(&old_datagram, |header| {
+        header.sequence += TRANSFER_LENGTH + 4
+    });
+    let new_datagram = flow.send_message(b"new ");
+    // The control: with a current timestamp, such a copy is delivered.
+    flow.repeat_datagram(&new_datagram, |header| header.sequence += 4);
+    flow.assert_next_bytes(b"new ");
+}
+
+#[test]
+fn flow_has_timestamps_if_one_host_uses_none() {
+    for index in 0..2 {
+        let Some(network) = Network::start(&[]) else {
+            return;
+        };
+        let host = [&network.client, &network.backend][index];
+        host.set_sysctl("net/ipv4/tcp_timestamps", "0");
+        let mut flow = CapturedFlow::open(&network);
+        exchange_messages(&flow.client, &flow.server);
+        flow.agents[index].restart(host);
+        exchange_messages(&flow.client, &flow.server);
+        flow.repeat_datagram(&flow.send_message(b"last"), |header| {
+            assert!(header.timestamps.is_some())
+        });
+    }
 }
 
 #[test]

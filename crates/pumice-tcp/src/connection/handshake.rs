@@ -109,8 +109,7 @@ impl Connection {
         if self.flags.contains(Flags::SYN_SENT) {
             self.flags.insert(Flags::SYN_REPEATED);
         } else {
-            // Linux takes an echo of 0 for none.
-            self.timestamps.value = (now.as_millis() as u32).max(1);
+            self.timestamps.value = Timestamps::compute_initial_value(now);
         }
         self.flags.remove(Flags::SYN_PENDING);
         self.flags.insert(Flags::SYN_SENT);

@@ -8,13 +8,6 @@ use pumice_wire::{SegmentHeader, SequenceNumber, Timestamps};
 
 use super::{Connection, Flags};
 
-/// The timestamp advances once for each 2^24 bytes that are acknowledged or received. That is
-/// slower than a millisecond clock up to 134 Gbit/s, so a later connection starts at a later value.
-const TICK_BYTES_LOG2: u32 = 24;
-/// 2.5 GiB. A current segment's echo lags by at most one window in each direction, which is 2 GiB.
-/// A wrapped number is acceptable only after 4 GiB less one window.
-const MAX_ECHO_AGE_TICKS: u8 = 160;
-
 impl Connection {
     /// The option for an outgoing segment.
     #[inline]
@@ -25,21 +18,20 @@ impl Connection {
     /// Records that `SND.UNA` or `RCV.NXT` has moved from `previous` to `current`.
     #[inline]
     pub(super) fn advance_timestamp(&mut self, previous: SequenceNumber, current: SequenceNumber) {
-        let [previous, current] =
-            [previous, current].map(|number| (number.0 >> TICK_BYTES_LOG2) as u8);
-        let tick_count = current.wrapping_sub(previous);
-        self.timestamps.value = self.timestamps.value.wrapping_add(tick_count.into());
+        let tick_count = self.timestamps.count_bytes(previous, current);
         self.age_ticks = self.age_ticks.saturating_add(tick_count);
     }
 
     /// Whether the numbers in `header` may be from before a wrap.
     #[inline]
     pub(super) fn is_stale(&self, header: &SegmentHeader, has_content: bool) -> bool {
-        if self.age_ticks <= MAX_ECHO_AGE_TICKS || !self.flags.contains(Flags::TIMESTAMPS) {
+        if self.age_ticks <= Timestamps::MAX_ECHO_AGE_TICKS
+            || !self.flags.contains(Flags::TIMESTAMPS)
+        {
             return false;
         }
         if let Some(Timestamps { echo, .. }) = header.timestamps {
-            return self.timestamps.value.wrapping_sub(echo) > MAX_ECHO_AGE_TICKS.into();
+            return self.timestamps.is_stale_echo(echo);
         }
         // The agent's own window updates and last ACKs have no timestamps.
         let is_last_ack = self.flags.contains(Flags::FIN_SENT | Flags::FIN_RECEIVED)

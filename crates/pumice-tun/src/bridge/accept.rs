@@ -10,10 +10,11 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use pumice_agent::FlowId;
-use pumice_wire::{Instant, Origin, RejectReason, SegmentHeader, TcpFlags, Tuple};
+use pumice_wire::{Instant, Origin, RejectReason, SegmentHeader, TcpFlags, Timestamps, Tuple};
 use rand::Rng;
 
 use super::Bridge;
+use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
 use crate::records::{Handshake, SynFields};
@@ -184,6 +185,11 @@ impl Bridge {
                     sequence,
                     ..SynFields::from_header(header)
                 };
+                if let (Some(echo), None) = (handshake.syn.timestamp, header.timestamps) {
+                    let value = Timestamps::compute_initial_value(now);
+                    connection.added_timestamps = Some(AddedTimestamps::new(value, echo));
+                    handshake.syn_ack.timestamp = Some(value);
+                }
                 handshake.sequence_offset = sequence.wrapping_sub(header.sequence.0);
                 let syn_ack = handshake.build_syn_ack();
                 connection.stage = Stage::Accepting;

@@ -7,6 +7,7 @@ use pumice_wire::{Instant, Origin, SegmentHeader, TcpFlags, Tuple};
 
 use super::Bridge;
 use super::lifecycle::OPEN_CHECK_INTERVAL;
+use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
 use crate::connection::Stage;
 use crate::records::SynFields;
@@ -117,6 +118,8 @@ impl Bridge {
         if let Some(connection) = self.connections.get_mut(id) {
             connection.handshake.syn_ack = SynFields::from_header(header);
             connection.stage = Stage::Unconfirmed;
+            connection.added_timestamps = (connection.added_timestamps.zip(header.timestamps))
+                .map(|(added, peer)| AddedTimestamps::new(added.option.value, peer.value));
         }
         self.schedule_check(id, now + OPEN_CHECK_INTERVAL);
         if self.save_flow(now, id)

@@ -9,6 +9,7 @@ use pumice_io::tun::{SocketDiagnostics, SocketInfo, SocketState};
 use pumice_wire::{Instant, Tuple};
 
 use super::Bridge;
+use crate::added_timestamps::AddedTimestamps;
 use crate::backoff::Backoff;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
@@ -70,6 +71,8 @@ impl Bridge {
                 connection.has_delivered_data = trailer.has_delivered_data;
                 connection.unanswered_probe_count = trailer.has_delivered_data.into();
                 connection.is_socket_unlisted = true;
+                connection.added_timestamps =
+                    trailer.added_timestamps.map(AddedTimestamps::restore);
                 restored_ids.push(id);
                 true
             })?;

@@ -3,9 +3,10 @@
 use arrayvec::ArrayVec;
 use pumice_agent::{ConnectError, FlowId};
 use pumice_memory::prefetch::BATCH_LENGTH;
-use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Tuple};
+use pumice_wire::{Instant, Packet, SegmentHeader, TcpFlags, Timestamps, Tuple};
 
 use super::Bridge;
+use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
 use crate::records::{Handshake, SynFields};
@@ -55,7 +56,7 @@ impl Bridge {
         packet: &Packet<'_>,
         output: &mut Coalescer,
     ) {
-        let Ok(header) = packet.parse_header() else {
+        let Ok(mut header) = packet.parse_header() else {
             self.counters.unsupported_packets += 1;
             return;
         };
@@ -73,8 +74,11 @@ impl Bridge {
                 let handshake = &connection.handshake;
                 !handshake.is_opener || handshake.syn.sequence != header.sequence.0
             });
+        if let Some(connection) = connection.as_ref().filter(|_| !is_new) {
+            connection.add_timestamps(&mut header);
+        }
         let is_handled = match connection.map(|connection| (connection.id, connection.stage)) {
-            _ if is_new => self.open_connection(now, packet.tuple, &header, id, queue_index),
+            _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),
             None | Some((_, Stage::Released)) => false,
             Some((id, Stage::Failed)) => {
                 self.correct_reset(now, id, &header);
@@ -150,8 +154,13 @@ impl Bridge {
         }
         header.flags |= last_flags;
         self.agent.send_segment(now, id, &header, [rest, &[]]);
+        let is_save_due = connection.advance_added_timestamp(&header, rest.len());
         connection.record_sent(&header, rest);
-        if connection.is_closing() {
+        let is_closing = connection.is_closing();
+        if is_save_due {
+            self.write_flow(id);
+        }
+        if is_closing {
             self.check_close(now, id);
         }
     }
@@ -161,7 +170,7 @@ impl Bridge {
         &mut self,
         now: Instant,
         tuple: Tuple,
-        syn: &SegmentHeader,
+        mut syn: SegmentHeader,
         old_id: Option<FlowId>,
         queue_index: u8,
     ) -> bool {
@@ -181,14 +190,18 @@ impl Bridge {
             // Under overload the SYN is dropped, and the kernel repeats it with backoff.
             Err(error) => return matches!(error, ConnectError::Overloaded),
         };
+        let added_timestamps = (syn.timestamps.is_none())
+            .then(|| AddedTimestamps::new(Timestamps::compute_initial_value(now), 0));
+        syn.timestamps = (syn.timestamps).or(added_timestamps.map(|added| added.option));
         let handshake = Handshake {
             is_opener: true,
-            syn: SynFields::from_header(syn),
+            syn: SynFields::from_header(&syn),
             ..Handshake::default()
         };
         let connection = Connection::new(id, tuple, Stage::Opening, handshake);
-        self.connections.insert(connection).queue_index = queue_index;
-        self.agent.send_segment(now, id, syn, EMPTY);
+        let connection = self.connections.insert(connection);
+        (connection.queue_index, connection.added_timestamps) = (queue_index, added_timestamps);
+        self.agent.send_segment(now, id, &syn, EMPTY);
         true
     }
 
