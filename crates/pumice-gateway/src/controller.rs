@@ -1,6 +1,7 @@
 //! The part of a gateway that handles heartbeats and the messages of other gateways.
 
 mod acks;
+mod address_changes;
 mod backend_pools;
 mod catch_up;
 mod heartbeat;
@@ -346,6 +347,7 @@ impl Controller {
                 lapse_counter: self.lapse_counter,
             });
         }
+        self.remove_stale_holders();
         &mut self.outbox
     }
 
@@ -409,8 +411,10 @@ impl Controller {
             return Err(SettingsError::ChangedClusterSecret);
         }
         let has_other_keys = settings.keys != *old_keys;
-        settings.check_egress_change(&self.policy.settings.egress_rules)?;
-        self.policy = Arc::new(Policy::new(settings)?);
+        let policy = Arc::new(Policy::new(settings)?);
+        self.check_address_changes(now, &policy)?;
+        self.mark_stale_holders(&policy);
+        self.policy = policy;
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {
             self.configured_peers.clear_rejections();

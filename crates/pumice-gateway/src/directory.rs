@@ -37,6 +37,8 @@ pub(crate) struct Endpoint {
     /// Signs datagrams to this incarnation.
     pub signer: Signer,
     pub link_token: LinkToken,
+    /// Of the cluster secret that issued `credential`. The registry sets it.
+    pub secret_fingerprint: u64,
     pub counter: u64,
     pub address: SocketAddr,
     pub is_departed: bool,
@@ -66,6 +68,7 @@ impl Endpoint {
             signer: create_signer(&credential, incarnation),
             link_token: credential.compute_link_token(incarnation),
             credential,
+            secret_fingerprint: 0,
             counter,
             address,
             is_departed: false,

@@ -136,6 +136,10 @@ pub enum SettingsError {
         "the cluster secret cannot change while a gateway runs, except by the phases of `pumice key`"
     )]
     ChangedClusterSecret,
+    #[error(
+        "service address {0} cannot get another name while endpoint {1} may hold its plain flows; set `access = \"inside\"` and wait for the service's connections to end, or remove the address first, which breaks them"
+    )]
+    RenamedService(InnerAddress, EndpointId),
     #[error("no gateway counts outbound connections; use `connections_per_source`")]
     OutboundConnectionLimit,
     #[error(transparent)]
@@ -175,17 +179,6 @@ impl Settings {
         services.chain(self.egress_rules.iter().map(|rule| rule.public))
     }
 
-    /// Checks that the egress rules give no port of `old_rules` to another host.
-    pub fn check_egress_change(&self, old_rules: &[EgressRule]) -> Result<(), EgressError> {
-        let is_changed = |rule: &&EgressRule| {
-            old_rules
-                .iter()
-                .any(|old| old.conflicts_with(rule.public, rule.compute_fingerprint()))
-        };
-        (self.egress_rules.iter().find(is_changed))
-            .map_or(Ok(()), |rule| Err(EgressError::ChangedRule(rule.public)))
-    }
-
     /// Checks that the values are consistent.
     pub fn validate(&self) -> Result<(), SettingsError> {
         let sealing_key_id = self.keys.sealing_key_id;
@@ -205,7 +198,7 @@ impl Settings {
         if self.outbound_limits.connections.is_some() {
             return Err(SettingsError::OutboundConnectionLimit);
         }
-        validate_egress_rules(&self.egress_rules, &self.services)?;
+        validate_egress_rules(self)?;
         let services = self.services.iter().map(|service| service.address);
         let prefixes = self.routes.iter().map(|route| route.prefix.trunc());
         let public_addresses = self.public_addresses.iter().copied();

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
 use pumice_wire::{
-    Backup, BackupContents, DatagramFlags, GatewayState, Instant, KeyId, ServiceId, wire_struct,
+    Backup, BackupContents, DatagramFlags, EndpointId, GatewayState, Instant, KeyId, ServiceId,
+    wire_struct,
 };
 
 use crate::balancer::Balancer;
-use crate::directory::Directory;
+use crate::directory::{Directory, Endpoint};
 use crate::gateway_list::GatewayList;
 use crate::plain::PlainSnapshot;
 use crate::policy::Policy;
@@ -80,6 +81,17 @@ impl Snapshot {
                 foreign_key_ids, ..
             } if !foreign_key_ids.contains(&contents.key_id) => error,
             _ => OpenError::NotKnownYet,
+        })
+    }
+
+    /// The entry of `endpoint_id`, unless its credential is revoked or its cluster secret retired. A
+    /// sender needs no lease, but an entry with one is valid: the reload that invalidates it ends that.
+    #[inline]
+    pub fn find_sender(&self, now: Instant, endpoint_id: EndpointId) -> Option<&Endpoint> {
+        self.directory.get(endpoint_id).filter(|endpoint| {
+            endpoint.is_leased(now)
+                || !self.policy.is_credential_revoked(&endpoint.credential)
+                    && (self.policy.find_secret(endpoint.secret_fingerprint)).is_some()
         })
     }
 

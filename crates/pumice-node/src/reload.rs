@@ -1,15 +1,16 @@
 //! Replaces the configuration and the keys of a running gateway.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use pumice_config::ConfigError;
-use pumice_gateway::{Controller, Settings};
+use pumice_gateway::{Controller, Settings, SettingsError};
 use pumice_io::read_clock;
 use pumice_wire::KeyId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::config::{EgressConfig, NodeConfig};
+use crate::config::{NodeConfig, convert_settings_error};
 use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes, update_plain_routes};
 
 /// The result of a successful reload, and the body of `POST /reload`.
@@ -90,9 +91,6 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
         let config = merge_reloadable_keys(&old_config, file_config.clone());
         config.validate(&path)?;
         let settings = config.load_settings(&path)?;
-        let old_rules = Vec::from_iter(old_config.egress.iter().map(EgressConfig::build_rule));
-        (settings.check_egress_change(&old_rules))
-            .map_err(|error| ConfigError::for_key(&path, "egress", error))?;
         list_plain_prefixes(&config)
             .map_err(|error| ConfigError::for_key(&path, "plain", error))?;
         let outcome = ReloadOutcome {
@@ -104,14 +102,13 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
         Ok::<_, ConfigError>((Arc::new(config), settings, outcome))
     })
     .await??;
-    let new_config = Arc::clone(&config);
+    let get_delay =
+        |control: &mut ControlLoop| (control.controller.get_reload_delay(&settings), settings);
+    let (delay, settings) = node.control.call(get_delay).await?;
+    tokio::time::sleep(delay).await;
+    let (path, new_config) = (node.config_path.clone(), Arc::clone(&config));
     let apply_config = move |control: &mut ControlLoop| {
-        replace_settings(
-            &mut control.controller,
-            settings,
-            new_config.xdp.is_enabled(),
-        )
-        .map_err(|cause| ConfigError::for_file(&new_config.key_file, cause))?;
+        replace_settings(&mut control.controller, settings, &new_config, &path)?;
         control.set_seeds(&new_config.peers);
         Ok::<_, ConfigError>(())
     };
@@ -153,12 +150,23 @@ fn list_different_keys(left: &NodeConfig, right: &NodeConfig) -> Vec<String> {
 fn replace_settings(
     controller: &mut Controller,
     settings: Settings,
-    has_xdp: bool,
-) -> Result<(), String> {
-    if has_xdp && settings.keys.hash_secret != controller.get_settings().keys.hash_secret {
-        return Err("the XDP program changes to another cluster's secret only at a restart".into());
+    config: &NodeConfig,
+    path: &Path,
+) -> Result<(), ConfigError> {
+    let create_key_error = |cause: String| ConfigError::for_file(&config.key_file, cause);
+    if config.xdp.is_enabled()
+        && settings.keys.hash_secret != controller.get_settings().keys.hash_secret
+    {
+        return Err(create_key_error(
+            "the XDP program changes to another cluster's secret only at a restart".into(),
+        ));
     }
     (controller.check_keys_in_use(read_clock(), &settings.keys))
-        .map_err(|error| format!("{error}; only a restart drops a key in use"))?;
-    (controller.replace_settings(read_clock(), settings)).map_err(|error| error.to_string())
+        .map_err(|error| create_key_error(format!("{error}; only a restart drops a key in use")))?;
+    (controller.replace_settings(read_clock(), settings)).map_err(|error| match error {
+        SettingsError::Egress(_) | SettingsError::RenamedService(..) => {
+            convert_settings_error(path, error)
+        }
+        _ => create_key_error(error.to_string()),
+    })
 }

@@ -152,6 +152,19 @@ impl Site {
         self.update_routes();
     }
 
+    /// Replaces `old` with `new` in a gateway's file. Returns whether the reload succeeds, and its output.
+    pub fn reload_gateway(&self, index: usize, old: &str, new: &str) -> (bool, String) {
+        let path = self.get_path(&format!("{index}.toml"));
+        std::fs::write(
+            &path,
+            std::fs::read_to_string(&path).unwrap().replace(old, new),
+        )
+        .unwrap();
+        let command_line = format!("{PROGRAM} reload --config {index}.toml");
+        let mut process = self.start_program(&self.router, &command_line);
+        (process.wait_for_exit().success(), process.read_output())
+    }
+
     pub fn kill_gateway(&mut self, index: usize) {
         self.gateways.remove(&index);
         self.update_routes();

@@ -169,19 +169,7 @@ fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
     start_echo_server(&site.peer, 0);
     let host = add_tun_client(&site, 2);
     let open_connection = || EchoConnection::open(&host.namespace, SERVERS[0]);
-    let reload_gateway = |index: usize, old: &str, new: &str| {
-        let path = site.get_path(&format!("{index}.toml"));
-        std::fs::write(
-            &path,
-            std::fs::read_to_string(&path).unwrap().replace(old, new),
-        )
-        .unwrap();
-        let mut process = site.start_program(
-            &site.router,
-            &format!("{PROGRAM} reload --config {index}.toml"),
-        );
-        (process.wait_for_exit().success(), process.read_output())
-    };
+    let reload_gateway = |index, old: &str, new: &str| site.reload_gateway(index, old, new);
     let old_connection = open_connection().unwrap();
     let (is_reloaded, output) = reload_gateway(0, "10.0.0.0/28", "10.0.0.0/27");
     assert!(
@@ -214,4 +202,22 @@ fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
         site.sum_counter("refusal.egress_conflict") > 0
     });
     assert_echoes(&connections);
+}
+
+#[test]
+fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let host = add_tun_client(&site, 2);
+    let connections = [EchoConnection::open(&host.namespace, SERVERS[0]).unwrap()];
+    assert_echoes(&connections);
+    let rule = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
+    assert!((0..2).all(|index| site.reload_gateway(index, rule, "").0));
+    // With a remaining holder entry, the XDP program would forward every retransmission itself.
+    (&connections[0].stream).write_all(b"?").unwrap();
+    wait_until("a worker refuses the segment", || {
+        site.sum_counter("drop.forbidden_source") > 0
+    });
 }

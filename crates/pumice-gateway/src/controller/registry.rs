@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashbrown::HashSet;
 use pumice_wire::{
     Claims, EndpointId, Incarnation, Instant, KeySummary, KeyUsage, MAX_FORMER_INCARNATIONS,
     Precedence, ServiceOffer, Threshold,
@@ -172,12 +173,15 @@ pub(super) struct Registry {
     is_directory_changed: bool,
     /// The identifiers whose entry or lease changed since the last [`Self::apply_changes`].
     pub changed_ids: Vec<EndpointId>,
+    /// The identifiers that may have lost the use of a service or egress address since the last flush.
+    pub stale_holder_ids: HashSet<EndpointId>,
 }
 
 impl Registry {
     /// Replaces the entry of `endpoint`'s identifier with one that has no offers.
     pub fn insert(&mut self, mut endpoint: Endpoint, report: Report) {
         let endpoint_id = endpoint.get_id();
+        endpoint.secret_fingerprint = report.secret_fingerprint;
         if let Some(old) = self.entries.get(&endpoint_id) {
             endpoint.accepted_draws = Arc::clone(&old.endpoint.accepted_draws);
         }
@@ -209,6 +213,7 @@ impl Registry {
             && old.endpoint.credential.claims != claims
         {
             self.release_inner_addresses(&old.endpoint.credential.claims);
+            self.stale_holder_ids.insert(endpoint_id);
         }
         self.known_ids.insert(endpoint_id);
         self.is_directory_changed = true;
@@ -238,6 +243,7 @@ impl Registry {
         self.set_offers(endpoint_id, &[]);
         if let Some(entry) = self.entries.remove(&endpoint_id) {
             self.release_inner_addresses(&entry.endpoint.credential.claims);
+            self.stale_holder_ids.insert(endpoint_id);
         }
         if self.known_ids.remove(&endpoint_id) {
             self.directory.remove(endpoint_id);

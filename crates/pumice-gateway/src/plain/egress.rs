@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use ipnet::IpNet;
 use pumice_wire::{InnerAddress, Instant, Tuple, hash_tuple};
 
-use crate::Service;
+use crate::Settings;
 
 /// A SYN scans the rules, and each is reported to every peer once a heartbeat period.
 const MAX_RULE_COUNT: usize = 256;
@@ -58,6 +58,14 @@ pub enum EgressError {
         "the rule for {0} would give the ports of live flows to other hosts; set `draining = true` on it, and add a rule with other public addresses"
     )]
     ChangedRule(IpNet),
+    #[error(
+        "the rule for {0} would lose destinations, and their live flows; set `draining = true` on it, add a rule with other public addresses, and remove the old one to end those flows"
+    )]
+    NarrowedDestinations(IpNet),
+    #[error(
+        "public prefix {0} shares addresses and ports with `public`, so its flows and those of the route to {1} could have one tuple; use other addresses or ports, or exclude the route from `destinations`"
+    )]
+    OverlappingPool(IpNet, IpNet),
 }
 
 impl EgressRule {
@@ -87,6 +95,31 @@ impl EgressRule {
         is_routable(destination)
             && (self.destinations.as_ref())
                 .is_none_or(|prefixes| prefixes.iter().any(|prefix| prefix.contains(&destination)))
+    }
+
+    /// The destinations, with adjacent prefixes merged. Only those of the rule's IP version count.
+    fn list_destinations(&self) -> Vec<IpNet> {
+        let any_prefix = IpNet::new_assert(self.public.addr(), 0).trunc();
+        let mut prefixes = (self.destinations.as_ref()).map_or(vec![any_prefix], IpNet::aggregate);
+        prefixes.retain(|prefix| any_prefix.contains(prefix));
+        prefixes
+    }
+
+    /// Checks that no flow of the rule can have the public tuple of one that `settings` routes to an
+    /// agent. The two kinds are arbitrated at different hosts, and a flow outlasts a change of routes.
+    fn check_pool(&self, settings: &Settings) -> Result<(), EgressError> {
+        let pool_ports = &settings.public_ports;
+        if self.ports.start().max(pool_ports.start()) > self.ports.end().min(pool_ports.end())
+            || !(settings.public_addresses.iter()).any(|ip| self.public.contains(ip))
+        {
+            return Ok(());
+        }
+        let destinations = self.list_destinations();
+        (settings.routes.iter())
+            .find(|route| (destinations.iter()).any(|&prefix| has_overlap(prefix, route.prefix)))
+            .map_or(Ok(()), |route| {
+                Err(EgressError::OverlappingPool(self.public, route.prefix))
+            })
     }
 
     /// A hash of everything that decides who owns a port.
@@ -122,10 +155,27 @@ impl EgressRule {
     }
 }
 
-pub(crate) fn validate_egress_rules(
-    rules: &[EgressRule],
-    services: &[Service],
-) -> Result<(), EgressError> {
+/// Checks that the rules of `new` keep the flows of `old`, except for those of a removed rule.
+pub(crate) fn check_egress_change(old: &Settings, new: &Settings) -> Result<(), EgressError> {
+    for rule in &new.egress_rules {
+        rule.check_pool(old)?;
+        let destinations = rule.list_destinations();
+        let is_covered = |old: &IpNet| destinations.iter().any(|new| new.contains(old));
+        for old_rule in (old.egress_rules.iter()).filter(|old| has_overlap(old.public, rule.public))
+        {
+            if old_rule.conflicts_with(rule.public, rule.compute_fingerprint()) {
+                return Err(EgressError::ChangedRule(rule.public));
+            }
+            if !old_rule.list_destinations().iter().all(is_covered) {
+                return Err(EgressError::NarrowedDestinations(rule.public));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn validate_egress_rules(settings: &Settings) -> Result<(), EgressError> {
+    let (rules, services) = (&settings.egress_rules, &settings.services);
     if rules.len() > MAX_RULE_COUNT {
         return Err(EgressError::TooManyRules);
     }
@@ -149,6 +199,7 @@ pub(crate) fn validate_egress_rules(
         {
             return Err(EgressError::OverlappingService(service.address));
         }
+        rule.check_pool(settings)?;
     }
     Ok(())
 }

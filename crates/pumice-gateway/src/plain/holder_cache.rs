@@ -2,11 +2,13 @@
 //!
 //! An entry is only a hint, because an endpoint returns a segment that is not its own. So an entry
 //! is one atomic word, a [`HolderEntry`], with no tuple, timer or lock. All workers and the XDP
-//! program share the table. A closed flow's entry stays until it is overwritten.
+//! program share the table. A closed flow's entry stays until it is overwritten, or until its holder
+//! may no longer use the address.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
+use hashbrown::HashSet;
 use pumice_wire::{
     EndpointId, HOLDER_BUCKET_LENGTH, HolderBucket, HolderEntry, Incarnation, Packet,
     SegmentSummary, SequenceTag, Tuple,
@@ -62,15 +64,36 @@ impl HolderCache {
     pub(crate) fn insert(&mut self, tuple: &Tuple, holder_id: EndpointId) {
         self.next_victim = (self.next_victim + 1) % HOLDER_BUCKET_LENGTH;
         let (bucket, key) = self.locate_bucket(tuple);
-        // Slots fill in order, so an entry with the key precedes every empty one.
-        let is_usable = |bits| bits == 0 || HolderEntry(bits).has_key(key);
-        let index = (bucket.entries.iter())
-            .position(|slot| is_usable(slot.load(Relaxed)))
+        let iter_entries = || (bucket.entries.iter()).map(|slot| HolderEntry(slot.load(Relaxed)));
+        let index = (iter_entries().position(|entry| entry.has_key(key)))
+            .or_else(|| iter_entries().position(|entry| entry.0 == 0))
             .unwrap_or(self.next_victim);
         let entry = key.with_holder(holder_id);
         if bucket.entries[index].load(Relaxed) != entry.0 {
             bucket.tags[index].store(0, Relaxed);
             bucket.entries[index].store(entry.0, Relaxed);
+        }
+    }
+
+    /// Removes the entry of `tuple` if it names `holder_id`.
+    pub(crate) fn remove_entry(&self, tuple: &Tuple, holder_id: EndpointId) {
+        let (bucket, key) = self.locate_bucket(tuple);
+        for slot in &bucket.entries {
+            _ = slot.compare_exchange(key.with_holder(holder_id).0, 0, Relaxed, Relaxed);
+        }
+    }
+
+    /// Removes every entry that names one of `holder_ids`, in one pass over the table.
+    pub(crate) fn remove_holders(&self, holder_ids: &HashSet<EndpointId>) {
+        for slot in (*self.slots)
+            .as_ref()
+            .iter()
+            .flat_map(|bucket| &bucket.entries)
+        {
+            let entry = HolderEntry(slot.load(Relaxed));
+            if entry.0 != 0 && holder_ids.contains(&entry.get_holder_id()) {
+                _ = slot.compare_exchange(entry.0, 0, Relaxed, Relaxed);
+            }
         }
     }
 

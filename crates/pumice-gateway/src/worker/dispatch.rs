@@ -82,7 +82,7 @@ impl<'a> Turn<'a> {
         if snapshot.policy.is_from_peer(datagram) {
             return Sender::Gateway;
         }
-        (snapshot.directory.get(trailer.endpoint_id))
+        (snapshot.find_sender(self.now, trailer.endpoint_id))
             .filter(|endpoint| {
                 endpoint.get_incarnation() == trailer.incarnation
                     && endpoint.address == address

@@ -150,7 +150,7 @@ impl<'a> Turn<'a> {
                 endpoint_id,
                 incarnation,
             } => {
-                (self.snapshot.directory.get(endpoint_id))
+                (self.snapshot.find_sender(self.now, endpoint_id))
                     .filter(|endpoint| endpoint.get_incarnation() == incarnation)
                     .filter(|endpoint| endpoint.address == source || endpoint.is_leased(self.now))
                     .ok_or(TranslationError::UnknownSender)?

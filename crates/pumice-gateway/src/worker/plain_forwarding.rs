@@ -4,8 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use pumice_wire::{
     AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, LinkToken, Packet,
-    PacketBuilder, ParseError, SegmentHeader, SegmentSummary, SessionFlags, SessionId, TcpFlags,
-    Tuple, get_max_plain_packet_length,
+    PacketBuilder, ParseError, SegmentHeader, SegmentSummary, ServiceId, SessionFlags, SessionId,
+    TcpFlags, Tuple, get_max_plain_packet_length,
 };
 
 use super::input::{Input, Sender};
@@ -141,19 +141,28 @@ impl<'a> Turn<'a> {
     /// The cached holder of a client's `tuple`, or the owner of the port that a server's is sent to.
     #[inline]
     fn find_likely_holder(&self, tuple: &Tuple) -> Result<Option<EndpointId>, DropReason> {
-        if self
-            .snapshot
-            .policy
-            .find_service(tuple.destination)
-            .is_some()
-        {
-            return Ok(self.state.plain.holders.find_holder(tuple));
+        if let Some(service) = self.snapshot.policy.find_service(tuple.destination) {
+            return Ok(self.find_cached_holder(tuple, service.service_id));
         }
         (self.snapshot.policy.find_egress_rule(tuple.destination.ip))
             .ok_or(DropReason::UnknownDestination)?;
         Ok(self
             .find_port_owner(tuple.destination)
             .map(Endpoint::get_id))
+    }
+
+    /// The cached holder of a client's `tuple`, unless its credential lacks `service_id`. Such an
+    /// entry is stale, or has the fingerprint of another tuple.
+    #[inline]
+    pub(super) fn find_cached_holder(
+        &self,
+        tuple: &Tuple,
+        service_id: ServiceId,
+    ) -> Option<EndpointId> {
+        (self.state.plain.holders.find_holder(tuple)).filter(|&id| {
+            (self.snapshot.directory.get(id))
+                .is_none_or(|holder| holder.credential.claims.services.contains(&service_id))
+        })
     }
 
     pub(super) fn find_port_owner(&self, address: InnerAddress) -> Option<&'a Endpoint> {
@@ -194,7 +203,14 @@ impl<'a> Turn<'a> {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let packet = Packet::parse(bytes)?;
-        self.authorize_sender(source, token, &packet.tuple.reverse())?;
+        if let Err(reason) = self.authorize_sender(source, token, &packet.tuple.reverse()) {
+            // The XDP program follows an entry without knowing credentials. The packet is not trusted,
+            // so the peer's retransmission starts the lookup.
+            if reason == DropReason::ForbiddenSource {
+                (self.state.plain.holders).remove_entry(&packet.tuple, token.endpoint_id);
+            }
+            return Err(reason);
+        }
         self.count_event(Event::PacketReturned);
         self.look_up_packet(
             &packet,
@@ -269,7 +285,7 @@ impl<'a> Turn<'a> {
         tuple: &Tuple,
     ) -> Result<(&'a Endpoint, Side), DropReason> {
         let policy = &self.snapshot.policy;
-        let endpoint = (self.snapshot.directory.get(token.endpoint_id))
+        let endpoint = (self.snapshot.find_sender(self.now, token.endpoint_id))
             .filter(|endpoint| endpoint.link_token == token && endpoint.address == source)
             .ok_or(DropReason::Unauthenticated)?;
         let claims = &endpoint.credential.claims;

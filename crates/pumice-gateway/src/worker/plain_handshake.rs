@@ -90,10 +90,9 @@ impl<'a> Turn<'a> {
             }
         };
         // Anyone can forge a SYN, so it displaces only the entry of a backend that has rejected it.
-        let holders = &mut self.state.plain.holders;
-        let holder_id = holders.find_holder(&tuple);
+        let holder_id = self.find_cached_holder(&tuple, service.service_id);
         if holder_id.is_none() || holder_id == rejection.map(|(id, ..)| id) {
-            holders.insert(&tuple, backend.get_id());
+            self.state.plain.holders.insert(&tuple, backend.get_id());
         }
         header.flags = TcpFlags::SYN;
         let packet = &PacketBuilder::for_plain_header(tuple, &header).to_vec();

@@ -8,10 +8,10 @@ use pumice_wire::*;
 
 use crate::fixture::*;
 
-const GROUP_ID: EndpointId = EndpointId(1000);
+pub const GROUP_ID: EndpointId = EndpointId(1000);
 const SECRET: EnrollmentSecret = EnrollmentSecret([7; 32]);
 
-fn create_group() -> GroupCredential {
+pub fn create_group() -> GroupCredential {
     let claims = GroupClaims {
         base: Peer::create_inside(GROUP_ID.0 as u16)
             .credential
@@ -46,7 +46,7 @@ fn request_enrollment(
     }
 }
 
-fn enroll_host(
+pub fn enroll_host(
     gateway: &mut Gateway,
     group: &GroupCredential,
     ip: [u8; 4],

@@ -2,11 +2,13 @@
 
 mod balancing;
 mod directory;
+mod egress_rules;
 mod fixture;
 mod golden;
 mod groups;
 mod handshake;
 mod hostile_input;
+mod invalid_credentials;
 mod limits;
 mod outcomes;
 mod peers;

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use addresses::{AdminAddress, Prefix};
 pub use admin_token::AdminToken;
 pub use plain::{EgressConfig, PlainConfig};
+pub(crate) use settings::convert_settings_error;
 pub use shared::SharedSettings;
 pub use validate::parse_service_name;
 pub use xdp::XdpConfig;

@@ -119,9 +119,9 @@ fn merge_value<T: Copy + PartialEq>(merged: &mut Option<T>, value: Option<T>) ->
     value.is_none_or(|value| *merged.get_or_insert(value) == value)
 }
 
-fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {
+pub(crate) fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {
     let key = match error {
-        SettingsError::DuplicateService(_) => "services",
+        SettingsError::DuplicateService(_) | SettingsError::RenamedService(..) => "services",
         SettingsError::OutboundConnectionLimit => "outbound_limits.connections",
         SettingsError::Egress(_) => "egress",
         SettingsError::DuplicateRoute(_) => "routes",

@@ -93,7 +93,7 @@ impl Node {
         );
         let gateway_config = config.build_gateway_config(data_address, control_address);
         let now = read_clock();
-        let controller = Controller::new(gateway_config, settings, rand::random(), now)
+        let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
             .map_err(|error| ConfigError::for_file(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
 
@@ -105,7 +105,7 @@ impl Node {
                 xdp::XdpPath::start(
                     config,
                     data_address,
-                    &controller,
+                    &mut controller,
                     &mut worker_states,
                     exit_sender,
                 )

@@ -68,7 +68,7 @@ impl XdpPath {
     pub(super) fn start(
         config: &NodeConfig,
         data_address: SocketAddr,
-        controller: &Controller,
+        controller: &mut Controller,
         workers: &mut [Worker],
         exit_sender: &ExitSender,
     ) -> Result<Self, NodeError> {
@@ -114,6 +114,7 @@ impl XdpPath {
         };
         let (is_underlay_ipv4, reports) = (data_address.is_ipv4(), Arc::new(maps.fin_reports));
         let holders = HolderCache::from_slots(Arc::new(maps.holders), options.holder_seed);
+        controller.set_holder_cache(holders.clone());
         let tables = maps.ipv4_flows.into_iter().zip(maps.wide_flows);
         for ((worker, (ipv4_table, wide_table)), lane) in
             workers.iter_mut().zip(tables).zip(0..=u8::MAX)

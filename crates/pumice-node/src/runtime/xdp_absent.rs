@@ -19,7 +19,7 @@ impl XdpPath {
     pub(super) fn start(
         _: &NodeConfig,
         _: SocketAddr,
-        _: &Controller,
+        _: &mut Controller,
         _: &mut [Worker],
         _: &ExitSender,
     ) -> Result<Self, NodeError> {

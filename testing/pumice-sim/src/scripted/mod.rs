@@ -13,7 +13,7 @@ use pumice_check::{Micros, SECOND};
 use pumice_gateway::{
     ClusterKeys, Counters, GatewayConfig, OutsideRoute, Service, Settings, issue_credential,
 };
-use pumice_wire::{Claims, EndpointId, GatewayState, InnerAddress, Instant, ServiceId};
+use pumice_wire::{Claims, Credential, EndpointId, GatewayState, InnerAddress, Instant, ServiceId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -295,13 +295,7 @@ impl TestCluster {
 
     /// Starts an endpoint that does not listen. It is outside if `endpoint_id` is 0.
     pub fn start_endpoint(&mut self, endpoint_id: u32, address: SocketAddr) -> ProcessId {
-        let mut config = self.agent_config.clone();
-        if config.seeds.is_empty() {
-            config.seeds = self
-                .iter_gateways()
-                .map(|gateway| gateway.get_addresses()[0])
-                .collect();
-        }
+        let mut config = self.create_agent_config();
         let claims = Self::create_claims(match endpoint_id {
             0 => FIRST_DEVICE_NUMBER + self.endpoints.len() as u32,
             _ => endpoint_id,
@@ -309,6 +303,28 @@ impl TestCluster {
         config.credential = (endpoint_id != 0)
             .then(|| issue_credential(&self.settings.keys.cluster_secret, claims.clone()));
         self.spawn_endpoint(config, claims, &[address])
+    }
+
+    /// Starts an inside endpoint with `credential` that does not listen.
+    pub fn start_with_credential(
+        &mut self,
+        credential: Credential,
+        address: SocketAddr,
+    ) -> ProcessId {
+        let (mut config, claims) = (self.create_agent_config(), credential.claims.clone());
+        config.credential = Some(credential);
+        self.spawn_endpoint(config, claims, &[address])
+    }
+
+    fn create_agent_config(&self) -> AgentConfig {
+        let mut config = self.agent_config.clone();
+        if config.seeds.is_empty() {
+            config.seeds = self
+                .iter_gateways()
+                .map(|gateway| gateway.get_addresses()[0])
+                .collect();
+        }
+        config
     }
 
     fn spawn_endpoint(

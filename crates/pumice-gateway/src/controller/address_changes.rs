@@ -1,0 +1,104 @@
+//! Reloads that give a service or egress address to other endpoints.
+//!
+//! A gateway cannot tell an established plain flow from a new one, so it checks every segment against
+//! the current settings. A reload that would fail the segments of such a flow is refused.
+
+use std::time::Duration;
+
+use pumice_wire::{InnerAddress, Instant, ServiceId};
+
+use super::Controller;
+use super::registry::Entry;
+use crate::plain::{HolderCache, check_egress_change};
+use crate::policy::Policy;
+use crate::{Settings, SettingsError};
+
+impl Controller {
+    /// Replaces the table of holders, with the one that the workers have been given.
+    pub fn set_holder_cache(&mut self, holders: HolderCache) {
+        self.holder_cache = holders;
+    }
+
+    /// How long to wait before [`Self::replace_settings`] with `settings`, so that the backends have
+    /// reported the flows that exist now.
+    pub fn get_reload_delay(&self, settings: &Settings) -> Duration {
+        match self.iter_renamed_services(settings).next() {
+            Some(_) => self.heartbeat_period * 5 / 4,
+            None => Duration::ZERO,
+        }
+    }
+
+    pub(super) fn check_address_changes(
+        &self,
+        now: Instant,
+        policy: &Policy,
+    ) -> Result<(), SettingsError> {
+        check_egress_change(&self.policy.settings, &policy.settings)?;
+        let holder_timeout = self.config.holder_timeout.unwrap_or_default();
+        for (address, service_id) in self.iter_renamed_services(&policy.settings) {
+            if let Some(entry) = self.registry.entries.values().find(|entry| {
+                entry.get_silence(now) < holder_timeout
+                    && !policy.is_credential_revoked(&entry.endpoint.credential)
+                    && may_hold_plain_flows(entry, service_id)
+            }) {
+                let endpoint_id = entry.endpoint.get_id();
+                return Err(SettingsError::RenamedService(address, endpoint_id));
+            }
+        }
+        Ok(())
+    }
+
+    /// The addresses that have another name in `settings`, with their current services. Only plain
+    /// flows depend on the name.
+    fn iter_renamed_services<'a>(
+        &'a self,
+        settings: &'a Settings,
+    ) -> impl Iterator<Item = (InnerAddress, ServiceId)> + 'a {
+        (settings.services.iter())
+            .filter(|_| self.config.holder_timeout.is_some())
+            .filter_map(|new| {
+                let service_id = self.policy.find_service(new.address)?.service_id;
+                (service_id != new.service_id).then_some((new.address, service_id))
+            })
+    }
+
+    /// Marks the endpoints that `policy` takes a service or egress address from.
+    pub(super) fn mark_stale_holders(&mut self, policy: &Policy) {
+        let old_settings = &self.policy.settings;
+        let service_ids = Vec::from_iter(old_settings.services.iter().filter_map(|old| {
+            let new_id = policy.find_service(old.address).map(|new| new.service_id);
+            (new_id != Some(old.service_id)).then_some(old.service_id)
+        }));
+        let rules = Vec::from_iter(
+            (old_settings.egress_rules.iter())
+                .filter(|old| policy.find_egress_rule(old.public.network()).is_none()),
+        );
+        for (&endpoint_id, entry) in &self.registry.entries {
+            let claims = &entry.endpoint.credential.claims;
+            if claims.services.iter().any(|id| service_ids.contains(id))
+                || (claims.iter_addresses())
+                    .any(|ip| rules.iter().any(|old| old.inner.contains(&ip)))
+            {
+                self.registry.stale_holder_ids.insert(endpoint_id);
+            }
+        }
+    }
+
+    /// The XDP program takes an entry as authorization, in both directions. Call this after the
+    /// snapshot is published, since workers with the previous one may insert such entries.
+    pub(super) fn remove_stale_holders(&mut self) {
+        if !self.registry.stale_holder_ids.is_empty() {
+            let holder_ids = std::mem::take(&mut self.registry.stale_holder_ids);
+            self.holder_cache.remove_holders(&holder_ids);
+        }
+    }
+}
+
+/// A threshold outlasts its flows, and a count includes the flows of agents, so both are needed. A
+/// backend that has stopped listening reports only its total count.
+fn may_hold_plain_flows(entry: &Entry, service_id: ServiceId) -> bool {
+    let report = &entry.report;
+    let offer = (report.offers.iter()).find(|offer| offer.service_id == service_id);
+    offer.map_or(report.flow_count, |offer| offer.flow_count) > 0
+        && (report.thresholds.iter()).any(|threshold| threshold.service_id == service_id)
+}

@@ -1,0 +1,86 @@
+//! The egress rules that a gateway refuses, at its start and at a reload.
+
+use pumice_gateway::{EgressError, EgressRule, Settings, SettingsError};
+
+use crate::fixture::*;
+
+/// An address of the fixture's pool.
+const POOL_ADDRESS: &str = "198.51.100.1/32";
+
+fn create_rule(public: &str, destinations: Option<&[&str]>) -> EgressRule {
+    EgressRule {
+        inner: "10.0.0.7/32".parse().unwrap(),
+        public: public.parse().unwrap(),
+        ports: 1024..=2047,
+        destinations: destinations
+            .map(|prefixes| Vec::from_iter(prefixes.iter().map(|text| text.parse().unwrap()))),
+        is_draining: false,
+    }
+}
+
+fn try_reload(gateway: &mut Gateway, edit: impl FnOnce(&mut Settings)) -> Option<EgressError> {
+    let mut settings = gateway.controller.get_settings().clone();
+    edit(&mut settings);
+    match gateway.controller.replace_settings(gateway.now, settings) {
+        Ok(()) => None,
+        Err(SettingsError::Egress(error)) => Some(error),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn rule_shares_no_port_with_the_pool_toward_a_routed_server() {
+    for (public, destinations, first_pool_port, is_valid) in [
+        (POOL_ADDRESS, None, 2047, false),
+        (POOL_ADDRESS, Some(&["203.0.113.5/32"][..]), 1024, false),
+        (POOL_ADDRESS, Some(&["203.0.0.0/16"]), 1024, false),
+        (POOL_ADDRESS, Some(&["203.0.114.0/24"]), 1024, true),
+        (POOL_ADDRESS, None, 2048, true),
+        ("198.51.100.2/32", None, 1024, true),
+    ] {
+        let settings = Settings {
+            egress_rules: vec![create_rule(public, destinations)],
+            public_ports: first_pool_port..=u16::MAX,
+            ..create_settings()
+        };
+        assert_eq!(
+            settings.validate().is_ok(),
+            is_valid,
+            "{public} {destinations:?} {first_pool_port}"
+        );
+        let unrouted = Settings {
+            routes: Vec::new(),
+            ..settings
+        };
+        assert_eq!(unrouted.validate(), Ok(()));
+    }
+}
+
+#[test]
+fn rule_takes_no_port_of_the_flows_of_a_route_that_the_same_reload_removes() {
+    let error = try_reload(&mut Gateway::new(10, |_| {}), |settings| {
+        settings.routes.clear();
+        settings.egress_rules = vec![create_rule(POOL_ADDRESS, None)];
+    });
+    assert!(error.is_some());
+}
+
+#[test]
+fn reload_widens_the_destinations_of_a_rule_and_never_narrows_them() {
+    let mut gateway = Gateway::new(10, |_| {});
+    for (destinations, is_accepted) in [
+        (Some(&["100.64.0.0/24"][..]), true),
+        (Some(&["100.64.0.0/25"]), false),
+        (Some(&["100.64.0.128/25", "100.64.0.0/25"]), true),
+        (Some(&["100.64.0.128/25", "100.65.0.0/16"]), false),
+        (Some(&["100.64.0.0/10"]), true),
+        (None, true),
+        (Some(&["100.64.0.0/10"]), false),
+        (Some(&["0.0.0.0/0"]), true),
+    ] {
+        let error = try_reload(&mut gateway, |settings| {
+            settings.egress_rules = vec![create_rule("198.51.100.2/32", destinations)];
+        });
+        assert_eq!(error.is_none(), is_accepted, "{destinations:?}");
+    }
+}

@@ -1,0 +1,130 @@
+//! A service address or an endpoint that passes to another service, with plain clients.
+
+use pumice_agent::Listener;
+use pumice_gateway::{SettingsError, issue_credential};
+use pumice_sim::{Connection, End, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::{Claims, Frame, InnerAddress, ServiceId};
+
+use crate::fixtures::count_frames;
+use crate::plain_site::Site;
+
+const CLIENT_PORT: u16 = 5000;
+
+impl Site {
+    /// Starts a backend whose credential names only the service `api`.
+    fn add_api_backend(&mut self, endpoint_id: u32) -> ProcessId {
+        let (cluster, service_id) = (&mut self.cluster, ServiceId::from_name("api"));
+        let claims = Claims {
+            services: [service_id].into_iter().collect(),
+            ..TestCluster::create_claims(endpoint_id)
+        };
+        let credential = issue_credential(&cluster.settings.keys.cluster_secret, claims);
+        let address = cluster.create_address(4, endpoint_id as usize);
+        let backend = cluster.start_with_credential(credential, address);
+        let listener = Listener {
+            address: InnerAddress {
+                ip: [0; 4].into(),
+                port: 8080,
+            },
+            service: Some(service_id),
+            weight: 1,
+        };
+        (cluster.update_stack(backend, |stack, now| stack.listen(now, listener))).unwrap();
+        cluster.run_for(5 * SECOND);
+        backend
+    }
+
+    /// Gives the address [`SERVICE`] to the service `api` at every gateway.
+    fn rename_service(&mut self) -> Result<(), SettingsError> {
+        let mut settings = self.cluster.settings.clone();
+        settings.services[0].service_id = ServiceId::from_name("api");
+        self.gateways.into_iter().try_for_each(|id| {
+            let result = self.cluster.update_gateway(id, |gateway, now| {
+                gateway.controller.replace_settings(now, settings.clone())
+            });
+            result.unwrap()
+        })
+    }
+
+    /// Connects from [`CLIENT_PORT`] to `backend`, which has had no flow, and exchanges data.
+    fn connect_to(&mut self, backend: ProcessId) -> Connection {
+        let opener = self.cluster.start_connect(self.peer, CLIENT_PORT, SERVICE);
+        self.cluster.run_for(SECOND);
+        let flow_count = self.cluster.get_endpoint(backend).unwrap().flows.len();
+        assert_eq!(flow_count, 1, "the backend has not accepted the flow");
+        let acceptor = End {
+            process: backend,
+            index: 0,
+        };
+        self.cluster.exchange(opener, acceptor);
+        Connection { opener, acceptor }
+    }
+
+    /// The acceptor closes first, so that the client's port is free at once.
+    fn close_flow(&mut self, Connection { opener, acceptor }: Connection) {
+        self.cluster.close(Connection {
+            opener: acceptor,
+            acceptor: opener,
+        });
+        self.cluster.run_for(3 * SECOND);
+    }
+
+    /// Checks that a new connection on the old tuple reaches `backend`, and no segment `former_holder`.
+    fn assert_tuple_moves(&mut self, former_holder: ProcessId, backend: ProcessId) {
+        self.cluster.run_for(SECOND);
+        self.cluster.network.sent.clear();
+        self.connect_to(backend);
+        let address = self.cluster.get_address(former_holder);
+        let segment_count = count_frames(&self.cluster, |datagram, frame| {
+            datagram.destination == address && matches!(frame, Frame::Plain { .. })
+        });
+        assert_eq!(segment_count, 0);
+    }
+}
+
+/// A site with backend 1 of `web`, and one flow to it.
+fn create_site() -> (Site, Connection) {
+    let mut site = Site::new();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let connection = site.connect_to(backend);
+    (site, connection)
+}
+
+#[test]
+fn backend_that_has_joined_another_service_gets_no_segment_of_a_reused_tuple() {
+    let (mut site, connection) = create_site();
+    site.close_flow(connection);
+    let old_process = connection.acceptor.process;
+    (site.cluster).update_stack(old_process, |stack, now| stack.leave(now));
+    let backend = site.cluster.add_backend(2);
+    site.cluster.run_for(SECOND);
+    site.cluster.kill(old_process);
+    let former_holder = site.add_api_backend(1);
+    site.assert_tuple_moves(former_holder, backend);
+}
+
+#[test]
+fn address_passes_to_another_service_only_after_its_flows_have_ended() {
+    let (mut site, connection) = create_site();
+    let backend = site.add_api_backend(2);
+    assert!(matches!(
+        site.rename_service(),
+        Err(SettingsError::RenamedService(SERVICE, _))
+    ));
+    site.cluster
+        .exchange(connection.opener, connection.acceptor);
+    // A draining backend's flows count too.
+    (site.cluster).update_stack(connection.acceptor.process, |stack, now| {
+        let address = InnerAddress {
+            ip: [0; 4].into(),
+            port: 8080,
+        };
+        stack.stop_listening(now, address)
+    });
+    site.cluster.run_for(3 * SECOND);
+    assert!(site.rename_service().is_err());
+    site.close_flow(connection);
+    site.rename_service().unwrap();
+    site.assert_tuple_moves(connection.acceptor.process, backend);
+}
