@@ -18,6 +18,7 @@ mod resends;
 mod restore;
 mod steering;
 mod timers;
+mod turnover;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -33,7 +34,7 @@ use slab::Slab;
 
 pub use self::restore::{Identity, SavedFlow, SavedPhase};
 use crate::backup_store::KeyUsages;
-use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec};
+use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, Turnover};
 use crate::failover::ResendBudget;
 use crate::flow_table::FlowTable;
 use crate::former_sessions::FormerSessions;
@@ -148,6 +149,8 @@ pub struct Agent {
     host_timers: TimerQueue,
     last_fetched_list: Arc<GatewayList>,
     registration: Option<Registration>,
+    turnover: Turnover,
+    turnover_scan: timers::Scan,
 }
 
 /// The part of the agent that sends, apart so that it can be borrowed beside a flow and a host.
@@ -241,6 +244,8 @@ impl Agent {
             resend_budget: ResendBudget::new(),
             host_timers: TimerQueue::default(),
             last_fetched_list: seeds.clone(),
+            turnover: Turnover::default(),
+            turnover_scan: timers::Scan::default(),
             io: Io {
                 link: Link::new(&config, signer),
                 seeds,

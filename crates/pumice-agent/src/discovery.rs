@@ -1,14 +1,18 @@
 //! How a host learns the gateway list and keeps it current.
 
 mod cluster_identity;
+mod fallback;
 mod gateway_list;
 mod list_fetch;
 mod prober;
 mod refresh_timer;
 mod token;
+mod turnover;
 
+pub(crate) use fallback::Fallback;
 pub(crate) use gateway_list::{Gateway, GatewayKey, GatewayList};
 pub(crate) use list_fetch::{ListFetch, ListPage};
 pub(crate) use prober::Prober;
 pub(crate) use refresh_timer::RefreshTimer;
-pub(crate) use token::{RequestKind, TokenCodec};
+pub(crate) use token::{RequestKind, TOKEN_PERIOD, TokenCodec};
+pub(crate) use turnover::Turnover;

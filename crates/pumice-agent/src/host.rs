@@ -1,13 +1,14 @@
 //! Everything that one host has learned about the cluster.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{Horizon, Instant};
 
-use crate::discovery::{GatewayList, ListFetch, Prober, RefreshTimer};
-use crate::failover::{ConnectLimiter, GatewayTable, QueueDelay, Search};
+use crate::discovery::{Fallback, GatewayList, ListFetch, Prober, RefreshTimer};
+use crate::failover::{ConnectLimiter, GatewayTable, MIN_RESEND_INTERVAL, QueueDelay, Search};
 use crate::nat_keepalive::NatKeepalive;
 use crate::timer_queue::Timer;
 
@@ -39,6 +40,8 @@ pub(crate) struct Host {
     pub flow_indexes: Range<u32>,
     pub connect_limiter: ConnectLimiter,
     pub list_fetch: ListFetch,
+    /// Absent until it has an address, which keeps an emulated device small.
+    pub fallback: Option<Box<Fallback>>,
     pub nat: NatKeepalive,
 }
 
@@ -58,12 +61,18 @@ impl Host {
             flow_indexes: 0..u32::MAX,
             connect_limiter: ConnectLimiter::UNLIMITED,
             list_fetch: ListFetch::default(),
+            fallback: None,
             nat: NatKeepalive::STOPPED,
         }
     }
 
     pub fn set_list(&mut self, now: Instant, list: Arc<GatewayList>) {
-        if *list != *self.gateways.get_list() {
+        let old_list = self.gateways.get_list();
+        if *list != *old_list {
+            let is_omitting = old_list.iter().any(|old| list.find(old.key).is_none());
+            if is_omitting || self.fallback.is_some() {
+                (self.fallback.get_or_insert_default()).handle_list_change(old_list, &list);
+            }
             self.gateways.heard_time = now;
             self.search.stop();
             self.is_flow_scan_due = true;
@@ -99,6 +108,22 @@ impl Host {
         if is_due {
             self.next_seed_probe = prober.now + Horizon::MIN.as_duration();
             prober.probe_unlisted_seeds(self.gateways.get_list());
+        }
+        is_due
+    }
+
+    /// Probes the unlisted sender of a segment and returns true, if a search is unanswered. That sender
+    /// has proved only that it knows the session, so it is asked last.
+    pub fn try_probe_unlisted_sender(
+        &mut self,
+        prober: &mut Prober<'_>,
+        address: SocketAddr,
+    ) -> bool {
+        let is_due = prober.now - self.search.unanswered_since >= MIN_RESEND_INTERVAL;
+        if is_due {
+            self.search.unanswered_since = prober.now;
+            self.gateways.suspect_all_gateways(prober.now);
+            prober.send_probe(address);
         }
         is_due
     }

@@ -177,6 +177,7 @@ impl Agent {
             let host = &mut self.hosts[LOCAL_HOST as usize];
             host.set_list(now, Arc::new(registration.build_list()));
             self.expedite_refresh(now, LOCAL_HOST);
+            self.detect_turnover(now);
         }
     }
 }

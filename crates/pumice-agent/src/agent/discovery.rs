@@ -9,8 +9,8 @@ use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, build_seed_list};
-use crate::discovery::{ListPage, RefreshTimer, RequestKind};
-use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
+use crate::discovery::{Gateway, GatewayKey, ListPage, RefreshTimer, RequestKind, TOKEN_PERIOD};
+use crate::failover::Evidence;
 use crate::host::LOCAL_HOST;
 use crate::nat_keepalive::NatPresence;
 
@@ -136,7 +136,11 @@ impl Agent {
                 false => MAX_JOIN_INTERVAL,
             };
             (host.refresh_timer).start_attempt(now, FIRST_JOIN_INTERVAL, max_interval);
-            return prober.probe_unlisted_seeds(host.gateways.get_list());
+            prober.probe_unlisted_seeds(host.gateways.get_list());
+            if !host.gateways.has_usable_gateway() {
+                self.probe_fallback(now, host_index);
+            }
+            return;
         }
         (host.refresh_timer).start_attempt(
             now,
@@ -171,12 +175,35 @@ impl Agent {
                 if host.refresh_timer.is_retrying() {
                     prober.probe_unlisted_seeds(host.gateways.get_list());
                     host.start_search(now, selector);
-                    return;
+                    return self.probe_fallback(now, host_index);
                 }
                 for gateway in seed.into_iter().chain(substitute) {
                     prober.send_probe(gateway.address);
                 }
             }
+        }
+    }
+
+    /// Probes the addresses outside the list of a host that has a stalled flow or no answer, if that is due.
+    pub(super) fn probe_fallback(&mut self, now: Instant, host_index: u32) {
+        let host = &mut self.hosts[host_index as usize];
+        let Some(fallback) = &mut host.fallback else {
+            return;
+        };
+        let mut prober = self.io.get_prober(now, host_index);
+        let Some(former_addresses) = fallback.poll_round(now) else {
+            return;
+        };
+        for &address in former_addresses {
+            // Seeds get their own probes, and the gateways that an inside endpoint knows get heartbeats.
+            let key = GatewayKey::from_address(address);
+            let lease = (self.registration.as_ref()).and_then(|own| own.find_gateway_address(key));
+            if !prober.is_seed(key) && lease.is_none() {
+                prober.send_probe(address);
+            }
+        }
+        if let Some(address) = fallback.unlisted_sender {
+            host.try_probe_unlisted_sender(&mut prober, address);
         }
     }
 
@@ -199,8 +226,13 @@ impl Agent {
         // A gateway answers an inside endpoint's request to the anycast address from its own.
         let (host_index, age) = (std::iter::once(arrival.sender.address)
             .chain(self.config.anycast))
-        .filter_map(|address| self.io.codec.decode(arrival.now, kind, address, token))
-        .find(|(host_index, _)| self.hosts.contains(*host_index as usize))
+        .flat_map(|address| self.io.codec.decode(arrival.now, kind, address, token))
+        .find(|&(host_index, age)| {
+            // An older token counts only on a path so slow that no later request has been answered.
+            self.hosts.get(host_index as usize).is_some_and(|host| {
+                age < TOKEN_PERIOD || host.gateways.is_newest_answer(arrival.now - age)
+            })
+        })
         .ok_or(DropReason::Unauthenticated)?;
         // A change of cluster loses every flow that has a backup, so with such flows it waits for
         // `user_timeout`.
@@ -226,14 +258,35 @@ impl Agent {
         Ok((host_index, evidence))
     }
 
+    /// Lists a former gateway of an outside host that has answered as ready. It counts as omitted, and so
+    /// gets only the flows that the others cannot carry. A seed's answer leads to a new list instead.
+    fn relist_former_gateway(&mut self, arrival: &Arrival, host_index: u32, evidence: Evidence) {
+        let (host, address) = (&mut self.hosts[host_index as usize], arrival.sender.address);
+        if (host.fallback.as_ref()).is_some_and(|fallback| fallback.is_former_gateway(address))
+            && !arrival.header.flags.contains(DatagramFlags::NOT_READY)
+            && self.io.seeds.find(arrival.key).is_none()
+            && self.registration.is_none()
+        {
+            let gateway = Gateway {
+                omitted_since: Some(arrival.now),
+                ..Gateway::from_seed(address)
+            };
+            let list = host.gateways.get_list().iter().copied().chain([gateway]);
+            host.set_list(arrival.now, Arc::new(list.collect()));
+            (host.gateways).handle_heard(arrival.key, arrival.header, evidence);
+            self.schedule_host(host_index);
+        }
+    }
+
     pub(super) fn handle_probe_reply(
         &mut self,
         arrival: &Arrival,
         token: u64,
         list_version: u64,
     ) -> Result<(), DropReason> {
-        let (host_index, _) =
+        let (host_index, evidence) =
             self.accept_answer(arrival, RequestKind::Probe, token, list_version)?;
+        self.relist_former_gateway(arrival, host_index, evidence);
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(arrival.now, host_index);
         let is_listed = host.gateways.get_list().find(arrival.key).is_some();
@@ -287,6 +340,7 @@ impl Agent {
             }
             return Ok(());
         }
+        let is_newly_alone = host.list_fetch.record_gateway_count(gateways.len());
         let is_complete = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let list = host.merge_list(
             &prober,
@@ -303,6 +357,10 @@ impl Agent {
         (host.gateways).handle_heard(arrival.key, arrival.header, evidence);
         if is_complete {
             self.finish_refresh(now, host_index);
+        }
+        // A restarted gateway without `peers` is ready before the others have found it.
+        if is_newly_alone {
+            self.expedite_refresh(now, host_index);
         }
         self.schedule_host(host_index);
         Ok(())
@@ -325,12 +383,11 @@ impl Agent {
         let host = &mut self.hosts[host_index as usize];
         let mut prober = self.io.get_prober(now, host_index);
         let is_due = host.try_probe_unlisted_seeds(&mut prober);
-        if may_ask_sender && now - host.search.unanswered_since >= MIN_RESEND_INTERVAL {
-            // The sender has proved only that it knows the session, so it is asked last.
-            host.search.unanswered_since = now;
-            host.gateways.suspect_all_gateways(now);
-            prober.send_probe(arrival.sender.address);
-        } else if is_due {
+        let sender = arrival.sender.address;
+        if may_ask_sender {
+            host.fallback.get_or_insert_default().unlisted_sender = Some(sender);
+        }
+        if !(may_ask_sender && host.try_probe_unlisted_sender(&mut prober, sender)) && is_due {
             // A gateway has just delivered a segment, so overload does not explain the missing answers, and
             // the search starts at once.
             host.search.start(now, self.rng.random(), now);

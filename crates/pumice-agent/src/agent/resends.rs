@@ -41,11 +41,17 @@ impl Agent {
         }
         let is_steered = self.config.anycast.is_none();
         let should_move = is_steered && action == TimeoutAction::Move;
-        if should_move && path == PathState::Silent {
+        if should_move && path == PathState::Silent && reason != WaitReason::Sweep {
             gateways.suspect_gateway(now, flow.gateway);
         }
-        let is_heard = gateways.heard_time > flow.resend_timer.wait_start;
-        if is_steered && !is_first && reason != WaitReason::Queued && self.try_search(now, index) {
+        let wait_start = flow.resend_timer.wait_start;
+        let is_heard = gateways.heard_time > wait_start;
+        let is_answered = matches!(reason, WaitReason::Queued | WaitReason::Sweep);
+        let horizon = self.hosts[host_index as usize].get_horizon();
+        if is_steered && reason != WaitReason::Queued && now - wait_start >= horizon {
+            self.probe_fallback(now, host_index);
+        }
+        if is_steered && !is_first && !is_answered && self.try_search(now, index) {
             self.back_off(now, index);
             return self.flows[index].resend_timer.reason = WaitReason::Gateway;
         }
@@ -54,7 +60,7 @@ impl Agent {
         }
         // Behind routers a host cannot tell a dead gateway from a queue.
         let is_free = is_first && (path != PathState::Heard || !is_steered)
-            || reason == WaitReason::Budget
+            || matches!(reason, WaitReason::Budget | WaitReason::Sweep)
             || host_index != LOCAL_HOST;
         if !is_free && !(self.resend_budget).try_spend(now, id, self.flows.active_count) {
             let input = self.build_backoff_input(now, index);
@@ -137,12 +143,15 @@ impl Agent {
         let flow = &mut self.flows[index];
         let gateways = &self.hosts[flow.host_index as usize].gateways;
         let (timer, old_key) = (&flow.resend_timer, flow.gateway);
-        let key = gateways.select_next(
-            flow.flow_key,
-            old_key,
-            timer.timeout_count,
-            timer.wait_start,
-        );
+        let key = match timer.reason {
+            WaitReason::Sweep => gateways.select_successor(flow.flow_key, old_key),
+            _ => gateways.select_next(
+                flow.flow_key,
+                old_key,
+                timer.timeout_count,
+                timer.wait_start,
+            ),
+        };
         if let Some(address) = gateways.get_address(old_key) {
             self.statistics.get_gateway_mut(address).move_count += u64::from(key != old_key);
         }
@@ -307,11 +316,19 @@ impl Agent {
         // After that the resend timer moves it.
         let is_first =
             !flow.can_resend() || (flow.resend_timer).handle_unreachable(arrival.now, is_starting);
-        if is_first && flow.gateway == arrival.key && self.config.anycast.is_none() {
+        let is_current = flow.gateway == arrival.key && self.config.anycast.is_none();
+        if is_current && is_first {
             self.move_flow(index);
             if self.flows[index].can_resend() && self.flows[index].gateway != arrival.key {
                 self.resend_segment(arrival.now, index);
             }
+        } else if is_current && !may_be_storm && !is_starting {
+            let gateway_count = host.gateways.get_list().len();
+            (flow.resend_timer).schedule_sweep_step(
+                arrival.now,
+                gateway_count,
+                self.config.user_timeout,
+            );
         }
         self.schedule_flow(index);
         Ok(())

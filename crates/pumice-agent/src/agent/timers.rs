@@ -46,6 +46,7 @@ impl Agent {
             Some(self.resend_budget.deadline),
             self.reseal.scan.deadline,
             self.keepalive.deadline,
+            self.turnover_scan.deadline,
             self.plain.get_deadline(),
         ];
         cluster_deadlines
@@ -111,6 +112,9 @@ impl Agent {
         self.resend_plain_syn_acks(now);
         if is_due(self.keepalive.deadline) {
             self.send_keepalives(now);
+        }
+        if is_due(self.turnover_scan.deadline) {
+            self.probe_after_turnover(now);
         }
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct ListFetch {
     /// When the host's list needs a seed's confirmation. `None` if it is not a merged one.
     seed_check_time: Option<Instant>,
     partial_list: Option<Box<PartialList>>,
+    /// Whether the last list named only its sender.
+    is_source_alone: bool,
 }
 
 /// The pages of one list that have arrived so far.
@@ -67,6 +69,12 @@ impl ListFetch {
     /// restores the known version, and only a new list ends the state that its datagrams reported.
     pub fn forget_version(&mut self) {
         self.known_version = None;
+    }
+
+    /// Records the length of a fetched list, and returns whether it has just become one.
+    pub fn record_gateway_count(&mut self, gateway_count: usize) -> bool {
+        let was_alone = std::mem::replace(&mut self.is_source_alone, gateway_count == 1);
+        self.is_source_alone && !was_alone
     }
 
     /// Takes a page from the gateway at `address`, and returns the list if it is now complete.

@@ -7,8 +7,12 @@ use std::time::Duration;
 use pumice_wire::Instant;
 use siphasher::sip::SipHasher24;
 
-/// The 16 bits of time in a token wrap after 4.2 s, which is therefore its lifetime.
 const TICK_MICROS: u64 = 64;
+const PERIOD_TICK_COUNT: u64 = 1 << u16::BITS;
+/// The 16 bits of time in a token wrap after these 4.2 s.
+pub(crate) const TOKEN_PERIOD: Duration = Duration::from_micros(PERIOD_TICK_COUNT * TICK_MICROS);
+/// A token counts for at most 67 s, which is over half of the default `user_timeout`.
+const MAX_PERIOD_COUNT: u64 = 16;
 const TAG_BIT_COUNT: u32 = 48;
 const TAG_MASK: u64 = (1 << TAG_BIT_COUNT) - 1;
 
@@ -42,18 +46,22 @@ impl TokenCodec {
         tick << TAG_BIT_COUNT | self.compute_tag(tick, kind, address) ^ u64::from(host_index)
     }
 
-    /// The host index and the age of `token`, if it was recently sent to `address`.
+    /// The host index and the age of `token` for each time at which it may have been sent to `address`,
+    /// the latest first.
     pub fn decode(
-        &self,
+        self,
         now: Instant,
         kind: RequestKind,
         address: SocketAddr,
         token: u64,
-    ) -> Option<(u32, Duration)> {
+    ) -> impl Iterator<Item = (u32, Duration)> {
         let tick = now.as_micros() / TICK_MICROS;
-        let age = u64::from((tick as u16).wrapping_sub((token >> TAG_BIT_COUNT) as u16));
-        let host_index = token & TAG_MASK ^ self.compute_tag(tick.checked_sub(age)?, kind, address);
-        let age = Duration::from_micros(age * TICK_MICROS + now.as_micros() % TICK_MICROS);
-        Some((host_index.try_into().ok()?, age))
+        let min_age = u64::from((tick as u16).wrapping_sub((token >> TAG_BIT_COUNT) as u16));
+        (0..MAX_PERIOD_COUNT).filter_map(move |period_count| {
+            let age = min_age + period_count * PERIOD_TICK_COUNT;
+            let tag = self.compute_tag(tick.checked_sub(age)?, kind, address);
+            let age = Duration::from_micros(age * TICK_MICROS + now.as_micros() % TICK_MICROS);
+            Some(((token & TAG_MASK ^ tag).try_into().ok()?, age))
+        })
     }
 }

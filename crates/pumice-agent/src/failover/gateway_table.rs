@@ -205,6 +205,15 @@ impl GatewayTable {
             .map_or(current, |rank| rank.3)
     }
 
+    /// The gateway that follows `current` in cyclic rendezvous order, whatever its health.
+    pub fn select_successor(&self, flow_key: u32, current: GatewayKey) -> GatewayKey {
+        let current_score = current.get_score(flow_key);
+        (self.list.iter().map(|gateway| gateway.key))
+            .filter(|key| *key != current)
+            .min_by_key(|key| current_score.wrapping_sub(key.get_score(flow_key)))
+            .unwrap_or(current)
+    }
+
     /// A gateway other than `current`, whatever its health. Consecutive values of `step` visit all.
     pub fn select_any(&self, flow_key: u32, current: GatewayKey, step: u8) -> GatewayKey {
         let index = ((flow_key >> 8) as usize + usize::from(step)) % self.list.len().max(1);
@@ -224,10 +233,15 @@ impl GatewayTable {
         }
     }
 
+    /// Whether no request that was sent at `send_time` or later has been answered.
+    pub fn is_newest_answer(&self, send_time: Instant) -> bool {
+        send_time > self.last_answered_request
+    }
+
     /// Takes the round trip of a request, and returns false if its answer is a duplicate. The estimate
     /// rises at once and falls by halves.
     pub fn add_round_trip_sample(&mut self, now: Instant, sample: Duration) -> bool {
-        let is_new = now - sample > self.last_answered_request;
+        let is_new = self.is_newest_answer(now - sample);
         if is_new {
             self.last_answered_request = now - sample;
             let micros = sample.min(MIN_RESEND_INTERVAL).as_micros().max(1) as u32;

@@ -28,6 +28,8 @@ pub(super) const BACKOFF_FACTOR: u32 = 2;
 const OUTAGE_DIVISOR: u32 = 5;
 /// No interval exceeds `user_timeout` divided by this.
 const MIN_RESEND_COUNT: u32 = 12;
+/// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
+const MIN_SWEEP_COUNT: u32 = 4;
 
 /// Why a flow waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,6 +45,8 @@ pub(crate) enum WaitReason {
     Queued,
     /// For a token of the host's [`ResendBudget`](super::ResendBudget).
     Budget,
+    /// Its gateway cannot reach the peer, and the next one in the list's cyclic order gets the segment.
+    Sweep,
 }
 
 /// What the host knows about a flow's gateway at a timeout.
@@ -180,7 +184,7 @@ impl ResendTimer {
             && is_tcp_prompt
             && self.get_age_millis(now) < self.get_age_millis(tcp_deadline);
         match (path, self.reason) {
-            (PathState::Failed, _) => TimeoutAction::Move,
+            (PathState::Failed, _) | (_, WaitReason::Sweep) => TimeoutAction::Move,
             (_, WaitReason::Queued) | (PathState::Heard, WaitReason::Gateway) => {
                 TimeoutAction::Resend
             }
@@ -271,6 +275,22 @@ impl ResendTimer {
             self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
         }
         is_first || was_queued
+    }
+
+    /// Takes a further `Unreachable` from the flow's gateway. If the backoff is too slow to try all
+    /// `gateway_count` gateways in as long as the silence has lasted, brings the next resend forward.
+    pub fn schedule_sweep_step(
+        &mut self,
+        now: Instant,
+        gateway_count: usize,
+        user_timeout: Duration,
+    ) {
+        let sweep_duration = (now - self.wait_start).min(user_timeout / MIN_SWEEP_COUNT);
+        let deadline = now + sweep_duration / gateway_count.max(1) as u32;
+        if deadline < self.get_deadline() {
+            self.reason = WaitReason::Sweep;
+            self.set_deadline(deadline);
+        }
     }
 
     /// Updates the round-trip estimate and begins the next wait. The estimate rises fast and falls

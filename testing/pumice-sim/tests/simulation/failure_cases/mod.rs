@@ -2,6 +2,7 @@
 
 mod departures;
 mod directory;
+mod finding_gateways;
 mod flow_steps;
 mod leases;
 mod list_refresh;

@@ -1,0 +1,56 @@
+//! Shows a new gateway to the outside peers of idle flows when all earlier gateways have left.
+
+use std::time::Duration;
+
+use pumice_wire::{Horizon, Instant};
+
+use super::Agent;
+use super::timers::Scan;
+use crate::flow::Phase;
+use crate::host::LOCAL_HOST;
+
+/// Each probe costs a recovery, so a pass over the flows takes this many horizons.
+const PASS_HORIZON_COUNT: u32 = 8;
+const BATCH_INTERVAL: Duration = Horizon::MIN.as_duration();
+
+impl Agent {
+    /// Starts a pass over the flows if the inside endpoint's new list completes a turnover that took
+    /// less than `keepalive_interval`. In a slower one, every peer has had a segment or refreshed its list.
+    pub(super) fn detect_turnover(&mut self, now: Instant) {
+        let Some(registration) = &self.registration else {
+            return;
+        };
+        let list = self.hosts[LOCAL_HOST as usize].gateways.get_list();
+        let is_known = |key| registration.find_gateway_address(key).is_some();
+        let age = (self.turnover).handle_list(now, list, self.flows.active_count > 0, is_known);
+        if age.is_some_and(|age| age < self.config.keepalive_interval)
+            && self.config.anycast.is_none()
+        {
+            self.turnover_scan = Scan::default();
+            self.turnover_scan.deadline = Some(now + BATCH_INTERVAL);
+        }
+    }
+
+    /// Probes the next batch of the idle flows whose outside peer was last heard through a former gateway.
+    pub(super) fn probe_after_turnover(&mut self, now: Instant) {
+        let pass_duration = PASS_HORIZON_COUNT * self.hosts[LOCAL_HOST as usize].get_horizon();
+        let batch_count = pass_duration.div_duration_f32(BATCH_INTERVAL) as u32;
+        let index_limit = self.flows.index_limit;
+        let (indexes, is_last) =
+            (self.turnover_scan).take_batch(index_limit.div_ceil(batch_count), index_limit);
+        for index in indexes {
+            if let Some(flow) = self.flows.get_mut(index)
+                && matches!(flow.phase, Phase::Established)
+                && !flow.peer_id.is_inside()
+                && !flow.sequences.is_waiting()
+                && !(self.hosts[LOCAL_HOST as usize].gateways).is_usable(flow.gateway)
+                && self.plain.get(index).is_none()
+            {
+                flow.sequences.mark_probe_optional();
+                let id = flow.get_id(index);
+                self.probe_flow(now, id);
+            }
+        }
+        self.turnover_scan.deadline = (!is_last).then_some(now + BATCH_INTERVAL);
+    }
+}

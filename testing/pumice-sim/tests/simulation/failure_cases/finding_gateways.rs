@@ -1,0 +1,184 @@
+//! If any gateway can carry a flow, the flow's ends find that gateway.
+
+use pumice_sim::{FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::Frame;
+
+use crate::fixtures::{count_frames, exchange_all, get_full_size_horizon, open_flows};
+
+/// Makes `gateway` list only itself, as when it has lost its peers.
+fn remove_peers(cluster: &mut TestCluster, gateway: ProcessId) {
+    cluster.update_gateway(gateway, |gateway, now| {
+        let info = gateway.controller.get_info();
+        gateway.controller.set_peers(now, vec![info]);
+    });
+}
+
+fn add_device_with_seed(cluster: &mut TestCluster, seed: ProcessId) -> ProcessId {
+    cluster.agent_config.seeds = vec![cluster.get_address(seed)];
+    cluster.add_device()
+}
+
+#[test]
+fn flows_outlive_a_seed_that_lists_only_itself_and_cannot_reach_their_backend() {
+    let mut cluster = TestCluster::new();
+    let [seed, peers @ ..] = cluster.add_gateways::<3>();
+    let backend = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    let device = add_device_with_seed(&mut cluster, seed);
+    let connections = open_flows(&mut cluster, device, SERVICE, 8);
+    // The seed keeps this backend, and so stays ready.
+    cluster.add_backend(2);
+    cluster.run_for(10 * SECOND);
+    for process in peers.into_iter().chain([backend]) {
+        cluster.cut_link(seed, process);
+        cluster.cut_link(process, seed);
+    }
+    remove_peers(&mut cluster, seed);
+    for idle_time in [SECOND; 90].into_iter().chain([400 * SECOND]) {
+        cluster.run_for(idle_time);
+        let duration = exchange_all(&mut cluster, &connections);
+        assert!(duration < 2 * SECOND, "duration = {duration} µs");
+    }
+}
+
+#[test]
+fn device_corrects_the_list_of_a_seed_that_has_not_found_its_peers_yet() {
+    let mut cluster = TestCluster::new();
+    let [seed, ..] = cluster.add_gateways::<3>();
+    cluster.add_backend(1);
+    cluster.wait_until_ready();
+    remove_peers(&mut cluster, seed);
+    let device = add_device_with_seed(&mut cluster, seed);
+    let connection = cluster.connect(device, SERVICE);
+    cluster.run_for(SECOND);
+    cluster.update_membership();
+    cluster.run_for(10 * SECOND);
+    cluster.kill(seed);
+    exchange_all(&mut cluster, &[connection]);
+}
+
+#[test]
+fn backend_returns_to_a_gateway_that_it_had_forgotten_when_its_seed_dies() {
+    let mut cluster = TestCluster::new();
+    let [seed, survivor] = cluster.add_gateways();
+    let device = cluster.add_device();
+    cluster.agent_config.seeds = vec![cluster.get_address(seed)];
+    let backend = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    let connection = cluster.connect(device, SERVICE);
+    let rules = [(backend, survivor), (survivor, backend)]
+        .map(|(sender, receiver)| cluster.cut_link(sender, receiver));
+    remove_peers(&mut cluster, seed);
+    cluster.run_for(30 * SECOND);
+    cluster.kill(seed);
+    // A restarted gateway has no address to send a challenge to.
+    cluster.restart_gateway(survivor);
+    for rule in rules {
+        cluster.network.remove_rule(rule);
+    }
+    exchange_all(&mut cluster, &[connection]);
+}
+
+#[test]
+fn resends_find_the_only_gateway_of_forty_that_reaches_the_backend() {
+    // Whether the horizon is that of the full size, how long no gateway reaches the backend, and the
+    // limit of the wait after that.
+    for case in [(false, 0, 10), (false, 40, 40), (true, 0, 50)] {
+        let (is_full_size, outage_seconds, max_wait_seconds) = case;
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        if is_full_size {
+            cluster.gateway_config.min_horizon = get_full_size_horizon();
+        }
+        let gateways = cluster.add_gateways::<40>();
+        let backend = cluster.add_backend(1);
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let connections = open_flows(&mut cluster, device, SERVICE, 100);
+        cluster.run_for(SECOND);
+        let rules = gateways.map(|gateway| cluster.cut_link(backend, gateway));
+        if outage_seconds == 0 {
+            cluster.network.remove_rule(rules[0]);
+        }
+        cluster.run_for(10 * SECOND);
+        for connection in &connections {
+            cluster.send(connection.opener, b"request");
+        }
+        cluster.run_for(outage_seconds * SECOND);
+        cluster.network.remove_rule(rules[0]);
+        let wait = cluster.wait_until(|cluster| {
+            connections.iter().all(|connection| {
+                assert_eq!(cluster.get_flow(connection.opener).error, None, "{case:?}");
+                cluster.get_flow(connection.acceptor).received == b"request"
+            })
+        });
+        println!("{case:?}: wait = {wait} µs");
+        assert!(wait < max_wait_seconds * SECOND, "{case:?}");
+    }
+}
+
+#[test]
+fn idle_device_survives_the_replacement_of_every_gateway() {
+    for is_drained in [false, true] {
+        let mut cluster = TestCluster::new();
+        let mut gateways = cluster.add_gateways::<2>();
+        cluster.add_backend(1);
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let connections = open_flows(&mut cluster, device, SERVICE, 3);
+        for _ in 0..2 {
+            cluster.run_for(20 * SECOND);
+            let old_gateways = std::mem::replace(&mut gateways, cluster.add_gateways());
+            cluster.run_for(5 * SECOND);
+            for gateway in old_gateways.into_iter().filter(|_| is_drained) {
+                cluster.update_gateway(gateway, |gateway, now| gateway.controller.start_drain(now));
+            }
+            cluster.run_for(SECOND);
+            for gateway in old_gateways {
+                cluster.kill(gateway);
+            }
+            cluster.update_membership();
+        }
+        cluster.run_for(20 * SECOND);
+        let duration = exchange_all(&mut cluster, &connections);
+        assert!(duration < 2 * SECOND, "duration = {duration} µs");
+    }
+}
+
+#[test]
+fn death_of_the_oldest_gateway_causes_no_probe_of_a_flow_that_was_opened_beside_a_survivor() {
+    let mut cluster = TestCluster::new();
+    let [oldest] = cluster.add_gateways();
+    cluster.add_backend(1);
+    cluster.run_for(20 * SECOND);
+    cluster.add_gateways::<1>();
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    open_flows(&mut cluster, device, SERVICE, 20);
+    cluster.run_for(SECOND);
+    cluster.kill(oldest);
+    cluster.update_membership();
+    cluster.network.sent.clear();
+    cluster.run_for(60 * SECOND);
+    let packet_count = count_frames(&cluster, |_, frame| matches!(frame, Frame::Packet { .. }));
+    assert_eq!(packet_count, 0);
+}
+
+#[test]
+fn device_with_a_round_trip_of_several_seconds_learns_the_other_gateways() {
+    for round_trip in [9 * SECOND / 2, 20 * SECOND] {
+        let mut cluster = TestCluster::new();
+        let [seed, ..] = cluster.add_gateways::<3>();
+        cluster.add_backend(1);
+        cluster.wait_until_ready();
+        let device = add_device_with_seed(&mut cluster, seed);
+        let address = cluster.get_address(device);
+        (cluster.network).add_filter(FilterAction::Delay(round_trip), move |datagram| {
+            datagram.source == address
+        });
+        let connection = cluster.connect(device, SERVICE);
+        cluster.run_for(4 * round_trip);
+        cluster.kill(seed);
+        exchange_all(&mut cluster, &[connection]);
+    }
+}
