@@ -35,6 +35,7 @@ mod process;
 mod readiness;
 mod receive;
 mod send;
+mod send_deadline;
 mod send_queue;
 mod socket;
 mod socket_group;
@@ -57,6 +58,7 @@ pub use process::{
 pub use readiness::ReadReadiness;
 pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
 pub use send::{SendBatch, SendReport, Transmit};
+pub use send_deadline::{SendDeadline, write_before_deadline};
 pub use send_queue::get_send_queue_length;
 pub use socket::{ReceiveQueueStatus, SocketOptions, SourceTable, UdpSocket};
 pub use socket_group::{MAX_WORKER_COUNT, SocketGroup, Steering, WorkerSockets, bind_socket_group};

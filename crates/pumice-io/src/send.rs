@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use pumice_wire::DatagramHeader;
 
 use crate::message::{ControlBuffer, EMPTY_HEADER, RawAddress, Scratch};
+use crate::send_deadline::call_before_deadline;
 use crate::socket::{UdpSocket, check_result};
 use crate::socket_group::has_same_socket;
 
@@ -305,14 +306,22 @@ fn build_header(
 ///
 /// # Safety
 ///
-/// Every pointer in `headers` must be valid for reads of its stated length.
+/// `headers` is not empty, and every pointer in it must be valid for reads of its stated length.
 unsafe fn send_messages(
     socket: &UdpSocket,
     headers: &mut [Scratch<libc::mmsghdr>],
 ) -> io::Result<usize> {
-    let (pointer, count) = (headers.as_mut_ptr().cast(), headers.len() as _);
-    // SAFETY: the caller guarantees the inner pointers, and the kernel writes only `msg_len`.
-    check_result(unsafe { libc::sendmmsg(socket.as_raw_fd(), pointer, count, 0) })
+    let (pointer, count) = (
+        headers.as_mut_ptr().cast::<libc::mmsghdr>(),
+        headers.len() as _,
+    );
+    // SAFETY: the caller guarantees the inner pointers, and the kernel writes only `msg_len`. It sends
+    // no message after one that fails.
+    unsafe {
+        call_before_deadline((&raw mut (*pointer).msg_hdr.msg_iov).cast(), || {
+            check_result(libc::sendmmsg(socket.as_raw_fd(), pointer, count, 0))
+        })
+    }
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 mod fixture;
 mod inbound;
 mod outbound;
+mod pauses;
 mod programs;
 mod restarts;
 #[path = "../tun/streams.rs"]

@@ -74,12 +74,13 @@ impl RawSender {
         transmits: impl Iterator<Item = Transmit<'a>>,
     ) -> SendReport {
         let mut transmits = transmits.peekable();
-        if transmits.peek().is_some() && now >= self.next_socket_time {
+        let uses_socket = transmits.peek().is_some() && now >= self.next_socket_time;
+        if uses_socket {
             self.next_socket_time = now + SOCKET_PERIOD;
-            return batch.send(socket, transmits);
         }
         let (next_hops, mut raw_report) = (self.next_hops.load(), SendReport::default());
         let rest = transmits.filter(|transmit| match self.source {
+            _ if uses_socket => true,
             SocketAddr::V4(_) => !self.push_datagram::<true>(&next_hops, transmit, &mut raw_report),
             SocketAddr::V6(_) => {
                 !self.push_datagram::<false>(&next_hops, transmit, &mut raw_report)

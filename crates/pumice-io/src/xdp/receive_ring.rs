@@ -19,6 +19,7 @@ const MAX_MISS_COUNT: usize = 16_384;
 /// It is readable while it has a datagram. When it is full, the sockets get the datagrams.
 pub struct ReceiveRing {
     ring: RingBuf<MapData>,
+    capacity_bytes: u32,
     is_ipv4: bool,
 }
 
@@ -30,10 +31,15 @@ impl ReceiveRing {
         is_ipv4: bool,
     ) -> io::Result<Vec<[Self; 3]>> {
         let create_ring = |class: RingClass| {
-            let descriptor = create_map(MAP_TYPE_RINGBUF, [0, 0], class.get_capacity_bytes(), 0)?;
+            let capacity_bytes = class.get_capacity_bytes();
+            let descriptor = create_map(MAP_TYPE_RINGBUF, [0, 0], capacity_bytes, 0)?;
             let data = MapData::from_fd(descriptor).map_err(io::Error::other)?;
             let ring = convert_map(Map::RingBuf(data))?;
-            io::Result::Ok(Self { ring, is_ipv4 })
+            io::Result::Ok(Self {
+                ring,
+                capacity_bytes,
+                is_ipv4,
+            })
         };
         let mut rings = Vec::new();
         for _ in 0..worker_count {
@@ -46,6 +52,12 @@ impl ReceiveRing {
         let descriptors = rings.as_flattened().iter().map(Self::as_fd);
         update_map_of_maps(data.fd().as_fd(), (0..).zip(descriptors))?;
         Ok(rings)
+    }
+
+    /// Removes at least the records that the ring holds now.
+    pub fn discard_records(&mut self) {
+        let max_count = self.capacity_bytes as usize / size_of::<RingHeader>();
+        (0..max_count).find(|_| self.ring.next().is_none());
     }
 
     /// Like [`ReceiveBatch::receive`], without a system call. Each miss is first offered to

@@ -1,15 +1,17 @@
 //! An `AF_XDP` socket that only sends, in copy mode, which every driver has.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use libc::xdp_desc;
 use memmap2::MmapRaw;
 use socket2::Socket;
 
-use crate::socket::set_option;
+use crate::send_deadline::call_before_deadline;
+use crate::socket::{check_result, set_option};
 use crate::xsk::{CHUNK_BYTES, Ring, bind_socket, create_socket};
-use crate::{SendReport, read_clock};
+use crate::{SendDeadline, SendReport, read_clock};
 
 /// The frames that a device may hold at once. The UDP socket takes further datagrams.
 const CHUNK_COUNT: u32 = 256;
@@ -76,9 +78,13 @@ impl TransmitQueue {
         report: &mut SendReport,
         write_frame: impl FnOnce(&mut [u8]),
     ) -> bool {
+        // Another worker may flush this queue.
+        if SendDeadline::is_expired() {
+            return false;
+        }
         if self.batch.is_empty() {
             // Cancelled descriptors remain until the device accepts frames again.
-            if self.transmit_ring.get_length() > 0 && self.socket.send(&[]).is_err() {
+            if self.transmit_ring.get_length() > 0 && self.start_transmission().is_err() {
                 return false;
             }
             self.completion_ring.consume(&mut self.free_offsets);
@@ -104,6 +110,22 @@ impl TransmitQueue {
         true
     }
 
+    /// Makes the kernel send the frames of the ring.
+    fn start_transmission(&self) -> io::Result<usize> {
+        // SAFETY: zero is valid for both structures, which outlive the call. The kernel copies the
+        // empty vector before it reads the ring.
+        unsafe {
+            let (mut vector, mut header): (libc::iovec, libc::msghdr) = std::mem::zeroed();
+            (header.msg_iov, header.msg_iovlen) = (&raw mut vector, 1);
+            let header = &raw mut header;
+            call_before_deadline((&raw mut (*header).msg_iov).cast(), || {
+                check_result(
+                    libc::sendmsg(self.socket.as_raw_fd(), header, libc::MSG_DONTWAIT) as _,
+                )
+            })
+        }
+    }
+
     /// Passes the queued frames to the interface, and adds their outcome to `report`.
     pub fn flush(&mut self, report: &mut SendReport) {
         if self.batch.is_empty() {
@@ -112,7 +134,7 @@ impl TransmitQueue {
         self.transmit_ring.produce(self.batch.iter().copied());
         let (mut unsent_count, mut dropped_count) = (self.batch.len(), 0);
         while unsent_count > 0 {
-            let error = self.socket.send(&[]).err();
+            let error = self.start_transmission().err();
             // The kernel stops after a frame that the device has dropped.
             let is_dropped = error
                 .as_ref()

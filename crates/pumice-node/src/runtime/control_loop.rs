@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use pumice_gateway::Controller;
 use pumice_io::{Steering, UdpSocket, Waker, read_clock, wait_readable};
-use pumice_wire::{DatagramToken, Instant};
+use pumice_wire::{DatagramToken, Instant, is_heartbeat_datagram};
 
 use super::XdpSamples;
 use super::event_log::EventLogger;
 use super::event_loop::EventLoop;
+use super::plain_device::MAX_PAUSE;
 use super::socket_io::{SocketCounters, SocketIo};
 use super::xdp::XdpPath;
 use crate::membership::Membership;
@@ -48,6 +49,8 @@ pub(crate) struct ControlLoop {
     steerings: Vec<Steering>,
     /// The tokens that `steerings` have.
     priority_tokens: Option<[DatagramToken; 2]>,
+    /// When `heartbeat_socket` was last known to be empty.
+    heartbeats_read_at: Instant,
     io: SocketIo,
     event_logger: EventLogger,
     xdp: Option<XdpPath>,
@@ -79,6 +82,7 @@ impl ControlLoop {
             heartbeat_socket,
             steerings,
             priority_tokens: None,
+            heartbeats_read_at: now,
             io: SocketIo::new(None),
             event_logger: EventLogger::default(),
             xdp,
@@ -164,6 +168,7 @@ impl EventLoop for ControlLoop {
             self.socket.as_fd(),
             self.heartbeat_socket.as_fd(),
         ];
+        let poll_start = read_clock();
         let [is_woken, is_readable, has_heartbeats] = wait_readable(descriptors, Some(timeout))?;
         if is_woken {
             waker.reset();
@@ -176,12 +181,20 @@ impl EventLoop for ControlLoop {
                     self.controller.handle_datagram(now, source, payload);
                 }
             })?;
-        has_backlog |= has_heartbeats
+        let has_more_heartbeats = has_heartbeats
             && (self.io).receive(&self.heartbeat_socket, WORK_BUDGET, |now, batch| {
+                // A flow's datagram would reach its worker as a new one.
+                let is_stale = now - self.heartbeats_read_at >= MAX_PAUSE;
                 for (source, payload) in batch.iter() {
-                    self.controller.handle_data_datagram(now, source, payload);
+                    if !is_stale || is_heartbeat_datagram(payload) {
+                        self.controller.handle_data_datagram(now, source, payload);
+                    }
                 }
             })?;
+        has_backlog |= has_more_heartbeats;
+        if !has_more_heartbeats {
+            self.heartbeats_read_at = poll_start;
+        }
         let now = read_clock();
         if self.controller.get_deadline() <= now {
             self.controller.handle_timeout(now);

@@ -9,19 +9,21 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use pumice_gateway::Worker;
-use pumice_io::read_clock;
 use pumice_io::tun::{Device, TunQueue, list_host_addresses};
+use pumice_io::{SendDeadline, read_clock};
 use pumice_wire::{Instant, get_max_plain_packet_length};
 
 use crate::config::NodeConfig;
 
 /// The packets of one turn. A storm's backlog belongs in the worker's queue, where hits bypass it.
 const READ_BUDGET: usize = 8192;
+/// More packets than a queue of the device holds.
+const MAX_QUEUE_LENGTH: usize = 1 << 16;
 /// A worker takes a turn at least this often, so that it can tell a pause from idleness.
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(500);
 /// Packets that have waited this long are discarded: without timestamps, a flow at 10 Gbit/s
 /// reuses a sequence number after 3.4 s.
-const MAX_PAUSE: Duration = Duration::from_secs(2);
+pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 /// The prefixes that `config` routes to its device, after a check that the kernel would forward them.
 pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>> {
@@ -94,13 +96,21 @@ fn is_ipv6_multicast(packet: &[u8]) -> bool {
     packet.get(DESTINATION_OFFSET) == Some(&0xff) && packet[0] >> 4 == 6
 }
 
+/// Passes a plain peer's `packet` to `worker`, unless this turn has been paused.
+pub(super) fn handle_plain_packet(worker: &mut Worker, packet: &[u8]) {
+    // In this order, a packet from before a pause never gets a time after it.
+    let now = read_clock();
+    if !SendDeadline::is_expired() {
+        worker.handle_plain_packet(now, packet);
+    }
+}
+
 /// One worker's queue of the device.
 pub(super) struct PlainQueue {
     queue: TunQueue,
     buffer: Box<[u8]>,
-    last_turn_at: Instant,
-    /// After a pause, packets are discarded until the queues are empty, and at most until this time.
-    discard_until: Instant,
+    /// Expires in a pause, after which nothing of the interrupted turn leaves the process.
+    send_deadline: SendDeadline,
 }
 
 impl PlainQueue {
@@ -108,13 +118,17 @@ impl PlainQueue {
         Ok(Self {
             queue: TunQueue::open_without_offloads(device)?,
             buffer: vec![0; u16::MAX.into()].into(),
-            last_turn_at: read_clock(),
-            discard_until: Instant::ZERO,
+            send_deadline: SendDeadline::new(MAX_PAUSE),
         })
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.last_turn_at + MAX_TURN_INTERVAL
+        read_clock() + MAX_TURN_INTERVAL
+    }
+
+    /// Returns whether the worker has been paused since the last call. All queued input is then stale.
+    pub fn begin_turn(&mut self) -> io::Result<bool> {
+        self.send_deadline.renew()
     }
 
     /// Returns whether more packets may be queued.
@@ -123,48 +137,21 @@ impl PlainQueue {
             let Some(length) = self.queue.read_bytes(&mut self.buffer)? else {
                 return Ok(false);
             };
-            if let Some(now) = self.check_clock()
-                && !is_ipv6_multicast(&self.buffer[..length])
-            {
-                worker.handle_plain_packet(now, &self.buffer[..length]);
+            if !is_ipv6_multicast(&self.buffer[..length]) {
+                handle_plain_packet(worker, &self.buffer[..length]);
             }
         }
         Ok(true)
     }
 
-    /// Handles a packet that the XDP program has passed on.
-    pub fn handle_packet(&mut self, worker: &mut Worker, packet: &[u8]) {
-        if let Some(now) = self.check_clock() {
-            worker.handle_plain_packet(now, packet);
-        }
-    }
-
-    /// Passes the packets of this turn to `send`. `has_input` says whether the turn has left anything unread.
-    pub fn send_packets(
-        &mut self,
-        worker: &mut Worker,
-        has_input: bool,
-        mut send: impl FnMut(&TunQueue, &[u8]),
-    ) {
-        let is_continuous = read_clock() - self.last_turn_at < MAX_PAUSE;
-        worker.drain_plain_packets(|packet| {
-            if self.check_clock().is_some() {
-                send(&self.queue, packet);
+    /// Reads at least the packets that are queued now.
+    pub fn discard_packets(&mut self) -> io::Result<()> {
+        for _ in 0..MAX_QUEUE_LENGTH {
+            if self.queue.read_bytes(&mut self.buffer)?.is_none() {
+                break;
             }
-        });
-        self.check_clock();
-        if is_continuous && !has_input {
-            self.discard_until = Instant::ZERO;
         }
-    }
-
-    /// Returns the time, or `None` while packets are discarded because the process has been paused.
-    fn check_clock(&mut self) -> Option<Instant> {
-        let now = read_clock();
-        if now - std::mem::replace(&mut self.last_turn_at, now) >= MAX_PAUSE {
-            self.discard_until = now + MAX_TURN_INTERVAL;
-        }
-        (now >= self.discard_until).then_some(now)
+        Ok(())
     }
 }
 

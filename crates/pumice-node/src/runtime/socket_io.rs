@@ -2,10 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
-use pumice_io::tun::TunQueue;
-use pumice_io::{ReceiveBatch, SendBatch, SendReport, Transmit, UdpSocket, read_clock};
+use pumice_io::{
+    ReceiveBatch, SendBatch, SendReport, Transmit, UdpSocket, read_clock, write_before_deadline,
+};
 use pumice_wire::{DatagramFlags, Instant, Outbox};
 
 use super::xdp::{RawSender, ReceiveRing};
@@ -157,12 +159,12 @@ impl SocketIo {
     }
 
     /// Sends one IP packet to a plain peer, at the latest in the next [`Self::send`].
-    pub(super) fn send_plain_packet(&mut self, queue: &TunQueue, packet: &[u8]) {
+    pub(super) fn send_plain_packet(&mut self, device: BorrowedFd<'_>, packet: &[u8]) {
         let mut report = SendReport::default();
         if !(self.raw_sender.as_mut())
             .is_some_and(|sender| sender.push_plain_packet(packet, &mut report))
         {
-            match queue.write_packet(packet) {
+            match write_before_deadline(device, packet) {
                 Ok(()) => report.sent_count += 1,
                 Err(_) => report.dropped_count += 1,
             }

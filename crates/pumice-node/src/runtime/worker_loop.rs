@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use pumice_gateway::Worker;
 use pumice_io::{
-    BusyPoll, ReceiveBatch, UdpSocket, Waker, WorkerSockets, read_clock, wait_readable,
+    BusyPoll, ReceiveBatch, SendDeadline, UdpSocket, Waker, WorkerSockets, read_clock,
+    wait_readable,
 };
 use pumice_wire::Instant;
 
-use super::RawPaths;
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
-use super::plain_device::PlainQueue;
+use super::plain_device::{PlainQueue, handle_plain_packet};
 use super::socket_io::{SocketCounters, SocketIo};
 use super::xdp::{ProgramRecoveries, ReceiveRing};
+use super::{DATA_BUFFER_BYTES, RawPaths};
 use crate::config::NodeConfig;
 use crate::flow_log::FlowLogWriter;
 
@@ -31,6 +32,9 @@ const PRIORITY_WORK_BUDGET: usize = 4 * OUTSIDE_WORK_BUDGET;
 const OPENING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 4;
 /// Replies to probes take at most about a quarter of a busy turn, and the kernel drops the other probes.
 const PROBING_WORK_BUDGET: usize = OUTSIDE_WORK_BUDGET / 12;
+/// More work than a full socket holds: the kernel doubles a buffer's size, and a unit takes at
+/// least 64 bytes of it.
+const DISCARD_WORK_BUDGET: usize = 2 * DATA_BUFFER_BYTES / 64;
 
 /// A ring of established flows gets this fraction of its class's budget. A worker may have only a quarter of its
 /// core beside the receive threads, and in a long turn its output would wait and its rings would overflow.
@@ -174,16 +178,45 @@ impl WorkerLoop {
         Ok(readable)
     }
 
+    /// After a pause, discards the queued input of established flows. A plain peer without timestamps
+    /// could take such a segment for a current one, and so could its inside end.
+    fn discard_stale_input(&mut self) -> io::Result<()> {
+        let Some(queue) = &mut self.plain_queue else {
+            return Ok(());
+        };
+        if SendDeadline::is_expired() {
+            // Cancels the frames that other workers have left in a shared transmit queue.
+            let now = read_clock();
+            (self.io).send(
+                (&self.sockets.data.priority, None),
+                self.worker.flush(now),
+                now,
+                drop,
+            );
+        }
+        if !queue.begin_turn()? {
+            return Ok(());
+        }
+        queue.discard_packets()?;
+        (self.rings.iter_mut().flatten()).for_each(ReceiveRing::discard_records);
+        let sockets = self.sockets.get_service_order();
+        for &socket in sockets[..CLASSES[OPENING_CLASS].0.start].iter().flatten() {
+            self.io.receive(socket, DISCARD_WORK_BUDGET, |_, _| {})?;
+        }
+        Ok(())
+    }
+
     /// Serves the rings and the `readable` sockets, and returns whether more may be queued.
     fn receive_input(&mut self, now: Instant, readable: &[bool]) -> io::Result<bool> {
         let has_backlog = self.worker.has_backlog();
         let is_shedding = self.worker.is_shedding(now);
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
-        let mut handle = |plain_queue: Option<&mut PlainQueue>, now, batch: &ReceiveBatch| {
+        let has_plain_peers = self.plain_queue.is_some();
+        let mut handle = |has_plain_packets, now, batch: &ReceiveBatch| {
             handle_batch(
                 &mut self.worker,
                 &mut self.recoveries,
-                plain_queue,
+                has_plain_packets,
                 now,
                 batch,
             )
@@ -203,13 +236,13 @@ impl WorkerLoop {
                 has_input |= self
                     .io
                     .receive(&mut rings[class], work_budget, |now, batch| {
-                        handle(self.plain_queue.as_mut(), now, batch)
+                        handle(has_plain_peers, now, batch)
                     })?;
             }
             for socket in indexes.filter_map(|index| sockets[index].filter(|_| readable[index])) {
                 has_input |= self
                     .io
-                    .receive(socket, work_budget, |now, batch| handle(None, now, batch))?;
+                    .receive(socket, work_budget, |now, batch| handle(false, now, batch))?;
             }
         }
         // Unread probes are no reason to admit fewer connections. Their socket stays readable.
@@ -217,30 +250,33 @@ impl WorkerLoop {
         let work_budget = if is_shedding { 1 } else { PROBING_WORK_BUDGET };
         for socket in PROBING_SOCKETS.filter_map(|index| sockets[index].filter(|_| readable[index]))
         {
-            (self.io).receive(socket, work_budget, |now, batch| handle(None, now, batch))?;
+            (self.io).receive(socket, work_budget, |now, batch| handle(false, now, batch))?;
         }
         Ok(has_input)
     }
 }
 
-/// `plain_queue` is given for a ring's batch, in which source port 0 marks a plain peer's packet.
+/// `has_plain_packets` is set for a ring's batch, in which source port 0 marks a plain peer's packet.
 fn handle_batch(
     worker: &mut Worker,
     recoveries: &mut Option<ProgramRecoveries>,
-    mut plain_queue: Option<&mut PlainQueue>,
+    has_plain_packets: bool,
     now: Instant,
     batch: &ReceiveBatch,
 ) {
+    if SendDeadline::is_expired() {
+        return;
+    }
     let (mut payloads, mut prefetched_count) = (batch.iter().map(|(_, payload)| payload), 0);
     for (index, (source, payload)) in batch.iter().enumerate() {
         if index == prefetched_count {
             worker.prefetch_sessions(payloads.by_ref().take(PREFETCH_DATAGRAM_COUNT));
             prefetched_count += PREFETCH_DATAGRAM_COUNT;
         }
-        match (&mut plain_queue, &mut *recoveries) {
-            (Some(queue), _) if source.port() == 0 => queue.handle_packet(worker, payload),
-            (_, Some(recoveries)) => recoveries.handle_datagram(worker, now, source, payload),
-            (_, None) => worker.handle_datagram(now, source, payload),
+        match recoveries {
+            _ if has_plain_packets && source.port() == 0 => handle_plain_packet(worker, payload),
+            Some(recoveries) => recoveries.handle_datagram(worker, now, source, payload),
+            None => worker.handle_datagram(now, source, payload),
         }
     }
 }
@@ -248,6 +284,7 @@ fn handle_batch(
 impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
+        self.discard_stale_input()?;
         let turn_start = read_clock();
         let mut has_input = self.receive_input(turn_start, &readable)?;
         if let Some(queue) = &mut self.plain_queue {
@@ -277,10 +314,9 @@ impl EventLoop for WorkerLoop {
             self.worker.flush(now).clear();
             self.worker.drain_plain_packets(|_| {});
         }
-        if let Some(queue) = &mut self.plain_queue {
-            queue.send_packets(&mut self.worker, has_input, |queue, packet| {
-                self.io.send_plain_packet(queue, packet)
-            });
+        if let Some(queue) = &self.plain_queue {
+            (self.worker)
+                .drain_plain_packets(|packet| self.io.send_plain_packet(queue.as_fd(), packet));
         }
         let outbox = self.worker.flush(now);
         let anycast_socket = self.sockets.anycast.as_ref().map(|group| &group.priority);

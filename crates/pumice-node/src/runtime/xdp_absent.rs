@@ -59,6 +59,10 @@ impl RawSender {
 pub(super) enum ReceiveRing {}
 
 impl ReceiveRing {
+    pub(super) fn discard_records(&mut self) {
+        match *self {}
+    }
+
     pub(super) fn get_miss_count(&self) -> usize {
         match *self {}
     }

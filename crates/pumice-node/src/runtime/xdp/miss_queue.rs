@@ -46,6 +46,11 @@ impl ReceiveRing {
         })
     }
 
+    /// Empties the ring. The queued misses stay, since none is a plain flow's.
+    pub fn discard_records(&mut self) {
+        self.ring.discard_records();
+    }
+
     pub fn get_miss_count(&self) -> usize {
         self.misses.len()
     }
