@@ -12,8 +12,5 @@ That device receives the backend's segment, does not have the session, and denie
 | **the same, unless the session is among its own last 1,024** (`c2fbd64`) | 0 of 60,000 | before its first handshake |
 | the same, and before its first handshake it asks a gateway whether it has a NAT | 48 of 30,000, probably restarts | only without a NAT |
 
-## Unsolved
-
 A restarted device and a new neighbour look the same: both have the old address and no session. P5 requires a denial from the first, and P1 forbids it from the second.
-The third row chooses P1, and needs P5 to allow `user_timeout` for a device that restarts behind a NAT. Keeping both needs a device identity that outlasts a restart, in the record and in `Deny`.
-The seeded NAT should reuse ports in either case.
+[A tag in the nonce](reused-port-resets-flows.md) now tells them apart.

@@ -65,9 +65,15 @@ impl EndpointId {
 }
 
 impl Nonce {
-    /// The low 16 bits, which a device derives from its socket and the flow's tuple.
-    pub const fn get_tag(self) -> u16 {
-        self.0 as u16
+    /// The low 32 bits, which a device derives from its socket and the flow's tuple.
+    pub const fn get_tag(self) -> u32 {
+        self.0 as u32
+    }
+
+    /// Replaces those bits with `tag`.
+    #[must_use]
+    pub const fn with_tag(self, tag: u32) -> Self {
+        Self(self.0 >> u32::BITS << u32::BITS | tag as u64)
     }
 }
 

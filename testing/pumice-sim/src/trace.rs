@@ -103,6 +103,11 @@ fn describe_frame(frame: &Frame<'_>) -> String {
             peer_id,
             reason,
         } => format!("Deny {session_id} {reason:?} peer={peer_id}"),
+        Frame::TaggedDeny {
+            session_id,
+            peer_id,
+            ..
+        } => format!("TaggedDeny {session_id} peer={peer_id}"),
         Frame::Reset { session_id, cause } => format!("Reset {session_id} {cause:?}"),
         Frame::Unreachable { session_id } => format!("Unreachable {session_id}"),
         Frame::Backup { backup } => format!("Backup {}", describe_backup(backup)),

@@ -14,7 +14,6 @@ use crate::discovery::{GatewayKey, ListPage};
 use crate::flow::{Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
 use crate::link::Target;
-use crate::nat_keepalive::NatPresence;
 use crate::{Ending, FlowError};
 
 /// A lower bound on a full segment's payload: the minimum MSS minus the longest TCP options.
@@ -257,14 +256,14 @@ impl Agent {
         let segment = Segment::parse(bytes, false)?;
         self.counters.segment_count += 1;
         let Some(index) = self.find_segment_flow(&segment) else {
-            return self.deny_segment(arrival, &segment);
+            return self.deny_segment(arrival, &segment, false);
         };
         let flow = &mut self.flows[index];
         match flow.phase {
             Phase::Ended {
                 ending: Ending::Aborted,
                 ..
-            } => return self.deny_segment(arrival, &segment),
+            } => return self.deny_segment(arrival, &segment, true),
             Phase::Accepting { .. } if flow.sequences.is_fully_acknowledged_by(&segment.header) => {
                 self.set_phase(index, Phase::Established);
             }
@@ -330,10 +329,13 @@ impl Agent {
         self.schedule_flow(index);
     }
 
+    /// Answers a `segment` that no connection takes. `is_own` says that its session is known to have
+    /// been this endpoint's.
     pub(super) fn deny_segment(
         &mut self,
         arrival: &Arrival,
         segment: &Segment<'_>,
+        is_own: bool,
     ) -> Result<(), DropReason> {
         let SessionOption {
             endpoint_id,
@@ -350,8 +352,12 @@ impl Agent {
             return Err(DropReason::Unexpected);
         }
         let reason = self.get_deny_reason(session_id);
-        if reason == DenyReason::Unknown && self.may_be_foreign_session(session_id) {
-            return Err(DropReason::Unexpected);
+        if reason == DenyReason::Unknown && !is_own && self.may_be_foreign_session(segment) {
+            match self.compute_nonce_tag(segment.packet.tuple.reverse()) {
+                Some(nonce_tag) => return self.send_tagged_denial(arrival, segment, nonce_tag),
+                None if self.is_behind_nat() => return Err(DropReason::Unexpected),
+                None => {}
+            }
         }
         self.deny_session(arrival, session_id, endpoint_id, reason);
         // The peer has missed the last ACK, so the path to this gateway may be broken one way.
@@ -373,14 +379,37 @@ impl Agent {
         Ok(())
     }
 
-    /// Whether `session_id` may be that of another device, whose public port a NAT has given to this one.
-    /// A gateway would take this one's denial for that device's, and reset its flow.
-    fn may_be_foreign_session(&self, session_id: SessionId) -> bool {
-        let presence = self.hosts[LOCAL_HOST as usize].nat.presence;
+    /// Whether `segment` may be for another device, whose address a NAT or DHCP has given to this one.
+    /// A gateway would take this one's `Deny` for that device's, and reset its flow.
+    fn may_be_foreign_session(&self, segment: &Segment<'_>) -> bool {
+        let session_id = segment.session.session_id;
         !self.endpoint_id.is_inside()
-            && matches!(presence, NatPresence::Present | NatPresence::Moved)
+            && !(self.listeners).is_accepting(segment.packet.tuple.destination)
             && self.flows.find_by_session(session_id).is_none()
             && !self.former_sessions.contains(session_id)
+    }
+
+    /// Denies the session of `segment` on the condition that a device on this socket has opened it.
+    fn send_tagged_denial(
+        &mut self,
+        arrival: &Arrival,
+        segment: &Segment<'_>,
+        nonce_tag: u32,
+    ) -> Result<(), DropReason> {
+        let tuple = segment.packet.tuple.reverse();
+        // The tag is half of the key of that flow's address proofs, and anyone can send `segment`.
+        let has_tag = |index| self.flows[index].is_opener && self.flows[index].is_active();
+        if self.flows.find_by_tuple(&tuple).is_some_and(has_tag) {
+            return Err(DropReason::Unexpected);
+        }
+        let frame = Frame::TaggedDeny {
+            session_id: segment.session.session_id,
+            peer_id: segment.session.endpoint_id,
+            nonce_tag,
+        };
+        self.counters.denial_count += 1;
+        self.io.link.push_frame(arrival.sender, &frame);
+        Ok(())
     }
 
     pub(super) fn get_deny_reason(&self, session_id: SessionId) -> DenyReason {

@@ -63,6 +63,12 @@ impl Agent {
             && self.hosts[flow.host_index as usize].nat.presence != NatPresence::Absent
     }
 
+    /// Whether this host has detected a NAT, or has moved and may have one.
+    pub(super) fn is_behind_nat(&self) -> bool {
+        let presence = self.hosts[LOCAL_HOST as usize].nat.presence;
+        matches!(presence, NatPresence::Present | NatPresence::Moved)
+    }
+
     /// Starts the keepalive timer of a device, unless it runs or is not needed.
     pub(super) fn start_nat_timer(&mut self, now: Instant, host_index: u32) {
         if self.can_detect_nat() && self.hosts[host_index as usize].nat.deadline == Instant::MAX {

@@ -2,8 +2,10 @@
 
 use std::ops::RangeInclusive;
 
+use pumice_wire::codec::Field;
 use pumice_wire::{Backup, InnerAddress, Instant, Nonce, SessionId, Tuple};
 use rand::Rng;
+use siphasher::sip::SipHasher24;
 
 use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival};
@@ -87,7 +89,7 @@ impl Agent {
             // The session id keeps the old flow's segments out of the new one.
             self.flows.free_tuple(index);
         }
-        let nonce = SessionId(self.rng.random::<u64>() ^ self.random_mask);
+        let nonce = self.draw_nonce(tuple);
         let limiter = &mut self.hosts[host_index as usize].connect_limiter;
         if !limiter.is_admitting(now) {
             self.counters.shed_count += 1;
@@ -106,6 +108,24 @@ impl Agent {
             self.open_plain_flow(id.index, tuple);
         }
         Ok(id)
+    }
+
+    /// The value that names a flow with `tuple` until its handshake is complete.
+    fn draw_nonce(&mut self, tuple: Tuple) -> SessionId {
+        let nonce = Nonce(self.rng.random::<u64>() ^ self.random_mask);
+        let tag = self.compute_nonce_tag(tuple);
+        SessionId(tag.map_or(nonce, |tag| nonce.with_tag(tag)).0)
+    }
+
+    /// The tag of every nonce that a device on this socket draws for `tuple`, also after a restart.
+    /// An inside endpoint needs none, and one without a `socket_identity` has none.
+    pub(super) fn compute_nonce_tag(&self, tuple: Tuple) -> Option<u32> {
+        let key = self.config.socket_identity;
+        (key != 0 && !self.endpoint_id.is_inside()).then(|| {
+            let mut buffer = [0; size_of::<Tuple>()];
+            tuple.write(&mut buffer.as_mut_slice());
+            SipHasher24::new_with_keys(key, 0).hash(&buffer[..tuple.get_length()]) as u32
+        })
     }
 
     pub(super) fn find_opening_flow(&self, nonce: Nonce) -> Result<u32, DropReason> {
@@ -150,7 +170,8 @@ impl Agent {
         }
         // Two gateways made different records for one SYN, or the flow is gone.
         let Ok(index) = self.find_opening_flow(nonce) else {
-            return self.deny_segment(arrival, &segment);
+            let own_tag = self.compute_nonce_tag(segment.packet.tuple.reverse());
+            return self.deny_segment(arrival, &segment, own_tag == Some(nonce.get_tag()));
         };
         let key_id = check_backup(backup, session_id).ok_or(DropReason::Malformed)?;
         let flow = &self.flows[index];
@@ -162,8 +183,8 @@ impl Agent {
         if self.flows.find_by_session(session_id).is_some() || self.tombstones.contains(session_id)
         {
             // Queries name only the session id. Another nonce gives another id.
-            self.flows
-                .set_session_id(index, SessionId(self.rng.random()));
+            let nonce = self.draw_nonce(flow.tuple);
+            self.flows.set_session_id(index, nonce);
             self.request_resend(index);
             return Ok(());
         }
@@ -220,7 +241,7 @@ impl Agent {
             Phase::Ended {
                 ending: crate::Ending::Aborted,
                 ..
-            } => self.deny_segment(arrival, segment),
+            } => self.deny_segment(arrival, segment, true),
             _ => Err(DropReason::Unexpected),
         }
     }

@@ -38,6 +38,8 @@ pub(crate) enum Purpose {
         holder_id: EndpointId,
         denier: Locator,
         cause: ResetCause,
+        /// From a `TaggedDeny`: a device's denial counts only if the record's nonce has this tag.
+        nonce_tag: Option<u32>,
     },
 }
 

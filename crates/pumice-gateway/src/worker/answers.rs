@@ -1,4 +1,4 @@
-//! Handles what endpoints say about a session: `Backup`, `Deny` and `Reseal`.
+//! Handles what endpoints say about a session: `Backup`, `Deny`, `TaggedDeny` and `Reseal`.
 
 use pumice_wire::{
     Backup, BackupContents, DenyReason, EndpointId, Frame, MAX_BACKUP_LENGTH, ResetCause, SessionId,
@@ -116,15 +116,7 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         let cause = cause.ok_or(DropReason::StaleAnswer)?;
-        // A denial always returns to the gateway that delivered the segment. If `peer_id` has no lease
-        // here, only a relay can reach it.
-        let peer = self.snapshot.directory.get_leased(self.now, peer_id);
-        if peer_id.is_inside()
-            && peer.is_none()
-            && self.snapshot.policy.sealer.is_plausible(session_id)
-        {
-            (input.needs_relay, input.source.is_relayable) = (true, !input.source.is_relayed);
-        }
+        self.request_denial_relay(input, session_id, peer_id);
         if self.reset_peer(session_id, locator, cause) {
             return Ok(());
         }
@@ -142,8 +134,52 @@ impl<'a> Turn<'a> {
             holder_id: peer_id,
             denier: locator,
             cause,
+            nonce_tag: None,
         };
         self.start_recovery(purpose, &input.source, None)
+    }
+
+    /// Fetches the record even if the session is cached, since the cache has no nonces.
+    pub(super) fn handle_tagged_deny(
+        &mut self,
+        input: &mut Input<'a>,
+        session_id: SessionId,
+        peer_id: EndpointId,
+        nonce_tag: u32,
+    ) -> Result<(), DropReason> {
+        let denier = input.get_locator()?;
+        if !peer_id.is_inside() {
+            return Err(DropReason::StaleAnswer);
+        }
+        if !self.snapshot.policy.sealer.is_plausible(session_id) {
+            return Err(DropReason::InvalidSessionId);
+        }
+        self.request_denial_relay(input, session_id, peer_id);
+        let purpose = Purpose::ResetHolder {
+            session_id,
+            holder_id: peer_id,
+            denier,
+            cause: ResetCause::Denied,
+            nonce_tag: Some(nonce_tag),
+        };
+        self.start_recovery(purpose, &input.source, None)
+    }
+
+    /// A denial always returns to the gateway that delivered the segment. If `peer_id` has no lease
+    /// here, only a relay can reach it.
+    fn request_denial_relay(
+        &self,
+        input: &mut Input<'a>,
+        session_id: SessionId,
+        peer_id: EndpointId,
+    ) {
+        let peer = self.snapshot.directory.get_leased(self.now, peer_id);
+        if peer_id.is_inside()
+            && peer.is_none()
+            && self.snapshot.policy.sealer.is_plausible(session_id)
+        {
+            (input.needs_relay, input.source.is_relayable) = (true, !input.source.is_relayed);
+        }
     }
 
     pub(super) fn handle_reseal(
@@ -250,9 +286,13 @@ impl<'a> Turn<'a> {
                 session_id,
                 denier,
                 cause,
+                nonce_tag,
                 ..
             } => {
-                if matches!(answer, Answer::Record(_)) {
+                if let Answer::Record(record) = answer
+                    && (nonce_tag.is_none_or(|tag| tag == record.nonce.get_tag())
+                        || record.session.acceptor == denier)
+                {
                     self.reset_peer(session_id, denier, cause);
                 }
                 return self.abandon_recovery(id, DropReason::RecoveryFailed);

@@ -149,6 +149,11 @@ impl<'a> Turn<'a> {
                 peer_id,
                 reason,
             } => self.handle_deny(input, session_id, peer_id, reason),
+            Frame::TaggedDeny {
+                session_id,
+                peer_id,
+                nonce_tag,
+            } => self.handle_tagged_deny(input, session_id, peer_id, nonce_tag),
             Frame::Reseal { backup } => self.handle_reseal(input, backup),
             Frame::AddressProof {
                 claim,

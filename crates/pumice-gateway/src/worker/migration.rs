@@ -149,6 +149,10 @@ impl<'a> Turn<'a> {
             None => snapshot.key_agreement.get_sealing_key_id(),
         };
         let record = contents.and_then(|contents| snapshot.open_backup(&contents).ok());
+        // Only the holder's copy has the device's current address, which decides about an excluded one.
+        let record = record.filter(|record| {
+            echoed_address.is_some() || self.is_source_allowed(&record.session, address)
+        });
         match (record.zip(key_id), echoed_address) {
             (Some((record, key_id)), _) => self.move_session(record, key_id, (claim, tag), address),
             (None, Some(_)) => Err(DropReason::InvalidBackup),
@@ -166,6 +170,16 @@ impl<'a> Turn<'a> {
         }
     }
 
+    /// Whether the `allowed_sources` of the service of `session` include `address`. Its `access` applies
+    /// only to new flows, so the check is that of an inside opener.
+    fn is_source_allowed(&self, session: &Session, address: SocketAddr) -> bool {
+        (self
+            .snapshot
+            .policy
+            .find_service(session.opener_tuple.destination))
+        .is_none_or(|service| service.allows_opener(true, address.ip()))
+    }
+
     /// Sends the holder the backup of `record` at `address`, if `tag` proves `claim`.
     fn move_session(
         &mut self,
@@ -181,8 +195,9 @@ impl<'a> Turn<'a> {
         {
             return Err(DropReason::InvalidAddressProof);
         }
-        let service = policy.find_service(session.opener_tuple.destination);
-        if service.is_some_and(|service| !service.allows_opener(false, address.ip())) {
+        let is_same_ip =
+            matches!(session.opener, Locator::Outside(old) if old.ip() == address.ip());
+        if !is_same_ip && !self.is_source_allowed(session, address) {
             return Err(DropReason::SourceNotAllowed);
         }
         session.opener = Locator::Outside(address);

@@ -341,7 +341,11 @@ impl<E: Process, N: Network> Cluster<E, N> {
 
     fn handle_arrival(&mut self, key: usize) {
         let mut datagram = self.in_flight.remove(key);
-        (self.nats.iter()).for_each(|nat| nat.translate_inbound(self.now, &mut datagram));
+        let mut replies = Vec::new();
+        for nat in &mut self.nats {
+            nat.translate_inbound(self.now, &mut datagram, &mut replies);
+        }
+        replies.into_iter().for_each(|reply| self.send(reply));
         let binding = self.bindings.get(&datagram.destination).copied();
         let Some(id) = binding.filter(|id| self.nodes[id.0].program.is_some()) else {
             return self.network.handle_unbound(self.now, datagram);

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
+use pumice_agent::{Agent, AgentConfig};
 use pumice_check::{Micros, SECOND};
+use pumice_wire::Instant;
 
 use crate::Datagram;
 
@@ -23,7 +25,7 @@ impl NatKind {
     pub const ALL: [Self; 3] = [Self::FullCone, Self::PortRestricted, Self::Symmetric];
 }
 
-/// Translates the datagrams of one private address. A new mapping never gets an old one's port.
+/// Translates the datagrams of one private address. Its new mappings never get an old one's port.
 #[derive(Debug)]
 pub struct Nat {
     /// The source of translated datagrams.
@@ -35,6 +37,8 @@ pub struct Nat {
     /// For each destination, the public port and the time of the last outbound datagram.
     mappings: BTreeMap<SocketAddr, (u16, Micros)>,
     last_port: u16,
+    /// Another device, which receives every datagram that no mapping admits.
+    neighbour: Option<Box<Agent>>,
 }
 
 impl Nat {
@@ -50,7 +54,19 @@ impl Nat {
             private_address,
             mappings: BTreeMap::new(),
             last_port: Self::PORT_BASE,
+            neighbour: None,
         }
+    }
+
+    /// Makes the NAT reuse each port for a device without flows, as soon as and wherever it is free.
+    #[must_use]
+    pub fn with_port_reuse(mut self) -> Self {
+        let config = AgentConfig {
+            socket_identity: u64::MAX,
+            ..AgentConfig::default()
+        };
+        self.neighbour = Some(Agent::new(config, [0; 32], 0, Instant::ZERO).into());
+        self
     }
 
     /// Forgets every mapping, as after a restart.
@@ -74,8 +90,14 @@ impl Nat {
         datagram.source = SocketAddr::new(self.public_ip, port);
     }
 
-    /// Rewrites the destination of `datagram`, if a mapping admits it.
-    pub(super) fn translate_inbound(&self, now: Micros, datagram: &mut Datagram) {
+    /// Rewrites the destination of `datagram`, if a mapping admits it. Otherwise appends the neighbour's
+    /// answers to `replies`.
+    pub(super) fn translate_inbound(
+        &mut self,
+        now: Micros,
+        datagram: &mut Datagram,
+        replies: &mut Vec<Datagram>,
+    ) {
         let is_admitted = self.mappings.iter().any(|(&remote, &(port, time))| {
             datagram.destination == SocketAddr::new(self.public_ip, port)
                 && now - time < self.timeout
@@ -83,6 +105,17 @@ impl Nat {
         });
         if is_admitted {
             datagram.destination = self.private_address;
+        } else if let Some(neighbour) = &mut self.neighbour
+            && datagram.destination.ip() == self.public_ip
+            && datagram.destination.port() > Self::PORT_BASE
+        {
+            let time = Instant::from_micros(now);
+            neighbour.handle_datagram(time, datagram.source, &datagram.bytes, &mut |_| {});
+            neighbour.flush(|transmits| {
+                replies.extend(transmits.map(|transmit| {
+                    Datagram::new(datagram.destination, transmit.destination, transmit.bytes)
+                }));
+            });
         }
     }
 }

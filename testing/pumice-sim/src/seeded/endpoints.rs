@@ -131,6 +131,7 @@ impl Run<'_> {
             .nat_kind
             .filter(|_| id.endpoint.target.role == pumice_check::Role::Device)
         {
+            config.socket_identity = 1;
             // The product's ratio, which leaves a push the time to arrive.
             (config.nat_keepalive_interval, config.assume_nat) =
                 (config.user_timeout * 28 / 120, true);
@@ -143,7 +144,7 @@ impl Run<'_> {
             let address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
             self.cluster
                 .nats
-                .push(Nat::new(kind, address, address.ip()));
+                .push(Nat::new(kind, address, address.ip()).with_port_reuse());
         }
         let mut tcp_config = pumice_tcp::Config::default();
         if let Some(bytes) = tuning.tcp_buffer_bytes {

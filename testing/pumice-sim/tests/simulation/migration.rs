@@ -1,5 +1,8 @@
 //! Devices behind NATs, and devices whose address changes.
 
+mod access;
+mod denials;
+
 use pumice_agent::FlowError;
 use pumice_gateway::Secret;
 use pumice_sim::{
