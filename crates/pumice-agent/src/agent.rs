@@ -126,7 +126,7 @@ pub struct Agent {
     statistics: Statistics,
 
     pub(crate) flows: FlowTable,
-    plain: PlainTable,
+    pub(crate) plain: PlainTable,
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
@@ -274,8 +274,8 @@ impl Agent {
     }
 
     /// A random initial sequence number, which a copy of this process does not repeat.
-    pub fn draw_initial_sequence(&mut self) -> u32 {
-        self.rng.random::<u32>() ^ self.random_mask as u32
+    pub fn draw_initial_sequence(&mut self, now: Instant) -> u32 {
+        compute_initial_sequence(now, self.rng.random::<u32>() ^ self.random_mask as u32)
     }
 
     /// The settings in force.
@@ -351,4 +351,10 @@ impl Agent {
         self.host_timers
             .schedule(&mut host.timer, host_index, deadline);
     }
+}
+
+/// Adds the clock to `random_value`, as RFC 6528 does. A restored snapshot of the process repeats
+/// its random values, and with an equal sequence number it would accept the replay of a connection.
+pub(crate) fn compute_initial_sequence(now: Instant, random_value: u32) -> u32 {
+    random_value.wrapping_add(now.as_micros() as u32)
 }

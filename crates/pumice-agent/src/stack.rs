@@ -219,6 +219,13 @@ impl Stack {
         self.agent.stop_listening(now, address);
     }
 
+    /// Mixes `value` into later nonces and sequence numbers. Call it before each
+    /// [`connect`](Self::connect), with a value that a restored snapshot of the process does not repeat.
+    pub fn add_entropy(&mut self, value: u64) {
+        self.agent.random_mask ^= value;
+        self.sockets.sequence_mask = self.agent.random_mask as u32;
+    }
+
     /// See [`Agent::set_seeds`].
     pub fn set_seeds(&mut self, now: Instant, seeds: &[SocketAddr]) {
         self.agent.set_seeds(now, seeds);

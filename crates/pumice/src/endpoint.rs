@@ -118,6 +118,11 @@ impl Endpoint {
         result.err().unwrap_or(ErrorKind::NotConnected.into())
     }
 
+    /// Fails if the endpoint is closed, fenced or revoked.
+    pub(crate) fn check_open(&self) -> io::Result<()> {
+        self.shared.state.lock().check_open()
+    }
+
     /// Opens a connection to a service address or, from an inside endpoint, to an outside server.
     /// Without an answer it fails after `user_timeout`. Dropping the future cancels it.
     pub async fn connect(&self, destination: SocketAddr) -> io::Result<Stream> {
@@ -168,14 +173,10 @@ impl Endpoint {
             return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
         }
         let mut state = self.shared.state.lock();
-        let is_free = |port: &u16| {
-            state
-                .listeners
-                .iter()
-                .all(|(_, slot)| slot.address.port != *port)
-        };
+        let is_usable =
+            |port: &u16| (state.port_services.get(port)).is_none_or(|own| *own == Some(service));
         let port = (FIRST_SERVICE_PORT..=u16::MAX)
-            .find(is_free)
+            .find(is_usable)
             .ok_or(ErrorKind::AddrInUse)?;
         let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
         Listener::register(&self.shared, &mut state, address, Some(service), weight)
@@ -206,8 +207,8 @@ impl Endpoint {
     /// Stops all listeners, waits up to `timeout` for the connections to finish closing, resets
     /// the rest, and says goodbye to the gateways.
     ///
-    /// Fails if written data was lost where no call on its stream could report it: by this timeout,
-    /// or at any time after the stream was dropped.
+    /// Fails if written data was lost by this timeout, or by a failure that no call on its stream has
+    /// returned. Data that the program has discarded by resetting its stream does not count.
     pub async fn close(&self, timeout: Duration) -> io::Result<()> {
         {
             let mut state = self.shared.state.lock();

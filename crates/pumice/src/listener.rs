@@ -38,6 +38,11 @@ impl Listener {
         weight: u16,
     ) -> io::Result<Self> {
         state.check_open()?;
+        let port = address.port();
+        if *state.port_services.entry(port).or_insert(service) != service {
+            let cause = format!("the inner port {port} belongs to a service of this endpoint");
+            return Err(io::Error::new(io::ErrorKind::AddrInUse, cause));
+        }
         let listener = pumice_agent::Listener {
             address: address.into(),
             service,

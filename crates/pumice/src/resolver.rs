@@ -56,6 +56,11 @@ async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     }
     let socket = TcpStream::from_std(socket.into())?;
     socket.writable().await?;
+    // With no listener, the kernel may choose the server's port as the source, and the socket then
+    // connects to itself.
+    if socket.peer_addr().ok() == Some(socket.local_addr()?) {
+        return Err(io::Error::from_raw_os_error(libc::ECONNREFUSED));
+    }
     // Tokio's `connect` reads `SO_ERROR`, which loses the data of a server that has already sent a
     // message and reset. A peek reports the error only if no data precedes it.
     match SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]) {

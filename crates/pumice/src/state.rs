@@ -3,7 +3,7 @@
 //! One mutex guards the stack and every waker. A handle that finds nothing to do stores its waker
 //! before it unlocks, and events are dispatched only under the lock, so no wake-up is lost.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pumice_agent::{Event, EventKind, FlowError, FlowId, Stack};
 use pumice_io::read_clock;
-use pumice_wire::{InnerAddress, Instant, Origin};
+use pumice_wire::{InnerAddress, Instant, Origin, ServiceId};
 use slab::Slab;
 
 use crate::error::convert_flow_error;
@@ -23,6 +23,9 @@ pub(crate) struct State {
     /// A flow's token is its index here.
     pub flows: Slab<FlowSlot>,
     pub listeners: Slab<ListenerSlot>,
+    /// The service of each port that has had a listener. It never changes, since a handshake may
+    /// outlive its listener and is matched to a later one by its port.
+    pub port_services: BTreeMap<u16, Option<ServiceId>>,
     /// Present while the driver sleeps.
     pub driver_waker: Option<Waker>,
     /// When a close that has begun resets the remaining flows.
@@ -76,6 +79,7 @@ impl State {
             stack,
             flows: Slab::new(),
             listeners: Slab::new(),
+            port_services: BTreeMap::new(),
             driver_waker: None,
             close_deadline: None,
             stop_cause: None,

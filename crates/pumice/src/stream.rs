@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use pumice_agent::{FlowError, FlowId};
 use pumice_io::read_clock;
 use pumice_wire::Origin;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use tokio::task::AbortHandle;
 
 pub use self::halves::{OwnedReadHalf, OwnedWriteHalf, ReadHalf, ReuniteError, WriteHalf};
@@ -27,7 +29,8 @@ use crate::state::{AcceptedFlow, FlowPhase, FlowSlot, SharedState, State};
 ///
 /// `shutdown` closes the sending direction only. As with kernel TCP, neither it nor `flush` waits
 /// for the peer; [`wait_closed`](Self::wait_closed) does. Dropping the stream delivers the written
-/// data, and then a FIN, or a reset if received data is unread. There is no Nagle delay.
+/// data, and then a FIN, or a reset if received data is unread. A panic resets it, and so does a runtime
+/// that shuts down before the stream's `shutdown`. There is no Nagle delay.
 pub struct Stream {
     shared: Arc<SharedState>,
     index: usize,
@@ -44,9 +47,12 @@ impl Stream {
         source: SocketAddr,
         destination: SocketAddr,
     ) -> io::Result<Self> {
+        // The clock covers a restored VM whose kernel has not been reseeded.
+        let entropy = OsRng.try_next_u64().unwrap_or(0) ^ read_clock().as_micros();
         let (index, info) = {
             let mut state = shared.state.lock();
             state.check_open()?;
+            state.stack.add_entropy(entropy);
             let id = (state.stack)
                 .connect(read_clock(), source.into(), destination.into(), 0)
                 .map_err(convert_connect_error)?;
@@ -140,7 +146,8 @@ impl Stream {
     }
 
     /// Whether dropping the stream resets it, so that a cancelled task cannot leave the peer with
-    /// a truncated stream that looks complete.
+    /// a truncated stream that looks complete. Dropping an [`OwnedWriteHalf`] before its shutdown
+    /// then resets it too.
     pub fn set_reset_on_drop(&mut self, is_reset_on_drop: bool) {
         self.is_reset_on_drop = is_reset_on_drop;
     }
@@ -156,7 +163,13 @@ impl Stream {
     }
 
     pub(crate) fn poll_closed(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.shared.state.lock().flows[self.index].poll_phase(context, FlowPhase::Closed)
+        let state = &mut *self.shared.state.lock();
+        let slot = &mut state.flows[self.index];
+        let result = slot.poll_phase(context, FlowPhase::Closed);
+        if let Poll::Ready(Err(_)) = result {
+            state.stack.mark_failure_reported(slot.id);
+        }
+        result
     }
 
     /// The written bytes that the peer has not acknowledged, or 0 once the stream has failed.
@@ -172,6 +185,20 @@ impl Stream {
     pub(crate) fn has_received_fin(&self) -> bool {
         let state = self.shared.state.lock();
         state.stack.has_received_fin(state.flows[self.index].id)
+    }
+
+    /// Whether a sent segment has had no answer yet, as during an outage.
+    pub(crate) fn is_awaiting_answer(&self) -> bool {
+        let state = self.shared.state.lock();
+        state.stack.is_awaiting_answer(state.flows[self.index].id)
+    }
+
+    /// Whether the SYN of this incomplete handshake may have a forged source.
+    pub(crate) fn is_handshake_unvalidated(&self) -> bool {
+        let state = self.shared.state.lock();
+        state
+            .stack
+            .is_handshake_unvalidated(state.flows[self.index].id)
     }
 
     /// Completes the handshake of a stream from a listener that defers it.
@@ -197,6 +224,15 @@ impl Stream {
         .await
     }
 
+    /// Whether a drop would otherwise give the peer a FIN after data that may be incomplete.
+    fn is_drop_truncating(&self) -> bool {
+        let is_shut_down = {
+            let state = self.shared.state.lock();
+            state.stack.is_shut_down(state.flows[self.index].id)
+        };
+        !is_shut_down && (self.is_reset_on_drop || is_runtime_shutting_down())
+    }
+
     /// Resets the connection while a half still refers to the stream.
     fn abort(&self) {
         let mut wakers = Vec::new();
@@ -209,6 +245,17 @@ impl Stream {
         }
         wakers.into_iter().for_each(Waker::wake);
     }
+}
+
+/// Whether the current runtime is dropping its tasks. Tokio has no query for this, but such a runtime
+/// cancels a new task before `spawn` returns.
+fn is_runtime_shutting_down() -> bool {
+    tokio::runtime::Handle::try_current().is_ok_and(|runtime| {
+        let task = runtime.spawn(std::future::pending::<()>());
+        let is_cancelled = task.is_finished();
+        task.abort();
+        is_cancelled
+    })
 }
 
 async fn send_keepalives(state: Arc<Mutex<State>>, index: usize, id: FlowId, interval: Duration) {
@@ -233,9 +280,11 @@ async fn send_keepalives(state: Arc<Mutex<State>>, index: usize, id: FlowId, int
 impl Drop for Stream {
     fn drop(&mut self) {
         self.keepalive_task.take().inspect(AbortHandle::abort);
+        let is_reset =
+            self.is_reset_on_drop || std::thread::panicking() || self.is_drop_truncating();
         let mut state = self.shared.state.lock();
         let slot = state.flows.remove(self.index);
-        if self.is_reset_on_drop || std::thread::panicking() {
+        if is_reset {
             state.stack.abort(read_clock(), slot.id);
         } else {
             state.stack.close(read_clock(), slot.id);

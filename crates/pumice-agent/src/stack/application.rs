@@ -5,6 +5,7 @@ use pumice_wire::{InnerAddress, Instant, Tuple};
 
 use super::Stack;
 use super::sockets::Socket;
+use crate::flow::Phase;
 use crate::{ConnectError, Ending, FlowError, FlowId};
 
 impl Stack {
@@ -24,7 +25,8 @@ impl Stack {
             },
             token,
         )?;
-        self.sockets.insert(id, source.ip.is_ipv6(), None, None);
+        self.sockets
+            .insert(now, id, source.ip.is_ipv6(), None, None);
         Ok(id)
     }
 
@@ -37,7 +39,7 @@ impl Stack {
     ) -> Result<FlowId, ConnectError> {
         let id = self.agent.open_device_flow(now, tuple, token)?;
         self.sockets
-            .insert(id, tuple.source.ip.is_ipv6(), None, None);
+            .insert(now, id, tuple.source.ip.is_ipv6(), None, None);
         Ok(id)
     }
 
@@ -123,6 +125,11 @@ impl Stack {
         (self.sockets.get(id)).is_some_and(|socket| socket.connection.has_received_fin())
     }
 
+    /// Whether [`shutdown`](Self::shutdown) has ended the sending direction.
+    pub fn is_shut_down(&self, id: FlowId) -> bool {
+        (self.sockets.get(id)).is_some_and(|socket| socket.connection.is_shut_down())
+    }
+
     /// Ends the sending direction after the written data. Reading continues.
     pub fn shutdown(&mut self, id: FlowId) {
         if let Ok((socket, _)) = self.get_socket(id) {
@@ -175,9 +182,13 @@ impl Stack {
         {
             (self.agent).send_segment(now, id, &segment.header, segment.payload);
         }
+        let has_earlier_loss = connection.take_delivery_failure();
         connection.abort();
+        // The application has chosen to discard this data.
+        connection.take_delivery_failure();
         connection.consume(config, usize::MAX);
         socket.is_released = true;
+        self.sockets.undelivered_count += usize::from(has_earlier_loss);
         self.agent.end_flow(now, id, Ending::Aborted);
     }
 
@@ -192,6 +203,16 @@ impl Stack {
     /// Whether the flow waits for [`admit`](Self::admit).
     pub fn is_deferred(&self, id: FlowId) -> bool {
         self.sockets.deferred_syns.contains_key(&id)
+    }
+
+    /// Whether the flow awaits the final ACK of an opener that has not proved its address.
+    pub fn is_handshake_unvalidated(&self, id: FlowId) -> bool {
+        match self.agent.flows.get_by_id(id).map(|flow| &flow.phase) {
+            Some(Phase::Accepting { is_validated, .. }) => {
+                !is_validated || self.agent.plain.get(id.index).is_some()
+            }
+            _ => false,
+        }
     }
 
     /// Answers the SYN of a deferred flow. `Connected` or `Failed` follows.
@@ -210,10 +231,20 @@ impl Stack {
         }
     }
 
-    /// The flows that have failed with unacknowledged data after [`close`](Self::close) or by
-    /// [`leave`](Self::leave), as of the last flush.
+    /// Records that a call has returned the flow's failure to the application.
+    pub fn mark_failure_reported(&mut self, id: FlowId) {
+        // The caller of `leave` learns of the data that it discards, whoever else does.
+        if let Some(socket) = self.sockets.get_mut(id)
+            && socket.error != Some(FlowError::Aborted)
+        {
+            socket.connection.take_delivery_failure();
+        }
+    }
+
+    /// The flows that have failed with unacknowledged data, other than by [`abort`](Self::abort),
+    /// and without [`mark_failure_reported`](Self::mark_failure_reported). It visits every flow.
     pub fn get_undelivered_count(&self) -> usize {
-        self.sockets.undelivered_count
+        self.sockets.count_undelivered()
     }
 
     /// Drops the flow with its tuple and backup, and sends nothing.

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::EventKind;
 use super::buffer_budget::BufferBudget;
+use crate::agent::compute_initial_sequence;
 use crate::flow::Flow;
 use crate::timer_queue::{Timer, TimerQueue};
 use crate::{Agent, AgentConfig, Delivery, Ending, FlowError, FlowId};
@@ -90,7 +91,7 @@ pub(super) struct Sockets {
     pub deferred_ports: Vec<u16>,
     /// The SYNs that have no answer until the application admits or aborts their flows.
     pub deferred_syns: hashbrown::HashMap<FlowId, SegmentHeader>,
-    /// See [`Stack::get_undelivered_count`](super::Stack::get_undelivered_count).
+    /// The losses of written data that no socket's `has_delivery_failure` shows any more.
     pub undelivered_count: usize,
     pub is_throttled: bool,
 }
@@ -140,17 +141,21 @@ impl Sockets {
     /// Creates the connection of a new flow: a passive one for `syn`, else an active one.
     pub fn insert(
         &mut self,
+        now: Instant,
         id: FlowId,
         is_ipv6: bool,
         syn: Option<&SegmentHeader>,
         origin: Option<&Origin>,
     ) {
         let config = &self.configs[usize::from(is_ipv6)];
-        let initial_sequence = SequenceNumber(self.rng.random::<u32>() ^ self.sequence_mask);
+        let random_value = self.rng.random::<u32>() ^ self.sequence_mask;
         let socket = Socket {
             connection: match syn {
-                Some(syn) => Connection::accept(config, initial_sequence, syn),
-                None => Connection::connect(config, initial_sequence),
+                Some(syn) => {
+                    let sequence = compute_initial_sequence(now, random_value);
+                    Connection::accept(config, SequenceNumber(sequence), syn)
+                }
+                None => Connection::connect(config, SequenceNumber(random_value)),
             },
             timer: Timer::STOPPED,
             serial: id.serial,
@@ -175,12 +180,21 @@ impl Sockets {
 
     pub fn remove(&mut self, id: FlowId) {
         if let Some(socket) = self.get(id) {
+            let has_delivery_failure = socket.connection.has_delivery_failure();
             self.budget
                 .update_charge(&mut { socket.buffer_charge }, None);
+            self.undelivered_count += usize::from(has_delivery_failure);
             self.sockets[id.get_index()] = None;
             self.origins.remove(&id);
             self.deferred_syns.remove(&id);
         }
+    }
+
+    /// See [`Stack::get_undelivered_count`](super::Stack::get_undelivered_count).
+    pub fn count_undelivered(&self) -> usize {
+        let sockets = self.sockets.iter().flatten();
+        let failed = sockets.filter(|socket| socket.connection.has_delivery_failure());
+        self.undelivered_count + failed.count()
     }
 
     /// The closed flows that wait only for the peer's FIN.
@@ -240,7 +254,7 @@ impl Sockets {
         let id = delivery.flow;
         if delivery.is_new {
             let is_ipv6 = delivery.tuple.source.ip.is_ipv6();
-            self.insert(id, is_ipv6, Some(delivery.header), delivery.origin);
+            self.insert(now, id, is_ipv6, Some(delivery.header), delivery.origin);
             if self
                 .deferred_ports
                 .contains(&delivery.tuple.destination.port)
@@ -405,11 +419,6 @@ impl Sockets {
                 && self.deferred_syns.contains_key(&id)
             {
                 continue;
-            }
-            if socket.connection.take_delivery_failure() {
-                let is_unreported =
-                    socket.connection.is_orphan() || socket.error == Some(FlowError::Aborted);
-                self.undelivered_count += usize::from(is_unreported);
             }
             socket.connection.set_throttled(self.is_throttled);
             while let Some(segment) = socket.connection.poll_segment(config, now) {

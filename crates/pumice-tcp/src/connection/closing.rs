@@ -107,9 +107,14 @@ impl Connection {
         self.release_empty_receiver();
     }
 
+    /// Whether a reset has discarded written data since [`Self::take_delivery_failure`].
+    pub fn has_delivery_failure(&self) -> bool {
+        self.flags.contains(Flags::OUTPUT_DISCARDED)
+    }
+
     /// Whether a reset has discarded written data since the last call.
     pub fn take_delivery_failure(&mut self) -> bool {
-        let has_failed = self.flags.contains(Flags::OUTPUT_DISCARDED);
+        let has_failed = self.has_delivery_failure();
         self.flags.remove(Flags::OUTPUT_DISCARDED);
         has_failed
     }
@@ -117,6 +122,11 @@ impl Connection {
     /// Whether the peer's FIN and all data before it have arrived.
     pub fn has_received_fin(&self) -> bool {
         self.flags.contains(Flags::FIN_RECEIVED)
+    }
+
+    /// Whether a FIN follows the written data.
+    pub fn is_shut_down(&self) -> bool {
+        self.flags.contains(Flags::SHUT_DOWN)
     }
 
     /// Whether [`Self::close`] was called.

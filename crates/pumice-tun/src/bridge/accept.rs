@@ -180,7 +180,7 @@ impl Bridge {
             (Stage::Offered, TcpFlags::SYN) => {
                 // With a SYN cookie, a replayed SYN would get the same sequence number again, and
                 // the replayed segments of an ended flow would then be accepted.
-                let sequence = self.agent.draw_initial_sequence();
+                let sequence = self.agent.draw_initial_sequence(now);
                 handshake.syn_ack = SynFields {
                     sequence,
                     ..SynFields::from_header(header)

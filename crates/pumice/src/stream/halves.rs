@@ -22,7 +22,8 @@ pub struct WriteHalf<'a>(&'a Stream);
 /// The reading half from [`Stream::into_split`].
 pub type OwnedReadHalf = ReadHalf<Arc<Stream>>;
 
-/// The writing half from [`Stream::into_split`]. Dropping it shuts down the sending direction.
+/// The writing half from [`Stream::into_split`]. Dropping it shuts down the sending direction,
+/// or resets the connection after [`Stream::set_reset_on_drop`].
 #[derive(Debug)]
 pub struct OwnedWriteHalf {
     stream: Arc<Stream>,
@@ -43,7 +44,7 @@ impl Stream {
     /// Separates the two directions, for use in different tasks.
     pub fn into_split(self) -> (OwnedReadHalf, OwnedWriteHalf) {
         let writer = OwnedWriteHalf {
-            is_shutdown_on_drop: !self.is_reset_on_drop,
+            is_shutdown_on_drop: true,
             stream: Arc::new(self),
         };
         (ReadHalf(writer.stream.clone()), writer)
@@ -82,10 +83,11 @@ impl OwnedWriteHalf {
 
 impl Drop for OwnedWriteHalf {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        let is_truncating = self.is_shutdown_on_drop && self.stream.is_drop_truncating();
+        if is_truncating || std::thread::panicking() {
             self.stream.abort();
         } else if self.is_shutdown_on_drop {
-            let _ = self.stream.send_fin();
+            self.stream.queue_fin();
         }
     }
 }

@@ -43,7 +43,10 @@ impl Stream {
     /// Reads without waiting, or fails with [`ErrorKind::WouldBlock`].
     pub fn try_read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut buffer = ReadBuf::new(buffer);
-        poll_once(|context| {
+        let waker = self.shared.state.lock().flows[self.index]
+            .read_waker
+            .clone();
+        poll_once(waker, |context| {
             self.poll_consume(context, |_, bytes| copy_prefix(bytes, &mut buffer))
         })?;
         Ok(buffer.filled().len())
@@ -51,7 +54,12 @@ impl Stream {
 
     /// Writes without waiting, or fails with [`ErrorKind::WouldBlock`].
     pub fn try_write(&mut self, data: &[u8]) -> io::Result<usize> {
-        poll_once(|context| self.poll_send(context, &[IoSlice::new(data)]))
+        let waker = self.shared.state.lock().flows[self.index]
+            .write_waker
+            .clone();
+        poll_once(waker, |context| {
+            self.poll_send(context, &[IoSlice::new(data)])
+        })
     }
 
     pub(super) fn poll_copy(
@@ -98,6 +106,7 @@ impl Stream {
             }
             (_, FlowPhase::Failed(error)) | (Err(error), _) => {
                 slot.is_failure_reported = true;
+                state.stack.mark_failure_reported(slot.id);
                 Poll::Ready(Err(convert_flow_error(error)))
             }
             (Ok(None), _) => {
@@ -151,11 +160,19 @@ impl Stream {
         let state = &mut *self.shared.state.lock();
         let slot = &state.flows[self.index];
         if let FlowPhase::Failed(error) = slot.phase {
+            state.stack.mark_failure_reported(slot.id);
             return Err(io::Error::new(ErrorKind::NotConnected, error));
         }
         state.stack.shutdown(slot.id);
         state.wake_driver();
         Ok(())
+    }
+
+    /// Like [`send_fin`](Self::send_fin), for a caller that cannot report a failure.
+    pub(super) fn queue_fin(&self) {
+        let state = &mut *self.shared.state.lock();
+        state.stack.shutdown(state.flows[self.index].id);
+        state.wake_driver();
     }
 
     /// As on Linux, a failure that was already reported, or a reset after the peer's FIN, is `EPIPE`.
@@ -164,6 +181,7 @@ impl Stream {
         let FlowPhase::Failed(cause) = slot.phase else {
             return Ok(());
         };
+        state.stack.mark_failure_reported(slot.id);
         let error = convert_flow_error(cause);
         let follows_fin =
             error.kind() == ErrorKind::ConnectionReset && state.stack.has_received_fin(slot.id);
@@ -180,8 +198,13 @@ fn copy_prefix(bytes: &[u8], buffer: &mut ReadBuf<'_>) -> usize {
     length
 }
 
-fn poll_once<T>(poll: impl FnOnce(&mut Context<'_>) -> Poll<io::Result<T>>) -> io::Result<T> {
-    match poll(&mut Context::from_waker(Waker::noop())) {
+/// Polls with `stored_waker`, since a pending `poll` replaces that with its own.
+fn poll_once<T>(
+    stored_waker: Option<Waker>,
+    poll: impl FnOnce(&mut Context<'_>) -> Poll<io::Result<T>>,
+) -> io::Result<T> {
+    let waker = stored_waker.as_ref().unwrap_or(Waker::noop());
+    match poll(&mut Context::from_waker(waker)) {
         Poll::Ready(result) => result,
         Poll::Pending => Err(ErrorKind::WouldBlock.into()),
     }

@@ -352,6 +352,56 @@ fn restored_snapshot_accepts_no_replay_of_its_originals_flow() {
 }
 
 #[test]
+fn snapshot_that_is_restored_within_its_lease_accepts_no_replay() {
+    let (mut cluster, _, original, device) = create_cluster(5 * SECOND);
+    let (image, start_index) = (take_snapshot(5 * SECOND), cluster.network.sent.len());
+    let flow = cluster.connect(device, SERVICE);
+    exchange_all(&mut cluster, &[flow]);
+    let address = cluster.get_address(original);
+    let mut capture = cluster.network.sent[start_index..].to_vec();
+    capture.retain(|(_, datagram)| datagram.destination == address);
+    cluster.kill(original);
+    let restored = image.resume(&mut cluster, address);
+    cluster.run_for(SECOND / 10);
+    let start_time = capture[0].0;
+    for (time, datagram) in capture {
+        cluster.inject(time - start_time, datagram);
+    }
+    cluster.run_for(SECOND / 10);
+    let endpoint = cluster.get_endpoint(restored).unwrap();
+    let handshake_count = endpoint.stack.get_status().handshake_count;
+    assert_eq!((endpoint.flows.len(), handshake_count), (0, 1));
+}
+
+#[test]
+fn restored_opener_with_new_entropy_accepts_no_replay_of_its_originals_answers() {
+    for (entropy, is_replay_accepted) in [(0, true), (0x1234_5678_9abc, false)] {
+        let (mut replica, _, _, device) = create_cluster(5 * SECOND);
+        let image = VmImage::suspend(&mut replica, device);
+        let (mut cluster, gateways, _, original) = create_cluster(5 * SECOND);
+        let start_index = cluster.network.sent.len();
+        let flow = cluster.connect(original, SERVICE);
+        exchange_all(&mut cluster, &[flow]);
+        let address = cluster.get_address(original);
+        let mut capture = cluster.network.sent[start_index..].to_vec();
+        capture.retain(|(_, datagram)| datagram.destination == address);
+        for process in gateways.into_iter().chain([original]) {
+            cluster.kill(process);
+        }
+        let restored = image.resume(&mut cluster, address);
+        cluster.update_stack(restored, |stack, _| stack.add_entropy(entropy));
+        let opener = cluster.start_connect(restored, 0, SERVICE);
+        let start_time = capture[0].0;
+        for (time, datagram) in capture {
+            cluster.inject(time - start_time + 1000, datagram);
+        }
+        cluster.run_for(SECOND);
+        let is_established = cluster.get_flow(opener).session_id.is_some();
+        assert_eq!(is_established, is_replay_accepted);
+    }
+}
+
+#[test]
 fn gateway_that_cannot_reach_a_moved_endpoint_relays_its_segments() {
     let mut cluster = TestCluster::new();
     let [near, far] = cluster.add_gateways();

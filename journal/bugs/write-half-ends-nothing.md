@@ -1,0 +1,12 @@
+# A dropped write half sent nothing, and `try_read` lost a wake-up
+
+**Found by** an independent model tester, by reading. Both tests below then hung.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| After `set_reset_on_drop(true)`, dropping the write half left both ends waiting. | The half skipped its FIN, and left the reset to the drop of the read half. | It resets the connection, unless it was shut down or `forget` was called. | `write_half_with_reset_on_drop_resets_unless_it_was_shut_down` |
+| A task that had polled a stream was never woken after a `try_read` or `try_write`. | They polled with a no-op waker, which replaced the stored one. | They poll with the stored waker. | `try_read_and_try_write_keep_a_stored_waker` |
+
+A FIN from the write half would match tokio, but a cancelled writer would then look complete, which the option exists to prevent.
+
+**Cost.** `try_read` and `try_write` take the endpoint's lock twice.
