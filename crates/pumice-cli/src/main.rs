@@ -8,9 +8,10 @@ mod table;
 use std::process::ExitCode;
 
 use clap::Parser;
-use pumice::{FlowError, get_flow_error};
+use pumice::{FlowError, StartError, get_flow_error};
 use pumice_config::ConfigError;
 use pumice_tun::TunError;
+use pumice_wire::EnrollmentError;
 
 use crate::logging::{LogFormat, finish_logging, init_logging};
 
@@ -75,7 +76,15 @@ fn is_credential_lost(error: &anyhow::Error) -> bool {
     matches!(flow_error, Some(FlowError::Fenced | FlowError::Revoked))
         || matches!(
             error.downcast_ref(),
-            Some(TunError::Fenced | TunError::Revoked)
+            Some(
+                TunError::Fenced
+                    | TunError::Revoked
+                    | TunError::Start(StartError::Enrollment(EnrollmentError::Revoked))
+            )
+        )
+        || matches!(
+            error.downcast_ref(),
+            Some(StartError::Enrollment(EnrollmentError::Revoked))
         )
 }
 

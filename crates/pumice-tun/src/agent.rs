@@ -52,12 +52,13 @@ impl TunAgent {
         let (state_file, old_device) = setup::claim_instance(instance).await?;
         check_conflicts(&addresses, &config.routes, old_device.as_ref())?;
         let saved = setup::read_current_identity(&state_file)?;
+        let saved_gateways = state_file.read_cluster().unwrap_or_default().gateways;
         let Underlay {
             socket,
             agent_config,
             resolver,
             credential_watcher,
-        } = setup::open_underlay(&config.endpoint, saved).await?;
+        } = setup::open_underlay(&config.endpoint, saved, &saved_gateways).await?;
         config.validate_settings(&agent_config, &addresses)?;
         let underlay = socket.local_address();
         if let Some(mut table) = socket.lock_source_table()
@@ -339,6 +340,8 @@ impl TunAgent {
 }
 
 async fn follow_credential(mut watcher: CredentialWatcher, path: Arc<DataPath>) {
+    let source = path.clone();
+    watcher.set_gateway_source(move || source.bridge.lock().agent.iter_gateways().collect());
     loop {
         let credential = watcher.wait_for_change().await;
         path.update_bridge(&mut Output::default(), |bridge, now, _| {

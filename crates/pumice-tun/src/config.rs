@@ -8,6 +8,7 @@ use ipnet::IpNet;
 use pumice_agent::AgentConfig;
 
 use super::TunError;
+use super::state_file::StateFile;
 use pumice::EndpointConfig;
 use pumice::offer::OfferSource;
 use pumice::underlay::{CREDENTIAL_TIMEOUT, DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6};
@@ -80,7 +81,9 @@ impl TunConfig {
     /// The addresses of the device. An outside endpoint gets a default one for each IP version of
     /// `routes` that it has none for.
     pub fn get_inner_addresses(&self) -> Result<Vec<IpAddr>, TunError> {
-        if let Some(credential) = self.endpoint.load_credential(CREDENTIAL_TIMEOUT)? {
+        let saved_gateways = StateFile::read_gateways(&self.instance.get_state_path());
+        let endpoint = self.endpoint.with_gateways(&saved_gateways);
+        if let Some(credential) = endpoint.load_credential(CREDENTIAL_TIMEOUT)? {
             return Ok(credential.claims.iter_addresses().collect());
         }
         let mut addresses = self.endpoint.inner_addresses.clone();

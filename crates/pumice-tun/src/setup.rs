@@ -48,6 +48,7 @@ pub(super) fn read_current_identity(
 pub(super) async fn open_underlay(
     config: &EndpointConfig,
     saved: Option<IdentityRecord>,
+    saved_gateways: &[SocketAddr],
 ) -> Result<Underlay, StartError> {
     let bind = (saved.map(|saved| saved.underlay_address)).filter(|address| {
         config
@@ -61,14 +62,14 @@ pub(super) async fn open_underlay(
         };
         let deadline = read_clock() + PREDECESSOR_TIMEOUT;
         while read_clock() < deadline {
-            match Underlay::open(&saved_config).await {
+            match Underlay::open_with_gateways(&saved_config, saved_gateways).await {
                 Err(StartError::Bind { .. }) => tokio::time::sleep(PREDECESSOR_TIMEOUT / 10).await,
                 result => return result,
             }
         }
         tracing::warn!(%address, "cannot bind the saved UDP address; using another port");
     }
-    Underlay::open(config).await
+    Underlay::open_with_gateways(config, saved_gateways).await
 }
 
 /// The address under which the agent knows the listener on `port`.

@@ -67,6 +67,16 @@ impl StateFile {
         })
     }
 
+    /// The gateways in the file at `path`, or none if it is unreadable. A predecessor may hold its lock.
+    pub fn read_gateways(path: &Path) -> Vec<std::net::SocketAddr> {
+        let mut bytes = [0; SLOT_LENGTH];
+        let read = |file: File| file.read_exact_at(&mut bytes, get_offset(CLUSTER_SLOT));
+        let cluster = (File::open(path).and_then(read).ok()).and_then(|()| decode_slot(&mut bytes));
+        cluster.map_or(Vec::new(), |cluster: ClusterRecord| {
+            cluster.gateways.to_vec()
+        })
+    }
+
     pub fn read_identity(&self) -> Option<IdentityRecord> {
         self.read_record(IDENTITY_SLOT)
     }

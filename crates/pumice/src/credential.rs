@@ -33,6 +33,15 @@ impl EndpointConfig {
         self.credential.as_deref().map(load_file).transpose()
     }
 
+    /// Returns a copy that also asks `known_gateways` for a credential, since the configured
+    /// gateways may all have been replaced.
+    #[must_use]
+    pub fn with_gateways(&self, known_gateways: &[SocketAddr]) -> Self {
+        let mut config = self.clone();
+        (config.gateways).extend(known_gateways.iter().copied().map(Into::into));
+        config
+    }
+
     fn enroll_host(
         &self,
         group: &GroupCredential,
@@ -76,6 +85,8 @@ impl EndpointConfig {
             let names = self.gateways.iter().map(ToString::to_string);
             let mut gateways =
                 Vec::from_iter(names.flat_map(|name| name.to_socket_addrs()).flatten());
+            gateways.sort_unstable();
+            gateways.dedup();
             gateways.shuffle(&mut rand::rng());
             let answer = (gateways.into_iter())
                 .take_while(|_| Instant::now() < deadline)
@@ -134,22 +145,37 @@ pub struct CredentialWatcher {
     credential: Option<Credential>,
     /// The contents of the file that were handled last.
     known_file: Option<CredentialKind>,
+    list_gateways: Box<dyn Fn() -> Vec<SocketAddr> + Send + Sync>,
 }
 
 impl CredentialWatcher {
-    /// Loads the credential of `config`, if it has one.
-    pub(crate) async fn start(config: &EndpointConfig) -> Result<Self, StartError> {
+    /// Loads the credential of `config`, if it has one. A group's host also asks `known_gateways`.
+    pub(crate) async fn start(
+        config: &EndpointConfig,
+        known_gateways: &[SocketAddr],
+    ) -> Result<Self, StartError> {
         let known_file = read_file(config);
         let load = |config: &EndpointConfig| config.load_credential(CREDENTIAL_TIMEOUT);
         let credential = match known_file {
-            Some(CredentialKind::Group(_)) => call_blocking(config, load).await,
+            Some(CredentialKind::Group(_)) => {
+                call_blocking(config.with_gateways(known_gateways), load).await
+            }
             _ => load(config),
         };
         Ok(Self {
             config: config.clone(),
             credential: credential?,
             known_file,
+            list_gateways: Box::new(Vec::new),
         })
+    }
+
+    /// Sets the source of the endpoint's current gateways, which are asked beside the configured ones.
+    pub fn set_gateway_source(
+        &mut self,
+        list_gateways: impl Fn() -> Vec<SocketAddr> + Send + Sync + 'static,
+    ) {
+        self.list_gateways = Box::new(list_gateways);
     }
 
     pub(crate) fn get_credential(&self) -> Option<Credential> {
@@ -170,7 +196,8 @@ impl CredentialWatcher {
                 continue;
             };
             let new_file = file.clone();
-            let result = call_blocking(&self.config, move |config| match new_file {
+            let config = self.config.with_gateways(&(self.list_gateways)());
+            let result = call_blocking(config, move |config| match new_file {
                 CredentialKind::Endpoint(own) => config.verify_credential(&own).map(|()| own),
                 CredentialKind::Group(group) => config.enroll_host(&group, CREDENTIAL_TIMEOUT),
             });
@@ -202,15 +229,14 @@ fn read_file(config: &EndpointConfig) -> Option<CredentialKind> {
     )
 }
 
+/// Runs `function` on a thread of its own. A runtime's shutdown would wait for `spawn_blocking`.
 async fn call_blocking<T: Send + 'static>(
-    config: &EndpointConfig,
+    config: EndpointConfig,
     function: impl FnOnce(&EndpointConfig) -> T + Send + 'static,
 ) -> T {
-    let config = config.clone();
-    match tokio::task::spawn_blocking(move || function(&config)).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and drops this task too.
-        Err(_) => std::future::pending().await,
-    }
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || drop(sender.send(function(&config))));
+    receiver
+        .await
+        .expect("the credential's thread has panicked")
 }

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use pumice_io::{
 };
 use pumice_wire::Instant;
 use tokio::sync::watch;
+use tokio::task::coop;
 use tokio::time::Sleep;
 
 use crate::credential::CredentialWatcher;
@@ -25,6 +26,10 @@ use crate::uplink::UplinkMonitor;
 
 /// Messages of one turn. With GRO each holds up to 64 KiB, so a turn handles at most 1 MiB.
 const RECEIVE_MESSAGE_COUNT: usize = 16;
+/// While datagrams are queued, turns follow each other up to these limits. A yield waits for every
+/// other task of the runtime, so they bound the endpoint's share of one pass of the scheduler.
+const MAX_BURST_TURN_COUNT: usize = 64;
+const MAX_BURST_BYTES: usize = 256 << 10;
 /// A closed flow lingers for 1 s, to answer a peer that has missed the last ACK.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(1100);
 /// How long the resets and the goodbye are repeated.
@@ -45,6 +50,10 @@ pub(crate) struct Driver {
     socket: UdpSocket,
     readiness: ReadReadiness,
     receive_batch: ReceiveBatch,
+    /// The length of the last turn's datagrams.
+    received_bytes: usize,
+    /// Whether the last turn filled `receive_batch`.
+    has_queued_datagrams: bool,
     send_batch: SendBatch,
     uplink: UplinkMonitor,
     timer: Pin<Box<Sleep>>,
@@ -73,6 +82,8 @@ impl Driver {
             readiness: ReadReadiness::register(&socket)?,
             socket,
             receive_batch: ReceiveBatch::for_gro(RECEIVE_MESSAGE_COUNT),
+            received_bytes: 0,
+            has_queued_datagrams: false,
             send_batch: SendBatch::new(),
             uplink: UplinkMonitor::default(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
@@ -92,6 +103,9 @@ impl Driver {
     /// Runs until the endpoint has closed, or the cluster has fenced or revoked it.
     pub async fn run(mut self, mut resolver: Resolver, mut credential_watcher: CredentialWatcher) {
         let state = self.state.clone();
+        let source = state.clone();
+        credential_watcher
+            .set_gateway_source(move || source.lock().stack.get_agent().iter_gateways().collect());
         let update_seeds = async {
             loop {
                 let seeds = resolver.wait_for_change().await;
@@ -109,7 +123,7 @@ impl Driver {
             }
         };
         let run_turns = async {
-            while poll_fn(|context| self.poll_turn(context)).await {
+            while coop::unconstrained(poll_fn(|context| self.poll_burst(context))).await {
                 tokio::task::yield_now().await;
             }
         };
@@ -121,6 +135,21 @@ impl Driver {
         }
     }
 
+    /// Runs turns while datagrams are queued, and returns the result of the last.
+    fn poll_burst(&mut self, context: &mut Context<'_>) -> Poll<bool> {
+        let mut burst_bytes = 0;
+        for _ in 0..MAX_BURST_TURN_COUNT {
+            if !ready!(self.poll_turn(context)) {
+                return Poll::Ready(false);
+            }
+            burst_bytes += self.received_bytes;
+            if !self.has_queued_datagrams || burst_bytes >= MAX_BURST_BYTES {
+                break;
+            }
+        }
+        Poll::Ready(true)
+    }
+
     /// Runs one turn. Returns `true` if the next one is due at once, and `false` at the end.
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<bool> {
         let Ok(has_datagrams) = self.receive_datagrams(context) else {
@@ -130,8 +159,11 @@ impl Driver {
         let mut state = shared_state.lock();
         let now = read_clock();
         state.driver_waker = None;
+        self.received_bytes = 0;
+        self.has_queued_datagrams = has_datagrams && self.receive_batch.is_full();
         if has_datagrams {
             for (source, datagram) in self.receive_batch.iter() {
+                self.received_bytes += datagram.len();
                 state.stack.handle_datagram(now, source, datagram);
             }
         }

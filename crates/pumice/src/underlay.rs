@@ -37,10 +37,18 @@ pub struct Underlay {
 impl Underlay {
     /// Validates `config`, loads its credential, resolves its gateways and binds the socket.
     pub async fn open(config: &EndpointConfig) -> Result<Self, StartError> {
+        Self::open_with_gateways(config, &[]).await
+    }
+
+    /// Like [`open`](Self::open), but a group's host also asks `known_gateways` for its credential.
+    pub async fn open_with_gateways(
+        config: &EndpointConfig,
+        known_gateways: &[SocketAddr],
+    ) -> Result<Self, StartError> {
         if let Some((key, cause)) = config.find_invalid_key() {
             return Err(StartError::InvalidSetting { key, cause });
         }
-        let credential_watcher = CredentialWatcher::start(config).await?;
+        let credential_watcher = CredentialWatcher::start(config, known_gateways).await?;
         let credential = credential_watcher.get_credential();
         let mut resolver = Resolver::new(&config.gateways, config.resolve_interval.0);
         let seeds = resolver.resolve().await;

@@ -12,7 +12,7 @@ use pumice_tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance}
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
-use super::endpoint_runtime::run_with_stop_count;
+use super::endpoint_runtime::{run_with_stop_count, wait_for_signals};
 use super::offer_arguments::OfferArguments;
 
 #[derive(clap::Args)]
@@ -125,7 +125,13 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
             let metrics = arguments.metrics.clone();
             let config = build_config(arguments)?;
             return run_with_stop_count(async |stop_count| {
-                let agent = TunAgent::start(config).await?;
+                // After one signal the agent still starts, to drain the flows of its state file.
+                let agent = tokio::select! {
+                    agent = TunAgent::start(config) => agent?,
+                    () = wait_for_signals(stop_count.clone(), 2) => {
+                        anyhow::bail!("a second signal interrupted the start")
+                    }
+                };
                 let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
                 Ok(agent.run(stop_count).await?)
             });

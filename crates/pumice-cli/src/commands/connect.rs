@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpSocket};
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
-use super::endpoint_runtime::{run_proxy, start_endpoint, wait_for_signals};
+use super::endpoint_runtime::{run_proxy, wait_for_signals};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 4096;
@@ -40,11 +40,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = arguments.endpoint.load_config()?;
-    run_proxy(async |stop_count| {
+    run_proxy(config, async |endpoint, stop_count| {
         let listener = bind_listener(arguments.listen)
             .with_context(|| format!("--listen: cannot bind {}", arguments.listen))?;
         let proxy = ConnectProxy {
-            endpoint: start_endpoint(config).await?,
+            endpoint,
             listener,
             destination: arguments.to,
             drain_timeout: arguments.drain_timeout.0,

@@ -18,7 +18,8 @@ pub fn run_with_stop_count(
     command: impl AsyncFnOnce(watch::Receiver<u8>) -> anyhow::Result<()>,
 ) -> anyhow::Result<ExitCode> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_all().build()?.block_on(async {
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(async {
         let (sender, stop_count) = watch::channel(0u8);
         for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
             let (mut signals, sender) = (signal(kind)?, sender.clone());
@@ -36,7 +37,10 @@ pub fn run_with_stop_count(
             }
         });
         command(stop_count).await.map(|()| ExitCode::SUCCESS)
-    })
+    });
+    // A drop would wait for a DNS lookup in progress.
+    runtime.shutdown_background();
+    result
 }
 
 /// Completes once `stop_count` has reached `expected_count`.
@@ -45,14 +49,20 @@ pub async fn wait_for_signals(mut stop_count: watch::Receiver<u8>, expected_coun
     let _ = stop_count.wait_for(|count| *count >= expected_count).await;
 }
 
-/// Like [`run_with_stop_count`], but a second signal cancels `proxy`.
+/// Like [`run_with_stop_count`], with an endpoint for `proxy`. The first signal cancels the start of
+/// that endpoint, and the second cancels `proxy`.
 pub fn run_proxy(
-    proxy: impl AsyncFnOnce(watch::Receiver<u8>) -> anyhow::Result<()>,
+    config: EndpointConfig,
+    proxy: impl AsyncFnOnce(Endpoint, watch::Receiver<u8>) -> anyhow::Result<()>,
 ) -> anyhow::Result<ExitCode> {
     pumice_io::raise_open_file_limit()?;
     run_with_stop_count(async |stop_count| {
+        let endpoint = tokio::select! {
+            endpoint = start_endpoint(config) => endpoint?,
+            () = wait_for_signals(stop_count.clone(), 1) => return Ok(()),
+        };
         tokio::select! {
-            result = proxy(stop_count.clone()) => result,
+            result = proxy(endpoint, stop_count.clone()) => result,
             () = wait_for_signals(stop_count, 2) => {
                 anyhow::bail!("a second signal interrupted the drain")
             }
@@ -61,7 +71,7 @@ pub fn run_proxy(
 }
 
 /// Starts an endpoint, and logs when the cluster has answered it or fails to.
-pub async fn start_endpoint(config: EndpointConfig) -> anyhow::Result<Endpoint> {
+async fn start_endpoint(config: EndpointConfig) -> anyhow::Result<Endpoint> {
     let endpoint = Endpoint::start(config).await?;
     let observed = endpoint.clone();
     tokio::spawn(async move {

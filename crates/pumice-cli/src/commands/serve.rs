@@ -10,7 +10,7 @@ use pumice_config::ConfigDuration;
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
-use super::endpoint_runtime::{run_proxy, start_endpoint, wait_for_signals};
+use super::endpoint_runtime::{run_proxy, wait_for_signals};
 use super::offer_arguments::OfferArguments;
 
 #[derive(clap::Args)]
@@ -66,8 +66,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let message = "--address needs --bind: the UDP address that the gateways' route names\n";
         clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, message).exit();
     }
-    run_proxy(async |stop_count| {
-        let endpoint = start_endpoint(config).await?;
+    run_proxy(config, async |endpoint, stop_count| {
         let _metrics_server = arguments.metrics.start_proxy_server(&endpoint).await?;
         let listener = match arguments.address {
             Some(address) => endpoint.listen(address)?,

@@ -2,6 +2,7 @@
 
 mod differential;
 mod dns;
+mod enrollment;
 mod fixture;
 mod handshake;
 mod host;

@@ -1,6 +1,7 @@
 //! Changes to a running cluster, each under load and with a gateway killed half-way.
 
 mod balancing;
+mod credentials;
 mod fleet;
 mod load;
 mod reload;
