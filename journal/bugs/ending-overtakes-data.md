@@ -16,7 +16,7 @@
 | A stream closed behind a zero window kept 4 MiB for ever. | Its probes were answered, so nothing timed out. | It is reset after `user_timeout` without progress. |
 
 **How long may a reset wait behind data?** A fixed second lost megabytes on a slow path, and no limit leaks a connection whose reader has stalled. So the limit is on progress: 2 s without any.
-A stream that ended with a FIN is complete, and waits for its reader without a limit unless that program writes, which on Linux draws the reset too.
+A stream that ended with a FIN is complete, and waits for its reader without a limit unless that program [keeps writing](proxy-discards-acknowledged-bytes.md).
 
 **The test** for the whole kind is `differential` in the `tun` suite. It runs 64 seeded scripts on a plain Linux connection and on all nine pairs of endpoint kinds, and compares every result.
 A script waits for each effect that a later step depends on, since Linux's own outcome is otherwise a race.

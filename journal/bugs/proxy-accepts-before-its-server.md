@@ -11,4 +11,4 @@
 | **Connect at the SYN, and answer it afterwards** | Chosen. A refusal rejects the SYN, and the gateway tries another backend: 0 of 300 fail. |
 
 The cost is that a SYN with a forged source now reaches the server. At most 1,024 unvalidated handshakes exist before cookies are required, and each holds its server connection for 2 s.
-A handshake that completes later connects again. Test: `connections_avoid_a_backend_whose_server_is_down`.
+[A later fix](serve-abandons-a-slow-handshake.md) lets some hold it longer. Test: `connections_avoid_a_backend_whose_server_is_down`.

@@ -10,13 +10,13 @@ use pumice_testbed::{wait_for_value, wait_until};
 
 use crate::fixture::*;
 
-fn reset_socket(socket: TcpStream) {
+pub fn reset_socket(socket: TcpStream) {
     socket2::SockRef::from(&socket)
         .set_linger(Some(Duration::ZERO))
         .unwrap();
 }
 
-fn read_to_end(mut socket: &TcpStream) -> Vec<u8> {
+pub fn read_to_end(mut socket: &TcpStream) -> Vec<u8> {
     let mut bytes = Vec::new();
     socket.read_to_end(&mut bytes).unwrap();
     bytes

@@ -217,3 +217,20 @@ fn second_process_with_one_credential_stops_the_first() {
     wait_for_value("the cause", || first.read_output().find(&message));
     assert!(second.is_running());
 }
+
+#[test]
+fn proxy_that_is_fenced_during_its_drain_exits_with_3() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let credential = fixture.issue_credential();
+    let arguments = format!("serve --service {SERVICE_NAME} --to {}", server.address);
+    let mut first = fixture.spawn_endpoint(
+        &format!("{arguments} --drain-timeout 5m"),
+        Some(&credential),
+    );
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let _sockets = server.open_connection(proxy);
+    first.send_signal(Signal::TERM);
+    first.wait_for_line("draining");
+    let _second = fixture.spawn_endpoint(&arguments, Some(&credential));
+    assert_eq!(first.wait_for_exit().code(), Some(3));
+}

@@ -5,20 +5,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use pumice::Stream;
+use pumice::{Endpoint, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::echo::{connect_service, create_runtime, run};
 use crate::fixture::*;
 use crate::library::Endpoints;
 
-fn run_with_endpoints(test: impl AsyncFnOnce(Endpoints)) {
+pub fn run_with_endpoints(test: impl AsyncFnOnce(Endpoints)) {
     let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
     let endpoints = run(&runtime, Endpoints::start(&mut fixture, |_| {}));
     run(&runtime, test(endpoints));
 }
 
-async fn read_all(stream: &mut Stream) -> (Vec<u8>, Result<(), ErrorKind>) {
+pub async fn read_all(stream: &mut Stream) -> (Vec<u8>, Result<(), ErrorKind>) {
     let mut bytes = Vec::new();
     let result = stream.read_to_end(&mut bytes).await;
     (bytes, result.map(drop).map_err(|error| error.kind()))
@@ -154,5 +154,91 @@ fn keepalive_of_one_stream_detects_a_lost_path() {
     assert_eq!(
         run(&runtime, read_all(&mut stream)).1,
         Err(ErrorKind::TimedOut)
+    );
+}
+
+#[test]
+fn try_read_and_try_write_keep_a_stored_waker() {
+    struct Notifier(tokio::sync::Notify);
+    impl std::task::Wake for Notifier {
+        fn wake(self: Arc<Self>) {
+            self.0.notify_one();
+        }
+    }
+
+    run_with_endpoints(async |mut endpoints| {
+        let (mut stream, mut accepted) = endpoints.open_streams(SERVICE_ADDRESS).await;
+        let notifier = Arc::new(Notifier(tokio::sync::Notify::new()));
+        let waker = notifier.clone().into();
+        let context = &mut std::task::Context::from_waker(&waker);
+
+        assert!(std::pin::pin!(stream.readable()).poll(context).is_pending());
+        stream.try_read(&mut [0]).unwrap_err();
+        accepted.write_u8(7).await.unwrap();
+        notifier.0.notified().await;
+
+        let chunk = vec![7; 1 << 20];
+        while stream.try_write(&chunk).is_ok()
+            || std::pin::pin!(stream.writable()).poll(context).is_ready()
+            || stream.try_write(&chunk).is_ok()
+        {}
+        tokio::spawn(async move { tokio::io::copy(&mut accepted, &mut tokio::io::sink()).await });
+        notifier.0.notified().await;
+    });
+}
+
+#[test]
+fn listener_never_gets_the_port_of_another_service() {
+    let mut fixture = Fixture::start(1);
+    let names = [SERVICE_NAME, "admin"];
+    let credential = fixture.cluster.issue_credential("a", &names).unwrap();
+    // This runtime does not run the backend between the calls below, so no gateway hears of them.
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().build().unwrap();
+    run(&runtime, async {
+        let config = fixture.create_config(Some(&credential));
+        let backend = Endpoint::start(config).await.unwrap();
+        let client = Endpoint::start(fixture.create_config(None)).await.unwrap();
+        let web_listener = backend.listen_service(SERVICE_NAME, 1).unwrap();
+        let web_address = web_listener.local_addr().unwrap();
+        let _first = connect_service(&client, SERVICE_ADDRESS).await;
+        // The backend has not yet read this connection's final ACK.
+        let mut stream = connect_service(&client, SERVICE_ADDRESS).await;
+        drop(web_listener);
+        let mut admin_listener = backend.listen_service("admin", 1).unwrap();
+        tokio::select! {
+            _ = admin_listener.accept() => panic!("`admin` has accepted a connection to `web`"),
+            (_, ending) = read_all(&mut stream) => assert_eq!(ending, Err(ErrorKind::ConnectionReset)),
+        }
+        let error = backend.listen(web_address).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::AddrInUse);
+        let web_listener = backend.listen_service(SERVICE_NAME, 1).unwrap();
+        assert_eq!(web_listener.local_addr().unwrap(), web_address);
+    });
+}
+
+#[test]
+fn endpoint_reads_its_queued_datagrams_before_it_yields_to_other_tasks() {
+    const DATAGRAM_COUNT: u64 = 200;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let (fixture, runtime) = (Fixture::start(1), builder.enable_all().build().unwrap());
+    let endpoint = crate::echo::start_endpoint(&runtime, fixture.create_config(None));
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for _ in 0..DATAGRAM_COUNT {
+        socket.send_to(&[0], endpoint.underlay_address()).unwrap();
+    }
+    let other_task = runtime.spawn(async move {
+        let mut counts = std::collections::BTreeSet::new();
+        while counts.last() != Some(&DATAGRAM_COUNT) {
+            counts.insert(endpoint.get_status().counters.malformed_count);
+            tokio::task::yield_now().await;
+        }
+        counts
+    });
+    let counts = run(&runtime, other_task).unwrap();
+    // A loaded kernel may deliver the last datagrams late.
+    assert!(
+        counts.len() <= 4,
+        "the other task ran after {counts:?} datagrams"
     );
 }

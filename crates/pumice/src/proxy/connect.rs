@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
+use pumice_io::has_received_fin;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::connections::{ConnectionError, Connections, describe_error};
@@ -15,6 +16,8 @@ use crate::{Endpoint, Stream};
 
 /// The pause after `accept` fails, as it does while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Ends the emptying of an accept queue that clients keep refilling.
+const MAX_ACCEPT_QUEUE_LENGTH: usize = 1 << 16;
 /// A handshake continues until `user_timeout`, which is too long to wait for a first message.
 const CONNECT_WARNING_DELAY: Duration = Duration::from_secs(3);
 
@@ -40,6 +43,13 @@ impl ConnectProxy {
         // Urgent bytes may arrive before `accept`, and sockets inherit the option.
         socket2::SockRef::from(&self.listener).set_out_of_band_inline(true)?;
         let mut connections = Connections::default();
+        let mut spawn_connection = |socket, client: SocketAddr| {
+            let client = SocketAddr::new(client.ip().to_canonical(), client.port());
+            let source = (!is_source_configured && client.is_ipv4() == destination.is_ipv4())
+                .then_some(client);
+            let connection = carry_connection(endpoint.clone(), socket, source, destination);
+            connections.spawn(client, connection);
+        };
         let (mut shutdown, mut stopped) = (pin!(shutdown), pin!(endpoint.wait_stopped()));
         loop {
             let accepted = tokio::select! {
@@ -48,25 +58,33 @@ impl ConnectProxy {
                 () = &mut shutdown => break,
             };
             match accepted {
-                Ok((socket, client)) => {
-                    let client = SocketAddr::new(client.ip().to_canonical(), client.port());
-                    let source = (!is_source_configured
-                        && client.is_ipv4() == destination.is_ipv4())
-                    .then_some(client);
-                    let connection =
-                        carry_connection(endpoint.clone(), socket, source, destination);
-                    connections.spawn(client, connection);
-                }
+                Ok((socket, client)) => spawn_connection(socket, client),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a local connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
         }
-        drop(self.listener);
-        connections.drain(endpoint, self.drain_timeout).await;
-        Ok(())
+        for (socket, client) in drain_accept_queue(self.listener) {
+            spawn_connection(socket, client);
+        }
+        connections.drain(endpoint, self.drain_timeout).await
     }
+}
+
+/// Closes `listener` and returns its queued connections, whose clients may already have written and closed.
+fn drain_accept_queue(listener: TcpListener) -> Vec<(TcpStream, SocketAddr)> {
+    let Ok(listener) = listener.into_std() else {
+        return Vec::new();
+    };
+    let accept = || {
+        let (socket, client) = listener.accept().ok()?;
+        socket.set_nonblocking(true).ok()?;
+        Some((TcpStream::from_std(socket).ok()?, client))
+    };
+    std::iter::from_fn(accept)
+        .take(MAX_ACCEPT_QUEUE_LENGTH)
+        .collect()
 }
 
 async fn carry_connection(
@@ -89,6 +107,10 @@ async fn carry_connection(
     // The request of a client that has given up must not reach the server much later.
     let abandonment = async {
         wait_for_error(&socket).await;
+        // A client that has closed in order answers a keepalive with a reset once its socket has expired.
+        if has_received_fin(&socket, 0).unwrap_or(false) {
+            std::future::pending::<()>().await;
+        }
         tokio::time::sleep(RESET_STALL_TIMEOUT).await;
     };
     let stream = tokio::select! {
@@ -99,6 +121,7 @@ async fn carry_connection(
     relay_connection(
         socket,
         stream.map_err(describe_error("connecting through the cluster"))?,
+        Vec::new(),
     )
     .await
 }

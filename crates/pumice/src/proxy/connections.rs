@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 
-use crate::Endpoint;
+use crate::{Endpoint, get_flow_error};
 
 /// After the drain, only flows that were reset or lie in their linger period remain.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,8 +43,9 @@ impl Connections {
         });
     }
 
-    /// Waits up to `timeout` for the connections, resets the rest and closes `endpoint`.
-    pub async fn drain(mut self, endpoint: &Endpoint, timeout: Duration) {
+    /// Waits up to `timeout` for the connections, resets the rest and closes `endpoint`. Fails
+    /// if `endpoint` is fenced or revoked meanwhile.
+    pub async fn drain(mut self, endpoint: &Endpoint, timeout: Duration) -> io::Result<()> {
         while self.0.try_join_next().is_some() {}
         tracing::info!(connection_count = self.0.len(), ?timeout, "draining");
         let join_all = async { while self.0.join_next().await.is_some() {} };
@@ -56,7 +57,13 @@ impl Connections {
             );
             self.0.shutdown().await;
         }
+        if let Err(error) = endpoint.check_open()
+            && get_flow_error(&error).is_some()
+        {
+            return Err(error);
+        }
         // Every stream was closed completely or reset, and its task has logged that.
         let _ = endpoint.close(CLOSE_TIMEOUT).await;
+        Ok(())
     }
 }

@@ -6,18 +6,18 @@
 use std::cell::RefCell;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind, IoSlice};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use pumice_io::get_send_queue_length;
+use pumice_io::{get_send_queue_length, has_received_fin};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{Interest, ReadBuf};
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use super::connections::{ConnectionError, describe_error};
-use crate::Stream;
+use crate::{FlowError, ResetCause, Stream, get_flow_error};
 
 /// The most bytes of one read from a socket.
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -26,6 +26,12 @@ pub(super) const RESET_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a local program that had closed in order: about as long as Linux probes a zero
 /// window for a closed socket.
 const ORPHAN_STALL_TIMEOUT: Duration = Duration::from_secs(300);
+/// What a program may write to a failed connection before its unread data is subject to
+/// [`RESET_STALL_TIMEOUT`]. Without a limit, one that only writes would never learn of the failure.
+const MAX_DISCARDED_BYTES: usize = 4 << 20;
+/// The limit on unsent bytes in a local socket. Without it, a socket with a 4 MB buffer is writable only
+/// after its program has read a third of that, and a slow reader looks stalled.
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// The kernel has no event for an empty send queue. The interval of the checks doubles up to this.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(128);
 /// A close and a half-close send the same FIN. Only a probe shows that the program's socket is gone.
@@ -42,42 +48,48 @@ enum Failure {
     Stream(io::Error),
 }
 
-/// Disables Nagle's algorithm, enables keepalives, and makes every close of `socket`
+/// Disables Nagle's algorithm, enables keepalives, limits unsent data, and makes every close of `socket`
 /// a reset until [`relay_connection`] has succeeded: on an error, on cancellation, and if the
 /// process is killed.
 pub(super) fn prepare_socket(socket: &TcpStream) -> Result<(), ConnectionError> {
     let socket = SockRef::from(socket);
     (socket.set_tcp_nodelay(true))
         .and_then(|()| socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL)))
+        .and_then(|()| socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES))
         .and_then(|()| socket.set_linger(Some(Duration::ZERO)))
         .map_err(describe_error(LOCAL_SIDE))
 }
 
-/// Copies in both directions until both have ended. If one side fails, the other gets the bytes
-/// and the FIN that preceded the failure, and then a reset.
+/// Sends `header` to `socket`, and then copies in both directions until both have ended. If one side
+/// fails, the other gets the bytes and the FIN that preceded the failure, and then a reset.
 pub(super) async fn relay_connection(
-    socket: TcpStream,
+    mut socket: TcpStream,
     mut stream: Stream,
+    header: Vec<u8>,
 ) -> Result<(), ConnectionError> {
     stream.set_reset_on_drop(true);
+    let header_result = socket.write_all(&header).await;
+    drop(header);
     let relay = Relay {
         socket,
         stream,
         copied_length: AtomicUsize::new(0),
+        read_length: AtomicU64::new(0),
     };
-    match relay.copy_both_directions().await {
-        Ok(()) => SockRef::from(&relay.socket)
-            .set_linger(None)
-            .map_err(describe_error(LOCAL_SIDE)),
+    let result = match header_result {
+        Ok(()) => relay.copy_both_directions().await,
+        Err(error) => Err(Failure::Socket(error)),
+    };
+    match result {
+        Ok(()) => (Box::pin(relay.finish_socket()).await).map_err(describe_error(LOCAL_SIDE)),
         Err(Failure::Socket(error)) => {
             // A failed `shutdown` leaves the cause pending.
             let error = relay.socket.take_error().ok().flatten().unwrap_or(error);
-            // Linux reports a reset that follows a FIN as `EPIPE`.
-            Box::pin(relay.flush_to_stream(error.kind() == ErrorKind::BrokenPipe)).await;
+            Box::pin(relay.flush_to_stream()).await;
             Err(describe_error(LOCAL_SIDE)(error))
         }
         Err(Failure::Stream(error)) => {
-            Box::pin(relay.flush_to_socket()).await;
+            Box::pin(relay.flush_to_socket(&error)).await;
             Err(describe_error(CLUSTER_SIDE)(error))
         }
     }
@@ -93,6 +105,8 @@ struct Relay {
     stream: Stream,
     /// The bytes copied in either direction. It wraps.
     copied_length: AtomicUsize,
+    /// The bytes read from `socket`.
+    read_length: AtomicU64,
 }
 
 impl Relay {
@@ -113,8 +127,21 @@ impl Relay {
         }
     }
 
+    /// Waits until the program's socket has all of a stream that has ended in order. Linux would
+    /// discard the send queue of a closed socket after a few minutes behind a zero window.
+    async fn finish_socket(&self) -> io::Result<()> {
+        SockRef::from(&self.socket).set_linger(None)?;
+        tokio::select! {
+            biased;
+            () = wait_until_empty(|| self.get_socket_queue_length()) => Ok(()),
+            () = wait_for_error(&self.socket) => self.socket.take_error()?.map_or(Ok(()), Err),
+        }
+    }
+
     /// Delivers what the failed socket had received.
-    async fn flush_to_stream(&self, has_fin: bool) {
+    async fn flush_to_stream(&self) {
+        let has_fin =
+            has_received_fin(&self.socket, self.read_length.load(Relaxed)).unwrap_or(false);
         let get_queue_length = || self.stream.get_unacknowledged_length();
         let deliver = async {
             if self.copy_to_stream().await.is_ok() && has_fin {
@@ -124,22 +151,38 @@ impl Relay {
         };
         let stall = async {
             if has_fin {
-                wait_for_data(|context, buffer| self.stream.poll_peek(context, buffer)).await;
+                discard_input(|context| {
+                    let mut length = 0;
+                    let result = self.stream.poll_consume(context, |_, bytes| {
+                        length = bytes.len();
+                        length
+                    });
+                    result.map_ok(|()| length)
+                })
+                .await;
             }
-            self.wait_for_stall(RESET_STALL_TIMEOUT, get_queue_length)
+            self.wait_for_stall(RESET_STALL_TIMEOUT, get_queue_length, || false)
                 .await;
         };
+        // An outage is no stall: `user_timeout` limits it.
+        let is_unreachable = || self.stream.is_awaiting_answer();
         tokio::select! {
             () = deliver => {}
             () = stall => {}
-            () = self.wait_for_stall(ORPHAN_STALL_TIMEOUT, get_queue_length) => {}
+            () = self.wait_for_stall(ORPHAN_STALL_TIMEOUT, get_queue_length, is_unreachable) => {}
         }
     }
 
-    /// Delivers what the failed stream had received. A complete stream waits for the program
-    /// without a limit, as in its own socket, unless the program writes.
-    async fn flush_to_socket(&self) {
-        let get_queue_length = || get_send_queue_length(&self.socket).unwrap_or(0);
+    /// Delivers what the stream had received before `error`. That data waits for the program without a
+    /// limit, as in its own socket, unless the peer has reset an incomplete stream or the program
+    /// keeps writing.
+    async fn flush_to_socket(&self, error: &io::Error) {
+        let get_queue_length = || self.get_socket_queue_length();
+        // The denial of a segment can overtake the peer's RST, or replace a lost one.
+        let is_reset_by_peer = matches!(
+            get_flow_error(error),
+            Some(FlowError::ResetByPeer | FlowError::Reset(ResetCause::Denied))
+        );
         let deliver = async {
             let result = self
                 .copy_to_socket()
@@ -150,10 +193,13 @@ impl Relay {
             }
         };
         let stall = async {
-            if self.stream.has_received_fin() {
-                wait_for_data(|context, buffer| self.socket.poll_peek(context, buffer)).await;
+            if self.stream.has_received_fin() || !is_reset_by_peer {
+                discard_input(|context| {
+                    READ_BUFFER.with_borrow_mut(|buffer| self.poll_read_socket(context, buffer))
+                })
+                .await;
             }
-            self.wait_for_stall(RESET_STALL_TIMEOUT, get_queue_length)
+            self.wait_for_stall(RESET_STALL_TIMEOUT, get_queue_length, || false)
                 .await;
         };
         tokio::select! {
@@ -163,16 +209,40 @@ impl Relay {
         }
     }
 
-    /// Returns once nothing was copied or acknowledged for `timeout`.
-    async fn wait_for_stall(&self, timeout: Duration, get_queue_length: impl Fn() -> usize) {
+    /// Returns once nothing was copied or acknowledged for `timeout`. Time while `is_paused` does not count.
+    async fn wait_for_stall(
+        &self,
+        timeout: Duration,
+        get_queue_length: impl Fn() -> usize,
+        is_paused: impl Fn() -> bool,
+    ) {
         const CHECK_COUNT: u32 = 8;
         let (mut previous, mut unchanged_count) = (None, 0);
         while unchanged_count < CHECK_COUNT {
             sleep(timeout / CHECK_COUNT).await;
             let current = (self.copied_length.load(Relaxed), get_queue_length());
-            let is_unchanged = previous.replace(current) == Some(current);
-            unchanged_count = if is_unchanged { unchanged_count + 1 } else { 0 };
+            unchanged_count = match previous.replace(current) == Some(current) {
+                true => unchanged_count + u32::from(!is_paused()),
+                false => 0,
+            };
         }
+    }
+
+    fn get_socket_queue_length(&self) -> usize {
+        get_send_queue_length(&self.socket).unwrap_or(0)
+    }
+
+    fn poll_read_socket(
+        &self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<usize>> {
+        let length = ready!(poll_transfer(
+            || self.socket.poll_read_ready(context),
+            || self.socket.try_read(buffer),
+        ))?;
+        self.read_length.fetch_add(length as u64, Relaxed);
+        Poll::Ready(Ok(length))
     }
 
     fn shut_down_socket(&self) -> Result<(), Failure> {
@@ -209,10 +279,7 @@ impl Relay {
                 ready!(self.stream.poll_send_capacity(context)).map_err(Failure::Stream)?;
             READ_BUFFER.with_borrow_mut(|buffer| {
                 let buffer = &mut buffer[..capacity.min(READ_BUFFER_BYTES)];
-                let result = poll_transfer(
-                    || self.socket.poll_read_ready(context),
-                    || self.socket.try_read(buffer),
-                );
+                let result = self.poll_read_socket(context, buffer);
                 let length = ready!(result).map_err(Failure::Socket)?;
                 // Only this task writes to the stream, so all of the capacity is still free.
                 (self
@@ -250,12 +317,16 @@ fn poll_transfer(
     }
 }
 
-/// Returns at unread data or an error, and never at the end of the stream.
-async fn wait_for_data(
-    poll_peek: impl Fn(&mut Context<'_>, &mut ReadBuf<'_>) -> Poll<io::Result<usize>>,
-) {
-    if let Ok(0) = poll_fn(|context| poll_peek(context, &mut ReadBuf::new(&mut [0]))).await {
-        pending().await
+/// Discards what `poll_read` yields. Returns at an error or after [`MAX_DISCARDED_BYTES`], and never
+/// at the end of the stream.
+async fn discard_input(mut poll_read: impl FnMut(&mut Context<'_>) -> Poll<io::Result<usize>>) {
+    let mut total_length = 0;
+    while total_length < MAX_DISCARDED_BYTES {
+        match poll_fn(&mut poll_read).await {
+            Ok(0) => pending().await,
+            Ok(length) => total_length += length,
+            Err(_) => return,
+        }
     }
 }
 

@@ -1,12 +1,16 @@
 //! The accepting half of the proxy pair.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use parking_lot::Mutex;
+use pumice_io::get_receive_queue_length;
+use tokio::io::Interest;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use super::connections::{ConnectionError, Connections, describe_error};
@@ -17,8 +21,10 @@ use crate::{Endpoint, HostAddress, Listener, Stream};
 
 /// Long enough for the kernel to repeat a SYN three times when the server's backlog is full.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long an answered SYN, whose source may be forged, holds a connection to the server or a drain.
+/// A handshake is overdue if its final ACK takes longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most connections to the server that overdue handshakes with a possibly forged source hold.
+const MAX_OVERDUE_COUNT: usize = 32;
 
 /// Carries each connection of a [`Listener`] to a local TCP server. A SYN is answered only after
 /// the server has accepted its connection. Otherwise the gateway tries another backend.
@@ -44,12 +50,12 @@ impl ServeProxy {
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         self.listener.defer_handshakes();
         let mut connections = Connections::default();
-        let (is_draining, _) = watch::channel(false);
+        let overdue = OverdueHandshakes::default();
         let mut shutdown = pin!(shutdown);
         self.offer.mark_changed();
         loop {
             tokio::select! {
-                stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &is_draining),
+                stream = self.listener.accept() => self.spawn_connection(&mut connections, stream?, &overdue),
                 Ok(()) = self.offer.changed() => {
                     let offer = *self.offer.borrow();
                     self.listener.set_healthy(offer.is_healthy);
@@ -58,17 +64,15 @@ impl ServeProxy {
                 () = &mut shutdown => break,
             }
         }
-        is_draining.send_replace(true);
         drop(self.listener);
-        connections.drain(&self.endpoint, self.drain_timeout).await;
-        Ok(())
+        connections.drain(&self.endpoint, self.drain_timeout).await
     }
 
     fn spawn_connection(
         &self,
         connections: &mut Connections,
         mut stream: Stream,
-        is_draining: &watch::Sender<bool>,
+        overdue: &OverdueHandshakes,
     ) {
         stream.set_reset_on_drop(true);
         let client = stream.client_address();
@@ -78,9 +82,29 @@ impl ServeProxy {
                 stream,
                 self.server.clone(),
                 self.proxy_protocol,
-                is_draining.subscribe(),
+                overdue.clone(),
             ),
         );
+    }
+}
+
+/// The overdue handshakes of unvalidated openers that keep their connection to the server, oldest first.
+#[derive(Clone, Default)]
+struct OverdueHandshakes(Arc<Mutex<VecDeque<oneshot::Sender<()>>>>);
+
+impl OverdueHandshakes {
+    /// Adds a handshake, and returns once [`MAX_OVERDUE_COUNT`] later ones have displaced it.
+    async fn wait_for_eviction(&self) {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut senders = self.0.lock();
+            senders.retain(|sender| !sender.is_closed());
+            if senders.len() == MAX_OVERDUE_COUNT {
+                senders.pop_front();
+            }
+            senders.push_back(sender);
+        }
+        let _ = receiver.await;
     }
 }
 
@@ -88,27 +112,55 @@ async fn carry_connection(
     stream: Stream,
     server: HostAddress,
     proxy_protocol: Option<ProxySource>,
-    mut is_draining: watch::Receiver<bool>,
+    overdue: OverdueHandshakes,
 ) -> Result<(), ConnectionError> {
     let mut socket = connect_server(&server).await?;
     if let Ok(result) = timeout(HANDSHAKE_TIMEOUT, stream.admit()).await {
         result.map_err(describe_error("completing the handshake"))?;
     } else {
-        drop(socket);
-        tokio::select! {
-            biased;
-            result = stream.admit() => if result.is_err() { return Ok(()) },
-            _ = is_draining.wait_for(|is_draining| *is_draining) => return Ok(()),
+        let completion = complete_overdue_handshake(&stream, socket, &server, overdue);
+        let Some(current_socket) = Box::pin(completion).await? else {
+            return Ok(());
+        };
+        socket = current_socket;
+    }
+    let header = proxy_protocol.map_or(Vec::new(), |source| encode_proxy_header(&stream, source));
+    relay_connection(socket, stream, header).await
+}
+
+/// Waits for the final ACK of an opener that may be established. Returns the connection to `server`,
+/// which replaces `socket` if that has ended unused, or `None` if the handshake has failed.
+async fn complete_overdue_handshake(
+    stream: &Stream,
+    socket: TcpStream,
+    server: &HostAddress,
+    overdue: OverdueHandshakes,
+) -> Result<Option<TcpStream>, ConnectionError> {
+    let socket = tokio::select! {
+        biased;
+        _ = stream.admit() => Some(socket),
+        () = overdue.wait_for_eviction(), if stream.is_handshake_unvalidated() => {
+            drop(socket);
+            None
         }
-        socket = connect_server(&server).await?;
+    };
+    if stream.admit().await.is_err() {
+        return Ok(None);
     }
-    if let Some(source) = proxy_protocol {
-        (socket
-            .write_all(&encode_proxy_header(&stream, source))
-            .await)
-            .map_err(describe_error("sending the PROXY header"))?;
-    }
-    relay_connection(socket, stream).await
+    Ok(Some(match socket {
+        None => connect_server(server).await?,
+        Some(socket) if has_ended_unused(&socket).await => {
+            connect_server(server).await.unwrap_or(socket)
+        }
+        Some(socket) => socket,
+    }))
+}
+
+/// Whether the server has closed or reset `socket` without sending anything, as after an idle timeout.
+async fn has_ended_unused(socket: &TcpStream) -> bool {
+    let readiness = timeout(Duration::ZERO, socket.ready(Interest::READABLE)).await;
+    matches!(readiness, Ok(Ok(readiness)) if readiness.is_read_closed())
+        && get_receive_queue_length(socket).is_ok_and(|length| length == 0)
 }
 
 async fn connect_server(server: &HostAddress) -> Result<TcpStream, ConnectionError> {

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 const LONG_PAUSE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-trait Transport: AsyncRead + AsyncWrite + Unpin + Send {}
+pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Transport for T {}
 
 pub enum Socket {
@@ -33,7 +33,7 @@ impl Socket {
         Self::Kernel(socket)
     }
 
-    fn get_transport(&mut self) -> &mut dyn Transport {
+    pub fn get_transport(&mut self) -> &mut dyn Transport {
         match self {
             Self::Kernel(socket) => socket,
             Self::Library(stream) => stream,
@@ -66,7 +66,7 @@ impl Socket {
         }
     }
 
-    async fn wait_until_acknowledged(&self) {
+    pub async fn wait_until_acknowledged(&self) {
         let get_length = || match self {
             Self::Kernel(socket) => pumice_io::get_send_queue_length(socket).unwrap(),
             Self::Library(stream) => stream.get_unacknowledged_length(),
@@ -87,10 +87,10 @@ impl Socket {
 }
 
 /// One application, which writes a fixed pattern and verifies what it reads.
-struct Application {
-    socket: Socket,
-    written_length: usize,
-    read_length: usize,
+pub struct Application {
+    pub socket: Socket,
+    pub written_length: usize,
+    pub read_length: usize,
     is_shut_down: bool,
 }
 
@@ -105,7 +105,16 @@ fn get_pattern(offset: usize, length: usize) -> &'static [u8] {
 }
 
 impl Application {
-    async fn write(&mut self, length: usize) -> io::Result<usize> {
+    pub fn new(socket: Socket) -> Self {
+        Self {
+            socket,
+            written_length: 0,
+            read_length: 0,
+            is_shut_down: false,
+        }
+    }
+
+    pub async fn write(&mut self, length: usize) -> io::Result<usize> {
         let bytes = get_pattern(self.written_length, length);
         self.socket.get_transport().write_all(bytes).await?;
         self.written_length += length;
@@ -136,7 +145,7 @@ impl Application {
     }
 
     /// Reads until `read_length` is `limit` or the stream ends, and returns the missing length.
-    async fn read_up_to(&mut self, limit: usize) -> io::Result<usize> {
+    pub async fn read_up_to(&mut self, limit: usize) -> io::Result<usize> {
         let mut buffer = vec![0; 1 << 16];
         while self.read_length < limit {
             buffer.truncate(limit - self.read_length);
@@ -157,12 +166,7 @@ pub type Observation = (&'static str, Result<usize, ErrorKind>);
 
 pub async fn run_script(seed: u64, sockets: [Socket; 2]) -> Vec<Observation> {
     let random = &mut StdRng::seed_from_u64(seed);
-    let [mut local, mut peer] = sockets.map(|socket| Application {
-        socket,
-        written_length: 0,
-        read_length: 0,
-        is_shut_down: false,
-    });
+    let [mut local, mut peer] = sockets.map(Application::new);
     let mut observations = Vec::new();
     let mut record = |name, result: io::Result<usize>| {
         observations.push((name, result.map_err(|error| error.kind())));

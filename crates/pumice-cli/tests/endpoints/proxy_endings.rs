@@ -1,0 +1,213 @@
+//! The proxies deliver what a program has written and closed in order, and survive slow handshakes.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
+use std::time::Duration;
+
+use pumice::Stream;
+use pumice_io::{Signal, get_send_queue_length};
+use pumice_testbed::scripted::{create_device_header, encode_open};
+use pumice_testbed::{wait_for_value, wait_until};
+use pumice_wire::Tuple;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
+
+use crate::echo::{connect_service, create_runtime, run, start_endpoint};
+use crate::fixture::*;
+use crate::library::Endpoints;
+use crate::proxy::{read_to_end, reset_socket};
+use crate::streams::read_all;
+
+/// Longer than a proxy waits for a final ACK, or with the data that precedes a reset.
+const LONG_PAUSE: Duration = Duration::from_secs(3);
+
+/// Every limit on a stalled stream relies on this.
+#[test]
+fn stream_progresses_whenever_the_program_has_read_512_kibibytes() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, |_| {}));
+    let _first = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let mut reader = connect_tcp(proxy).unwrap();
+    (socket2::SockRef::from(&reader).set_recv_buffer_size(64 << 10)).unwrap();
+    let mut stream = run(&runtime, endpoints.listener.accept()).unwrap();
+    for _ in 0..3 {
+        let chunk = vec![7; 1 << 20];
+        let write_timeout = Duration::from_millis(300);
+        run(&runtime, async {
+            while let Ok(result) = tokio::time::timeout(write_timeout, stream.write(&chunk)).await {
+                result.unwrap();
+            }
+        });
+        let length = stream.get_unacknowledged_length();
+        reader.read_exact(&mut vec![0; 512 << 10]).unwrap();
+        wait_until("the stream progresses", || {
+            stream.get_unacknowledged_length() < length
+        });
+    }
+}
+
+#[test]
+fn program_that_only_writes_is_reset_although_a_complete_stream_waits_for_it() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (mut client, mut accepted) = server.open_connection(proxy);
+    accepted.write_all(&vec![7; 6 << 20]).unwrap();
+    accepted.shutdown(Shutdown::Write).unwrap();
+    wait_until("the proxy has the FIN", || {
+        get_send_queue_length(&accepted).unwrap() == 0
+    });
+    drop(accepted);
+    let error = std::io::copy(&mut std::io::repeat(7).take(1 << 30), &mut client).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
+/// A keepalive of the proxy draws the same reset from a closed socket, but only after 30 s or more.
+#[test]
+fn request_that_ended_with_a_fin_survives_a_later_reset_during_an_outage() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let _first = server.open_connection(proxy);
+    fixture.cluster.kill_gateway(0).unwrap();
+    let mut client = connect_tcp(proxy).unwrap();
+    client.write_all(b"request").unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    wait_until("the proxy has the FIN", || {
+        get_send_queue_length(&client).unwrap() == 0
+    });
+    reset_socket(client);
+    std::thread::sleep(LONG_PAUSE);
+    fixture.cluster.restart_gateway(0).unwrap();
+    assert_eq!(read_to_end(&server.accept()), b"request");
+}
+
+#[test]
+fn drain_of_connect_carries_the_connections_in_its_accept_queue() {
+    // More than the proxy accepts before it next looks for a signal.
+    const CONNECTION_COUNT: usize = 400;
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, |_| {}));
+    let _first = run(&runtime, endpoints.open_streams(SERVICE_ADDRESS));
+    let (mut connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    connect.send_signal(Signal::STOP);
+    for _ in 0..CONNECTION_COUNT {
+        connect_tcp(proxy).unwrap().write_all(b"request").unwrap();
+    }
+    connect.send_signal(Signal::TERM);
+    connect.send_signal(Signal::CONT);
+    for _ in 0..CONNECTION_COUNT {
+        let mut stream = run(&runtime, endpoints.listener.accept()).unwrap();
+        assert_eq!(
+            run(&runtime, read_all(&mut stream)),
+            (b"request".to_vec(), Ok(()))
+        );
+    }
+}
+
+/// Returns once `server` has accepted a connection. Its opener sends the final ACK when the returned
+/// runtime next runs.
+fn start_late_handshake(
+    fixture: &Fixture,
+    server: &Server,
+) -> (Runtime, JoinHandle<std::io::Result<Stream>>, TcpStream) {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().build().unwrap();
+    let client = start_endpoint(&runtime, fixture.create_config(None));
+    run(&runtime, connect_service(&client, SERVICE_ADDRESS)).reset();
+    drop(server.accept());
+    let opening = runtime.spawn(async move { client.connect(SERVICE_ADDRESS).await });
+    let accepted = wait_for_value("a connection at the server", || {
+        let accepted = server.try_accept();
+        if accepted.is_none() {
+            run(&runtime, tokio::task::yield_now());
+        }
+        accepted
+    });
+    (runtime, opening, accepted)
+}
+
+/// Opens a stream whose final ACK is late. `interlude` runs first, once the server has accepted, and
+/// returns the server's socket if that is still open. Then checks that the server can answer.
+fn delay_final_ack(
+    interlude: impl FnOnce(
+        &mut pumice_testbed::Process,
+        &mut Option<Server>,
+        TcpStream,
+    ) -> Option<TcpStream>,
+) {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "--drain-timeout 5m");
+    let (runtime, opening, accepted) = start_late_handshake(&fixture, &server);
+    let mut server = Some(server);
+    let accepted = interlude(&mut serve, &mut server, accepted);
+    std::thread::sleep(LONG_PAUSE);
+    let mut stream = run(&runtime, opening).unwrap().unwrap();
+    let mut accepted = accepted.unwrap_or_else(|| {
+        wait_for_value("another connection at the server", || {
+            run(&runtime, tokio::task::yield_now());
+            server.as_ref().unwrap().try_accept()
+        })
+    });
+    accepted.write_all(&[7]).unwrap();
+    assert_eq!(run(&runtime, stream.read_u8()).unwrap(), 7);
+}
+
+#[test]
+fn late_final_ack_needs_no_listener_at_the_server() {
+    delay_final_ack(|_, server, accepted| {
+        *server = None;
+        Some(accepted)
+    });
+}
+
+#[test]
+fn drain_waits_for_a_late_final_ack() {
+    delay_final_ack(|serve, _, accepted| {
+        serve.send_signal(Signal::TERM);
+        Some(accepted)
+    });
+}
+
+#[test]
+fn late_final_ack_reconnects_to_a_server_that_has_closed_its_idle_socket() {
+    delay_final_ack(|_, _, _| None);
+}
+
+#[test]
+fn unanswered_handshakes_keep_at_most_32_connections_to_the_server() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let _first = server.open_connection(proxy);
+    let gateway = fixture.cluster.get_data_addresses()[0];
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let send_syn = |port: u16| {
+        let tuple = Tuple {
+            source: SocketAddr::from(([198, 18, 0, 1], port)).into(),
+            destination: SERVICE_ADDRESS.into(),
+        };
+        let datagram = encode_open(create_device_header(0), tuple, port.into());
+        socket.send_to(&datagram, gateway).unwrap();
+        server.accept()
+    };
+    let mut sockets: Vec<_> = (1..=50).map(send_syn).collect();
+    wait_until("the proxy has reset the excess connections", || {
+        sockets.retain(|socket| socket.take_error().unwrap().is_none());
+        sockets.len() <= 32
+    });
+}
+
+#[test]
+fn message_of_a_server_that_resets_before_the_proxy_header_is_delivered() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "--proxy-protocol");
+    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &server);
+    accepted.write_all(b"busy").unwrap();
+    reset_socket(accepted);
+    let mut stream = run(&runtime, opening).unwrap().unwrap();
+    let expected = (b"busy".to_vec(), Err(std::io::ErrorKind::ConnectionReset));
+    assert_eq!(run(&runtime, read_all(&mut stream)), expected);
+}

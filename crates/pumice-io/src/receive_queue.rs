@@ -1,0 +1,77 @@
+//! The kernel's receive queue of a TCP socket.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+
+use crate::socket::check_result;
+
+/// The received bytes of the TCP `socket` that are unread. A FIN does not count.
+pub fn get_receive_queue_length(socket: impl AsFd) -> io::Result<u64> {
+    Ok(rustix::io::ioctl_fionread(socket)?)
+}
+
+/// Whether the failed TCP `socket`, from which `read_length` bytes were read, had received a FIN.
+///
+/// Its error does not tell: a reset gives `EPIPE` in CLOSE-WAIT, but `ECONNRESET` in LAST-ACK and
+/// CLOSING. Unlike a read, this call leaves that error pending.
+pub fn has_received_fin(socket: impl AsFd, read_length: u64) -> io::Result<bool> {
+    // SAFETY: `tcp_info` holds only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (descriptor, pointer) = (socket.as_fd().as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the kernel writes at most `length` bytes to `info`.
+    check_result(unsafe {
+        libc::getsockopt(
+            descriptor,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            pointer,
+            &mut length,
+        )
+    })?;
+    // This counter follows `RCV.NXT` after the handshake, so a FIN counts as one byte.
+    Ok(info.tcpi_bytes_received == read_length + get_receive_queue_length(socket)? + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn fin_is_known_after_a_reset_at_either_end() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        for case in 0..8 {
+            let [has_fin, is_client, is_read] = [1, 2, 4].map(|bit| case & bit != 0);
+            let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut peer = listener.accept().unwrap().0;
+            if !is_client {
+                std::mem::swap(&mut socket, &mut peer);
+            }
+            peer.write_all(b"message").unwrap();
+            if has_fin {
+                peer.shutdown(Shutdown::Write).unwrap();
+            }
+            while crate::get_send_queue_length(&peer).unwrap() > 0 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            (socket2::SockRef::from(&peer).set_linger(Some(Duration::ZERO))).unwrap();
+            drop(peer);
+            while socket.take_error().unwrap().is_none() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let read_length = match is_read {
+                true => socket.read_to_end(&mut Vec::new()).unwrap() as u64,
+                false => 0,
+            };
+            assert_eq!(
+                has_received_fin(&socket, read_length).unwrap(),
+                has_fin,
+                "case {case}"
+            );
+        }
+    }
+}
