@@ -1,6 +1,7 @@
 //! The routes of the admin API.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -8,6 +9,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use pumice_wire::GatewayState;
+use tokio::time::timeout;
 
 use super::error::ApiError;
 use super::operations::{get_keys, post_reload};
@@ -15,6 +17,9 @@ use super::{cluster, explain, flows, metrics};
 use crate::config::SharedSettings;
 use crate::monitor::{Status, collect_status};
 use crate::runtime::{ControlLoop, Node};
+
+/// How long `/ready` waits for the workers. One that hangs, for example on its flow log, forwards nothing.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Access is checked before any of these. A route that changes anything uses POST.
 pub(super) fn build_router() -> Router<Arc<Node>> {
@@ -46,7 +51,17 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
             control.controller.get_unready_cause(),
         )
     };
-    Ok(match node.control.call(read_state).await? {
+    let state = node.control.call(read_state).await?;
+    if state.0 == GatewayState::Ready {
+        match timeout(WORKER_TIMEOUT, node.call_workers(|_| ())).await {
+            Ok(results) => drop(results?),
+            Err(_) => {
+                let text = format!("starting\na worker has not answered for {WORKER_TIMEOUT:?}\n");
+                return Ok((StatusCode::SERVICE_UNAVAILABLE, text));
+            }
+        }
+    }
+    Ok(match state {
         (GatewayState::Starting, cause) => {
             let cause_line = cause.map(|cause| format!("{cause}\n")).unwrap_or_default();
             (
@@ -65,4 +80,48 @@ async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Status>, ApiEr
 
 async fn get_settings(State(node): State<Arc<Node>>) -> Json<SharedSettings> {
     Json(SharedSettings::new(&node.get_config()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::NodeConfig;
+    use crate::keys::{generate_keys, save_keys};
+
+    #[tokio::test]
+    async fn gateway_is_unready_while_a_worker_hangs() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = NodeConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            key_file: directory.path().join("keys.toml"),
+            workers: 2,
+            ..NodeConfig::default()
+        };
+        save_keys(
+            &config.key_file,
+            &generate_keys(),
+            pumice_config::ExistingFile::Refuse,
+        )
+        .unwrap();
+        let (exit_sender, _exits) = tokio::sync::mpsc::unbounded_channel();
+        let config_path = directory.path().join("gateway.toml");
+        let node = Arc::new(Node::start(&config, &config_path, &exit_sender).unwrap());
+        let fetch_status = async || {
+            get_readiness(State(node.clone()))
+                .await
+                .into_response()
+                .status()
+        };
+
+        let (release_sender, release) = std::sync::mpsc::channel::<()>();
+        // `biased` queues the blocking request first.
+        tokio::select! {
+            biased;
+            _ = node.workers[1].call(move |_| release.recv()) => panic!("the worker returned"),
+            status = fetch_status() => assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE),
+        }
+        drop(release_sender);
+        node.call_workers(|_| ()).await.unwrap();
+        assert_eq!(fetch_status().await, StatusCode::OK);
+    }
 }
