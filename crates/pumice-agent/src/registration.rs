@@ -152,6 +152,13 @@ impl Registration {
         self.leases.len()
     }
 
+    /// The gateways that have answered the latest heartbeat, or the one before a heartbeat in flight.
+    pub fn count_answering_gateways(&self) -> u8 {
+        let leases = (self.leases.values())
+            .filter(|lease| lease.observed_address.is_some() && lease.unanswered_count <= 1);
+        leases.count().try_into().unwrap_or(u8::MAX)
+    }
+
     /// The gateways that have accepted this endpoint within a lease.
     pub fn build_list(&mut self) -> GatewayList {
         self.is_list_stale = false;

@@ -16,6 +16,7 @@ mod reports;
 mod service_bytes;
 mod status;
 mod succession;
+mod visibility;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -37,6 +38,7 @@ pub use self::readiness::UnreadyCause;
 use self::registry::Registry;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
+use self::visibility::Visibility;
 use crate::gateway_list::GatewayList;
 use crate::keys::KeyedHasher;
 use crate::plain::{Census, EgressConflicts, HolderCache, PlainSnapshot};
@@ -79,13 +81,15 @@ pub struct Controller {
     is_snapshot_stale: bool,
     published_flags: DatagramFlags,
     state: GatewayState,
-    is_isolated: bool,
+    visibility: Visibility,
     first_lease_end: Instant,
     lapse_counter: u16,
     last_lease_check_at: Instant,
     heartbeat_period: Duration,
     /// As of the latest pass over the directory.
     leased_count: u32,
+    /// As of the same pass.
+    lapsed_count: u32,
     horizon: Horizon,
     recovery_rate: Arc<RecoveryRate>,
     next_lease_check_at: Instant,
@@ -117,6 +121,9 @@ impl Controller {
             GatewayState::Ready
         };
         let first_lease_end = now + config.heartbeat_period * LEASE_PERIOD_COUNT;
+        // A service manager waits for the first `Ready`, so the end of the catch-up must come first.
+        let start_grace_end =
+            first_lease_end.max(wait_deadline.unwrap_or(now) + config.heartbeat_period);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
         let key_reports = KeyReports::new(now, &policy.settings.keys);
         let mut controller = Self {
@@ -131,6 +138,8 @@ impl Controller {
                 datagram_flags: DatagramFlags::empty(),
                 state,
                 first_lease_end,
+                has_partial_directory: false,
+                late_backends: BTreeSet::new(),
                 lapse_counter,
             })),
             service_ids: collect_service_ids(&policy.settings),
@@ -154,12 +163,13 @@ impl Controller {
             is_snapshot_stale: false,
             published_flags: DatagramFlags::empty(),
             state,
-            is_isolated: false,
+            visibility: Visibility::new(start_grace_end),
             first_lease_end,
             lapse_counter,
             last_lease_check_at: now,
             heartbeat_period: config.heartbeat_period,
             leased_count: 0,
+            lapsed_count: 0,
             horizon: config.min_horizon,
             recovery_rate: Arc::default(),
             next_lease_check_at: now,
@@ -207,16 +217,20 @@ impl Controller {
                 Ok(Frame::Heartbeat { body }) => {
                     self.handle_heartbeat(now, source, &datagram, body)
                 }
-                Ok(frame) if is_from_peer => self.handle_peer_frame(now, source, &frame),
-                // The trailer makes the request longer than its answer.
-                Ok(Frame::SecretCheck { token }) if datagram.trailer.is_some() => {
-                    self.reject_secret(source, token);
-                    Err(DropReason::Unauthenticated)
+                Ok(Frame::SecretCheck { token }) if is_from_peer => {
+                    self.reject_previous_secret(source, token, &datagram);
+                    Ok(())
                 }
                 Ok(Frame::SecretMismatch {
                     token,
                     has_endpoints,
-                }) => self.handle_secret_mismatch(now, source, token, has_endpoints),
+                }) => self.handle_secret_mismatch(now, source, token, has_endpoints, is_from_peer),
+                Ok(frame) if is_from_peer => self.handle_peer_frame(now, source, &frame),
+                // The trailer makes the request longer than its answer.
+                Ok(Frame::SecretCheck { token }) if datagram.trailer.is_some() => {
+                    self.reject_secret(source, token, None);
+                    Err(DropReason::Unauthenticated)
+                }
                 Ok(_) => Err(DropReason::Unauthenticated),
                 Err(error) => Err(error.into()),
             };
@@ -263,7 +277,6 @@ impl Controller {
                 leased_endpoint_count,
                 unserved_services,
             ),
-            Frame::SecretCheck { .. } => {}
             Frame::Relay { source, datagram } if is_heartbeat_datagram(datagram) => {
                 self.handle_datagram(now, source, datagram)
             }
@@ -296,11 +309,12 @@ impl Controller {
                 self.rebuild_gateway_list();
                 self.is_snapshot_stale = true;
             }
+            let interval = self.next_lease_check_at - now;
             self.check_leases(now);
+            self.update_visibility(now, interval);
             self.update_plain_snapshot(now);
             self.publish_connection_counts(now);
             self.check_keys(now);
-            let interval = self.next_lease_check_at - now;
             let period_fraction = interval.div_duration_f64(self.heartbeat_period);
             (self.registry).advance_weights(&self.policy.settings, period_fraction);
         }
@@ -344,6 +358,8 @@ impl Controller {
                 datagram_flags: flags,
                 state: self.state,
                 first_lease_end: self.first_lease_end,
+                has_partial_directory: self.visibility.has_partial_directory,
+                late_backends: self.visibility.late_backends.clone(),
                 lapse_counter: self.lapse_counter,
             });
         }

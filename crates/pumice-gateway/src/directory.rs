@@ -189,16 +189,25 @@ impl Directory {
         };
     }
 
-    /// Replaces the entry of `endpoint`'s identifier, and makes it the holder of its address.
+    /// Replaces the entry of `endpoint`'s identifier. It holds its address only if the old entry did.
     pub fn insert(&mut self, endpoint: Arc<Endpoint>) {
-        let (endpoint_id, address) = (endpoint.get_id(), endpoint.address);
-        self.remove(endpoint_id);
-        self.addresses
-            .get_shard_mut(&address)
-            .insert(address, endpoint_id);
+        let endpoint_id = endpoint.get_id();
+        if (self.get(endpoint_id)).is_some_and(|old| old.address != endpoint.address) {
+            self.remove(endpoint_id);
+        }
         self.endpoints
             .get_shard_mut(&endpoint_id)
             .insert(endpoint_id, endpoint);
+    }
+
+    /// Makes `endpoint_id` the holder of the address in its entry. Returns whether it was not already.
+    pub fn assign_address(&mut self, endpoint_id: EndpointId) -> bool {
+        let address = (self.get(endpoint_id).map(|endpoint| endpoint.address))
+            .filter(|address| self.addresses.get(address) != Some(&endpoint_id));
+        if let Some(address) = address {
+            (self.addresses.get_shard_mut(&address)).insert(address, endpoint_id);
+        }
+        address.is_some()
     }
 
     pub fn remove(&mut self, endpoint_id: EndpointId) {

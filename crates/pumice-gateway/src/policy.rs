@@ -117,6 +117,19 @@ impl Policy {
             && (self.secrets.iter()).any(|secret| secret.peer_key.verify(datagram))
     }
 
+    /// The signer of the previous cluster secret, if that has signed `datagram`.
+    pub fn find_previous_signer(&self, datagram: &Datagram<'_>) -> Option<Signer> {
+        let key = self.secrets.get(1)?.peer_key;
+        let is_previous = matches!(
+            self.settings.keys.standby_secret,
+            Some(crate::StandbySecret::Previous(_))
+        );
+        (is_previous && key.verify(datagram)).then_some(Signer {
+            key,
+            ..self.peer_signer
+        })
+    }
+
     pub fn find_secret(&self, fingerprint: u64) -> Option<&Secret> {
         let accepted = self
             .secrets

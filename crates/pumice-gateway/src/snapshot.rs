@@ -69,6 +69,10 @@ pub(crate) struct Snapshot {
     pub state: GatewayState,
     /// Until then, a missing backend may only be missing from this gateway's directory.
     pub first_lease_end: Instant,
+    /// Whether another gateway may have an endpoint in lease that this one lacks.
+    pub has_partial_directory: bool,
+    /// The backends that may have just fallen silent here, and that a peer may still hear.
+    pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
     /// Starts at a random value, and advances after any lease has lapsed.
     pub lapse_counter: u16,
 }
@@ -95,9 +99,20 @@ impl Snapshot {
         })
     }
 
-    /// Whether every running endpoint has had the time to register.
+    /// Whether every running endpoint has had the time to register, and no other gateway knows more.
     pub fn is_directory_complete(&self, now: Instant) -> bool {
-        self.state == GatewayState::Ready && now >= self.first_lease_end
+        self.state == GatewayState::Ready
+            && now >= self.first_lease_end
+            && !self.has_partial_directory
+    }
+
+    /// Whether placement skips a backend of `service_id` that may be running.
+    pub fn has_overdue_backend(&self, now: Instant, service_id: ServiceId) -> bool {
+        (self
+            .late_backends
+            .range((service_id, EndpointId(0))..=(service_id, EndpointId(u32::MAX))))
+        .filter_map(|&(_, endpoint_id)| self.directory.get(endpoint_id))
+        .any(|backend| !backend.is_departed && backend.overdue_at.load() <= now)
     }
 
     /// Whether this gateway's key file is the cluster's.

@@ -153,7 +153,7 @@ impl Agent {
             thresholds: self.plain.thresholds.build_report(now),
             suffix: Suffix(HeartbeatSuffix {
                 socket_identity: self.config.socket_identity,
-                ..HeartbeatSuffix::default()
+                answering_gateway_count: registration.count_answering_gateways(),
             }),
             ..registration.build_heartbeat(now)
         };

@@ -88,12 +88,15 @@ impl Controller {
             address,
             report: Report {
                 proven_at: issued_at,
+                arrived_at: now,
                 start_bounds: get_start(issued_at) - 1000..=get_start(now),
                 uptime_millis: heartbeat.uptime_millis,
                 sequence: heartbeat.sequence,
                 period: self.heartbeat_period,
                 secret_fingerprint,
                 precedence,
+                socket_identity: heartbeat.suffix.0.socket_identity,
+                answering_gateway_count: heartbeat.suffix.0.answering_gateway_count,
                 cluster_keys: heartbeat.cluster_keys,
                 flow_count: heartbeat.flow_count,
                 offers: heartbeat.offers.to_vec(),
@@ -179,12 +182,17 @@ impl Controller {
         let credit_millis = heartbeat.nonce_credit_millis.min(MAX_NONCE_CREDIT_MILLIS);
         let lease_start = now.min(issued_at + Duration::from_millis(credit_millis.into()));
         let lease_end = lease_start + period * LEASE_PERIOD_COUNT;
-        if heartbeat.nonce != self.create_nonce(issued_at, &claimant.get_receiver())
-            || lease_end <= now
-        {
+        if heartbeat.nonce != self.create_nonce(issued_at, &claimant.get_receiver()) {
             return Ok(Some(Verdict::Challenge));
         }
+        self.visibility.record_round_trip(now, issued_at);
         let is_registered = own_entry.is_some();
+        if lease_end <= now {
+            if let Some(entry) = self.registry.entries.get_mut(&endpoint_id) {
+                entry.has_stale_heartbeat |= is_registered;
+            }
+            return Ok(Some(Verdict::Challenge));
+        }
         // A lapsed lease means an outage of the endpoint rather than a lossy path.
         let lost_count = (own_entry.filter(|entry| entry.endpoint.is_leased(now)))
             .map_or(0, |entry| {
@@ -204,6 +212,7 @@ impl Controller {
             self.register_claimant(now, claimant)?;
         }
         self.store_claimant(claimant);
+        self.registry.assign_address(endpoint_id);
         self.counters.add_events(Event::HeartbeatLost, lost_count);
         self.registry.assign_inner_addresses(&heartbeat.claims);
         self.catch_up.record_registration(now, endpoint_id);
@@ -245,7 +254,7 @@ impl Controller {
         let endpoint_id = claimant.heartbeat.claims.endpoint_id;
         let is_departed = (self.registry.directory.get(endpoint_id))
             .is_some_and(|own| own.is_departed && own.get_incarnation() == claimant.incarnation);
-        if is_departed || !self.claim_address(claimant) {
+        if is_departed || !self.claim_address(now, claimant) {
             return Some(Verdict::Fenced);
         }
         let Some(rival) = self.registry.entries.get(&endpoint_id) else {
@@ -365,7 +374,11 @@ impl Controller {
                 DirectoryEventKind::InnerAddressInUse(winner.endpoint_id),
                 claimant,
             ),
-            None => (rivals.iter()).for_each(|rival| self.registry.end_lease(rival.endpoint_id)),
+            None => {
+                for rival in &rivals {
+                    self.registry.end_lease(rival.endpoint_id, Instant::ZERO);
+                }
+            }
         }
         winner.is_none()
     }
@@ -395,7 +408,7 @@ impl Controller {
 
     /// Settles who holds the claimant's address: the incarnation with the later nonce. Returns
     /// whether that is the claimant.
-    fn claim_address(&mut self, claimant: &Claimant<'_>) -> bool {
+    fn claim_address(&mut self, now: Instant, claimant: &Claimant<'_>) -> bool {
         let endpoint_id = claimant.heartbeat.claims.endpoint_id;
         let rival = (self.registry.directory.find_by_address(claimant.address))
             .filter(|holder| {
@@ -406,7 +419,13 @@ impl Controller {
         if rival.report.proven_at > claimant.report.proven_at {
             return false;
         }
-        let is_new = self.registry.mark_departed(rival.endpoint.get_id());
+        // A NAT may have given the address to the claimant, or a TUN agent may be restarting. Only a
+        // process that has bound the rival's own socket address proves that the rival has ended.
+        let rival_id = rival.endpoint.get_id();
+        let is_new = match rival.report.socket_identity == claimant.report.socket_identity {
+            true => self.registry.mark_departed(rival_id),
+            false => self.registry.end_lease(rival_id, now),
+        };
         self.counters
             .add_events(Event::AddressTakeover, is_new.into());
         true
@@ -431,6 +450,7 @@ impl Controller {
         {
             let old = &entry.endpoint;
             (entry.challenge_count, entry.contest_count) = (0, 0);
+            entry.has_stale_heartbeat = false;
             entry.report.period = report.period;
             if old.address == claimant.address {
                 if report.is_earlier_than(&entry.report) {

@@ -1,4 +1,4 @@
-//! The periodic pass over the directory: challenges, lapsed backends, the period and readiness.
+//! The periodic pass over the directory: challenges, lapsed backends and the period.
 
 use std::time::Duration;
 
@@ -10,14 +10,13 @@ use super::{Controller, DirectoryEventKind, EndpointState, LEASE_PERIOD_COUNT};
 
 /// The heartbeats a second that the period allows, which is about 4% of a core.
 const MAX_HEARTBEAT_RATE: u32 = 2000;
-/// The most challenges to an endpoint that does not answer, one for each lease check. After them the
-/// gateway waits for its heartbeat.
+/// The most challenges to an endpoint that does not answer, one for each lease check. After them it
+/// gets at most one in each lease.
 const MAX_CHALLENGE_COUNT: u8 = 8;
-/// The fewest lapsed leases from which a gateway may conclude that it is isolated. Fewer are more likely
-/// failures of those endpoints.
-const MIN_LOST_COUNT: u32 = 3;
-/// Without news from peers, an endpoint counts as lost for this many leases, and then as dead.
+/// An endpoint counts towards the horizon for this many leases after its own has lapsed.
 const LOST_LEASE_COUNT: u32 = 10;
+/// The further challenges a second to all lapsed endpoints together.
+const MAX_LATE_CHALLENGE_RATE: u32 = 100;
 
 /// The shortest lease that a gateway with `endpoint_count` leased endpoints grants, whatever its
 /// configured heartbeat period.
@@ -57,7 +56,10 @@ impl Controller {
     }
 
     pub(super) fn check_leases(&mut self, now: Instant) {
-        let (mut leased_count, mut lapsed_count, mut recently_lapsed_count) = (0, 0, 0);
+        let (mut leased_count, mut lapsed_count) = (0, 0);
+        let late_challenge_interval = (self.get_lease_duration()).max(Duration::from_secs(
+            (self.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),
+        ));
         let (mut reminders, mut withdrawn_ids) = (Vec::new(), Vec::new());
         let (mut flow_count, mut has_new_lapse) = (0, false);
         let last_check_at = std::mem::replace(&mut self.last_lease_check_at, now);
@@ -70,11 +72,19 @@ impl Controller {
                 EndpointState::Lapsed => {
                     lapsed_count += 1;
                     has_new_lapse |= lease_end >= last_check_at;
-                    recently_lapsed_count += u32::from(is_recent);
                     // `challenge_count` is used instead of a deadline, because it does not advance while
                     // this gateway is paused.
                     if entry.challenge_count == MAX_CHALLENGE_COUNT && entry.has_offers() {
                         withdrawn_ids.push(endpoint_id);
+                    }
+                    // After a long partition the endpoint has forgotten this gateway, and may know no
+                    // other that runs.
+                    if entry.challenge_count == MAX_CHALLENGE_COUNT
+                        && now - entry.challenged_at >= late_challenge_interval
+                    {
+                        entry.challenged_at = now;
+                        reminders
+                            .push((Receiver::for_endpoint(&entry.endpoint), Verdict::Challenge));
                     }
                 }
             }
@@ -84,6 +94,7 @@ impl Controller {
             let must_raise = must_raise_counter(&entry.endpoint);
             if (is_late || must_raise) && entry.challenge_count < MAX_CHALLENGE_COUNT {
                 entry.challenge_count += 1;
+                entry.challenged_at = now;
                 if is_late && entry.challenge_count == MAX_CHALLENGE_COUNT {
                     self.registry
                         .events
@@ -111,25 +122,10 @@ impl Controller {
             self.is_snapshot_stale = true;
         }
         self.heartbeat_period = compute_period(leased_count).max(self.config.heartbeat_period);
-        self.leased_count = leased_count;
+        (self.leased_count, self.lapsed_count) = (leased_count, lapsed_count);
         let gateways = self.gateway_list.gateways.iter();
         let worker_count = gateways.map(|gateway| u64::from(gateway.lane_count)).sum();
         self.horizon = (self.recovery_rate.update_horizon(flow_count, worker_count))
             .max(self.config.min_horizon);
-        let has_lost_most = |lost_count| lost_count >= MIN_LOST_COUNT && lost_count > leased_count;
-        self.is_isolated = match self.peers.get_highest_leased_count() {
-            Some(peer_count) => has_lost_most(lapsed_count) && peer_count / 2 > leased_count,
-            // This may be the last gateway, so it keeps its route while it can serve any endpoint.
-            None => {
-                leased_count == 0
-                    && has_lost_most(recently_lapsed_count)
-                    && self.peers.has_had_members()
-            }
-        };
-        if self.is_isolated {
-            // After an isolation the directory refills gradually, as after a start. The change to `Ready`
-            // publishes `first_lease_end`.
-            self.first_lease_end = now + self.get_lease_duration();
-        }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pumice_wire::codec::{Field, encode};
 use pumice_wire::{DatagramHeader, Frame, GatewayInfo, GatewayState, Instant, Route};
@@ -16,12 +17,13 @@ pub(super) const MAX_REPORT_COUNT: usize = 4096;
 /// The unserved services that fit in a `PeerStatus`. If the list is full, later ones count as unserved.
 const MAX_UNSERVED_COUNT: usize = 120;
 
-struct PeerReport {
-    gateway: GatewayInfo,
+pub(super) struct PeerReport {
+    pub gateway: GatewayInfo,
     advertised_address: Option<SocketAddr>,
-    leased_count: u32,
+    pub leased_count: u32,
     /// Sorted.
     unserved_services: Vec<BalancerKey>,
+    pub arrived_at: Instant,
     expires_at: Instant,
 }
 
@@ -40,6 +42,8 @@ pub(super) struct Peers {
     reports: BTreeMap<SocketAddr, PeerReport>,
     pub summaries: PeerSummaries,
     has_had_members: bool,
+    /// The former members that did not drain, and have not returned.
+    lost_addresses: BTreeSet<SocketAddr>,
     /// The configured services without a healthy backend at this gateway.
     unserved_services: BTreeSet<BalancerKey>,
     /// Those of them that a ready member serves.
@@ -56,10 +60,6 @@ impl Peers {
         })
     }
 
-    pub fn len(&self) -> usize {
-        self.members.len()
-    }
-
     pub fn store_summary(&mut self, now: Instant, data_address: SocketAddr, summary: &[u8]) {
         /// Exceeds the datagrams of one turn of the event loop. The runtime takes the summaries after each
         /// turn.
@@ -73,13 +73,28 @@ impl Peers {
         self.has_had_members
     }
 
+    /// Whether a peer has fallen silent without a drain, and has not returned.
+    pub fn has_lost_member(&self) -> bool {
+        !self.lost_addresses.is_empty() || self.iter_reports().count() < self.members.len()
+    }
+
     /// The reports of the members. A dead peer's report outlasts its membership.
-    fn iter_reports(&self) -> impl Iterator<Item = &PeerReport> {
+    pub fn iter_reports(&self) -> impl Iterator<Item = &PeerReport> {
         (self.members.keys()).filter_map(|address| self.reports.get(address))
     }
 
-    pub fn get_highest_leased_count(&self) -> Option<u32> {
-        self.iter_reports().map(|report| report.leased_count).max()
+    /// The gateways, members or not, whose latest report arrived less than `timeout` ago.
+    pub fn count_heard(&self, now: Instant, timeout: Duration) -> usize {
+        (self
+            .reports
+            .values()
+            .filter(|report| now - report.arrived_at < timeout))
+        .count()
+    }
+
+    /// Whether the gateway at `control_address` has a current report.
+    pub fn is_heard(&self, control_address: SocketAddr) -> bool {
+        (self.reports.values()).any(|report| report.gateway.control_address == control_address)
     }
 
     /// Returns whether any report expired.
@@ -104,6 +119,11 @@ impl Controller {
             }
         }
         self.peers.has_had_members |= !members.is_empty();
+        let undrained = (self.peers.iter()).filter(|peer| peer.state != GatewayState::Draining);
+        let lost_addresses = (self.peers.lost_addresses.iter().copied())
+            .chain(undrained.map(|peer| peer.data_address))
+            .filter(|address| !members.contains_key(address));
+        self.peers.lost_addresses = lost_addresses.take(MAX_REPORT_COUNT).collect();
         self.peers.members = members;
         self.rebuild_gateway_list();
         self.advance_catch_up(now);
@@ -136,6 +156,7 @@ impl Controller {
             advertised_address,
             leased_count,
             unserved_services,
+            arrived_at: now,
             expires_at: now + self.get_lease_duration(),
         };
         self.peers.reports.insert(address, report);
@@ -144,6 +165,11 @@ impl Controller {
             self.send_status(gateway.control_address);
             self.rebuild_gateway_list();
             self.advance_catch_up(now);
+        }
+        // Only the timer ends an isolation, since each change of state makes the peers report again.
+        if !self.visibility.is_isolated {
+            self.compare_with_peers(now);
+            self.update_state(now);
         }
     }
 

@@ -24,7 +24,8 @@ impl Controller {
                 holders: census.build_index(
                     now,
                     self.config.heartbeat_period,
-                    self.is_isolated,
+                    self.visibility.is_isolated,
+                    self.visibility.has_unheard_gateway,
                     members,
                 ),
                 conflicts: self.egress_conflicts.clone(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use pumice_wire::{DatagramHeader, Frame, GatewayState, Instant, Route, Signer};
+use pumice_wire::{Datagram, DatagramHeader, Frame, GatewayState, Instant, Route, Signer};
 
 use super::{Controller, KeyConflict};
 use crate::DropReason;
@@ -16,16 +16,26 @@ pub enum UnreadyCause {
     KeyConflict(KeyConflict),
     #[error("its peer {0} has another cluster secret; copy the current key file to it and reload")]
     OtherClusterSecret(SocketAddr),
-    #[error("it has lost most of its endpoints; check its network")]
+    #[error(
+        "it has lost most of its endpoints, or hears no endpoint and no peer; check its network"
+    )]
     Isolated,
     #[error("it is fetching the directory from its peers")]
     CatchingUp,
 }
 
+/// A peer's `SecretMismatch`.
+#[derive(Clone, Copy)]
+struct Rejection {
+    has_endpoints: bool,
+    /// Until then, it proves that the peer has replaced this gateway's secret with a newer one.
+    proof_end: Instant,
+}
+
 /// The control addresses in the configuration. The value is present while that peer's latest
-/// message is a rejection of this gateway's cluster secret, and says whether it has endpoints.
+/// message is a rejection of this gateway's cluster secret.
 #[derive(Default)]
-pub(super) struct ConfiguredPeers(BTreeMap<SocketAddr, Option<bool>>);
+pub(super) struct ConfiguredPeers(BTreeMap<SocketAddr, Option<Rejection>>);
 
 impl ConfiguredPeers {
     pub fn clear_rejection(&mut self, address: SocketAddr) {
@@ -38,13 +48,23 @@ impl ConfiguredPeers {
         self.0.values_mut().for_each(|rejection| *rejection = None);
     }
 
-    /// A peer that rejects this gateway, if such peers have endpoints or outnumber the members.
-    fn find_rejecter(&self, member_count: usize) -> Option<SocketAddr> {
-        let mut rejections =
-            (self.0.iter()).filter_map(|(&address, &value)| Some((address, value?)));
-        let is_in_minority = rejections.clone().count() > member_count;
-        let (address, _) =
-            rejections.find(|&(_, has_endpoints)| has_endpoints || is_in_minority)?;
+    /// A peer that rejects this gateway, if such peers have endpoints or outnumber the `heard_count`
+    /// members that report.
+    ///
+    /// If this gateway `has_endpoints`, its secret is in use. Only peers that outnumber the members and
+    /// have a newer secret then count, since they serve those endpoints too.
+    fn find_rejecter(
+        &self,
+        now: Instant,
+        heard_count: usize,
+        has_endpoints: bool,
+    ) -> Option<SocketAddr> {
+        let mut rejections = (self.0.iter())
+            .filter_map(|(&address, &value)| Some((address, value?)))
+            .filter(|(_, rejection)| !has_endpoints || now < rejection.proof_end);
+        let is_in_minority = rejections.clone().count() > heard_count;
+        let (address, _) = rejections
+            .find(|(_, rejection)| is_in_minority || rejection.has_endpoints && !has_endpoints)?;
         Some(address)
     }
 }
@@ -62,12 +82,17 @@ fn create_single_route(address: SocketAddr, signer: Option<&Signer>) -> Route<'_
 impl Controller {
     /// Why the gateway takes no flows, apart from a drain.
     pub fn get_unready_cause(&self) -> Option<UnreadyCause> {
-        // An endpoint in lease proves that this gateway's cluster secret is the one in use.
-        let rejecter = (self.configured_peers.find_rejecter(self.peers.len()))
-            .filter(|_| self.leased_count == 0);
+        let rejecter = self.configured_peers.find_rejecter(
+            self.last_lease_check_at,
+            self.peers.iter_reports().count(),
+            self.leased_count > 0,
+        );
         (self.get_key_conflict().map(UnreadyCause::KeyConflict))
             .or(rejecter.map(UnreadyCause::OtherClusterSecret))
-            .or(self.is_isolated.then_some(UnreadyCause::Isolated))
+            .or(self
+                .visibility
+                .is_isolated
+                .then_some(UnreadyCause::Isolated))
             .or((self.catch_up.is_waiting()).then_some(UnreadyCause::CatchingUp))
     }
 
@@ -95,14 +120,10 @@ impl Controller {
             .collect();
     }
 
-    /// Asks each configured peer that is not a member whether it has this cluster's secret.
+    /// Asks each configured peer that sends no reports whether it has this cluster's secret.
     pub(super) fn check_configured_peers(&mut self) {
         for address in Vec::from_iter(self.configured_peers.0.keys().copied()) {
-            if !self
-                .peers
-                .iter()
-                .any(|peer| peer.control_address == address)
-            {
+            if !self.peers.is_heard(address) {
                 let token = self.compute_check_token(address);
                 let route = create_single_route(address, Some(&self.policy.peer_signer));
                 self.outbox
@@ -116,9 +137,27 @@ impl Controller {
         (self.seed_hasher).hash(&(address, self.policy.secrets[0].fingerprint))
     }
 
-    /// Answers a `SecretCheck` whose tag does not verify.
-    pub(super) fn reject_secret(&mut self, address: SocketAddr, token: u64) {
-        let route = create_single_route(address, None);
+    /// Answers a `SecretCheck` in `datagram`, if it is under the previous secret. Its sender may lack the
+    /// current one, and then verifies no other message of this gateway.
+    pub(super) fn reject_previous_secret(
+        &mut self,
+        address: SocketAddr,
+        token: u64,
+        datagram: &Datagram<'_>,
+    ) {
+        if let Some(signer) = self.policy.find_previous_signer(datagram) {
+            self.reject_secret(address, token, Some(&signer));
+        }
+    }
+
+    /// Answers a `SecretCheck` that is not under the current secret.
+    pub(super) fn reject_secret(
+        &mut self,
+        address: SocketAddr,
+        token: u64,
+        signer: Option<&Signer>,
+    ) {
+        let route = create_single_route(address, signer);
         let has_endpoints = self.leased_count > 0;
         (self.outbox).push_frame(
             &route,
@@ -135,12 +174,25 @@ impl Controller {
         source: SocketAddr,
         token: u64,
         has_endpoints: bool,
+        is_signed: bool,
     ) -> Result<(), DropReason> {
         let expected_token = self.compute_check_token(source);
+        // The peer's secret may be this gateway's standby secret, and then its reports verify.
+        if is_signed && self.peers.is_heard(source) {
+            return Ok(());
+        }
+        let is_proof = is_signed && self.policy.settings.keys.standby_secret.is_none();
+        let proof_end = match is_proof {
+            true => now + self.get_lease_duration(),
+            false => Instant::ZERO,
+        };
         let rejection = (self.configured_peers.0.get_mut(&source))
             .filter(|_| token == expected_token)
             .ok_or(DropReason::Unauthenticated)?;
-        *rejection = Some(has_endpoints);
+        *rejection = Some(Rejection {
+            has_endpoints,
+            proof_end,
+        });
         self.update_state(now);
         Ok(())
     }

@@ -28,6 +28,8 @@ const EVICTION_DIVISOR: usize = 16;
 pub(super) struct Report {
     /// The latest time at which the endpoint proved that it held its address.
     pub proven_at: Instant,
+    /// When the heartbeat arrived.
+    pub arrived_at: Instant,
     /// When the process started, in microseconds on this gateway's clock.
     pub start_bounds: RangeInclusive<i128>,
     pub uptime_millis: u64,
@@ -37,6 +39,8 @@ pub(super) struct Report {
     /// Of the cluster secret that issued the credential.
     pub secret_fingerprint: u64,
     pub precedence: Precedence,
+    pub socket_identity: u64,
+    pub answering_gateway_count: u8,
     pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts.
@@ -78,6 +82,10 @@ pub(super) struct Entry {
     pub report: Report,
     /// The unsolicited challenges since the latest heartbeat.
     pub challenge_count: u8,
+    /// When the latest challenge was due.
+    pub challenged_at: Instant,
+    /// Whether a heartbeat with an expired nonce has arrived since the latest accepted one.
+    pub has_stale_heartbeat: bool,
     /// The challenges since then on behalf of another process or address.
     pub contest_count: u8,
     /// Until then, the latest of those may still be answered.
@@ -202,6 +210,8 @@ impl Registry {
             predecessor,
             report,
             challenge_count: 0,
+            challenged_at: Instant::ZERO,
+            has_stale_heartbeat: false,
             contest_count: 0,
             contest_deadline: Instant::ZERO,
             counter_claim_times: None,
@@ -234,7 +244,7 @@ impl Registry {
                 .find_secret(entry.report.secret_fingerprint)
                 .is_none()
             {
-                self.end_lease(endpoint_id);
+                self.end_lease(endpoint_id, Instant::ZERO);
             }
         }
     }
@@ -281,13 +291,23 @@ impl Registry {
         }
     }
 
-    /// Ends the lease of `endpoint_id` early.
-    pub fn end_lease(&mut self, endpoint_id: EndpointId) {
-        if let Some(entry) = self.entries.get(&endpoint_id)
-            && entry.endpoint.is_leased(Instant::ZERO)
-        {
-            self.insert(entry.copy_endpoint(), entry.report.clone());
-        }
+    /// Makes `endpoint_id` the holder of the address in its entry.
+    pub fn assign_address(&mut self, endpoint_id: EndpointId) {
+        self.is_directory_changed |= self.directory.assign_address(endpoint_id);
+    }
+
+    /// Ends the lease of `endpoint_id` at `time`, and returns whether that is early. The endpoint may
+    /// hold plain flows until `holder_timeout` after `time`.
+    pub fn end_lease(&mut self, endpoint_id: EndpointId, time: Instant) -> bool {
+        let Some(entry) =
+            (self.entries.get(&endpoint_id)).filter(|entry| entry.endpoint.is_leased(time))
+        else {
+            return false;
+        };
+        let endpoint = entry.copy_endpoint();
+        endpoint.lease_end.advance(time);
+        self.insert(endpoint, entry.report.clone());
+        true
     }
 
     /// Records that the flows of `incarnations` have ended.

@@ -37,7 +37,7 @@ pub enum DirectoryEventKind {
     UnknownService,
     /// It presented a revoked credential. This repeats with each heartbeat.
     Revoked,
-    /// It said goodbye, or another incarnation took its address.
+    /// It said goodbye, or another process bound its socket address.
     Departed,
     /// It has answered none of the challenges after a missed heartbeat.
     Unresponsive,

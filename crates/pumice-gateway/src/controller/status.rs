@@ -35,7 +35,7 @@ pub enum EndpointState {
     Leased,
     /// The lease has ended, but the endpoint may return.
     Lapsed,
-    /// The incarnation said goodbye or lost its address, and never returns.
+    /// The incarnation said goodbye or another process bound its socket address, and never returns.
     Departed,
 }
 

@@ -138,7 +138,7 @@ impl<'a> Turn<'a> {
         let (backend, offer) = (self.admit_backend_retry(reason, attempt, tuple.destination))
             .then(|| self.place_plain_flow(tuple, Some(rejecter_id)))
             .flatten()
-            .ok_or(self.get_final_failure(reason))?;
+            .ok_or(self.get_final_failure(reason, tuple.destination))?;
         self.count_event(Event::BackendRetried);
         Ok((
             backend,

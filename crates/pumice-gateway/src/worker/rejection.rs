@@ -135,7 +135,7 @@ impl<'a> Turn<'a> {
             self.count_event(Event::ConflictRetried);
             return Ok(());
         }
-        let refusal = self.get_final_failure(rejection.reason);
+        let refusal = self.get_final_failure(rejection.reason, session.opener_tuple.destination);
         if !self.admit_backend_retry(
             rejection.reason,
             rejection.attempt,
@@ -153,13 +153,18 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    /// The result for a SYN that was rejected for `reason`, if no further backend is tried.
-    pub(super) fn get_final_failure(&self, reason: RejectReason) -> Failure {
+    /// The result for a SYN to `service` that was rejected for `reason`, if no further backend is tried.
+    pub(super) fn get_final_failure(&self, reason: RejectReason, service: InnerAddress) -> Failure {
+        let snapshot = self.snapshot;
+        let may_miss_backend = || {
+            !snapshot.is_directory_complete(self.now)
+                || (snapshot.policy.find_service(service)).is_some_and(|service| {
+                    snapshot.has_overdue_backend(self.now, service.service_id)
+                })
+        };
         Failure::Refused(match reason {
-            // A backend that listens may not have registered yet.
-            RejectReason::NotListening if !self.snapshot.is_directory_complete(self.now) => {
-                return Failure::Unreachable;
-            }
+            // A backend that listens may not have registered yet, or may reach only other gateways.
+            RejectReason::NotListening if may_miss_backend() => return Failure::Unreachable,
             RejectReason::NotListening => RefuseReason::NotListening,
             RejectReason::QuotaReached => RefuseReason::LimitReached,
             _ => RefuseReason::Overloaded,

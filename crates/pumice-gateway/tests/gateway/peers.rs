@@ -256,3 +256,10 @@ fn list_of_400_gateways_is_fetched_in_pages() {
     }
     assert_eq!(fetched, gateway.controller.get_gateways());
 }
+
+#[test]
+fn lapsed_endpoint_gets_one_challenge_in_each_lease() {
+    let (mut gateway, backend) = Gateway::with_backend(|_| {});
+    gateway.advance(SECOND * 600);
+    assert_eq!(gateway.advance(SECOND * 30).get_acks(&backend).len(), 10);
+}

@@ -1,7 +1,7 @@
 //! The healed phase that ends a run, and the verdict on it.
 
 use pumice_check::{Micros, NEVER, Outcome, Record, Role, SECOND, check_history, to_micros};
-use pumice_gateway::EndpointState;
+use pumice_gateway::{EndpointState, UnreadyCause};
 use pumice_wire::GatewayState;
 use pumice_workload::StrayDetector;
 
@@ -26,8 +26,7 @@ impl Run<'_> {
         let mut result = self.evaluate_history();
         self.cluster.network.disturbances.clear();
 
-        // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts, and
-        // a last gateway that has lost most of its endpoints is not ready for ten leases.
+        // A late SYN makes a half-open flow, which may outlast both of its opener's timeouts.
         let scenario = &self.script.scenario;
         let limit = self.cluster.now()
             + self.script.get_max_delay()
@@ -110,7 +109,8 @@ impl Run<'_> {
         hosts.chain(gateways).collect()
     }
 
-    /// Every gateway must be ready, and must serve exactly the inside endpoints that run.
+    /// Every gateway must serve exactly the inside endpoints that run, and be ready if there are any.
+    /// If there are none, it cannot tell the death of a peer from its own isolation.
     fn list_divergences(&self) -> Vec<String> {
         let mut expected: Vec<_> = (self.list_hosts().into_iter())
             .filter_map(|(id, host)| {
@@ -130,7 +130,9 @@ impl Run<'_> {
                 .collect();
             actual.sort_unstable();
             let state = controller.get_state();
-            (state != GatewayState::Ready || actual != expected).then(|| {
+            let is_idle = expected.is_empty()
+                && controller.get_unready_cause() == Some(UnreadyCause::Isolated);
+            (state != GatewayState::Ready && !is_idle || actual != expected).then(|| {
                 format!("divergence: gateway:{index} is {state:?} and serves {actual:?}, not {expected:?}")
             })
         });

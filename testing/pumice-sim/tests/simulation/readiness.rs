@@ -1,7 +1,13 @@
-//! When a gateway without peers withdraws its readiness, and with it its route.
+//! When a gateway that has lost peers or endpoints withdraws its readiness, and with it its route, and
+//! what it may refuse or reset meanwhile.
 
-use pumice_sim::{ProcessId, SECOND, SERVICE, TestCluster};
+use std::iter::repeat;
+
+use pumice_sim::{ProcessId, RuleId, SECOND, SERVICE, TestCluster};
 use pumice_wire::GatewayState;
+
+use crate::fixtures::{EVERY_TIMEOUT, exchange_all, open_flows};
+use crate::plain_site::Site;
 
 /// Kills the only peer of a gateway, and all but `survivor_count` of its five backends.
 fn create_last_gateway(survivor_count: usize) -> (TestCluster, ProcessId) {
@@ -50,4 +56,196 @@ fn gateway_that_was_cut_off_refuses_nothing_while_its_backends_return() {
     assert_eq!(cluster.get_flow(opener).error, None);
     cluster.add_backend(1);
     cluster.wait_until(|cluster| cluster.get_flow(opener).session_id.is_some());
+}
+
+/// Cuts both directions between each of `gateways` and each of `others`, and removes each side's
+/// gateways from the other's membership, as SWIM would.
+fn partition_cluster(
+    cluster: &mut TestCluster,
+    gateways: &[ProcessId],
+    others: &[ProcessId],
+) -> Vec<RuleId> {
+    let mut rules = Vec::new();
+    for (&gateway, &other) in gateways.iter().flat_map(|id| repeat(id).zip(others)) {
+        rules.extend([
+            cluster.cut_link(gateway, other),
+            cluster.cut_link(other, gateway),
+        ]);
+    }
+    for side in [gateways, others] {
+        let members = Vec::from_iter(
+            (side.iter()).filter_map(|&id| Some(cluster.get_gateway(id)?.controller.get_info())),
+        );
+        for &id in side {
+            cluster.update_gateway(id, |gateway, now| {
+                gateway.controller.set_peers(now, members.clone())
+            });
+        }
+    }
+    rules
+}
+
+fn heal_partition(cluster: &mut TestCluster, rules: Vec<RuleId>) {
+    (rules.into_iter()).for_each(|rule| cluster.network.remove_rule(rule));
+    cluster.update_membership();
+}
+
+#[test]
+fn gateways_without_the_inside_network_stay_starting_and_refuse_nothing() {
+    for (isolated_count, backend_count) in [(1, 1), (1, 4), (2, 4)] {
+        let mut cluster = TestCluster::new();
+        let gateways = cluster.add_gateways::<3>();
+        let (isolated, connected) = gateways.split_at(isolated_count);
+        let mut others = connected.to_vec();
+        others.extend((1..=backend_count).map(|id| cluster.add_backend(id)));
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let rules = partition_cluster(&mut cluster, isolated, &others);
+        cluster.run_for(5 * SECOND);
+        for _ in 0..EVERY_TIMEOUT / (20 * SECOND) {
+            for &gateway in isolated {
+                assert_eq!(get_state(&cluster, gateway), GatewayState::Starting);
+            }
+            open_flows(&mut cluster, device, SERVICE, 4);
+            cluster.run_for(20 * SECOND);
+        }
+        heal_partition(&mut cluster, rules);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(get_state(&cluster, isolated[0]), GatewayState::Ready);
+    }
+}
+
+#[test]
+fn gateway_that_restarts_without_the_inside_network_stays_starting() {
+    let mut cluster = TestCluster::new();
+    let [isolated, peer] = cluster.add_gateways();
+    let backend = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    let isolated = cluster.restart_gateway(isolated);
+    partition_cluster(&mut cluster, &[isolated], &[peer, backend]);
+    for duration in [4 * SECOND, EVERY_TIMEOUT] {
+        cluster.run_for(duration);
+        assert_eq!(get_state(&cluster, isolated), GatewayState::Starting);
+    }
+}
+
+#[test]
+fn gateway_without_the_inside_network_resets_no_plain_flow() {
+    let mut site = Site::new();
+    let ([isolated, peer], backend) = (site.gateways, site.cluster.add_backend(1));
+    site.cluster.wait_until_ready();
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND);
+    let rules = partition_cluster(&mut site.cluster, &[isolated], &[peer, backend]);
+    site.cluster.run_for(EVERY_TIMEOUT);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(10 * SECOND);
+    assert_eq!(site.cluster.get_flow(opener).error, None);
+    heal_partition(&mut site.cluster, rules);
+    assert_request_arrives(&mut site.cluster, backend);
+}
+
+/// Waits for the bytes of the first flow of `backend`.
+#[track_caller]
+fn assert_request_arrives(cluster: &mut TestCluster, backend: ProcessId) {
+    cluster.run_for(30 * SECOND);
+    let flows = &cluster.get_endpoint(backend).unwrap().flows;
+    assert_eq!(flows[0].received, b"request");
+}
+
+#[test]
+fn gateway_without_its_peers_resets_no_plain_flow_of_a_backend_that_only_they_know() {
+    for (duration, is_peer_killed) in [(SECOND, false), (EVERY_TIMEOUT, false), (9 * SECOND, true)]
+    {
+        let mut site = Site::new();
+        let [isolated, peer] = site.gateways;
+        // This endpoint reaches both gateways throughout.
+        site.cluster.add_client(1);
+        site.cluster.run_for(70 * SECOND);
+        let rules = partition_cluster(&mut site.cluster, &[isolated], &[peer]);
+        site.cluster.run_for(duration);
+        site.cluster.agent_config.seeds = vec![site.cluster.get_address(peer)];
+        let backend = site.cluster.add_backend(2);
+        site.cluster.run_for(SECOND);
+        site.route_through(1);
+        let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(SECOND);
+        if is_peer_killed {
+            site.cluster.kill(peer);
+        }
+        site.route_through(0);
+        site.cluster.send(opener, b"request");
+        site.cluster.run_for(20 * SECOND);
+        assert_eq!(site.cluster.get_flow(opener).error, None);
+        if is_peer_killed {
+            site.cluster.restart_gateway(peer);
+        }
+        heal_partition(&mut site.cluster, rules);
+        assert_request_arrives(&mut site.cluster, backend);
+    }
+}
+
+#[test]
+fn survivors_stay_ready_when_most_backends_die() {
+    for seed in 0..10 {
+        let mut cluster = TestCluster::with_seed(seed);
+        let [dead, survivors @ ..] = cluster.add_gateways::<3>();
+        let backends = Vec::from_iter((1..=12).map(|id| cluster.add_backend(id)));
+        cluster.wait_until_ready();
+        cluster.run_for(seed * SECOND / 10);
+        for &process in backends[3..].iter().chain([&dead]) {
+            cluster.kill(process);
+        }
+        for _ in 0..200 {
+            cluster.run_for(SECOND / 20);
+            let states = survivors.map(|gateway| get_state(&cluster, gateway));
+            assert_eq!(states, [GatewayState::Ready; 2]);
+        }
+    }
+}
+
+#[test]
+fn gateway_that_misses_the_only_listening_backend_refuses_nothing() {
+    let mut cluster = TestCluster::new();
+    let [partial, _] = cluster.add_gateways();
+    let (stopped, listening) = (cluster.add_backend(1), cluster.add_backend(2));
+    cluster.update_stack(stopped, |stack, _| stack.set_deferred_port(8080, true));
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    cluster.run_for(2 * SECOND);
+    cluster.cut_link(listening, partial);
+    // The backend becomes overdue, loses its lease, and then leaves the balancer.
+    let (mut openers, mut rejected_count) = (Vec::new(), 0);
+    for step in 0..2000 {
+        if step < 1000 && step % 5 == 0 {
+            openers.push(cluster.start_connect(device, 0, SERVICE));
+        }
+        cluster.run_for(SECOND / 100);
+        cluster.update_endpoint(stopped, |endpoint, now| {
+            for log in &endpoint.flows[rejected_count..] {
+                endpoint.stack.abort(now, log.flow);
+            }
+            rejected_count = endpoint.flows.len();
+        });
+    }
+    for opener in openers {
+        assert_eq!(cluster.finish_connect(opener).acceptor.process, listening);
+    }
+}
+
+#[test]
+fn backend_returns_to_a_gateway_that_it_lost_before_its_seed_died() {
+    let mut cluster = TestCluster::new();
+    let [seed, survivor] = cluster.add_gateways();
+    let device = cluster.add_device();
+    cluster.agent_config.seeds = vec![cluster.get_address(seed)];
+    let backend = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    let flow = cluster.connect(device, SERVICE);
+    let rules = partition_cluster(&mut cluster, &[survivor], &[seed, backend]);
+    cluster.run_for(25 * SECOND);
+    cluster.kill(seed);
+    cluster.run_for(25 * SECOND);
+    heal_partition(&mut cluster, rules);
+    assert!(exchange_all(&mut cluster, &[flow]) < 10 * SECOND);
 }

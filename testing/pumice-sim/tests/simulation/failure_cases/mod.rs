@@ -1,5 +1,6 @@
 //! Faults that break other gateways. `docs/guarantees.md` lists them with the promises they test.
 
+mod address_reuse;
 mod departures;
 mod directory;
 mod finding_gateways;

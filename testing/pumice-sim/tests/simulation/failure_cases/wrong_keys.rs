@@ -291,7 +291,46 @@ fn late_rejection_of_the_old_secret_does_not_count_against_the_new_one() {
     reload_gateway(&mut cluster, rebuilt);
     cluster.inject(0, rejection);
     cluster.run_for(10 * SECOND);
+    // It hears no peer and no endpoint. A rejection would take precedence over that cause.
+    assert_eq!(get_cause(&cluster, rebuilt), Some(UnreadyCause::Isolated));
+    cluster.add_backend(1);
+    cluster.run_for(SECOND);
     assert_eq!(get_cause(&cluster, rebuilt), None);
+}
+
+#[test]
+fn gateway_that_missed_the_activation_of_a_cluster_secret_is_unready() {
+    for has_old_credential in [false, true] {
+        let mut cluster = TestCluster::new();
+        let [stale, peer] = cluster.add_gateways();
+        if has_old_credential {
+            cluster.add_backend(2);
+        }
+        cluster.wait_until_ready();
+        let old_keys = cluster.settings.keys.clone();
+        let keys = &mut cluster.settings.keys;
+        let previous_secret = std::mem::replace(&mut keys.cluster_secret, Secret([9; 32]));
+        keys.standby_secret = Some(StandbySecret::Previous(previous_secret));
+        cluster.kill(stale);
+        reload_gateway(&mut cluster, peer);
+        cluster.add_backend(1);
+        let current_keys = std::mem::replace(&mut cluster.settings.keys, old_keys);
+        // The peer is a member that never reports, as after a partition.
+        let stale = cluster.restart_gateway(stale);
+        let peer_address = cluster.get_gateway(peer).unwrap().get_addresses()[1];
+        cluster.update_gateway(stale, |gateway, _| {
+            gateway.controller.set_configured_peers(&[peer_address])
+        });
+        cluster.run_for(10 * SECOND);
+        let cause = UnreadyCause::OtherClusterSecret(peer_address);
+        let causes = [stale, peer].map(|gateway| get_cause(&cluster, gateway));
+        assert_eq!(causes, [Some(cause), None]);
+
+        cluster.settings.keys = current_keys;
+        reload_gateway(&mut cluster, stale);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(get_cause(&cluster, stale), None);
+    }
 }
 
 #[test]

@@ -1,0 +1,158 @@
+//! Compares what this gateway hears with what its peers and endpoints hear.
+//!
+//! Silence alone never shows that an endpoint or a peer is gone, however long it lasts: this gateway
+//! may be the one that is cut off.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId};
+
+use super::registry::Entry;
+use super::{Controller, EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
+use crate::plain::CONTACT_PERIOD_COUNT;
+
+/// The fewest lapsed leases from which a gateway may conclude that peers see more than it does. Fewer
+/// are more likely failures of those endpoints.
+const MIN_LOST_COUNT: usize = 3;
+/// The lease checks that cover the age of a peer's count: one period, and one check at each end.
+const COUNT_HISTORY_LENGTH: usize = LEASE_CHECKS_PER_PERIOD as usize + 2;
+
+/// The results of the latest pass over the directory, and what follows from them.
+#[derive(Default)]
+pub(super) struct Visibility {
+    /// For each lapsed endpoint, the time after which no peer's report counts it if it is dead. Sorted.
+    lapse_deadlines: Vec<Instant>,
+    /// The latest first.
+    leased_counts: [u32; COUNT_HISTORY_LENGTH],
+    /// Until then, a gateway that has heard nothing may be the first of its cluster to start.
+    start_grace_end: Instant,
+    /// The issue of the newest nonce that a heartbeat has echoed, and that heartbeat's arrival.
+    last_round_trip: (Instant, Instant),
+    /// Whether the gateway must not take flows, because it has lost the inside network.
+    pub is_isolated: bool,
+    /// Whether an endpoint in lease has answers from more gateways than this one hears.
+    pub has_unheard_gateway: bool,
+    /// Whether another gateway may have an endpoint in lease that this one lacks.
+    pub has_partial_directory: bool,
+    /// The backends that are overdue by the next pass, until peers' counts can show whether they run.
+    pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
+}
+
+impl Visibility {
+    pub fn new(start_grace_end: Instant) -> Self {
+        Self {
+            start_grace_end,
+            ..Self::default()
+        }
+    }
+
+    /// Records an echo of the nonce of `issued_at`. One that is too late for a lease still shows that the
+    /// network is congested rather than cut.
+    pub fn record_round_trip(&mut self, now: Instant, issued_at: Instant) {
+        if issued_at > self.last_round_trip.0 {
+            self.last_round_trip = (issued_at, now);
+        }
+    }
+}
+
+/// A dead endpoint stopped within a period of its last heartbeat here. Its lease at a peer ended one
+/// lease later at most, and the peer counted it until its next pass.
+fn compute_lapse_deadline(entry: &Entry) -> Instant {
+    // Its lease has lapsed although it was running, so its death is not the cause.
+    if entry.has_stale_heartbeat {
+        return Instant::ZERO;
+    }
+    let period = entry.report.period;
+    entry.report.arrived_at + period * (1 + LEASE_PERIOD_COUNT) + period / LEASE_CHECKS_PER_PERIOD
+}
+
+impl Controller {
+    /// Call it after each pass over the directory, `interval` before the next.
+    pub(super) fn update_visibility(&mut self, now: Instant, interval: Duration) {
+        let visibility = &mut self.visibility;
+        let (mut late_backends, mut answering_count) = (BTreeSet::new(), 0);
+        visibility.lapse_deadlines.clear();
+        for entry in self.registry.entries.values() {
+            let (endpoint, report) = (&entry.endpoint, &entry.report);
+            match entry.get_state(now) {
+                EndpointState::Departed => continue,
+                EndpointState::Leased => {
+                    answering_count = answering_count.max(report.answering_gateway_count);
+                }
+                EndpointState::Lapsed => {
+                    (visibility.lapse_deadlines).push(compute_lapse_deadline(entry));
+                }
+            }
+            if endpoint.overdue_at.load() <= now + interval
+                && now < endpoint.lease_end.load() + report.period * 2
+            {
+                late_backends.extend(
+                    report
+                        .offers
+                        .iter()
+                        .map(|offer| (offer.service_id, endpoint.get_id())),
+                );
+            }
+        }
+        visibility.lapse_deadlines.sort_unstable();
+        visibility.leased_counts.rotate_right(1);
+        visibility.leased_counts[0] = self.leased_count;
+        let contact_timeout = self.config.heartbeat_period * CONTACT_PERIOD_COUNT;
+        visibility.has_unheard_gateway =
+            usize::from(answering_count) > 1 + self.peers.count_heard(now, contact_timeout);
+        self.is_snapshot_stale |= late_backends != visibility.late_backends;
+        visibility.late_backends = late_backends;
+        self.compare_with_peers(now);
+    }
+
+    /// Call it after a peer's report too, and then [`Self::update_state`].
+    pub(super) fn compare_with_peers(&mut self, now: Instant) {
+        let visibility = &self.visibility;
+        let recent_count = visibility.leased_counts.into_iter().max().unwrap_or(0);
+        let has_partial_directory = visibility.has_unheard_gateway
+            || self.peers.iter_reports().any(|report| {
+                report.gateway.state == GatewayState::Ready && report.leased_count > recent_count
+            });
+        self.is_snapshot_stale |= has_partial_directory != visibility.has_partial_directory;
+        self.visibility.has_partial_directory = has_partial_directory;
+        self.visibility.is_isolated = self.has_lost_most_endpoints() || self.is_cut_off(now);
+        if self.visibility.is_isolated {
+            // After an isolation the directory refills gradually, as after a start. The change to `Ready`
+            // publishes `first_lease_end`.
+            self.first_lease_end = now + self.get_lease_duration();
+        }
+    }
+
+    /// Whether a peer has twice as many endpoints, and reported that after it would have lost the dead ones.
+    fn has_lost_most_endpoints(&self) -> bool {
+        let (deadlines, leased_count) =
+            (&self.visibility.lapse_deadlines, self.leased_count as usize);
+        deadlines.len() >= MIN_LOST_COUNT
+            && deadlines.len() > leased_count
+            && self.peers.iter_reports().any(|report| {
+                let lost_count = deadlines.partition_point(|&time| time <= report.arrived_at);
+                report.leased_count as usize / 2 > leased_count + deadlines.len() - lost_count
+            })
+    }
+
+    /// Whether neither this gateway nor a peer that it hears has an endpoint, while other gateways may.
+    /// If they are all dead instead, this one can serve nothing either.
+    fn is_cut_off(&self, now: Instant) -> bool {
+        let peer_count = self
+            .peers
+            .iter_reports()
+            .map(|report| report.leased_count)
+            .max();
+        self.leased_count == 0
+            && now >= self.visibility.start_grace_end
+            && now >= self.visibility.last_round_trip.1 + self.get_lease_duration()
+            && match peer_count {
+                None => self.config.expects_peers || self.peers.has_had_members(),
+                Some(0) => {
+                    !self.visibility.lapse_deadlines.is_empty() && self.peers.has_lost_member()
+                }
+                Some(_) => false,
+            }
+    }
+}
