@@ -116,6 +116,12 @@ impl SequenceTracker {
         }
     }
 
+    /// Whether the flow was restored and has no sequence numbers yet.
+    #[inline]
+    pub fn has_unknown_sequences(&self) -> bool {
+        self.flags.contains(Flags::SEQUENCES_UNKNOWN)
+    }
+
     /// A restored peer's keepalive can have arbitrary numbers, so only the local TCP's are kept.
     #[cold]
     fn learn_sequences(&mut self, received: &SegmentHeader) {
@@ -233,7 +239,7 @@ impl SequenceTracker {
     #[inline]
     pub fn is_unrequested_retransmission(&self, header: &SegmentHeader, length: usize) -> bool {
         let end = header.get_end_sequence(length);
-        !self.flags.contains(Flags::RETRANSMISSION_REQUESTED)
+        !(self.flags).intersects(Flags::RETRANSMISSION_REQUESTED | Flags::SEQUENCES_PROVISIONAL)
             && end != header.sequence
             && !end.is_after(self.send_next)
             && !self.is_untracked_content(header, length)
@@ -273,9 +279,10 @@ impl SequenceTracker {
             return SentKind::Unanswered;
         }
         // Only the transport's segments confirm provisional sequence numbers. The agent's own probes and
-        // ACKs are built from them.
+        // ACKs are built from them, and the transport's probes start before `SND.UNA`.
         if self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
-            && (length > 0 || *header != self.build_probe() && *header != self.build_ack())
+            && (header.get_end_sequence(length) != header.sequence
+                || header.sequence + 1 != self.send_unacknowledged && *header != self.build_ack())
         {
             self.flags -= Flags::SEQUENCES_PROVISIONAL | Flags::SEQUENCES_UNKNOWN;
             self.flags.insert(Flags::UNACKNOWLEDGED_GUESSED);
@@ -501,6 +508,29 @@ mod tests {
         for (sequence, is_confirmed) in [(16, false), (17, true)] {
             tracker.handle_received(Instant::ZERO, &create_header(sequence, 100), 0, false);
             assert_eq!(tracker.build_unconfirmed_segment().is_none(), is_confirmed);
+        }
+    }
+
+    #[test]
+    fn every_keepalive_of_a_restored_socket_requires_an_answer() {
+        let mut tracker = SequenceTracker::new(Instant::ZERO);
+        tracker.relearn_sequences();
+        tracker.set_provisional_sequences(SequenceNumber(100), SequenceNumber(7));
+        for _ in 0..3 {
+            tracker.handle_sent(&create_header(99, 7), 0);
+            assert!(tracker.is_answer_required());
+            tracker.handle_received(Instant::ZERO, &create_header(7, 100), 0, false);
+            assert!(!tracker.is_answer_required());
+        }
+    }
+
+    #[test]
+    fn first_data_of_a_restored_flow_is_no_retransmission() {
+        for sequence in [100, 3 << 30] {
+            let mut tracker = SequenceTracker::new(Instant::ZERO);
+            tracker.relearn_sequences();
+            tracker.handle_sent(&tracker.build_probe(), 0);
+            assert!(!tracker.is_unrequested_retransmission(&create_header(sequence, 7), 10));
         }
     }
 

@@ -1,4 +1,4 @@
-//! Joins the kernel's TCP to the [`Agent`]. Its only I/O is the state file.
+//! Joins the kernel's TCP to the [`Agent`]. After the start, its only I/O is the state file.
 
 mod accept;
 mod ack_prompts;
@@ -6,6 +6,7 @@ mod inbound;
 mod inherited_timeouts;
 mod lifecycle;
 mod outbound;
+mod restore;
 
 use std::collections::{BTreeSet, HashSet};
 use std::net::IpAddr;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::connection::{Connection, Stage};
 use super::moderation::Moderator;
 use super::records::{FlowRecord, FlowTrailer};
+use super::slot_conflicts::SavedSlot;
 use super::state_file::StateFile;
 
 /// Totals of the TUN side since the process started.
@@ -114,6 +116,8 @@ pub(super) struct Bridge {
     segment_limits: SegmentLimits,
     held_segments: accept::HeldSegments,
     connections: Connections,
+    /// The slots that share a tuple with another, until the sockets have shown which are live.
+    conflicting_slots: Vec<SavedSlot>,
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
     inherited_timeouts: inherited_timeouts::InheritedTimeouts,
@@ -137,6 +141,7 @@ impl Bridge {
             counters: TunCounters::default(),
             inner_addresses,
             connections: Connections::default(),
+            conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),
             inherited_timeouts: Default::default(),
             ack_timers: ack_prompts::AckTimers::default(),
@@ -190,7 +195,8 @@ impl Bridge {
             migration_key: self.agent.get_migration_key(id),
             syn_timestamp: connection.handshake.syn.timestamp,
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
-            has_delivered_data: connection.has_delivered_data,
+            has_delivered_data: connection.may_have_delivered_data(),
+            replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)
                 .map(|added| (added.option.value, added.option.echo)),
         };

@@ -1,6 +1,7 @@
 //! What the agent knows of one kernel connection. Sequence numbers are those that the peer sees.
 
 use pumice_agent::FlowId;
+use pumice_io::tun::{SocketInfo, SocketState};
 use pumice_wire::{
     Instant, Origin, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags, Timestamps,
     Tuple,
@@ -8,7 +9,7 @@ use pumice_wire::{
 
 use super::added_timestamps::AddedTimestamps;
 use super::coalescer::Coalescer;
-use super::records::Handshake;
+use super::records::{Handshake, build_old_ack};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -68,7 +69,7 @@ impl Fin {
 }
 
 /// The latest header fields that one end has sent.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Position {
     send_next: SequenceNumber,
     receive_next: SequenceNumber,
@@ -126,14 +127,18 @@ pub(super) struct Connection {
     pub is_socket_unlisted: bool,
     /// Present if the peer uses timestamps and the kernel does not.
     pub added_timestamps: Option<AddedTimestamps>,
+    /// The window scale of the kernel's answer to a replayed SYN, if the peer was told another.
+    pub replayed_window_scale: Option<Option<u8>>,
     /// Those of the kernel's last segment.
     timestamps: Option<Timestamps>,
     local_fin: Fin,
     remote_fin: Fin,
-    /// Unknown from a restart until the kernel's next segment.
+    /// Unknown from a restart until the socket dump or the kernel's next segment shows it.
     position: Option<Position>,
     /// Of the last segment alone, because a restarted peer's keepalive has arbitrary numbers.
     peer_position: Option<Position>,
+    /// Whether the kernel has sent no segment since it was given the one of `peer_position`.
+    is_kernel_silent: bool,
     /// The byte that was last repeated to prompt an ACK.
     repeated_byte: Option<SequenceNumber>,
     pub has_ack_timer: bool,
@@ -160,11 +165,13 @@ impl Connection {
             pending_reset: None,
             is_socket_unlisted: false,
             added_timestamps: None,
+            replayed_window_scale: None,
             timestamps: None,
             local_fin: Fin::Absent,
             remote_fin: Fin::Absent,
             position: None,
             peer_position: None,
+            is_kernel_silent: false,
             repeated_byte: None,
             has_ack_timer: false,
             unacknowledged_segment: None,
@@ -179,9 +186,51 @@ impl Connection {
         (self.local_fin, self.remote_fin) == (Fin::Acknowledged, Fin::Acknowledged)
     }
 
-    /// Gives `header`, which is from the kernel, the timestamps that the kernel does not send.
+    /// Whether a socket that the kernel has not shown yet may have taken the peer's data.
+    pub fn may_have_delivered_data(&self) -> bool {
+        self.has_delivered_data && self.unanswered_probe_count > 0
+    }
+
+    /// Whether the peer has all that the program has written, and the end of the stream.
+    pub fn is_local_fin_acknowledged(&self) -> bool {
+        self.local_fin == Fin::Acknowledged
+    }
+
+    /// Takes the state of a restored connection from its socket, and returns `SND.UNA` if that shows it.
+    pub fn restore_from_socket(&mut self, socket: &SocketInfo) -> Option<SequenceNumber> {
+        self.is_socket_unlisted = false;
+        if socket.is_half_open {
+            (self.has_delivered_data, self.unanswered_probe_count) = (false, 0);
+        }
+        if socket.has_sent_fin && socket.in_flight_length == 0 {
+            self.local_fin = Fin::Acknowledged;
+        }
+        let (send_unacknowledged, receive_next) = self.handshake.get_sequences(socket.byte_counts?);
+        let send_next = send_unacknowledged + socket.in_flight_length;
+        if socket.has_sent_fin && socket.in_flight_length > 0 {
+            self.local_fin = Fin::Sent(send_next);
+        }
+        if socket.has_received_fin {
+            self.remote_fin = Fin::Acknowledged;
+        }
+        self.position = Some(Position {
+            send_next,
+            receive_next,
+            window: 0,
+        });
+        Some(send_unacknowledged)
+    }
+
+    /// Converts the timestamps and the window of the kernel's `header` to those agreed with the peer.
     #[inline]
-    pub fn add_timestamps(&self, header: &mut SegmentHeader) {
+    pub fn convert_options(&self, header: &mut SegmentHeader) {
+        if let Some(kernel_scale) = self.replayed_window_scale {
+            header.window = rescale_window(
+                header.window,
+                kernel_scale,
+                self.handshake.syn_ack.window_scale,
+            );
+        }
         if let Some(added) = self.added_timestamps {
             header.timestamps = Some(added.option);
         }
@@ -209,6 +258,7 @@ impl Connection {
             position.send_next = old.send_next;
         }
         (self.position, self.timestamps) = (Some(position), header.timestamps);
+        self.is_kernel_silent = false;
         self.local_fin.record_segment(header, payload.len());
         self.remote_fin.record_acknowledgment(header);
         if header.get_end_sequence(payload.len()) != header.sequence {
@@ -246,13 +296,25 @@ impl Connection {
         }
         self.remote_fin.record_segment(header, payload.len());
         self.local_fin.record_acknowledgment(header);
-        self.peer_position = Some(Position::from_segment(header, payload.len()));
+        let peer = Position::from_segment(header, payload.len());
+        let is_repeated = (self.peer_position.replace(peer) == Some(peer))
+            & std::mem::replace(&mut self.is_kernel_silent, true);
         self.unacknowledged_segment.take_if(|segment| {
             let fin_count = u32::from(segment.flags.contains(TcpFlags::FIN));
             let end = segment.sequence + segment.payload.len() as u32 + fin_count;
             !end.is_after(header.acknowledgment)
         });
         self.write_to_kernel(header, payload, output);
+        // Connection tracking takes the answers to the agent's probes, which it has not seen, for
+        // retransmissions. After three it keeps the entry for only 300 s, unless the socket has sent.
+        if is_repeated
+            && peer.send_next == header.sequence
+            && self.stage == Stage::Established
+            && self.unacknowledged_segment.is_none()
+            && let Some(own) = self.position
+        {
+            self.repeat_byte(own.receive_next - 1, peer.receive_next, peer.window, output);
+        }
     }
 
     #[inline]
@@ -260,6 +322,19 @@ impl Connection {
         let offset = self.handshake.sequence_offset;
         let mut header = header.clone();
         header.acknowledgment = header.acknowledgment - offset;
+        if self.replayed_window_scale == Some(None) && !header.flags.contains(TcpFlags::SYN) {
+            header.window = rescale_window(header.window, self.handshake.syn.window_scale, None);
+        }
+        // A Linux server that defers the accept answers a probe with a later timestamp than that of its
+        // SYN-ACK, and rejects the request that echoes it.
+        if self.handshake.is_opener
+            && header.flags == TcpFlags::ACK
+            && payload.is_empty()
+            && header.acknowledgment == self.handshake.syn.get_end()
+            && header.sequence == self.handshake.syn_ack.get_end()
+        {
+            header.timestamps = None;
+        }
         if self.added_timestamps.is_some() {
             header.timestamps = None;
             header.max_segment_size = (header.max_segment_size)
@@ -316,19 +391,26 @@ impl Connection {
         self.write_to_kernel(&header, &[0], output);
     }
 
-    /// Whether only the socket's next segment can give the flow its sequence numbers.
-    pub fn needs_sequences(&self) -> bool {
-        self.is_socket_unlisted && self.position.is_none()
-    }
-
-    /// Repeats the peer's SYN or SYN-ACK, which the socket answers with its exact sequence numbers
-    /// (RFC 5961, 4.2). The host's NAT translates no other segment outside the window.
-    pub fn request_challenge_ack(&self, output: &mut Coalescer) {
-        let header = match self.handshake.is_opener {
-            true => self.handshake.build_syn_ack(),
-            false => self.handshake.build_syn(),
-        };
-        self.write_to_kernel(&header, &[], output);
+    /// Makes a socket in `state` show its sequence numbers, unless they are known. Returns whether
+    /// they are not.
+    pub fn request_sequences(&self, state: SocketState, output: &mut Coalescer) -> bool {
+        if self.position.is_some() {
+            return false;
+        }
+        if self.is_socket_unlisted && state == SocketState::Open {
+            self.write_to_kernel(&self.handshake.build_challenge_request(), &[], output);
+        } else {
+            let headers = self.handshake.build_old_acks();
+            let count = if self.check_count == 0 {
+                1
+            } else {
+                headers.len()
+            };
+            for header in &headers[..count] {
+                self.write_to_kernel(header, &[], output);
+            }
+        }
+        true
     }
 
     /// Removes the kernel's report (RFC 2883) of the byte that [`Self::repeat_byte`] has written.
@@ -357,33 +439,45 @@ impl Connection {
         Some((header, payload))
     }
 
+    /// `SND.NXT` and `RCV.NXT`, or those of the handshake while they are unknown.
+    pub fn get_sequences(&self) -> (SequenceNumber, SequenceNumber) {
+        match self.position {
+            Some(position) => (position.send_next, position.receive_next),
+            None => (
+                self.handshake.get_own_syn().get_end(),
+                self.handshake.get_peer_syn().get_end(),
+            ),
+        }
+    }
+
     pub fn build_reset_for_peer(&self) -> SegmentHeader {
-        let sequence = match self.position {
-            Some(position) => position.send_next,
-            None => self.handshake.get_own_syn().get_end(),
-        };
         build_header(
-            self.pending_reset.unwrap_or(sequence),
+            self.pending_reset.unwrap_or(self.get_sequences().0),
             SequenceNumber(0),
             TcpFlags::RST,
         )
     }
 
     /// Resets the kernel's socket. Linux accepts only the exact sequence number, so a probe follows
-    /// whose answer, if the socket has survived, gets an exact reset (RFC 5961, 3.2).
+    /// whose answer, if the socket has survived, gets an exact reset (RFC 5961, 3.2). A stateful firewall
+    /// drops either if it acknowledges unsent data.
     pub fn reset_kernel(&self, output: &mut Coalescer) {
-        let (syn, peer_syn) = (self.handshake.syn, self.handshake.get_peer_syn());
-        let sequence = (self.position).map_or(peer_syn.get_end(), |position| position.receive_next);
+        let (send_next, receive_next) = self.get_sequences();
         // In SYN-SENT only the acknowledgment counts.
-        let reset = build_header(sequence, syn.get_end(), TcpFlags::RST | TcpFlags::ACK);
+        let reset = build_header(receive_next, send_next, TcpFlags::RST | TcpFlags::ACK);
         self.write_to_kernel(&reset, &[], output);
-        if self.position.is_none() || self.check_count > 0 {
-            // One of any two consecutive probes is outside the window.
-            let distance = u32::from(self.check_count) << 31;
-            let probe = build_header(sequence - 1 + distance, SequenceNumber(0), TcpFlags::ACK);
-            self.write_to_kernel(&probe, &[], output);
+        if self.position.is_some() && self.check_count > 0 {
+            self.write_to_kernel(&build_old_ack(send_next, receive_next), &[], output);
         }
     }
+}
+
+/// Converts `window` from units of `old_scale` to those of `new_scale`, rounding down.
+fn rescale_window(window: u16, old_scale: Option<u8>, new_scale: Option<u8>) -> u16 {
+    let [old_scale, new_scale] = [old_scale, new_scale].map(|scale| scale.unwrap_or(0).min(14));
+    (u32::from(window) << old_scale >> new_scale)
+        .try_into()
+        .unwrap_or(u16::MAX)
 }
 
 fn build_header(

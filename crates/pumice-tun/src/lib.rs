@@ -20,6 +20,7 @@ mod moderation;
 mod queries;
 mod records;
 mod setup;
+mod slot_conflicts;
 mod socket_checks;
 mod state_file;
 

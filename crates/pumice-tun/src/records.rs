@@ -8,6 +8,9 @@ use pumice_wire::{
 };
 use std::net::SocketAddr;
 
+/// The acknowledgment of [`build_old_ack`] is this far below `send_unacknowledged`.
+pub(super) const PROBE_ACKNOWLEDGMENT_OFFSET: u32 = 8;
+
 wire_struct! {
     /// Names one network stack from its creation to its end, and so the lifetime of its sockets.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,12 +118,6 @@ impl SynFields {
         }
     }
 
-    /// Whether `header` agrees on the options that decide how later segments are read.
-    pub fn has_same_options(self, header: &SegmentHeader) -> bool {
-        self.window_scale == header.window_scale
-            && self.timestamp.is_some() == header.timestamps.is_some()
-    }
-
     /// The sequence number of the first data byte.
     pub fn get_end(self) -> SequenceNumber {
         SequenceNumber(self.sequence) + 1
@@ -200,6 +197,28 @@ impl Handshake {
         )
     }
 
+    /// Segments that a socket answers with its sequence numbers, and that change nothing. A stateful
+    /// firewall passes only numbers less than 2^31 behind the socket's. Those of the first segment are
+    /// the handshake's, and the others cover every distance.
+    pub fn build_old_acks(&self) -> [SegmentHeader; 4] {
+        [(0, 0), (1 << 31, 0), (0, 1 << 31), (1 << 31, 1 << 31)].map(|(received, sent)| {
+            build_old_ack(
+                self.get_own_syn().get_end() + sent,
+                self.get_peer_syn().get_end() + received,
+            )
+        })
+    }
+
+    /// The peer's SYN or SYN-ACK, which a socket answers with its sequence numbers (RFC 5961, 4.2).
+    /// Before Linux 6.1, the host's NAT translates no other segment outside the window. It would
+    /// replace a tracking entry in TIME_WAIT, and so end the translation.
+    pub fn build_challenge_request(&self) -> SegmentHeader {
+        match self.is_opener {
+            true => self.build_syn_ack(),
+            false => self.build_syn(),
+        }
+    }
+
     /// The MSS that the peer has announced, or the default of RFC 9293.
     pub fn get_peer_segment_size(&self) -> u16 {
         self.get_peer_syn().max_segment_size.unwrap_or(536)
@@ -219,6 +238,21 @@ impl Handshake {
             true => self.syn_ack,
             false => self.syn,
         }
+    }
+}
+
+/// An empty segment just before a socket's `send_unacknowledged` and `receive_next`, which it answers.
+/// Linux reads the difference between the two offsets as a change of a SYN cookie's 2-bit MSS index, so
+/// a smaller one could validate the cookie.
+pub(super) fn build_old_ack(
+    send_unacknowledged: SequenceNumber,
+    receive_next: SequenceNumber,
+) -> SegmentHeader {
+    SegmentHeader {
+        sequence: receive_next - 2,
+        acknowledgment: send_unacknowledged - PROBE_ACKNOWLEDGMENT_OFFSET,
+        flags: TcpFlags::ACK,
+        ..SegmentHeader::default()
     }
 }
 
@@ -242,10 +276,12 @@ wire_struct! {
     pub(super) struct FlowTrailer {
         pub syn_timestamp: Option<u32>,
         pub syn_ack_timestamp: Option<u32>,
-        /// Whether the kernel was given the peer's data before it had shown a socket.
+        /// Whether a socket that the kernel had not shown yet may have taken the peer's data.
         pub has_delivered_data: bool,
         pub migration_key: Option<Nonce>,
         /// `TSval` and `TSecr` of the option that the bridge adds for a kernel without timestamps.
         pub added_timestamps: Option<(u32, u32)>,
+        /// The window scale of the kernel's answer to a replayed SYN, if the peer was told another.
+        pub replayed_window_scale: Option<Option<u8>>,
     }
 }

@@ -210,7 +210,7 @@ pub(super) fn open_device(
         .map_err(TunError::describe(format!("configure {name}")))?;
     bridge.host_addresses = repair.host_addresses;
     let diagnostics = SocketDiagnostics::open(repair.device_index).and_then(|mut diagnostics| {
-        for backoff in bridge.reconcile_sockets(now, &mut diagnostics)? {
+        for backoff in bridge.reconcile_sockets(now, &mut diagnostics, &queues)? {
             backoff.revert(&queues[0]);
         }
         Ok(diagnostics)

@@ -102,6 +102,7 @@ impl StateFile {
         io::Seek::seek(&mut file, io::SeekFrom::Start(get_offset(FIRST_FLOW_SLOT)))?;
         let (mut reader, mut bytes) = (BufReader::new(file), [0; SLOT_LENGTH]);
         let mut lost_count = 0;
+        self.free_slots.clear();
         for slot in FIRST_FLOW_SLOT..self.slot_count {
             reader.read_exact(&mut bytes)?;
             if bytes == [0; SLOT_LENGTH] {
@@ -211,6 +212,7 @@ mod tests {
         syn_ack_timestamp: Some(9),
         has_delivered_data: true,
         added_timestamps: Some((10, 11)),
+        replayed_window_scale: Some(Some(12)),
     };
 
     fn get_address() -> SocketAddr {

@@ -153,7 +153,7 @@ impl Agent {
                 self.handle_plain_syn(arrival, offer, packet, deliver)
             }
             Frame::PlainQuery { lookup_id, segment } if self.endpoint_id.is_inside() => {
-                self.handle_plain_query(arrival, lookup_id, &segment);
+                self.handle_plain_query(arrival, lookup_id, &segment, deliver);
                 Ok(())
             }
             Frame::PlainError { error } => self.handle_icmp_error(&error),

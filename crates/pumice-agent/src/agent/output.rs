@@ -73,6 +73,13 @@ impl Agent {
         if self.flows[index].sequences.is_waiting() {
             self.schedule_flow(index);
         }
+        // A stateful firewall would drop a probe with arbitrary numbers. The resend timer sends it once
+        // the transport has shown its own.
+        if self.flows[index].sequences.has_unknown_sequences()
+            && !header.flags.contains(TcpFlags::RST)
+        {
+            return;
+        }
         let Some(target) = self.route_segment(now, index, expects_reply) else {
             return;
         };

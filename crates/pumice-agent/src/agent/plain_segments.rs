@@ -2,11 +2,12 @@
 
 use pumice_wire::{
     Claim, Frame, IcmpError, Instant, LinkToken, MAX_BACKUP_LENGTH, Origin, Packet, PacketBuilder,
-    RefuseReason, SegmentHeader, SegmentSummary, SessionOption, TcpFlags, Timestamps, Tuple,
+    RefuseReason, SegmentHeader, SegmentSummary, SequenceNumber, SessionOption, TcpFlags,
+    Timestamps, Tuple,
 };
 
 use super::input::{Deliver, DropReason, Segment};
-use super::{Agent, Arrival};
+use super::{Agent, Arrival, Delivery};
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::plain::{CookieMatch, Match, PlainFlow};
@@ -15,6 +16,8 @@ use crate::{Ending, FlowError};
 /// ICMP errors cannot lower the path MTU below this (RFC 5927, 7.2). IPv6 packets never exceed
 /// its minimum of 1,280 unless `path_mtu` is raised.
 const MIN_PATH_MTU: u32 = 576;
+/// An acknowledgment this far back is within the 66,000 bytes that Linux's connection tracking allows.
+const OLD_ACK_DISTANCE: u32 = 1 << 15;
 
 /// A plain peer's packet, with valid checksums and options.
 pub(super) struct PlainSegment<'a> {
@@ -210,6 +213,7 @@ impl Agent {
         arrival: &Arrival,
         lookup_id: u64,
         segment: &SegmentSummary,
+        deliver: &mut Deliver<'_>,
     ) {
         let flow = self.plain.find(&segment.tuple.reverse());
         let is_contested = || {
@@ -220,7 +224,13 @@ impl Agent {
         let claim = match flow.map_or(Match::Foreign, |(index, plain)| {
             self.classify_segment(arrival.now, index, plain, segment)
         }) {
-            Match::Current => Claim::Held,
+            Match::Current => match flow {
+                Some((index, plain)) if !plain.window.is_known => {
+                    self.request_transport_ack(index, plain, segment, deliver);
+                    Claim::Uncertain
+                }
+                _ => Claim::Held,
+            },
             Match::Reordered | Match::Distant => Claim::Uncertain,
             Match::Foreign if self.has_tombstone(segment) => Claim::Held,
             Match::Foreign => match self.check_cookie(arrival.now, segment) {
@@ -234,6 +244,33 @@ impl Agent {
         self.io
             .link
             .push_frame(arrival.sender, &Frame::PlainAnswer { lookup_id, claim });
+    }
+
+    /// Gives the transport of the restored flow at `index` an ACK that is older than `segment`. If that
+    /// is its peer's, the ACK passes connection tracking, and the answer has the flow's numbers.
+    fn request_transport_ack(
+        &self,
+        index: u32,
+        plain: &PlainFlow,
+        segment: &SegmentSummary,
+        deliver: &mut Deliver<'_>,
+    ) {
+        let flow = &self.flows[index];
+        let header = SegmentHeader {
+            sequence: SequenceNumber(segment.sequence) - 1,
+            acknowledgment: SequenceNumber(segment.acknowledgment.unwrap_or(0)) - OLD_ACK_DISTANCE,
+            flags: TcpFlags::ACK,
+            ..SegmentHeader::default()
+        };
+        deliver(Delivery {
+            flow: flow.get_id(index),
+            token: flow.token,
+            tuple: flow.tuple.reverse(),
+            header: &plain.translate_received(&header),
+            payload: &[],
+            is_new: false,
+            origin: None,
+        });
     }
 
     /// An error counts only if it quotes unacknowledged data. "Unreachable" ends only a connection

@@ -50,6 +50,13 @@ pub struct SavedFlow<'a> {
     pub migration_key: Option<Nonce>,
 }
 
+impl SavedFlow<'_> {
+    /// The tuple of the packets that a plain peer receives, if `backup` is that of a plain flow.
+    pub fn get_plain_tuple(backup: Backup<'_>) -> Option<Tuple> {
+        PlainRecord::from_backup(backup).map(|record| record.outer_tuple)
+    }
+}
+
 /// The progress of a saved flow's handshake.
 #[derive(Clone, Copy, Debug)]
 pub enum SavedPhase<'a> {
@@ -95,8 +102,8 @@ impl Agent {
         self.flows.get_by_id(id)?.return_path.get_nonce()
     }
 
-    /// Gives a restored flow its socket's sequence numbers. Without them its keepalives have
-    /// arbitrary ones, which a stateful firewall drops.
+    /// Gives a restored flow its socket's sequence numbers. Until it has some, from this call or
+    /// from a segment, it sends no probe.
     pub fn restore_sequences(
         &mut self,
         id: FlowId,
@@ -110,8 +117,8 @@ impl Agent {
         }
     }
 
-    /// Gives a restored plain flow its socket's `SND.UNA..SND.NXT` and `RCV.NXT`. Without them it may
-    /// claim the segments of a later connection on its tuple, which another endpoint holds.
+    /// Gives a restored plain flow its socket's `SND.UNA..SND.NXT` and `RCV.NXT`. Without them it
+    /// cannot tell its segments from those of a later connection on its tuple, and claims none.
     pub fn restore_claim_window(
         &mut self,
         id: FlowId,
@@ -125,10 +132,12 @@ impl Agent {
         }
     }
 
-    /// Adds a flow of an earlier process, unless its tuple or session id is taken.
+    /// Adds a flow of an earlier process, unless one of its tuples or its session id is taken.
     pub fn restore_flow(&mut self, now: Instant, saved: SavedFlow<'_>) -> Option<FlowId> {
         if self.flows.find_by_tuple(&saved.tuple).is_some()
             || self.flows.find_by_session(saved.session_id).is_some()
+            || SavedFlow::get_plain_tuple(saved.backup)
+                .is_some_and(|tuple| self.plain.find(&tuple).is_some())
         {
             return None;
         }
@@ -171,9 +180,7 @@ impl Agent {
 
     /// Makes the restored flow `id` a plain one, if its backup is the record of one.
     fn restore_plain_flow(&mut self, now: Instant, id: FlowId, saved: &SavedFlow<'_>) {
-        let Some(record) = PlainRecord::from_backup(saved.backup)
-            .filter(|record| self.plain.find(&record.outer_tuple).is_none())
-        else {
+        let Some(record) = PlainRecord::from_backup(saved.backup) else {
             return;
         };
         let mut flow = PlainFlow::new(record);

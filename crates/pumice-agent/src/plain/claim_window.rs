@@ -44,10 +44,10 @@ pub(crate) struct ClaimWindow {
 }
 
 impl ClaimWindow {
-    /// Sets the numbers of a restored connection, unless it has already sent a segment. `in_flight`
-    /// is from `SND.UNA` to `SND.NXT`.
+    /// Sets the numbers of a restored connection, in place of any that the agent's own segments had.
+    /// `in_flight` is the known part of `SND.UNA..SND.NXT`.
     pub fn restore(&mut self, in_flight: Range<SequenceNumber>, receive_next: SequenceNumber) {
-        if self.is_restored && !self.is_known {
+        if self.is_restored {
             *self = Self {
                 send_unacknowledged: in_flight.start,
                 send_next: in_flight.start,
@@ -81,8 +81,8 @@ impl ClaimWindow {
             _ if !self.is_known && !self.is_restored => Match::Foreign,
             Some(_) if !self.is_known => Match::Current,
             None if !self.is_known => Match::Distant,
-            // A restored range that was guessed is 2^26 wide, so the sequence number must fit too.
-            // The summary of an ICMP error has none, and gives 0.
+            // The peer of a restored connection may have opened another on the tuple, so the sequence
+            // number must fit too. The summary of an ICMP error has none, and gives 0.
             Some(number) if is_within(number, oldest, newest) => {
                 match !self.is_restored || segment.sequence == 0 || is_sequence_near() {
                     true => Match::Current,
@@ -117,8 +117,7 @@ impl ClaimWindow {
     pub fn handle_sent(&mut self, header: &SegmentHeader, payload_length: usize) {
         let end = header.get_end_sequence(payload_length);
         if !std::mem::replace(&mut self.is_known, true) {
-            self.unseen_length = MAX_FLIGHT * u32::from(self.is_restored);
-            self.send_unacknowledged = header.sequence - self.unseen_length;
+            self.send_unacknowledged = header.sequence;
             (self.send_next, self.receive_next) = (end, header.acknowledgment);
         }
         if end.is_after(self.send_next) {
@@ -216,7 +215,7 @@ mod tests {
     }
 
     #[test]
-    fn guessed_range_claims_only_near_sequence_numbers() {
+    fn first_data_segment_claims_only_its_bytes_and_the_exact_sequence_number() {
         let mut window = ClaimWindow {
             is_restored: true,
             ..ClaimWindow::default()
@@ -228,9 +227,17 @@ mod tests {
             ..SegmentHeader::default()
         };
         window.handle_sent(&header, 600);
+        let segments = [
+            (600, 1 << 20),
+            (600, 1 << 30),
+            (1 << 20, RECEIVE_NEXT),
+            (1 << 20, 1 << 20),
+            (1 << 20, 1 << 30),
+        ];
         let matches =
-            [1 << 20, 1 << 30].map(|sequence| classify_acknowledgment(&window, 1 << 20, sequence));
-        assert_eq!(matches, [Match::Current, Match::Distant]);
+            segments.map(|(offset, sequence)| classify_acknowledgment(&window, offset, sequence));
+        use Match::{Current, Distant};
+        assert_eq!(matches, [Current, Distant, Current, Distant, Distant]);
     }
 
     #[test]

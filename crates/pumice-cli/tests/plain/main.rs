@@ -6,6 +6,7 @@ mod outbound;
 mod pauses;
 mod programs;
 mod restarts;
+mod restored_sockets;
 #[path = "../tun/streams.rs"]
 #[allow(dead_code, reason = "the TUN agent's tests use the rest")]
 mod streams;

@@ -11,7 +11,7 @@ use crate::streams::assert_reset;
 
 const SERVERS: [&str; 2] = ["10.9.1.2:8000", "[fd09:1::2]:8000"];
 
-fn add_tun_client(site: &Site, id: usize) -> InsideHost {
+pub fn add_tun_client(site: &Site, id: usize) -> InsideHost {
     site.add_inside_host(
         id,
         &format!(

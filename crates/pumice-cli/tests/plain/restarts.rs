@@ -13,7 +13,7 @@ use crate::inbound::{connect_from_port, flood_with_syns, open_connections};
 use crate::streams::{Transfer, build_payload};
 
 /// Starts backend 1. If `is_redirected`, its host's NAT hides the sockets from the agent.
-fn add_first_backend(site: &Site, is_redirected: bool) -> InsideHost {
+pub fn add_first_backend(site: &Site, is_redirected: bool) -> InsideHost {
     if !is_redirected {
         return site.add_backend(1, HostKind::Tun);
     }
@@ -29,7 +29,7 @@ fn add_first_backend(site: &Site, is_redirected: bool) -> InsideHost {
 }
 
 /// Connects the peer to `backend`, and returns the client's and the server's socket.
-fn connect_pair(site: &Site, backend: &InsideHost) -> [TcpStream; 2] {
+pub fn connect_pair(site: &Site, backend: &InsideHost) -> [TcpStream; 2] {
     let listener = (backend.namespace).call(|| TcpListener::bind(("0.0.0.0", SERVER_PORT)));
     let client = site.peer.call(|| TcpStream::connect(SERVICES[0])).unwrap();
     [client, listener.unwrap().accept().unwrap().0].map(set_timeouts)

@@ -2,7 +2,6 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
-use crate::streams::{Transfer, assert_reset, build_payload, exchange_messages};
+use crate::streams::{Transfer, assert_reset, build_payload, defer_accept, exchange_messages};
 
 /// Drops each datagram on the client's link that has a frame for which `should_drop` holds.
 fn filter_frames(
@@ -118,6 +117,53 @@ fn connections_wait_for_the_accept_queue_longer_than_the_kernel_remembers_them()
     });
 }
 
+#[test]
+fn connections_that_wait_for_the_accept_queue_outlive_a_restart() {
+    overflow_accept_queue(("tcp_synack_retries", "1"), |network, agent| {
+        let wait_for_replays = |agent: &Agent, expected_count| {
+            wait_until("the SYNs of the waiting connections are replayed", || {
+                agent.get_status().counters.replayed_handshakes >= expected_count
+            })
+        };
+        wait_for_replays(agent, 6);
+        agent.restart(&network.backend);
+        // At least four of them have sent data, which they repeat.
+        wait_for_replays(agent, 4);
+    });
+}
+
+#[test]
+fn replayed_syn_may_get_other_options() {
+    for settings in [
+        &[("tcp_rmem", "4096 131072 1000000000")][..],
+        &[("tcp_window_scaling", "0"), ("tcp_timestamps", "0")],
+    ] {
+        let Some(network) = Network::start(&["ss"]) else {
+            return;
+        };
+        (network.backend).set_sysctl("net/ipv4/tcp_synack_retries", "1");
+        let [_client_agent, mut agent] = network.start_agents();
+        let is_blocked = Arc::new(AtomicBool::new(true));
+        let is_filtering = is_blocked.clone();
+        let _filter = filter_frames(&network, move |frame| {
+            matches!(frame, Frame::Packet { .. }) && is_filtering.load(Relaxed)
+        });
+        let listener = network.listen();
+        let client = network.connect(SERVICE_IPV4).unwrap();
+        wait_until("the kernel gives up", || {
+            count_sockets(&network, "syn-recv") == 0
+        });
+        for (key, value) in settings {
+            (network.backend).set_sysctl(&format!("net/ipv4/{key}"), value);
+        }
+        is_blocked.store(false, Relaxed);
+        let transfer = Transfer::start((client, accept_stream(&listener)));
+        transfer.wait_for_progress();
+        agent.restart(&network.backend);
+        transfer.finish();
+    }
+}
+
 /// Completes eight handshakes, six of them with data, on a listener that has room for two. Calls
 /// `action` before the server accepts them.
 fn overflow_accept_queue((key, value): (&str, &str), action: impl FnOnce(&Network, &mut Agent)) {
@@ -168,20 +214,7 @@ fn listener_that_defers_accept_gets_the_first_request() {
     };
     let _agents = network.start_agents();
     let listener = network.listen();
-    let timeout_seconds: libc::c_int = 600;
-    #[allow(unsafe_code, reason = "no library wraps this option")]
-    // SAFETY: the kernel reads the four bytes of `timeout_seconds`.
-    let result = unsafe {
-        let value = (&raw const timeout_seconds).cast();
-        libc::setsockopt(
-            listener.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_DEFER_ACCEPT,
-            value,
-            4,
-        )
-    };
-    assert_eq!(result, 0);
+    defer_accept(&listener);
     let (mut client, mut received) = (network.connect(SERVICE_IPV4).unwrap(), [0; 7]);
     client.write_all(b"request").unwrap();
     accept_stream(&listener).read_exact(&mut received).unwrap();

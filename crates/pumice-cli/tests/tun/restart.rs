@@ -244,7 +244,7 @@ fn keepalives_of_restored_flows_behind_the_hosts_nat_pass_stateful_firewalls() {
     });
 }
 
-fn add_stateful_firewalls(network: &Network) {
+pub fn add_stateful_firewalls(network: &Network) {
     for host in [&network.client, &network.backend] {
         host.run("nft add table inet filter");
         host.run("nft add chain inet filter input { type filter hook input priority 0 ; }");
@@ -265,7 +265,7 @@ fn keep_direct_flows_idle(network: &Network) {
 
 /// Restarts the agents at `indexes` with a short keepalive interval, and checks that `pairs`
 /// outlive the user timeout.
-fn restart_and_keep_idle(
+pub fn restart_and_keep_idle(
     network: &Network,
     agents: &mut [Agent; 2],
     indexes: &[usize],
@@ -307,4 +307,29 @@ fn restored_flow_without_a_socket_frees_its_tuple_and_delays_no_drain() {
     assert_eq!(agent.get_status().counters.restored_flows, 1);
     wait_until("the tuple is free", || agent.get_status().flows == 0);
     agent.stop();
+}
+
+#[test]
+fn peer_is_reset_if_a_closed_socket_has_timed_out_with_its_data() {
+    let Some(network) = Network::start(&["nft", "ss"]) else {
+        return;
+    };
+    add_stateful_firewalls(&network);
+    (network.backend).set_sysctl("net/ipv4/tcp_orphan_retries", "1");
+    let [_client_agent, mut agent] = network.start_agents();
+    let listener = network.listen();
+    let pairs = [SERVICE_IPV4; 8].map(|address| network.open_pair(&listener, address));
+    for (client, server) in &pairs {
+        exchange_messages(client, server);
+    }
+    agent.process.kill();
+    let clients = pairs.map(|(client, mut server)| {
+        server.write_all(b"response").unwrap();
+        client
+    });
+    wait_until("the sockets have timed out", || {
+        network.backend.run("ss -Htn").is_empty()
+    });
+    agent.restart(&network.backend);
+    clients.iter().for_each(assert_reset);
 }

@@ -1,7 +1,8 @@
 //! Verified traffic on kernel sockets.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
@@ -26,6 +27,24 @@ pub fn exchange_messages(first: &TcpStream, second: &TcpStream) {
         receiver.read_exact(&mut received).unwrap();
         assert_eq!(received[..], message);
     }
+}
+
+/// Makes `listener` complete no connection before its first data, for longer than any test waits.
+pub fn defer_accept(listener: &TcpListener) {
+    let timeout_seconds: libc::c_int = 600;
+    #[allow(unsafe_code, reason = "no library wraps this option")]
+    // SAFETY: the kernel reads the four bytes of `timeout_seconds`.
+    let result = unsafe {
+        let value = (&raw const timeout_seconds).cast();
+        libc::setsockopt(
+            listener.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            value,
+            4,
+        )
+    };
+    assert_eq!(result, 0);
 }
 
 pub fn assert_reset(mut stream: &TcpStream) {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_sock_diag::SockDiagMessage;
 use netlink_packet_sock_diag::constants::{
-    AF_INET, AF_INET6, IPPROTO_TCP, TCP_LISTEN, TCP_TIME_WAIT,
+    AF_INET, AF_INET6, IPPROTO_TCP, TCP_CLOSE_WAIT, TCP_CLOSING, TCP_FIN_WAIT1, TCP_FIN_WAIT2,
+    TCP_LAST_ACK, TCP_LISTEN, TCP_SYN_RECV, TCP_TIME_WAIT,
 };
 use netlink_packet_sock_diag::inet::{
     ExtensionFlags, InetRequest, InetResponse, SocketId, StateFlags, nlas::Nla,
@@ -56,6 +57,14 @@ pub struct SocketInfo {
     pub byte_counts: Option<(u64, u64)>,
     /// `SND.NXT` less `SND.UNA`, for a socket with `byte_counts`.
     pub in_flight_length: u32,
+    /// The bytes that the program has written and the socket has not sent, and its FIN.
+    pub unsent_length: u32,
+    /// Whether it is in SYN-RECEIVED.
+    pub is_half_open: bool,
+    /// Whether it has sent its FIN, which is acknowledged if `in_flight_length` is 0.
+    pub has_sent_fin: bool,
+    /// Whether it has received the peer's FIN, and is not in TIME_WAIT.
+    pub has_received_fin: bool,
     /// How often its retransmission timeout has doubled.
     pub backoff: u8,
     /// A lower bound of the time since its oldest unacknowledged segment was first sent, during which
@@ -167,7 +176,16 @@ fn convert_response(socket: &InetResponse) -> SocketInfo {
     let unsent_length = tcp_info
         .and_then(|bytes| bytes.get(UNSENT_LENGTH_OFFSET..)?.first_chunk())
         .map_or(0, |bytes| u32::from_ne_bytes(*bytes));
+    let state = socket.header.state;
     SocketInfo {
+        unsent_length,
+        is_half_open: state == TCP_SYN_RECV,
+        has_sent_fin: unsent_length == 0
+            && matches!(
+                state,
+                TCP_FIN_WAIT1 | TCP_FIN_WAIT2 | TCP_CLOSING | TCP_LAST_ACK
+            ),
+        has_received_fin: matches!(state, TCP_CLOSE_WAIT | TCP_CLOSING | TCP_LAST_ACK),
         in_flight_length: socket.header.send_queue.saturating_sub(unsent_length),
         tuple: Tuple {
             source: InnerAddress {

@@ -17,15 +17,12 @@ use super::Bridge;
 use crate::added_timestamps::AddedTimestamps;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
-use crate::records::{Handshake, SynFields};
+use crate::records::{Handshake, PROBE_ACKNOWLEDGMENT_OFFSET, SynFields, build_old_ack};
 
 /// The payload and bookkeeping of all held segments. Beyond it they are dropped, and peers resend.
 const MAX_HELD_BYTES: usize = 16 << 20;
 /// Covers the 64 KiB that a SYN-ACK's window allows, in segments of 536 bytes.
 const MAX_HELD_SEGMENT_COUNT: usize = 128;
-/// The probe's acknowledgment number is this far below the final ACK's. Linux reads the difference
-/// as a change of a cookie's 2-bit MSS index, so a smaller one could validate the cookie.
-const PROBE_ACKNOWLEDGMENT_OFFSET: u32 = 8;
 /// The mean wait before the first retry. It doubles up to 1.6 s.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 4;
@@ -205,10 +202,22 @@ impl Bridge {
             // A SYN-ACK that the kernel's timer repeats would amplify a spoofed SYN. Any other
             // segment follows a restart, and the opener repeats its final ACK.
             (Stage::Accepting, _) => {}
-            (Stage::Replaying, TcpFlags::SYN) if handshake.syn_ack.has_same_options(header) => {
+            (Stage::Replaying, TcpFlags::SYN) => {
                 handshake.sequence_offset =
                     handshake.syn_ack.sequence.wrapping_sub(header.sequence.0);
-                handshake.syn_ack.timestamp = SynFields::from_header(header).timestamp;
+                // A changed setting or a SYN cookie can give the kernel other options than the peer has.
+                connection.replayed_window_scale = Some(header.window_scale)
+                    .filter(|scale| *scale != handshake.syn_ack.window_scale);
+                match (
+                    header.timestamps,
+                    handshake.syn_ack.timestamp.zip(handshake.syn.timestamp),
+                ) {
+                    (Some(timestamps), _) => handshake.syn_ack.timestamp = Some(timestamps.value),
+                    (None, Some((value, echo))) => {
+                        connection.added_timestamps = Some(AddedTimestamps::new(value, echo));
+                    }
+                    (None, None) => {}
+                }
                 if self.save_flow(now, id) {
                     self.write_final_ack(now, id, output);
                 }
@@ -234,17 +243,24 @@ impl Bridge {
                     (connection.stage, connection.is_accept_deferred) = (Stage::Replaying, false);
                     connection.check_count = 0;
                     self.counters.replayed_handshakes += 1;
+                    // A full accept queue drops the SYN, so the next write may be far off.
+                    self.write_flow(id);
                     self.write_syn(id, output);
                 }
             }
             (Stage::Completing, TcpFlags::RST)
                 if relative_sequence == PROBE_ACKNOWLEDGMENT_OFFSET.wrapping_neg() =>
             {
+                let is_data_refused =
+                    connection.has_delivered_data && connection.unanswered_probe_count == 1;
                 connection.unanswered_probe_count =
                     connection.unanswered_probe_count.saturating_sub(1);
-                if !std::mem::replace(&mut connection.is_accept_deferred, true)
-                    && !self.held_segments.get(id).is_empty()
-                {
+                let was_deferred = std::mem::replace(&mut connection.is_accept_deferred, true);
+                if is_data_refused {
+                    // No socket has the data, so a restarted agent may repeat the handshake.
+                    self.write_flow(id);
+                }
+                if !was_deferred && !self.held_segments.get(id).is_empty() {
                     self.write_final_ack(now, id, output);
                 }
             }
@@ -308,6 +324,7 @@ impl Bridge {
             return;
         };
         connection.stage = Stage::Completing;
+        let is_delivery_saved = connection.may_have_delivered_data();
         connection.unanswered_probe_count = connection.unanswered_probe_count.saturating_add(1);
         let mut ack = connection.handshake.build_final_ack();
         let is_first_data = |(header, payload): &Segment| {
@@ -316,10 +333,8 @@ impl Bridge {
         };
         let data_index = (self.held_segments.get(id).iter().position(is_first_data))
             .filter(|_| connection.is_accept_deferred);
-        if data_index.is_some()
-            && !std::mem::replace(&mut connection.has_delivered_data, true)
-            && !self.save_flow(now, id)
-        {
+        connection.has_delivered_data |= data_index.is_some();
+        if data_index.is_some() && !is_delivery_saved && !self.save_flow(now, id) {
             return;
         }
         let mut payload = &[][..];
@@ -328,8 +343,8 @@ impl Bridge {
         }
         if let Some(connection) = self.connections.get_mut(id) {
             connection.deliver_segment(&ack, payload, output);
-            let acknowledgment = ack.acknowledgment - PROBE_ACKNOWLEDGMENT_OFFSET;
-            connection.repeat_byte(ack.sequence - 2, acknowledgment, ack.window, output);
+            let probe = build_old_ack(ack.acknowledgment, ack.sequence);
+            connection.repeat_byte(probe.sequence, probe.acknowledgment, ack.window, output);
         }
         self.schedule_retry(now, id);
     }

@@ -1,25 +1,22 @@
-//! Restoring flows, the agent's notices, and ending a flow once its socket is gone.
+//! The agent's notices, and ending a flow once its socket is gone.
 
-use std::collections::HashSet;
-use std::io;
 use std::time::Duration;
 
-use pumice_agent::{Ending, FlowError, FlowId, NoticeKind, SavedFlow, SavedPhase};
-use pumice_io::tun::{SocketDiagnostics, SocketInfo, SocketState};
+use pumice_agent::{Ending, FlowError, FlowId, NoticeKind};
+use pumice_io::tun::SocketState;
 use pumice_wire::{Instant, Tuple};
 
 use super::Bridge;
-use crate::added_timestamps::AddedTimestamps;
-use crate::backoff::Backoff;
 use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
-use crate::records::Handshake;
 
 /// Finds the sockets that time out without sending a segment.
 pub(super) const OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// The first interval between checks that await a socket's answer or end. It doubles up to 6.4 s.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 6;
+/// A tracking entry can outlive its socket by days, so it holds a failed flow for only this many checks.
+const MAX_TRANSLATED_RESET_COUNT: u8 = 12;
 
 /// A request to find the socket of a flow.
 pub(crate) struct SocketCheck {
@@ -37,108 +34,6 @@ fn advance_backoff(connection: &mut Connection) -> Duration {
 }
 
 impl Bridge {
-    /// Continues the flows of the state file.
-    pub fn restore_flows(&mut self, now: Instant) -> io::Result<()> {
-        let mut restored_ids = Vec::new();
-        let lost_count = self
-            .state_file
-            .read_flows(|slot, record, backup, trailer| {
-                let mut handshake = record.handshake;
-                handshake.syn.timestamp = trailer.syn_timestamp;
-                handshake.syn_ack.timestamp = trailer.syn_ack_timestamp;
-                let (syn_ack, final_ack) = (handshake.build_syn_ack(), handshake.build_final_ack());
-                let (stage, phase) = match (record.is_confirmed, handshake.is_opener) {
-                    (true, _) => (Stage::Established, SavedPhase::Established),
-                    (false, true) => (Stage::Unconfirmed, SavedPhase::Unconfirmed(&final_ack)),
-                    (false, false) => (Stage::Accepting, SavedPhase::Accepting(&syn_ack)),
-                };
-                let saved = SavedFlow {
-                    migration_key: trailer.migration_key,
-                    tuple: record.tuple,
-                    session_id: record.session_id,
-                    peer_id: record.peer_id,
-                    is_opener: handshake.is_opener,
-                    flow_key: handshake.syn.sequence,
-                    phase,
-                    backup,
-                };
-                let Some(id) = self.agent.restore_flow(now, saved) else {
-                    return false;
-                };
-                let connection =
-                    (self.connections).insert(Connection::new(id, record.tuple, stage, handshake));
-                (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
-                connection.has_delivered_data = trailer.has_delivered_data;
-                connection.unanswered_probe_count = trailer.has_delivered_data.into();
-                connection.is_socket_unlisted = true;
-                connection.added_timestamps =
-                    trailer.added_timestamps.map(AddedTimestamps::restore);
-                restored_ids.push(id);
-                true
-            })?;
-        self.counters.lost_slots = lost_count as u64;
-        self.counters.restored_flows = restored_ids.len() as u64;
-        for id in restored_ids {
-            self.schedule_check(id, now);
-        }
-        Ok(())
-    }
-
-    /// Takes the restored flows' sequence numbers from their sockets. Resets each socket on an inner
-    /// address that has no flow, unless its connection stays within the host. Returns the flows' sockets
-    /// that have backed off.
-    pub fn reconcile_sockets(
-        &mut self,
-        now: Instant,
-        diagnostics: &mut SocketDiagnostics,
-    ) -> io::Result<Vec<Backoff>> {
-        let (sockets, mut backoffs) = (diagnostics.list_sockets()?, Vec::new());
-        let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
-        for SocketInfo {
-            tuple,
-            byte_counts,
-            in_flight_length,
-            backoff,
-            unanswered_duration,
-        } in sockets
-        {
-            if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
-                let Some(connection) = self.connections.get_mut(id) else {
-                    continue;
-                };
-                connection.is_socket_unlisted = false;
-                if let Some(duration) = unanswered_duration {
-                    (self.inherited_timeouts).insert_flow(now, &self.agent, id, duration);
-                }
-                if let Some(byte_counts) = byte_counts {
-                    let (send_unacknowledged, receive_next) =
-                        connection.handshake.get_sequences(byte_counts);
-                    self.agent
-                        .restore_sequences(id, send_unacknowledged, receive_next);
-                    let in_flight = send_unacknowledged..send_unacknowledged + in_flight_length;
-                    self.agent.restore_claim_window(id, in_flight, receive_next);
-                    backoffs.extend((backoff > 0).then_some(Backoff {
-                        tuple,
-                        sequence: send_unacknowledged - connection.handshake.sequence_offset,
-                        doubling_count: backoff,
-                    }));
-                }
-            } else if self.inner_addresses.contains(&tuple.source.ip)
-                && !self.inner_addresses.contains(&tuple.destination.ip)
-                && !all_tuples.contains(&tuple.reverse())
-                // The table has the tuple of a translated socket in its outbound direction.
-                && diagnostics.find_translated_connection(&tuple.reverse()) == SocketState::Absent
-                && let Ok(id) = self.agent.open_flow(now, tuple, 0)
-            {
-                let connection = Connection::new(id, tuple, Stage::Opening, Handshake::default());
-                self.connections.insert(connection);
-                self.fail_connection(now, id);
-                self.counters.orphaned_sockets += 1;
-            }
-        }
-        Ok(backoffs)
-    }
-
     pub fn handle_notices(&mut self, now: Instant, output: &mut Coalescer) {
         while let Some(notice) = self.agent.poll_notice() {
             let id = notice.flow;
@@ -203,10 +98,11 @@ impl Bridge {
                 checks.push(SocketCheck {
                     id,
                     tuple: connection.tuple,
-                    needs_nat_lookup: matches!(
-                        connection.stage,
-                        Stage::Unconfirmed | Stage::Established
-                    ),
+                    needs_nat_lookup: match connection.stage {
+                        Stage::Unconfirmed | Stage::Established => true,
+                        Stage::Failed => connection.check_count < MAX_TRANSLATED_RESET_COUNT,
+                        _ => false,
+                    },
                 });
             }
         }
@@ -243,8 +139,12 @@ impl Bridge {
             // The connection has changed since the lookup, and has another check.
             _ if connection.check_time != Instant::MAX => return,
             Stage::Completing | Stage::Replaying => return self.retry_handshake(now, id, output),
+            // A socket that times out sends no reset, and that of one that was aborted while no agent ran
+            // is lost. Either way the peer would wait for the rest of the stream.
             Stage::Unconfirmed | Stage::Established
-                if state == SocketState::Absent && connection.pending_reset.is_some() =>
+                if state == SocketState::Absent
+                    && (connection.pending_reset.is_some()
+                        || !connection.is_local_fin_acknowledged()) =>
             {
                 return self.abort_connection(now, id);
             }
@@ -262,13 +162,10 @@ impl Bridge {
                 connection.reset_kernel(output);
                 return self.abort_connection(now, id);
             }
-            // A SYN would replace a tracking entry in TIME_WAIT, and so end the translation.
-            Stage::Established
-                if connection.needs_sequences() && state != SocketState::TranslatedClosing =>
-            {
+            Stage::Established if connection.get_receive_next().is_none() => {
                 // A reset makes a check due at once, so answering it with a request could loop.
                 if connection.pending_reset.take().is_none() {
-                    connection.request_challenge_ack(output);
+                    connection.request_sequences(state, output);
                 }
                 advance_backoff(connection)
             }
@@ -277,6 +174,7 @@ impl Bridge {
                 OPEN_CHECK_INTERVAL
             }
             Stage::Closed | Stage::Failed => {
+                connection.request_sequences(state, output);
                 let interval = advance_backoff(connection);
                 if connection.stage == Stage::Failed {
                     connection.reset_kernel(output);
@@ -317,6 +215,9 @@ impl Bridge {
     /// Resets the peer, and fails the connection.
     pub(super) fn abort_connection(&mut self, now: Instant, id: FlowId) {
         if let Some(connection) = self.connections.get_mut(id) {
+            // The probe that follows an inexact reset needs numbers. The peer's answer to it is denied.
+            let (send_next, receive_next) = connection.get_sequences();
+            self.agent.restore_sequences(id, send_next, receive_next);
             (self.agent).send_segment(now, id, &connection.build_reset_for_peer(), [&[], &[]]);
         }
         self.fail_connection(now, id);
@@ -341,24 +242,34 @@ impl Bridge {
     /// Ends a flow whose socket is gone. Its slot is cleared first, so that a restarted agent
     /// cannot give its session to the next socket on the tuple.
     pub(super) fn release_connection(&mut self, now: Instant, id: FlowId) {
+        self.free_resources(id);
+        // `end_flow` does not replace the ending of a flow that has already closed.
+        self.agent.end_flow(now, id, Ending::Aborted);
+    }
+
+    /// Frees the slot, the check and the held segments of a connection.
+    fn free_resources(&mut self, id: FlowId) {
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };
         if std::mem::replace(&mut connection.stage, Stage::Released).is_accepting() {
             self.held_segments.take(id);
         }
-        if let Some(Err(error)) =
-            (connection.slot.take()).map(|slot| self.state_file.clear_flow(slot))
-        {
-            self.count_state_file_error(&error);
+        if let Some(slot) = connection.slot.take() {
+            self.clear_slot(slot);
         }
         self.schedule_check(id, Instant::MAX);
-        // `end_flow` does not replace the ending of a flow that has already closed.
-        self.agent.end_flow(now, id, Ending::Aborted);
     }
 
-    /// Removes a connection that has neither a slot nor a check.
+    pub(super) fn clear_slot(&mut self, slot: u32) {
+        if let Err(error) = self.state_file.clear_flow(slot) {
+            self.count_state_file_error(&error);
+        }
+    }
+
+    /// Removes a connection in any stage. A plain client's new SYN ends one that is still held.
     pub(super) fn remove_connection(&mut self, id: FlowId) {
+        self.free_resources(id);
         self.connections.remove(id);
         self.inherited_timeouts.remove_flow(id);
         self.agent.remove_flow(id);

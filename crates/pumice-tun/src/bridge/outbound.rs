@@ -75,7 +75,7 @@ impl Bridge {
                 !handshake.is_opener || handshake.syn.sequence != header.sequence.0
             });
         if let Some(connection) = connection.as_ref().filter(|_| !is_new) {
-            connection.add_timestamps(&mut header);
+            connection.convert_options(&mut header);
         }
         let is_handled = match connection.map(|connection| (connection.id, connection.stage)) {
             _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),
@@ -132,12 +132,20 @@ impl Bridge {
             }
             return;
         }
-        // The socket dump has no sequence numbers behind the host's NAT or in TIME_WAIT. The sequence
-        // number of a pure ACK is `SND.NXT`, and that of a probe is one less.
-        let is_first_segment = connection.get_receive_next().is_none();
-        if is_first_segment && header.flags == TcpFlags::ACK && payload.is_empty() {
-            let in_flight = header.sequence..header.sequence + 1;
+        // The socket dump has no sequence numbers behind the host's NAT or in TIME_WAIT.
+        let mut may_be_probe = false;
+        if connection.get_receive_next().is_none() {
+            let end = header.get_end_sequence(payload.len());
+            let (is_empty, is_requested) = (end == header.sequence, connection.check_count > 0);
+            // The sequence number of a pure ACK is `SND.NXT`, and that of a probe is one less.
+            let in_flight = header.sequence..end + u32::from(is_empty);
             (self.agent).restore_claim_window(id, in_flight, header.acknowledgment);
+            if is_empty && is_requested && connection.stage == Stage::Closed {
+                // The peer may have another connection on the tuple.
+                (self.agent).restore_sequences(id, header.sequence, header.acknowledgment);
+                return connection.record_sent(&header, &[]);
+            }
+            may_be_probe = is_empty && !is_requested && connection.is_socket_unlisted;
         }
         let segment_size = usize::from(limit.min(connection.handshake.get_peer_segment_size()))
             .saturating_sub(header.get_option_length())
@@ -159,6 +167,10 @@ impl Bridge {
         let is_closing = connection.is_closing();
         if is_save_due {
             self.write_flow(id);
+        }
+        if may_be_probe {
+            // A keepalive or a window probe needs an answer, and looks like an ACK until then.
+            self.agent.probe_flow(now, id);
         }
         if is_closing {
             self.check_close(now, id);

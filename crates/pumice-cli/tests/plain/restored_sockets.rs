@@ -1,0 +1,183 @@
+//! Plain flows whose restarted TUN agent needs more than their slots: reused tuples and silent sockets.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::ops::Range;
+
+use pumice_testbed::{TIMEOUT, retry_on_interrupt, set_timeouts, wait_until};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::fixture::*;
+use crate::inbound::connect_from_port;
+use crate::outbound::add_tun_client;
+use crate::restarts::{add_first_backend, connect_pair};
+use crate::streams::{defer_accept, exchange_messages};
+
+const PORTS: Range<u16> = 5000..5020;
+const SLOT_LENGTH: usize = 512;
+/// The identity and the cluster record precede the flows.
+const FIRST_FLOW_OFFSET: usize = 2 * SLOT_LENGTH;
+
+/// The client's and the server's socket of a connection from each of `PORTS`.
+fn open_pairs(site: &Site, listener: &TcpListener) -> Vec<[TcpStream; 2]> {
+    let open_pair = |port| {
+        let create_socket = || Socket::new(Domain::IPV4, Type::STREAM, None);
+        let socket = site.peer.call(create_socket).unwrap();
+        socket.set_reuse_address(true).unwrap();
+        (socket.bind(&SocketAddr::from(([0; 4], port)).into())).unwrap();
+        (socket.connect(&SERVICES[0].parse::<SocketAddr>().unwrap().into())).unwrap();
+        let pair = [socket.into(), listener.accept().unwrap().0].map(set_timeouts);
+        exchange_messages(&pair[0], &pair[1]);
+        pair
+    };
+    PORTS.map(open_pair).collect()
+}
+
+/// Leaves the server's sockets in TIME_WAIT, and the client's ports free.
+fn close_from_server(site: &Site, pairs: Vec<[TcpStream; 2]>) {
+    for [mut client, server] in pairs {
+        drop(server);
+        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    }
+    wait_until("the client has no socket", || {
+        site.peer.run("ss -Htan").is_empty()
+    });
+}
+
+fn listen(backend: &InsideHost) -> TcpListener {
+    let bind = || TcpListener::bind(("0.0.0.0", SERVER_PORT));
+    backend.namespace.call(bind).unwrap()
+}
+
+/// The flows' slots of backend 1 that are in use.
+fn read_slots(site: &Site) -> Vec<u8> {
+    let contents = std::fs::read(site.get_path("1.state")).unwrap();
+    let slots = contents[FIRST_FLOW_OFFSET..].chunks(SLOT_LENGTH);
+    Vec::from_iter(slots.filter(|slot| slot[0] != 0)).concat()
+}
+
+#[test]
+fn reused_port_leaves_no_slot_behind() {
+    let Some(site) = Site::start(&["ss"]) else {
+        return;
+    };
+    let backend = add_first_backend(&site, false);
+    let listener = listen(&backend);
+    close_from_server(&site, open_pairs(&site, &listener));
+    let _pairs = open_pairs(&site, &listener);
+    assert_eq!(read_slots(&site).len() / SLOT_LENGTH, PORTS.len());
+}
+
+#[test]
+fn live_flow_is_restored_from_among_stale_slots_of_its_tuple() {
+    for (is_redirected, has_timestamps) in [(false, "0"), (true, "0"), (true, "1")] {
+        let Some(site) = Site::start(&["nft", "ss"]) else {
+            return;
+        };
+        (site.peer).set_sysctl("net/ipv4/tcp_timestamps", has_timestamps);
+        let mut backend = add_first_backend(&site, is_redirected);
+        let listener = listen(&backend);
+        let [first_slots, second_slots] = [(); 2].map(|()| {
+            let pairs = open_pairs(&site, &listener);
+            let slots = read_slots(&site);
+            close_from_server(&site, pairs);
+            slots
+        });
+        let pairs = open_pairs(&site, &listener);
+        backend.process.kill();
+        let path = site.get_path("1.state");
+        let prefix = std::fs::read(&path).unwrap()[..FIRST_FLOW_OFFSET].to_vec();
+        let contents = [prefix, first_slots, read_slots(&site), second_slots].concat();
+        std::fs::write(path, contents).unwrap();
+        site.restart_endpoint(&mut backend);
+        for [client, server] in &pairs {
+            exchange_messages(client, server);
+        }
+        assert_eq!(read_slots(&site).len() / SLOT_LENGTH, PORTS.len());
+    }
+}
+
+#[test]
+fn restored_time_wait_behind_a_firewall_claims_no_connection_of_another_backend() {
+    let Some(mut site) = Site::start(&["nft", "ss"]) else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, false);
+    for command in [
+        "add table ip filter",
+        "add chain ip filter input { type filter hook input priority 0 ; }",
+        "add rule ip filter input ct state invalid drop",
+    ] {
+        backend.namespace.run(&format!("nft {command}"));
+    }
+    close_from_server(&site, open_pairs(&site, &listen(&backend)));
+    backend.process.kill();
+    let _second_backend = site.add_echo_backend(2, HostKind::Tun);
+    site.replace_gateways();
+    let connections = Vec::from_iter(PORTS.map(|port| connect_from_port(&site, port, SERVICES[0])));
+    site.restart_endpoint(&mut backend);
+    backend.process.wait_for_output("the agent is ready");
+    site.replace_gateways();
+    assert_echoes(&connections);
+    // A claim would have lasted as long as these sockets.
+    assert!(backend.namespace.run("ss -Htan").contains("TIME-WAIT"));
+}
+
+#[test]
+fn restarted_agent_learns_of_a_window_that_opened_while_none_ran() {
+    let Some(site) = Site::start(&["ss"]) else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, false);
+    wait_until("the device has its rule", || {
+        backend.namespace.run("ip rule").contains("10.0.0.1")
+    });
+    // The kernel would not probe the window within the sockets' timeout.
+    (backend.namespace).run("ip route add default dev pumice0 rto_min 100s table 100");
+    (backend.namespace).run("ip rule add priority 100 from 10.0.0.1 to 10.9.1.2 lookup 100");
+    let [mut client, mut server] = connect_pair(&site, &backend);
+    SockRef::from(&client)
+        .set_recv_buffer_size(1 << 16)
+        .unwrap();
+    SockRef::from(&server)
+        .set_send_buffer_size(1 << 20)
+        .unwrap();
+    const LENGTH: usize = 200_000;
+    server.write_all(&[0; LENGTH]).unwrap();
+    wait_until("the server waits for the window", || {
+        backend.namespace.run("ss -Htno").contains("persist")
+    });
+    backend.process.kill();
+    let mut buffer = vec![0; LENGTH];
+    let first_length = client.read(&mut buffer).unwrap();
+    site.restart_endpoint(&mut backend);
+    client.read_exact(&mut buffer[first_length..]).unwrap();
+}
+
+#[test]
+fn restarted_agent_delivers_a_request_to_a_server_that_defers_accept() {
+    let Some(site) = Site::start(&["nstat"]) else {
+        return;
+    };
+    let bind = || TcpListener::bind((PEER_IPS[0], SERVER_PORT));
+    let listener = site.peer.call(bind).unwrap();
+    defer_accept(&listener);
+    let mut host = add_tun_client(&site, 1);
+    host.process.wait_for_output("the agent is ready");
+    let connect = || TcpStream::connect((PEER_IPS[0], SERVER_PORT));
+    let mut client = host.namespace.call(connect).unwrap();
+    let count_answers = || site.peer.run("nstat -asz TcpOutSegs");
+    let answer_count = count_answers();
+    site.restart_endpoint(&mut host);
+    wait_until("the server has answered", || {
+        count_answers() != answer_count
+    });
+    // The answer reaches the socket.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    client.write_all(b"request").unwrap();
+    SockRef::from(&listener)
+        .set_read_timeout(Some(TIMEOUT))
+        .unwrap();
+    let mut server = set_timeouts(retry_on_interrupt(|| listener.accept()).unwrap().0);
+    server.read_exact(&mut [0; 7]).unwrap();
+}

@@ -1,0 +1,94 @@
+//! The agent's own segments on hosts with a stateful firewall or a NAT.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use crate::fixture::{CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, format_instance_options};
+use crate::host::open_translated_flows;
+use crate::restart::{add_stateful_firewalls, restart_and_keep_idle};
+use crate::streams::{assert_reset, exchange_messages};
+
+/// Enough flows that some have sequence numbers on each side of any arbitrary one.
+fn open_flows(network: &Network) -> [(TcpStream, TcpStream); 32] {
+    let listener = network.listen();
+    [SERVICE_IPV4; 32].map(|address| {
+        let (client, server) = network.open_pair(&listener, address);
+        exchange_messages(&client, &server);
+        (client, server)
+    })
+}
+
+#[test]
+fn answers_to_keepalives_do_not_expire_the_hosts_nat_entries() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    let (_container, mut agents, pairs) = open_translated_flows(&network);
+    // An entry that has seen three retransmissions then expires before the next keepalive.
+    (network.client).set_sysctl("net/netfilter/nf_conntrack_tcp_timeout_max_retrans", "1");
+    restart_and_keep_idle(&network, &mut agents, &[0], &pairs);
+}
+
+#[test]
+fn resets_of_lost_flows_pass_a_stateful_firewall() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    add_stateful_firewalls(&network);
+    // The next incarnation denies the flows at the same address.
+    let mut client_agent = network.start_client_agent(&format!("--bind {CLIENT_IP}:7500"));
+    let _backend_agent = network.start_backend_agent("");
+    let pairs = open_flows(&network);
+    client_agent.process.kill();
+    std::fs::remove_file(client_agent.instance.get_state_path()).unwrap();
+    client_agent.restart(&network.client);
+    for (client, server) in &pairs {
+        assert_reset(client);
+        (&*server).write_all(b"late").unwrap();
+    }
+    pairs.iter().for_each(|(_, server)| assert_reset(server));
+}
+
+#[test]
+fn resets_of_a_stopping_agent_pass_a_stateful_firewall() {
+    for is_restored in [false, true] {
+        let Some(network) = Network::start(&["nft"]) else {
+            return;
+        };
+        add_stateful_firewalls(&network);
+        let _client_agent = network.start_client_agent("");
+        let mut agent = network.start_backend_agent("--drain-timeout 0s");
+        let pairs = open_flows(&network);
+        if is_restored {
+            agent.restart(&network.backend);
+        }
+        agent.stop();
+        pairs.iter().for_each(|(_, server)| assert_reset(server));
+    }
+}
+
+#[test]
+fn cleanup_and_a_new_incarnation_reset_sockets_behind_the_hosts_nat() {
+    for (index, is_cleanup) in [(0, true), (1, true), (0, false), (1, false)] {
+        let Some(network) = Network::start(&["nft"]) else {
+            return;
+        };
+        add_stateful_firewalls(&network);
+        let (_container, mut agents, pairs) = open_translated_flows(&network);
+        let (host, agent) = (
+            [&network.client, &network.backend][index],
+            &mut agents[index],
+        );
+        agent.process.kill();
+        if is_cleanup {
+            let options = format_instance_options(&agent.instance);
+            host.run(&format!("{PROGRAM} agent cleanup {options}"));
+        } else {
+            std::fs::remove_file(agent.instance.get_state_path()).unwrap();
+            agent.restart(host);
+        }
+        for (client, server) in &pairs {
+            assert_reset([client, server][index]);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Continuing the flows of the state file, and matching them to the kernel's sockets.
+
+use std::collections::HashSet;
+use std::io;
+
+use pumice_agent::{Agent, FlowId, SavedFlow, SavedPhase};
+use pumice_io::tun::{
+    SocketDiagnostics, SocketInfo, SocketState, TunQueue, list_translated_tuples,
+};
+use pumice_wire::{Backup, Instant, Tuple};
+
+use super::{Bridge, Connections};
+use crate::added_timestamps::AddedTimestamps;
+use crate::backoff::Backoff;
+use crate::connection::{Connection, Stage};
+use crate::records::{FlowRecord, FlowTrailer, Handshake};
+use crate::slot_conflicts::{SavedSlot, resolve_conflicts};
+
+/// Adds the flow of `slot`, unless one of its tuples or its session id is taken.
+fn restore_connection(
+    (agent, connections): (&mut Agent, &mut Connections),
+    now: Instant,
+    slot: u32,
+    (record, backup, trailer): (FlowRecord, Backup<'_>, FlowTrailer),
+) -> Option<FlowId> {
+    let mut handshake = record.handshake;
+    handshake.syn.timestamp = trailer.syn_timestamp;
+    handshake.syn_ack.timestamp = trailer.syn_ack_timestamp;
+    let (syn_ack, final_ack) = (handshake.build_syn_ack(), handshake.build_final_ack());
+    let (stage, phase) = match (record.is_confirmed, handshake.is_opener) {
+        (true, _) => (Stage::Established, SavedPhase::Established),
+        (false, true) => (Stage::Unconfirmed, SavedPhase::Unconfirmed(&final_ack)),
+        (false, false) => (Stage::Accepting, SavedPhase::Accepting(&syn_ack)),
+    };
+    let saved = SavedFlow {
+        migration_key: trailer.migration_key,
+        tuple: record.tuple,
+        session_id: record.session_id,
+        peer_id: record.peer_id,
+        is_opener: handshake.is_opener,
+        flow_key: handshake.syn.sequence,
+        phase,
+        backup,
+    };
+    let id = agent.restore_flow(now, saved)?;
+    let connection = connections.insert(Connection::new(id, record.tuple, stage, handshake));
+    (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
+    connection.has_delivered_data = trailer.has_delivered_data;
+    connection.unanswered_probe_count = trailer.has_delivered_data.into();
+    connection.is_socket_unlisted = true;
+    connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
+    connection.replayed_window_scale = trailer.replayed_window_scale;
+    Some(id)
+}
+
+impl Bridge {
+    /// Continues the flows of the state file. Slots that share a tuple wait for
+    /// [`Self::reconcile_sockets`].
+    pub fn restore_flows(&mut self, now: Instant) -> io::Result<()> {
+        let list_tuples = |record: &FlowRecord, backup: Backup<'_>| {
+            [record.tuple]
+                .into_iter()
+                .chain(SavedFlow::get_plain_tuple(backup))
+        };
+        let (mut tuples, mut shared_tuples) = (HashSet::new(), HashSet::new());
+        let mut lost_count = self.state_file.read_flows(|_, record, backup, _| {
+            shared_tuples
+                .extend(list_tuples(&record, backup).filter(|tuple| !tuples.insert(*tuple)));
+            true
+        })?;
+        drop(tuples);
+        let mut restored_ids = Vec::new();
+        lost_count += self
+            .state_file
+            .read_flows(|slot, record, backup, trailer| {
+                if list_tuples(&record, backup).any(|tuple| shared_tuples.contains(&tuple)) {
+                    let backup = backup.0.into();
+                    self.conflicting_slots.push(SavedSlot {
+                        slot,
+                        record,
+                        backup,
+                        trailer,
+                    });
+                    return true;
+                }
+                let tables = (&mut self.agent, &mut self.connections);
+                let id = restore_connection(tables, now, slot, (record, backup, trailer));
+                restored_ids.extend(id);
+                id.is_some()
+            })?;
+        self.counters.lost_slots = lost_count as u64;
+        self.counters.restored_flows = restored_ids.len() as u64;
+        for id in restored_ids {
+            self.schedule_check(id, now);
+        }
+        Ok(())
+    }
+
+    /// Takes the restored flows' sequence numbers from their sockets. Resets each socket on an inner
+    /// address that has no flow, unless its connection stays within the host. Returns the flows' sockets
+    /// that have backed off. No other thread may read `queues` yet.
+    pub fn reconcile_sockets(
+        &mut self,
+        now: Instant,
+        diagnostics: &mut SocketDiagnostics,
+        queues: &[TunQueue],
+    ) -> io::Result<Vec<Backoff>> {
+        let (sockets, mut backoffs) = (diagnostics.list_sockets()?, Vec::new());
+        let slots = std::mem::take(&mut self.conflicting_slots);
+        // Of the slots that share a tuple, only the first is restored.
+        for saved in resolve_conflicts(slots, &sockets, diagnostics, queues)? {
+            let tables = (&mut self.agent, &mut self.connections);
+            let contents = (saved.record, Backup(&saved.backup), saved.trailer);
+            if let Some(id) = restore_connection(tables, now, saved.slot, contents) {
+                self.counters.restored_flows += 1;
+                self.schedule_check(id, now);
+            } else {
+                self.clear_slot(saved.slot);
+            }
+        }
+        let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
+        for socket in &sockets {
+            let tuple = socket.tuple;
+            if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
+                backoffs.extend(self.adopt_socket(now, id, socket));
+            } else if self.inner_addresses.contains(&tuple.source.ip)
+                && !all_tuples.contains(&tuple.reverse())
+                // The table has the tuple of a translated socket in its outbound direction.
+                && diagnostics.find_translated_connection(&tuple.reverse()) == SocketState::Absent
+            {
+                self.reset_orphan(now, tuple);
+            }
+        }
+        // The table may be large, and has no orphan if every slot was restored.
+        if self.counters.restored_flows == 0 || self.counters.lost_slots > 0 {
+            for tuple in list_translated_tuples(&self.inner_addresses) {
+                if !self.host_addresses.contains(&tuple.destination.ip)
+                    && self.agent.find_flow_by_tuple(&tuple).is_none()
+                {
+                    self.reset_orphan(now, tuple);
+                }
+            }
+        }
+        Ok(backoffs)
+    }
+
+    /// Gives the restored flow `id` the state of `socket`, and returns the socket's backoff.
+    fn adopt_socket(&mut self, now: Instant, id: FlowId, socket: &SocketInfo) -> Option<Backoff> {
+        let connection = self.connections.get_mut(id)?;
+        if let Some(duration) = socket.unanswered_duration {
+            (self.inherited_timeouts).insert_flow(now, &self.agent, id, duration);
+        }
+        let send_unacknowledged = connection.restore_from_socket(socket)?;
+        let (send_next, receive_next) = connection.get_sequences();
+        let sequence = send_unacknowledged - connection.handshake.sequence_offset;
+        (self.agent).restore_sequences(id, send_unacknowledged, receive_next);
+        (self.agent).restore_claim_window(id, send_unacknowledged..send_next, receive_next);
+        // The peer may have opened its window while no agent ran, and ICMP errors do not end the
+        // backoff of window probes.
+        if socket.unsent_length > 0 && socket.in_flight_length == 0 {
+            self.agent.probe_flow(now, id);
+        }
+        (socket.backoff > 0).then_some(Backoff {
+            tuple: socket.tuple,
+            sequence,
+            doubling_count: socket.backoff,
+        })
+    }
+
+    /// Resets the socket on `tuple`, which has no flow, unless its peer is an inner address too.
+    fn reset_orphan(&mut self, now: Instant, tuple: Tuple) {
+        if !self.inner_addresses.contains(&tuple.destination.ip)
+            && let Ok(id) = self.agent.open_flow(now, tuple, 0)
+        {
+            let connection = Connection::new(id, tuple, Stage::Opening, Handshake::default());
+            self.connections.insert(connection);
+            self.fail_connection(now, id);
+            self.counters.orphaned_sockets += 1;
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# The agent's keepalives expired the host's tracking entry
+
+**Found by** an independent model tester. With no fault, idle flows behind the host's NAT or firewall died after the third or fourth keepalive, which is 6 to 8 hours by default.
+
+**Cause.** The agent builds its probes itself, so connection tracking saw only the answers: identical ACKs in one direction. It counted three retransmissions, and cut the entry's timeout from five days to 300 s.
+
+**Fix.** When an empty segment repeats the previous one and the socket has sent nothing between them, the bridge makes the socket send an ACK. That resets the count. Two agents cannot loop, since each such ACK needs two received ones.
+Hiding the answers from the kernel would have let the entry expire after five days.
+
+**Cost.** One more datagram for every second keepalive.
+
+**Test.** `answers_to_keepalives_do_not_expire_the_hosts_nat_entries`.
