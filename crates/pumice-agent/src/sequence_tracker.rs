@@ -42,6 +42,8 @@ bitflags::bitflags! {
         const UNACKNOWLEDGED_GUESSED = 8192;
         /// This end's FIN did not acknowledge all of the peer's content, so a pure ACK ends the close.
         const LAST_ACK_SENDER = 16384;
+        /// The peer reports gaps. A restored flow learns this from the first SACK block.
+        const SACK_PERMITTED = 32768;
     }
 }
 
@@ -56,6 +58,11 @@ pub(crate) struct Observation {
     pub is_syn: bool,
     /// The peer repeats itself, so its last answer may have been lost.
     pub is_duplicate: bool,
+    /// It only repeats the last acknowledgment and reports no gap, although content is in flight. So it
+    /// answers a needless resend of earlier content.
+    pub is_redundant_ack: bool,
+    /// Its SACK blocks show that content is missing.
+    pub has_gap: bool,
     /// The time since the previous segment.
     pub idle_time: Duration,
 }
@@ -82,6 +89,12 @@ pub(crate) struct SequenceTracker {
     /// The bursts of duplicates received in a row, modulo 256.
     pub duplicate_count: u8,
     flags: Flags,
+}
+
+/// Whether `header` is a SYN-ACK that permits SACK, which the SYN must then have done too.
+#[inline]
+fn is_sack_agreed(header: &SegmentHeader) -> bool {
+    header.sack_permitted && header.flags.contains(TcpFlags::SYN | TcpFlags::ACK)
 }
 
 impl SequenceTracker {
@@ -299,6 +312,9 @@ impl SequenceTracker {
             self.flags.insert(Flags::FIN_SENT);
         }
         let end = header.get_end_sequence(length);
+        if is_sack_agreed(header) {
+            self.flags.insert(Flags::SACK_PERMITTED);
+        }
         if end != header.sequence {
             self.flags.remove(Flags::RETRANSMISSION_REQUESTED);
         }
@@ -370,11 +386,28 @@ impl SequenceTracker {
             && std::mem::replace(&mut self.last_content_end, end.0 as u16) == end.0 as u16;
         let is_duplicate = is_old || is_repeated;
         let idle_time = self.get_idle_time(now);
+        let has_gap =
+            (header.sack_blocks.iter()).any(|block| block.end.is_after(header.acknowledgment));
+        if is_sack_agreed(header) || !header.sack_blocks.is_empty() {
+            self.flags.insert(Flags::SACK_PERMITTED);
+        }
+        // A transport that has not repeated content yet may have sent an empty probe in its place.
+        let is_redundant_ack = is_current
+            && !self.flags.contains(Flags::RETRANSMISSION_REQUESTED)
+            && self.flags.contains(Flags::SACK_PERMITTED)
+            && !has_progress
+            && !is_old
+            && end == header.sequence
+            && header.window > 0
+            && self.is_content_awaited()
+            && !has_gap;
         let observation = Observation {
             has_progress,
             has_content: end != header.sequence,
             is_syn,
             is_duplicate,
+            is_redundant_ack,
+            has_gap,
             idle_time,
         };
 

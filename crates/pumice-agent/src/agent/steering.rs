@@ -199,10 +199,21 @@ impl Agent {
             if !self.resend_budget.is_full() && !was_deferred {
                 self.resume_deferred_flows(arrival.now, 1 + u8::from(was_late));
             }
-        } else {
-            (flow.resend_timer).handle_peer_segment(arrival.now, observation.idle_time);
+        } else if observation.is_redundant_ack && !self.config.is_plain_peer {
+            (flow.resend_timer).handle_redundant_ack(arrival.now, self.config.user_timeout);
+        } else if observation.is_duplicate && !observation.has_content {
+            flow.resend_timer.leave_slow_path(arrival.now);
         }
-        let flow = &self.flows[index];
+        let flow = &mut self.flows[index];
+        let timer = &mut flow.resend_timer;
+        if !observation.has_progress {
+            timer.handle_peer_segment(arrival.now, observation.idle_time);
+        }
+        // On a slow path TCP's timeouts are needless too, and each would repeat a whole flight. A gap shows
+        // a real loss. A peer that cannot store what follows one reports none, so the suppression also expires.
+        flow.is_suppressing_retransmissions |= timer.is_path_slow()
+            && !observation.has_gap
+            && arrival.now - timer.wait_start < self.config.user_timeout / 2;
         let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let is_unchanged = flow.gateway == arrival.key && is_ready && !observation.is_duplicate;
         if !is_unchanged && self.config.anycast.is_none() {

@@ -28,6 +28,8 @@ pub(super) const BACKOFF_FACTOR: u32 = 2;
 const OUTAGE_DIVISOR: u32 = 5;
 /// No interval exceeds `user_timeout` divided by this.
 const MIN_RESEND_COUNT: u32 = 12;
+/// The same on a slow path.
+const MIN_SLOW_RESEND_COUNT: u32 = 4;
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
 const MIN_SWEEP_COUNT: u32 = 4;
 
@@ -122,10 +124,17 @@ impl ResendTimer {
     pub fn get_base_timeout(&self) -> Duration {
         match u64::from(self.round_trip_micros) {
             0 => MIN_RESEND_INTERVAL,
+            micros if self.is_path_slow() => Duration::from_micros(micros),
             micros => {
                 (Duration::from_micros(micros + micros / 2) + TIMEOUT_MARGIN).min(MAX_EARLY_SILENCE)
             }
         }
+    }
+
+    /// Only [`Self::handle_redundant_ack`] raises the estimate above [`RECOVERY_BOUND`].
+    #[inline]
+    pub fn is_path_slow(&self) -> bool {
+        self.round_trip_micros > RECOVERY_BOUND.as_micros() as u32
     }
 
     #[inline]
@@ -244,7 +253,10 @@ impl ResendTimer {
         let remaining_time = input.user_timeout.saturating_sub(now - self.wait_start);
         let max_interval = (input.user_timeout / MIN_RESEND_COUNT).min(remaining_time / 4);
         let interval = interval.max(input.queue_timeout).min(max_interval);
-        let min_interval = (self.get_base_timeout()).clamp(MIN_RESEND_INTERVAL, SYN_INTERVAL);
+        let min_interval = match self.is_path_slow() {
+            true => (self.get_base_timeout().min(remaining_time / 2)).max(MIN_RESEND_INTERVAL),
+            false => (self.get_base_timeout()).clamp(MIN_RESEND_INTERVAL, SYN_INTERVAL),
+        };
         let interval = (interval.mul_f32(1.0 - input.jitter / 3.0))
             .max(min_interval.mul_f32(1.0 + input.jitter / 8.0));
         (self.reason, self.is_sample_valid) = (reason, false);
@@ -261,7 +273,34 @@ impl ResendTimer {
     /// Restarts the backoff if a segment of the peer ends a long `idle_time` but answers nothing.
     #[inline]
     pub fn handle_peer_segment(&mut self, now: Instant, idle_time: Duration) {
-        if self.timeout_count > 0 && self.may_expedite() && idle_time >= MAX_EARLY_SILENCE {
+        if self.timeout_count > 0
+            && self.may_expedite()
+            && idle_time >= MAX_EARLY_SILENCE
+            && !self.is_path_slow()
+        {
+            self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
+        }
+    }
+
+    /// Takes the peer's answer to a needless resend. After [`RECOVERY_BOUND`] it shows that the path
+    /// works, and is *slow*: its queue holds the awaited content for longer than that. Further resends would
+    /// only lengthen the queue, so each timeout becomes twice the silence.
+    pub fn handle_redundant_ack(&mut self, now: Instant, user_timeout: Duration) {
+        let silence = now - self.wait_start;
+        let timeout = (BACKOFF_FACTOR * silence).min(user_timeout / MIN_SLOW_RESEND_COUNT);
+        if timeout > RECOVERY_BOUND && (self.is_path_slow() || silence >= RECOVERY_BOUND) {
+            let micros = u32::try_from(timeout.as_micros()).unwrap_or(u32::MAX);
+            self.round_trip_micros = self.round_trip_micros.max(micros);
+            let interval = timeout.min(user_timeout.saturating_sub(silence) / 2);
+            self.set_deadline(self.get_deadline().max(now + interval));
+        }
+    }
+
+    /// Takes a probe of the peer, which may mean that this end's segments are lost. The ACK that the peer
+    /// repeats before its probe was then no answer to a resend.
+    pub fn leave_slow_path(&mut self, now: Instant) {
+        if self.is_path_slow() && self.timeout_count > 0 {
+            self.round_trip_micros = MAX_EARLY_SILENCE.as_micros() as u32;
             self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
         }
     }
@@ -298,7 +337,9 @@ impl ResendTimer {
     #[inline]
     pub fn handle_answer(&mut self, now: Instant) {
         let is_ambiguous = self.timeout_count > 0 && self.reason != WaitReason::Queued;
-        if self.is_sample_valid || is_ambiguous {
+        if self.is_path_slow() {
+            self.lower_slow_estimate(now - self.wait_start);
+        } else if self.is_sample_valid || is_ambiguous {
             let estimate = self.round_trip_micros;
             let sample = (now - self.wait_start)
                 .min(RECOVERY_BOUND)
@@ -317,6 +358,18 @@ impl ResendTimer {
             self.sample_count = self.sample_count.saturating_add(1);
         }
         self.restart(now);
+    }
+
+    /// Takes an answer that took `duration` on a slow path. ACKs of a flight arrive in bursts, so the gaps
+    /// between them lower the estimate only by a share of their sum.
+    fn lower_slow_estimate(&mut self, duration: Duration) {
+        let estimate = Duration::from_micros(self.round_trip_micros.into());
+        let lowered = match self.is_sample_valid {
+            true => BACKOFF_FACTOR * duration,
+            false if BACKOFF_FACTOR * duration < estimate => estimate - duration / 4,
+            false => estimate,
+        };
+        self.round_trip_micros = lowered.min(estimate).as_micros().max(1) as u32;
     }
 }
 

@@ -10,6 +10,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{Datagram, Network};
 
+/// The Ethernet, IPv4 and UDP headers of a datagram.
+const HEADER_LENGTH: u64 = 42;
+
 /// What a rule does with a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FilterAction {
@@ -77,6 +80,8 @@ pub struct ScriptedNetwork {
     random: ChaCha8Rng,
     /// For each limited host, its outgoing and its incoming link.
     links: HashMap<IpAddr, [LinkQueue; 2]>,
+    /// The same for the hosts whose links are limited in bytes.
+    byte_links: HashMap<IpAddr, [LinkQueue; 2]>,
 }
 
 impl Default for ScriptedNetwork {
@@ -91,6 +96,7 @@ impl Default for ScriptedNetwork {
             frame_queues: HashMap::new(),
             random: ChaCha8Rng::seed_from_u64(0),
             links: HashMap::new(),
+            byte_links: HashMap::new(),
         }
     }
 }
@@ -141,12 +147,23 @@ impl ScriptedNetwork {
         self.links.insert(host, [link; 2]);
     }
 
+    /// Makes each byte from or to `host` take `byte_time` on a link for that direction, whose queue drops
+    /// what would wait longer than `max_queue_delay`.
+    pub fn limit_byte_rate(&mut self, host: IpAddr, byte_time: Micros, max_queue_delay: Micros) {
+        let link = LinkQueue::new(byte_time, max_queue_delay);
+        self.byte_links.insert(host, [link; 2]);
+    }
+
     /// The time that `datagram` waits in all its queues, or `None` if one of them drops it.
     fn enqueue_datagram(&mut self, now: Micros, datagram: &Datagram) -> Option<Micros> {
         let mut delay = 0;
         for (direction, address) in [datagram.source, datagram.destination].iter().enumerate() {
             if let Some(links) = self.links.get_mut(&address.ip()) {
                 delay += links[direction].enqueue_items(now, 1, false)?;
+            }
+            if let Some(links) = self.byte_links.get_mut(&address.ip()) {
+                let length = datagram.bytes.len() as u64 + HEADER_LENGTH;
+                delay += links[direction].enqueue_items(now, length, false)?;
             }
         }
         if let Some(queue) = self.frame_queues.get_mut(&datagram.destination) {

@@ -6,6 +6,7 @@ mod large_cluster;
 mod lasting_overload;
 mod model;
 mod one_gateway;
+mod slow_link;
 
 use pumice_check::Initiator;
 use pumice_sim::{Micros, SECOND};

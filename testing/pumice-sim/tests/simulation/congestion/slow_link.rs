@@ -1,0 +1,110 @@
+//! Transfers over a slow link with a deep queue, on which no answer is timely and none is lost.
+
+use pumice_sim::{Micros, SECOND, SERVICE, TestCluster};
+
+use crate::fixtures::{exchange_all, get_full_size_horizon, open_flows, open_inbound_flow};
+
+/// Linux's default queue of 1,000 full packets.
+const QUEUE_BYTE_COUNT: u64 = 1000 * 1300;
+
+#[derive(Clone, Copy, Debug)]
+struct Transfer {
+    kilobit_rate: u64,
+    flow_count: usize,
+    message_length: usize,
+    /// Each flow sends a message when its peer has read the previous one.
+    message_count: usize,
+    is_download: bool,
+    is_full_size: bool,
+}
+
+impl Transfer {
+    /// Returns the duration as a multiple of the time that the link needs for the payload alone.
+    fn measure_slowdown(self) -> f64 {
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        if self.is_full_size {
+            cluster.gateway_config.min_horizon = get_full_size_horizon();
+        }
+        cluster.add_gateways::<2>();
+        cluster.add_backend(1);
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let (ip, byte_time) = (cluster.get_address(device).ip(), 8000 / self.kilobit_rate);
+        (cluster.network).limit_byte_rate(ip, byte_time, QUEUE_BYTE_COUNT * byte_time);
+        let connections = open_flows(&mut cluster, device, SERVICE, self.flow_count);
+        cluster.run_for(10 * SECOND);
+
+        let (message, start) = (vec![7; self.message_length], cluster.now());
+        let total_length = self.message_length * self.message_count;
+        let payload_time: Micros = (total_length * self.flow_count) as u64 * byte_time;
+        let mut sent_lengths = vec![0; self.flow_count];
+        loop {
+            let mut is_complete = true;
+            for (flow, sent_length) in connections.iter().zip(&mut sent_lengths) {
+                let (sender, receiver) = match self.is_download {
+                    true => (flow.acceptor, flow.opener),
+                    false => (flow.opener, flow.acceptor),
+                };
+                assert_eq!(cluster.get_flow(sender).error, None, "{self:?}");
+                let received_length = cluster.get_flow(receiver).received.len();
+                if received_length == *sent_length && received_length < total_length {
+                    cluster.send(sender, &message);
+                    *sent_length += message.len();
+                }
+                is_complete &= received_length == total_length;
+            }
+            if is_complete || cluster.now() - start > 10 * payload_time {
+                return (cluster.now() - start) as f64 / payload_time as f64;
+            }
+            cluster.run_for(SECOND / 20);
+        }
+    }
+}
+
+#[test]
+fn resends_leave_a_slow_link_to_the_payload() {
+    for (kilobit_rate, flow_count, message_length, message_count) in [
+        (64, 10, 50_000, 1),
+        (64, 10, 500_000, 1),
+        (256, 40, 50_000, 1),
+        (10, 1, 30_000, 1),
+        (1000, 40, 200_000, 1),
+        (64, 10, 1000, 50),
+        (64, 100, 1000, 20),
+        (64, 100, 100, 50),
+    ] {
+        for index in 0..4 {
+            let transfer = Transfer {
+                kilobit_rate,
+                flow_count,
+                message_length,
+                message_count,
+                is_download: index < 2,
+                is_full_size: index % 2 == 1,
+            };
+            let slowdown = transfer.measure_slowdown();
+            println!("{transfer:?}: slowdown = {slowdown:.2}");
+            assert!(slowdown < 3.0, "{transfer:?}");
+        }
+    }
+}
+
+#[test]
+fn flow_fails_over_promptly_once_its_link_is_fast_again() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<3>();
+    let flow = open_inbound_flow(&mut cluster);
+    let ip = cluster.get_address(flow.opener.process).ip();
+    cluster
+        .network
+        .limit_byte_rate(ip, 1000, QUEUE_BYTE_COUNT * 1000);
+    cluster.transfer(flow.opener, flow.acceptor, &[7; 100_000]);
+    cluster.run_for(30 * SECOND);
+    cluster.network.limit_byte_rate(ip, 0, 0);
+    exchange_all(&mut cluster, &[flow]);
+    let gateway = cluster.find_gateway(flow.opener).unwrap();
+    cluster.kill(gateway);
+    let stall = exchange_all(&mut cluster, &[flow]);
+    assert!(stall < SECOND / 2, "stall = {stall} µs");
+}
