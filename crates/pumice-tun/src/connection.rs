@@ -191,9 +191,10 @@ impl Connection {
         self.has_delivered_data && self.unanswered_probe_count > 0
     }
 
-    /// Whether the peer has all that the program has written, and the end of the stream.
-    pub fn is_local_fin_acknowledged(&self) -> bool {
-        self.local_fin == Fin::Acknowledged
+    /// Whether the peer would wait for more of the stream if the socket vanished.
+    pub fn is_stream_incomplete(&self) -> bool {
+        matches!(self.stage, Stage::Unconfirmed | Stage::Established)
+            && self.local_fin != Fin::Acknowledged
     }
 
     /// Takes the state of a restored connection from its socket, and returns `SND.UNA` if that shows it.

@@ -1,6 +1,6 @@
 //! The agent's own segments on hosts with a stateful firewall or a NAT.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 
 use crate::fixture::{CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, format_instance_options};
@@ -44,9 +44,12 @@ fn resets_of_lost_flows_pass_a_stateful_firewall() {
     client_agent.restart(&network.client);
     for (client, server) in &pairs {
         assert_reset(client);
-        (&*server).write_all(b"late").unwrap();
+        // A denial of the server's delayed ACK may have reset it already.
+        match (&*server).write_all(b"late") {
+            Ok(()) => assert_reset(server),
+            Err(error) => assert_eq!(error.kind(), ErrorKind::ConnectionReset),
+        }
     }
-    pairs.iter().for_each(|(_, server)| assert_reset(server));
 }
 
 #[test]

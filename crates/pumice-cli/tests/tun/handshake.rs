@@ -1,13 +1,15 @@
 //! Handshakes and the lifetime of tuples, where Linux's TCP and the protocol differ.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
-use std::sync::Arc;
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use pumice_config::PortRange;
-use pumice_testbed::{FilterAction, LinkFilter, retry_on_interrupt, set_timeouts, wait_until};
+use pumice_testbed::{
+    FilterAction, LinkFilter, TIMEOUT, retry_on_interrupt, set_timeouts, wait_until,
+};
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -318,10 +320,20 @@ fn tuple_is_held_until_the_kernel_has_no_socket_on_it() {
 
 #[test]
 fn new_socket_on_an_old_tuple_gets_a_new_session() {
-    let Some(network) = Network::start(&["nft", "ss"]) else {
+    const CLIENT_PORT: u16 = 7500;
+    let Some(network) = Network::start(&["ss"]) else {
         return;
     };
-    let [mut client_agent, _agent] = network.start_agents();
+    let mut client_agent = network.start_client_agent(&format!("--bind {CLIENT_IP}:{CLIENT_PORT}"));
+    let _agent = network.start_backend_agent("");
+    let (sender, stale_datagrams) = mpsc::channel();
+    let _filter = LinkFilter::start(&network.router, CLIENT_IP, move |bytes| {
+        if !bytes.windows(5).any(|part| part == b"stale") {
+            return FilterAction::Pass;
+        }
+        let _ = sender.send(bytes.to_vec());
+        FilterAction::Drop
+    });
     let listener = network.listen();
     let connect = || {
         let socket = network
@@ -339,10 +351,8 @@ fn new_socket_on_an_old_tuple_gets_a_new_session() {
     };
     let (old_client, mut old_server) = connect();
     exchange_messages(&old_client, &old_server);
-    // A retransmission would reset the old flow before the new one exists.
-    wait_until("the server's data is acknowledged", || {
-        network.backend.run("ss -Htn").split_whitespace().nth(2) == Some("0")
-    });
+    old_server.write_all(b"stale").unwrap();
+    let stale_datagram = stale_datagrams.recv_timeout(TIMEOUT).unwrap();
     // Its reset is lost with the agent, so the state file still has the flow.
     client_agent.process.kill();
     drop(old_client);
@@ -350,21 +360,13 @@ fn new_socket_on_an_old_tuple_gets_a_new_session() {
     wait_until("the old socket is gone", || {
         network.client.run("ss -Htn").is_empty()
     });
-    // The restarted agent may probe the old flow, and would reset it if the server answered.
-    let old_port = old_server.peer_addr().unwrap().port();
-    for command in [
-        "add table ip loss",
-        "add chain ip loss input { type filter hook input priority 0 ; }",
-        &format!("add rule ip loss input tcp sport {old_port} tcp flags == ack drop"),
-    ] {
-        network.backend.run(&format!("nft {command}"));
-    }
     client_agent.restart(&network.client);
     let (client, server) = connect();
-    client_agent.restart(&network.client);
-    network.backend.run("nft delete table ip loss");
-    old_server.write_all(b"stale").unwrap();
     assert_reset(&old_server);
+    client_agent.restart(&network.client);
+    let bind = || UdpSocket::bind((CLIENT_IP, 0));
+    let socket = network.client.call(bind).unwrap();
+    (socket.send_to(&stale_datagram, (CLIENT_IP, CLIENT_PORT))).unwrap();
     exchange_messages(&server, &client);
 }
 

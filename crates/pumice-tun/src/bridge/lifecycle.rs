@@ -144,7 +144,7 @@ impl Bridge {
             Stage::Unconfirmed | Stage::Established
                 if state == SocketState::Absent
                     && (connection.pending_reset.is_some()
-                        || !connection.is_local_fin_acknowledged()) =>
+                        || connection.is_stream_incomplete()) =>
             {
                 return self.abort_connection(now, id);
             }

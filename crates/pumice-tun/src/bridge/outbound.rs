@@ -187,6 +187,9 @@ impl Bridge {
         queue_index: u8,
     ) -> bool {
         if let Some(old_id) = old_id {
+            if (self.connections.get_mut(old_id)).is_some_and(|old| old.is_stream_incomplete()) {
+                self.abort_connection(now, old_id);
+            }
             self.release_connection(now, old_id);
             let old = self.connections.get_mut(old_id);
             // The agent lets only an opener's flow linger without its tuple.
