@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use pumice_memory::prefetch::prefetch_bytes;
 use pumice_wire::{
-    AddressCounter, EndpointId, InnerAddress, Instant, Nonce, SegmentHeader, SessionId, TcpFlags,
-    Tuple,
+    AddressCounter, EndpointId, InnerAddress, Instant, NatMark, Nonce, SegmentHeader, SessionId,
+    TcpFlags, Tuple,
 };
 
 use crate::backup_store::StoredBackup;
@@ -101,6 +101,11 @@ pub(crate) enum ReturnPath {
     Device([u8; 8]),
     /// The peer is the device, and was last heard through this gateway. Its NAT may admit no other.
     Holder([u8; 8]),
+    /// Likewise, but the device uses the anycast address, so every gateway passes its NAT.
+    AnycastHolder([u8; 8]),
+    /// The peer may be a device whose NAT admits one unknown gateway. Every gateway gets a probe once
+    /// the flow has had this many timeouts.
+    Unknown(u8),
 }
 
 impl ReturnPath {
@@ -108,8 +113,11 @@ impl ReturnPath {
         Self::Device(nonce.0.to_ne_bytes())
     }
 
-    pub fn from_gateway(key: GatewayKey) -> Self {
-        Self::Holder(key.0.to_ne_bytes())
+    pub fn from_gateway(key: GatewayKey, mark: NatMark) -> Self {
+        match mark {
+            NatMark::Steered => Self::Holder(key.0.to_ne_bytes()),
+            NatMark::Anycast => Self::AnycastHolder(key.0.to_ne_bytes()),
+        }
     }
 
     pub fn get_nonce(self) -> Option<Nonce> {
@@ -121,7 +129,9 @@ impl ReturnPath {
 
     pub fn get_peer_gateway(self) -> Option<GatewayKey> {
         match self {
-            Self::Holder(bytes) => Some(GatewayKey(u64::from_ne_bytes(bytes))),
+            Self::Holder(bytes) | Self::AnycastHolder(bytes) => {
+                Some(GatewayKey(u64::from_ne_bytes(bytes)))
+            }
             _ => None,
         }
     }

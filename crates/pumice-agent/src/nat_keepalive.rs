@@ -12,6 +12,11 @@ use crate::discovery::GatewayKey;
 const RETRY_DIVISOR: u32 = 14;
 /// After this many unanswered keepalives, each further one tries another gateway.
 const ATTEMPTS_BEFORE_MOVE: u8 = 2;
+/// The wait for the first reply after a move, unless the usual one is shorter. The host's gateway may
+/// have died long before, so the second keepalive already tries another.
+const MOVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Far more lapses than a gateway has between two keepalives. Its counter starts at a random value.
+const MAX_LAPSE_COUNT: u16 = 256;
 
 /// What a host knows about a NAT between it and the gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +32,8 @@ pub(crate) enum NatPresence {
 #[derive(Debug)]
 pub(crate) struct NatKeepalive {
     pub deadline: Instant,
+    /// When the first of the younger flows that use other gateways will have been idle for an interval.
+    pub mapping_expiry: Instant,
     /// The gateway through which idle flows are reachable.
     pub gateway: GatewayKey,
     pub presence: NatPresence,
@@ -48,6 +55,7 @@ pub(crate) struct NatKeepalive {
 impl NatKeepalive {
     pub const STOPPED: Self = Self {
         deadline: Instant::MAX,
+        mapping_expiry: Instant::MAX,
         gateway: GatewayKey::NONE,
         presence: NatPresence::Unknown,
         probe_cursor: None,
@@ -101,11 +109,21 @@ impl NatKeepalive {
 
     /// Counts a keepalive. Returns whether it must try another gateway.
     pub fn start_attempt(&mut self, now: Instant, interval: Duration) -> bool {
-        self.deadline =
-            now + interval.min(interval / RETRY_DIVISOR * (1 << self.attempt_count.min(4)));
+        let has_moved = self.presence == NatPresence::Moved;
+        let timeout = interval.min(interval / RETRY_DIVISOR * (1 << self.attempt_count.min(4)));
+        self.deadline = match has_moved && self.attempt_count == 0 {
+            true => now + timeout.min(MOVE_RETRY_INTERVAL),
+            false => now + timeout,
+        };
         self.is_confirmed = false;
         self.attempt_count = self.attempt_count.checked_add(1).unwrap_or(128);
-        self.attempt_count > ATTEMPTS_BEFORE_MOVE
+        self.attempt_count > ATTEMPTS_BEFORE_MOVE - u8::from(has_moved)
+    }
+
+    /// Whether a reply's `lapse_counter` is not that of the gateway that replied last. Another one may
+    /// have taken over its public address, and holders know gateways by their private ones.
+    pub fn is_other_process(&self, lapse_counter: u16) -> bool {
+        (self.lapse_counter).is_some_and(|old| lapse_counter.wrapping_sub(old) > MAX_LAPSE_COUNT)
     }
 
     /// Returns whether the address may have changed, or `None` if no keepalive awaits a reply.

@@ -13,8 +13,6 @@ const IPV4_CHECKSUM: Range<usize> = 10..12;
 const IPV6_POSITION: Range<usize> = 2..4;
 const IPV4_HOP_LIMIT: usize = 8;
 const IPV6_HOP_LIMIT: usize = 7;
-/// Any other inner packet has 64, and no gateway decrements it.
-const NAT_HOP_LIMIT: u8 = 63;
 
 /// Counts the changes of a device's underlay address in one session, modulo 2^16.
 ///
@@ -69,27 +67,43 @@ impl AddressCounter {
     }
 }
 
-/// Marks the inner `packet` as that of a device whose NAT may admit only the gateway that it sends to.
-#[inline]
-pub fn set_nat_mark(packet: &mut [u8], is_ipv4: bool) {
-    if is_ipv4 {
-        let old_sum = sum_bytes(&packet[IPV4_HOP_LIMIT..][..2]);
-        packet[IPV4_HOP_LIMIT] = NAT_HOP_LIMIT;
-        let new_sum = sum_bytes(&packet[IPV4_HOP_LIMIT..][..2]);
-        update_checksum(&mut packet[IPV4_CHECKSUM], old_sum, new_sum);
-    } else {
-        packet[IPV6_HOP_LIMIT] = NAT_HOP_LIMIT;
-    }
+/// The hop limit of an inner packet whose device may be behind a NAT. Any other inner packet has 64,
+/// and no gateway decrements it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum NatMark {
+    /// The NAT may admit only the gateway that the device sends to.
+    Steered = 63,
+    /// The device sends to the anycast address, from which every gateway answers it.
+    Anycast = 62,
 }
 
-/// Whether [`set_nat_mark`] was applied to `packet`.
-#[inline]
-pub fn has_nat_mark(packet: &[u8], is_ipv4: bool) -> bool {
-    packet[if is_ipv4 {
-        IPV4_HOP_LIMIT
-    } else {
-        IPV6_HOP_LIMIT
-    }] == NAT_HOP_LIMIT
+impl NatMark {
+    /// Sets the hop limit of the inner `packet`.
+    #[inline]
+    pub fn write_to_packet(self, packet: &mut [u8], is_ipv4: bool) {
+        if is_ipv4 {
+            let old_sum = sum_bytes(&packet[IPV4_HOP_LIMIT..][..2]);
+            packet[IPV4_HOP_LIMIT] = self as u8;
+            let new_sum = sum_bytes(&packet[IPV4_HOP_LIMIT..][..2]);
+            update_checksum(&mut packet[IPV4_CHECKSUM], old_sum, new_sum);
+        } else {
+            packet[IPV6_HOP_LIMIT] = self as u8;
+        }
+    }
+
+    /// The mark of the inner `packet`, if it has one.
+    #[inline]
+    pub fn read_from_packet(packet: &[u8], is_ipv4: bool) -> Option<Self> {
+        let position = if is_ipv4 {
+            IPV4_HOP_LIMIT
+        } else {
+            IPV6_HOP_LIMIT
+        };
+        [Self::Steered, Self::Anycast]
+            .into_iter()
+            .find(|&mark| mark as u8 == packet[position])
+    }
 }
 
 impl Field<'_> for AddressCounter {
@@ -142,8 +156,13 @@ mod tests {
             assert_eq!(read_counter(&packet), AddressCounter::INITIAL);
             for counter in [1, 0xffff, 0x1234, 0].map(AddressCounter) {
                 counter.write_to_packet(&mut packet, address.is_ipv4());
-                set_nat_mark(&mut packet, address.is_ipv4());
-                assert!(has_nat_mark(&packet, address.is_ipv4()));
+                for mark in [NatMark::Steered, NatMark::Anycast] {
+                    mark.write_to_packet(&mut packet, address.is_ipv4());
+                    assert_eq!(
+                        NatMark::read_from_packet(&packet, address.is_ipv4()),
+                        Some(mark)
+                    );
+                }
                 assert_eq!(read_counter(&packet), counter);
                 assert_eq!(Packet::parse(&packet).unwrap().verify_checksums(), Ok(()));
             }

@@ -32,7 +32,7 @@ mod time;
 pub use address_claim::AddressClaim;
 #[cfg(feature = "std")]
 pub use address_claim::hash_underlay_address;
-pub use address_counter::{AddressCounter, has_nat_mark, set_nat_mark};
+pub use address_counter::{AddressCounter, NatMark};
 pub use authentication::{Credential, EnrollmentRequest, GroupMember, MacKey, Signer};
 pub use backup::{
     BACKUP_OVERHEAD, BACKUP_VERSION, Backup, BackupContents, MAX_BACKUP_LENGTH, SessionFlags,

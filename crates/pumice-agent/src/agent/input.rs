@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{
-    Datagram, DenyReason, EndpointId, Frame, Instant, Origin, Packet, ParseError, ResetCause,
-    SegmentHeader, SessionId, SessionOption, TcpFlags, has_nat_mark,
+    Datagram, DenyReason, EndpointId, Frame, Instant, NatMark, Origin, Packet, ParseError,
+    ResetCause, SegmentHeader, SessionId, SessionOption, TcpFlags,
 };
 use rand::Rng;
 
@@ -301,10 +301,13 @@ impl Agent {
         }
         counts.received_reset_count += u64::from(segment.header.flags.contains(TcpFlags::RST));
         if !flow.is_opener {
-            let is_marked = has_nat_mark(segment.packet.as_bytes(), flow.tuple.source.ip.is_ipv4());
-            flow.return_path = match is_marked && self.plain.get(index).is_none() {
-                true => ReturnPath::from_gateway(arrival.key),
-                false => ReturnPath::Fixed,
+            let mark = NatMark::read_from_packet(
+                segment.packet.as_bytes(),
+                flow.tuple.source.ip.is_ipv4(),
+            );
+            flow.return_path = match mark.filter(|_| self.plain.get(index).is_none()) {
+                Some(mark) => ReturnPath::from_gateway(arrival.key, mark),
+                None => ReturnPath::Fixed,
             };
         }
         let observation = flow.handle_received(arrival.now, &segment.header, payload.len());

@@ -1,14 +1,26 @@
 //! Moves a flow to its device's new underlay address, and reaches the device there.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SessionId};
 
 use super::input::DropReason;
-use super::{Agent, Arrival};
+use super::{Agent, Arrival, SavedFlow};
+use crate::discovery::GatewayKey;
 use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
-use crate::flow::{CoarseTime, Phase};
+use crate::flow::{CoarseTime, Phase, ReturnPath};
+use crate::host::LOCAL_HOST;
 use crate::link::Target;
+
+/// A gateway holds a challenged segment for 1.5 s, so a proof after this long may come too late for it.
+const MAX_PROOF_DELAY: Duration = Duration::from_secs(1);
+/// An unknown return path is searched at this timeout, and at each double of it. The first resend gets
+/// round a dead gateway, so a storm starts few searches.
+const FIRST_SEARCH_TIMEOUT_COUNT: u8 = 2;
+/// A device has left a gateway that has gone well within `user_timeout` divided by this. After that
+/// silence, its holder assumes that another gateway has taken over the public address.
+const LOST_PATH_DIVISOR: u32 = 3;
 
 impl Agent {
     pub(super) fn handle_address_challenge(
@@ -30,6 +42,14 @@ impl Agent {
         // The challenge is for a segment that preceded the latest proof. Answering it would send a proof
         // for each segment of a window, and two slow gateways would migrate the flow between them forever.
         if segment_counter != flow.address_counter {
+            return Ok(());
+        }
+        // The challenge is for a resend whose original has been answered. On a slow link, the probe after
+        // a proof would be resent too, and draw the next challenge.
+        if !flow.sequences.is_waiting()
+            && self.config.anycast.is_none()
+            && arrival.key != flow.gateway
+        {
             return Ok(());
         }
         // The segment may have overtaken its proof, which takes longer if the holder must open the backup.
@@ -66,14 +86,16 @@ impl Agent {
         self.io.link.add_trace(flow.token, false);
         self.counters.migration_count += 1;
         let host_index = flow.host_index;
+        // Routers may give the proof to another gateway than the one that holds the segment.
+        let may_be_lost =
+            self.config.anycast.is_some() || now - flow.resend_timer.wait_start > MAX_PROOF_DELAY;
         self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
         self.record_address_change(now, host_index);
         // The gateway holds the segment. If that needs no answer, only a probe reveals a lost proof.
         if !self.follow_migration(arrival, index) {
             self.probe_path(now, self.flows[index].get_id(index));
-        } else if self.config.anycast.is_some() && !segment_counter.is_after(record_counter) {
-            // Routers may give the proof to another gateway than the one that holds the segment. If the
-            // last proof has failed, this one may too, and only the timer may repeat the segment.
+        } else if may_be_lost && !segment_counter.is_after(record_counter) {
+            // If the last proof has failed, this one may too, and only the timer may repeat the segment.
             self.repeat_segment(now, index);
         }
         Ok(())
@@ -112,6 +134,37 @@ impl Agent {
         Ok(())
     }
 
+    /// The path to the device of the flow `saved`, as far as it has outlasted the restart.
+    pub(super) fn restore_return_path(
+        &mut self,
+        now: Instant,
+        saved: &SavedFlow<'_>,
+    ) -> ReturnPath {
+        if saved.is_opener && !self.endpoint_id.is_inside() {
+            self.handle_local_move(now, LOCAL_HOST);
+        }
+        match saved.migration_key {
+            Some(nonce) => ReturnPath::from_nonce(nonce),
+            None if saved.is_opener || saved.peer_id.is_inside() => ReturnPath::Fixed,
+            None => ReturnPath::Unknown(FIRST_SEARCH_TIMEOUT_COUNT),
+        }
+    }
+
+    /// Where a holder with an anycast address sends a segment of the flow at `index` instead, since the
+    /// device's NAT may not admit the gateway that routers choose. Resends go to both.
+    #[inline]
+    pub(super) fn route_to_device(&self, index: u32) -> Option<Target> {
+        let flow = &self.flows[index];
+        if self.config.anycast.is_none()
+            || !matches!(flow.return_path, ReturnPath::Holder(_))
+            || flow.resend_timer.timeout_count > 0
+        {
+            return None;
+        }
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        gateways.get_target(flow.return_path.get_peer_gateway()?, flow.flow_key)
+    }
+
     /// Chooses where the holder of the flow at `index` copies a segment that goes to `target`.
     ///
     /// A device's NAT may admit only the gateway through which it was heard. So that one gets a copy of
@@ -119,31 +172,65 @@ impl Agent {
     #[inline]
     pub(super) fn route_copy(
         &mut self,
+        now: Instant,
         index: u32,
         target: Target,
         is_ack_or_first: bool,
     ) -> Option<Target> {
         let flow = &self.flows[index];
-        let key = flow.return_path.get_peer_gateway()?;
-        let is_resend = flow.resend_timer.timeout_count > 0;
-        if key == flow.gateway
-            || self.config.anycast.is_some()
-            || !(is_ack_or_first || is_resend)
-            || matches!(flow.phase, Phase::Accepting { .. })
-        {
+        let timeout_count = flow.resend_timer.timeout_count;
+        if matches!(flow.return_path, ReturnPath::Unknown(count) if timeout_count >= count) {
+            self.search_return_path(index);
+            return None;
+        }
+        let (key, is_resend) = (flow.return_path.get_peer_gateway()?, timeout_count > 0);
+        let is_needed = match self.config.anycast {
+            Some(_) => is_resend && matches!(flow.return_path, ReturnPath::Holder(_)),
+            None => key != flow.gateway && (is_ack_or_first || is_resend),
+        };
+        if !is_needed || matches!(flow.phase, Phase::Accepting { .. }) {
             return None;
         }
         let gateways = &self.hosts[flow.host_index as usize].gateways;
         if !gateways.is_failed(key) {
             return gateways.get_target(key, flow.flow_key);
         }
+        if is_resend {
+            self.report_path_failure(now, index, key, target);
+        }
+        None
+    }
+
+    /// Handles a resend to `target` of the flow at `index`, whose device was heard through the failed
+    /// gateway `key`.
+    #[cold]
+    fn report_path_failure(&mut self, now: Instant, index: u32, key: GatewayKey, target: Target) {
+        let flow = &self.flows[index];
+        let address =
+            (self.registration.as_ref()).and_then(|state| state.find_gateway_address(key));
         // If only this host's path to `gateway` has failed, the device's keepalives still succeed and it
         // would never move. `PathFailure` reports that.
-        let gateway =
-            (self.registration.as_ref()?.find_gateway_address(key)).filter(|_| is_resend)?;
-        let backup = flow.backup.get_intact(flow.session_id)?;
-        (self.io.link).push_frame(target, &Frame::PathFailure { gateway, backup });
-        None
+        if let (Some(gateway), Some(backup)) = (address, flow.backup.get_intact(flow.session_id)) {
+            (self.io.link).push_frame(target, &Frame::PathFailure { gateway, backup });
+        } else if now - flow.resend_timer.wait_start > self.config.user_timeout / LOST_PATH_DIVISOR
+        {
+            self.search_return_path(index);
+        }
+    }
+
+    /// Probes the peer of the flow at `index` through every gateway. Its answer shows the return path.
+    #[cold]
+    fn search_return_path(&mut self, index: u32) {
+        let flow = &mut self.flows[index];
+        flow.return_path = ReturnPath::Unknown(flow.resend_timer.timeout_count.saturating_mul(2));
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let keys = gateways.get_list().iter().map(|gateway| gateway.key);
+        let targets =
+            Vec::from_iter(keys.filter_map(|key| gateways.get_target(key, flow.flow_key)));
+        let probe = flow.sequences.build_probe();
+        for target in targets {
+            self.push_packet(index, target, &probe, [&[], &[]], false);
+        }
     }
 
     /// Makes an idle device try the gateway that the flow has after an `Unreachable`, since its peer

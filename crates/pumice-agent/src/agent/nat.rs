@@ -58,9 +58,11 @@ impl Agent {
     #[inline]
     pub(super) fn may_have_nat(&self, index: u32) -> bool {
         let flow = &self.flows[index];
+        let nat = &self.hosts[flow.host_index as usize].nat;
+        // The timer of restored flows runs before the runtime has reported the host's address.
         flow.is_opener
-            && self.can_detect_nat()
-            && self.hosts[flow.host_index as usize].nat.presence != NatPresence::Absent
+            && (self.can_detect_nat() || nat.deadline != Instant::MAX)
+            && nat.presence != NatPresence::Absent
     }
 
     /// Whether this host has detected a NAT, or has moved and may have one.
@@ -94,10 +96,11 @@ impl Agent {
 
     /// What follows from a gateway's hash of the host's address.
     fn detect_nat(&self, address_hash: u32) -> NatPresence {
-        let is_translated = (self.local_address_hash).is_some_and(|hash| hash != address_hash);
-        match is_translated || self.config.assume_nat {
-            true => NatPresence::Present,
-            false => NatPresence::Absent,
+        match self.local_address_hash {
+            _ if self.config.assume_nat => NatPresence::Present,
+            None => NatPresence::Unknown,
+            Some(hash) if hash == address_hash => NatPresence::Absent,
+            Some(_) => NatPresence::Present,
         }
     }
 
@@ -118,6 +121,9 @@ impl Agent {
         );
         nat.deadline = match interval.is_zero() || nat.presence == NatPresence::Absent {
             true => Instant::MAX,
+            false if nat.mapping_expiry > start_time => {
+                nat.mapping_expiry.min(start_time + interval)
+            }
             false => start_time + interval,
         };
         self.schedule_host(host_index);
@@ -164,7 +170,7 @@ impl Agent {
         let host = &mut self.hosts[host_index as usize];
         let interval = self.config.nat_keepalive_interval;
         let (is_retry, is_steered) = (host.nat.is_awaiting_reply(), self.config.anycast.is_none());
-        if is_retry && is_steered {
+        if (is_retry || host.nat.presence == NatPresence::Moved) && is_steered {
             // By the next attempt, the search has found a gateway that answers.
             host.start_search(now, selector as u16);
             host.try_probe_unlisted_seeds(&mut self.io.get_prober(now, host_index));
@@ -253,6 +259,7 @@ impl Agent {
         let min_idle_time = self.get_min_idle_time();
         let host = &mut self.hosts[host_index as usize];
         let (mut max_idle_time, mut other_gateway, mut is_gateway_used) = (None, None, false);
+        host.nat.mapping_expiry = Instant::MAX;
         for index in host.flow_indexes.start..host.flow_indexes.end.min(self.flows.index_limit) {
             let Some(flow) =
                 (self.flows.get_mut(index)).filter(|flow| is_device_flow(flow, host_index))
@@ -264,10 +271,14 @@ impl Agent {
             let idle_time =
                 flow.sequences.get_idle_time(now) * u32::from(!flow.sequences.is_waiting());
             max_idle_time = max_idle_time.max(Some(idle_time));
-            if idle_time >= min_idle_time && self.config.anycast.is_none() {
-                match flow.gateway == host.nat.gateway {
-                    true => is_gateway_used = true,
-                    false => other_gateway = Some(flow.gateway),
+            match (idle_time >= min_idle_time, flow.gateway == host.nat.gateway) {
+                _ if self.config.anycast.is_some() => {}
+                (true, true) => is_gateway_used = true,
+                (true, false) => other_gateway = Some(flow.gateway),
+                (false, true) => {}
+                (false, false) => {
+                    let expiry = now + (self.config.nat_keepalive_interval - idle_time);
+                    host.nat.mapping_expiry = host.nat.mapping_expiry.min(expiry);
                 }
             }
         }
@@ -306,8 +317,9 @@ impl Agent {
         let nat = &mut (self.hosts.get_mut(host_index as usize))
             .ok_or(DropReason::Unexpected)?
             .nat;
-        let mut has_changed = (nat.handle_reply(address_hash)).ok_or(DropReason::Unexpected)?;
+        let has_new_address = (nat.handle_reply(address_hash)).ok_or(DropReason::Unexpected)?;
         let has_moved = std::mem::replace(&mut nat.presence, presence) == NatPresence::Moved;
+        let mut has_changed = has_new_address;
         nat.download = None;
         self.record_gateway_heard_by_host(arrival, host_index, Evidence::None);
         let host = &mut self.hosts[host_index as usize];
@@ -320,6 +332,7 @@ impl Agent {
                 GatewayKey::NONE
             };
             has_changed |= std::mem::replace(&mut host.nat.gateway, gateway) != gateway;
+            has_changed |= host.nat.is_other_process(lapse_counter);
             match EndpointId::read(&mut holder_ids) {
                 Ok(lapsed_id) => has_changed |= lapsed_id.is_inside(),
                 // The probes that follow a change test each holder themselves.
@@ -332,7 +345,7 @@ impl Agent {
             &mut host.nat.lapse_counter,
             (!is_check_due).then_some(lapse_counter),
         );
-        if has_moved || presence == NatPresence::Present && has_changed {
+        if has_moved || has_new_address || presence != NatPresence::Absent && has_changed {
             (host.nat.probe_cursor, host.nat.deadline) =
                 (Some(host.flow_indexes.start), arrival.now);
             self.schedule_host(host_index);
@@ -383,8 +396,7 @@ impl Agent {
     }
 }
 
+/// A flow without a nonce cannot migrate, but needs its mapping all the more.
 fn is_device_flow(flow: &Flow, host_index: u32) -> bool {
-    flow.host_index == host_index
-        && matches!(flow.phase, Phase::Established)
-        && flow.return_path.get_nonce().is_some()
+    flow.host_index == host_index && matches!(flow.phase, Phase::Established) && flow.is_opener
 }

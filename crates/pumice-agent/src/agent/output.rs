@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use pumice_wire::codec::Padding;
 use pumice_wire::{
-    AddressCounter, Frame, Instant, MIN_OUTSIDE_OPEN_LENGTH, Nonce, PacketBuilder, SegmentHeader,
-    SessionOption, TcpFlags, get_max_segment_size, set_nat_mark,
+    AddressCounter, Frame, Instant, MIN_OUTSIDE_OPEN_LENGTH, NatMark, Nonce, PacketBuilder,
+    SegmentHeader, SessionOption, TcpFlags, get_max_segment_size,
 };
 
 use super::Agent;
@@ -80,7 +80,9 @@ impl Agent {
         {
             return;
         }
-        let Some(target) = self.route_segment(now, index, expects_reply) else {
+        let Some(target) =
+            (self.route_to_device(index)).or_else(|| self.route_segment(now, index, expects_reply))
+        else {
             return;
         };
         let alternative = self.route_alternative(index).filter(|_| length == 0);
@@ -93,7 +95,7 @@ impl Agent {
                 .link
                 .add_trace(self.flows[index].token, expects_reply);
         }
-        let copy_target = self.route_copy(index, target, length == 0 || !was_waiting);
+        let copy_target = self.route_copy(now, index, target, length == 0 || !was_waiting);
         let flow = &self.flows[index];
         // A migrated device attaches no backup: the gateway would skip its query, and not detect that the
         // holder lacks the new address. Nor does a flow that has backed off: a gateway can evict the session
@@ -138,7 +140,8 @@ impl Agent {
         };
         packet.write(bytes);
         if may_have_nat {
-            set_nat_mark(bytes, flow.tuple.source.ip.is_ipv4());
+            let mark = (self.config.anycast).map_or(NatMark::Steered, |_| NatMark::Anycast);
+            mark.write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
         }
         if flow.address_counter != AddressCounter::INITIAL {
             (flow.address_counter).write_to_packet(bytes, flow.tuple.source.ip.is_ipv4());
@@ -156,7 +159,9 @@ impl Agent {
         }
         flow.handle_sent(now, header, 0);
         self.schedule_flow(index);
-        let Some(target) = self.route_segment(now, index, true) else {
+        let Some(target) =
+            (self.route_to_device(index)).or_else(|| self.route_segment(now, index, true))
+        else {
             return;
         };
         let limit = get_max_segment_size(

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use super::Agent;
 use super::plain_handshake::FIRST_RESEND_INTERVAL;
 use crate::backup_store::check_backup;
-use crate::flow::{Flow, Phase, ReturnPath};
+use crate::flow::{Flow, Phase};
 use crate::host::LOCAL_HOST;
 use crate::plain::{Handshake, PlainFlow, PlainRecord};
 use crate::{AgentConfig, FlowId};
@@ -165,10 +165,7 @@ impl Agent {
         if let Ok(contents) = saved.backup.parse() {
             flow.address_counter = contents.address_counter;
         }
-        if let Some(nonce) = saved.migration_key {
-            flow.return_path = ReturnPath::from_nonce(nonce);
-            self.handle_local_move(now, flow.host_index);
-        }
+        flow.return_path = self.restore_return_path(now, &saved);
         let key_id = check_backup(saved.backup, saved.session_id);
         self.key_usages
             .store(&mut flow.backup, saved.backup, key_id);

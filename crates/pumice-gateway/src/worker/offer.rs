@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_wire::{
-    Frame, MAX_BACKUP_LENGTH, Origin, PacketBuilder, SegmentHeader, SessionOption, Tuple,
+    Frame, MAX_BACKUP_LENGTH, NatMark, Origin, PacketBuilder, SegmentHeader, SessionFlags,
+    SessionOption, Tuple,
 };
 
 use super::Turn;
@@ -38,6 +39,16 @@ impl Turn<'_> {
             .ok_or(Failure::Unreachable)?;
         let (mut backup_buffer, mut packet_buffer) = ([0; MAX_BACKUP_LENGTH], [0; MAX_SYN_LENGTH]);
         let option = create_option(session, Side::Opener);
+        let packet = write_syn(
+            &mut packet_buffer,
+            session.public_tuple,
+            option,
+            &offer.header,
+        );
+        // The device may have a NAT that admits only this gateway, which an acceptor behind routers must know.
+        if session.is_device(Side::Opener) && !session.flags.contains(SessionFlags::ANYCAST) {
+            NatMark::Steered.write_to_packet(packet, session.public_tuple.source.ip.is_ipv4());
+        }
         let frame = Frame::Syn {
             attempt: offer.attempt,
             is_validated: offer.is_validated,
@@ -50,12 +61,7 @@ impl Turn<'_> {
             }),
             backup: (self.snapshot.seal_backup(&offer.record, &mut backup_buffer))
                 .ok_or(Failure::Unreachable)?,
-            packet: write_syn(
-                &mut packet_buffer,
-                session.public_tuple,
-                option,
-                &offer.header,
-            ),
+            packet,
         };
         self.send_frame(&route, &frame);
         self.count_event(Event::SynForwarded);
@@ -81,7 +87,7 @@ pub(super) fn write_syn<'b>(
     tuple: Tuple,
     option: SessionOption,
     header: &SegmentHeader,
-) -> &'b [u8] {
+) -> &'b mut [u8] {
     let builder = PacketBuilder {
         tuple,
         session: Some(option),

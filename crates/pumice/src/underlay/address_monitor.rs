@@ -78,7 +78,32 @@ impl AddressMonitor {
             server_ip.take_if(|_| !agent.has_accepted_flow());
             *is_locked = status.active_flow_count > status.handshake_count;
         }
-        let gateway = config.anycast.or(config.seeds.first().copied())?;
-        socket.find_routed_source(gateway).ok()
+        // A name may have addresses of an IP version for which the host has no route.
+        (config.anycast.into_iter())
+            .chain(config.seeds.iter().copied())
+            .chain(agent.iter_gateways())
+            .find_map(|gateway| socket.find_routed_source(gateway).ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pumice_agent::AgentConfig;
+    use pumice_io::SocketOptions;
+
+    use super::*;
+
+    #[test]
+    fn local_address_is_that_of_the_first_seed_with_a_route() {
+        let socket = UdpSocket::bind(([127, 0, 0, 1], 0).into(), SocketOptions::default()).unwrap();
+        let config = AgentConfig {
+            seeds: ["[::1]:7400", "127.0.0.1:7400"]
+                .map(|seed| seed.parse().unwrap())
+                .into(),
+            ..AgentConfig::default()
+        };
+        let agent = Agent::new(config, [0; 32], 0, Instant::ZERO);
+        let address = AddressMonitor::default().poll_local_address(Instant::ZERO, &socket, &agent);
+        assert_eq!(address, Some(socket.local_address()));
     }
 }

@@ -2,6 +2,8 @@
 
 mod access;
 mod denials;
+mod restarts;
+mod return_path;
 
 use pumice_agent::FlowError;
 use pumice_gateway::Secret;

@@ -1,0 +1,151 @@
+//! Agents that continue the flows of a killed process, as the TUN agent does.
+
+use std::net::SocketAddr;
+
+use pumice_agent::{Agent, FlowId, Identity, NoticeKind, SavedFlow, SavedPhase};
+use pumice_sim::{Datagram, End};
+use pumice_wire::{Backup, Instant, SegmentHeader, TcpFlags};
+
+use super::*;
+
+/// An agent without a transport, which the test drives beside the cluster.
+struct Successor {
+    agent: Agent,
+    address: SocketAddr,
+    flow: FlowId,
+    /// The header of the predecessor's next segment.
+    header: SegmentHeader,
+    /// What the flow sends again when the agent asks for it.
+    payload: &'static [u8],
+    clock_offset: Micros,
+}
+
+impl Successor {
+    /// Replaces the process of `end`, whose flow is idle. Its nonce is lost unless `keeps_nonce`.
+    fn start(cluster: &mut TestCluster, end: End, keeps_nonce: bool) -> Self {
+        let (address, now) = (
+            cluster.get_address(end.process),
+            cluster.read_clock(end.process),
+        );
+        let old = cluster.get_endpoint(end.process).unwrap().stack.get_agent();
+        let id = cluster.get_flow(end).flow;
+        let info = old.get_flow_info(id).unwrap();
+        let packets = (cluster.network.sent.iter()).flat_map(|(_, sent)| sent.iter_packets());
+        let packet = packets
+            .filter(|packet| packet.tuple == info.tuple)
+            .last()
+            .unwrap();
+        let mut header = packet.parse_header().unwrap();
+        (header.sequence, header.flags) =
+            (header.get_end_sequence(packet.payload.len()), TcpFlags::ACK);
+        let identity = Identity {
+            incarnation: old.get_incarnation(),
+            counter: old.get_counter().unwrap_or(0),
+            start_time: now - std::time::Duration::from_micros(cluster.now()),
+        };
+        let mut agent = Agent::resume(old.get_config().clone(), [7; 32], identity, now);
+        let saved = SavedFlow {
+            tuple: info.tuple,
+            session_id: info.session_id.unwrap(),
+            peer_id: info.peer_id,
+            is_opener: info.peer_id.is_inside(),
+            flow_key: 0,
+            phase: SavedPhase::Established,
+            backup: Backup(old.get_backup(id)),
+            migration_key: old.get_migration_key(id).filter(|_| keeps_nonce),
+        };
+        let flow = agent.restore_flow(now, saved).unwrap();
+        agent.restore_sequences(flow, header.sequence, header.acknowledgment);
+        cluster.kill(end.process);
+        (cluster.network).add_filter(FilterAction::Hold, move |sent| sent.destination == address);
+        Self {
+            agent,
+            address,
+            flow,
+            header,
+            payload: &[],
+            clock_offset: now.as_micros() - cluster.now(),
+        }
+    }
+
+    fn read_clock(&self, cluster: &TestCluster) -> Instant {
+        Instant::from_micros(cluster.now() + self.clock_offset)
+    }
+
+    fn send_payload(&mut self, cluster: &TestCluster) {
+        let now = self.read_clock(cluster);
+        (self.agent).send_segment(now, self.flow, &self.header, [self.payload, &[]]);
+    }
+
+    /// Runs both for `duration`, and returns the datagrams of this agent.
+    fn run_for(&mut self, cluster: &mut TestCluster, duration: Micros) -> Vec<Datagram> {
+        let mut sent = Vec::new();
+        for _ in 0..duration / LATENCY {
+            let now = self.read_clock(cluster);
+            for datagram in std::mem::take(&mut cluster.network.held) {
+                (self.agent).handle_datagram(now, datagram.source, &datagram.bytes, &mut |_| {});
+            }
+            self.agent.handle_timeout(now);
+            while let Some(notice) = self.agent.poll_notice() {
+                assert_eq!(notice.kind, NoticeKind::Resend);
+                self.send_payload(cluster);
+            }
+            self.agent.flush(|transmits| {
+                for transmit in transmits {
+                    sent.push(Datagram::new(
+                        self.address,
+                        transmit.destination,
+                        transmit.bytes,
+                    ));
+                    cluster.inject(LATENCY, sent[sent.len() - 1].clone());
+                }
+            });
+            cluster.run_for(LATENCY);
+        }
+        sent
+    }
+}
+
+#[test]
+fn restarted_device_keeps_its_nat_mapping_open() {
+    // Flows of version 0.1.0 have no nonce.
+    for (is_address_late, keeps_nonce) in [(true, true), (false, false)] {
+        let (mut cluster, [_]) = create_cluster();
+        let connection = open_inbound_flow(&mut cluster);
+        let mut device = Successor::start(&mut cluster, connection.opener, keeps_nonce);
+        device.run_for(&mut cluster, Micros::from(is_address_late) * SECOND);
+        // Gateways see another address than this one.
+        let (now, private_address) = (device.read_clock(&cluster), ([192, 168, 0, 2], 7000));
+        device.agent.set_local_address(now, private_address.into());
+        device.run_for(&mut cluster, 5 * SECOND);
+        for _ in 0..4 {
+            let sent = device.run_for(&mut cluster, 29 * SECOND);
+            let mut frames = sent.iter().flat_map(Datagram::iter_frames);
+            assert!(
+                frames.any(|frame| matches!(frame, Frame::NatKeepalive { .. })),
+                "is_address_late={is_address_late}"
+            );
+        }
+    }
+}
+
+#[test]
+fn restarted_backend_finds_the_only_gateway_that_passes_the_nat() {
+    for kind in [NatKind::PortRestricted, NatKind::Symmetric] {
+        let (mut cluster, _) = create_cluster::<40>();
+        let connection = open_translated_flows(&mut cluster, kind, 1)[0];
+        cluster.run_for(40 * SECOND);
+        let mut backend = Successor::start(&mut cluster, connection.acceptor, false);
+        backend.run_for(&mut cluster, 2 * SECOND);
+        backend.payload = b"push";
+        backend.send_payload(&cluster);
+        backend.run_for(&mut cluster, 2 * SECOND);
+        assert!(
+            cluster
+                .get_flow(connection.opener)
+                .received
+                .ends_with(b"push"),
+            "{kind:?}"
+        );
+    }
+}

@@ -1,0 +1,189 @@
+//! Changes of the path to a device that has nothing to send, or whose link is slow.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use super::*;
+
+#[test]
+fn younger_idle_flow_keeps_its_nat_mapping() {
+    for offset in [2, 9, 16, 23] {
+        let (mut cluster, _) = create_cluster::<8>();
+        // Only the first flow is always idle.
+        let connections = open_translated_flows(&mut cluster, NatKind::Symmetric, 11).split_off(1);
+        for _ in 0..56 + offset {
+            exchange_all(&mut cluster, &connections);
+            cluster.run_for(SECOND - cluster.now() % SECOND);
+        }
+        cluster.run_for(31 * SECOND);
+        let delay = measure_push(&mut cluster, &connections);
+        assert!(delay <= 2 * ROUND_TRIP, "{offset}: {delay}");
+    }
+}
+
+#[test]
+fn idle_flows_migrate_when_the_nat_leaves_the_path() {
+    let (mut cluster, _) = create_cluster::<3>();
+    let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 3);
+    cluster.run_for(100 * SECOND);
+    cluster.nats.clear();
+    assert!(measure_push(&mut cluster, &connections) <= MAX_PUSH_DELAY);
+}
+
+/// Adds a backend and a device that knows its own address, and connects them.
+fn open_untranslated_flow(cluster: &mut TestCluster) -> Connection {
+    let device = add_translated_device(cluster, NatKind::FullCone);
+    cluster.nats.clear();
+    let connection = cluster.connect(device, SERVICE);
+    exchange_all(cluster, &[connection]);
+    connection
+}
+
+/// Gives `device` another address, at which gateways see it too.
+fn move_device(cluster: &mut TestCluster, device: ProcessId) {
+    let (address, new_ip) = (cluster.get_address(device), [10, 8, 0, 1].into());
+    (cluster.nats).push(Nat::new(NatKind::FullCone, address, new_ip));
+    cluster.nats[0].timeout = Micros::MAX;
+    (cluster.network).add_filter(FilterAction::Drop, move |sent| sent.destination == address);
+    let new_address = SocketAddr::new(new_ip, Nat::PORT_BASE + 1);
+    cluster.update_stack(device, |stack, now| {
+        stack.set_local_address(now, new_address)
+    });
+}
+
+#[test]
+fn device_that_moves_in_a_long_outage_of_its_backend_migrates_afterwards() {
+    let (mut cluster, [gateway]) = create_cluster();
+    let connection = open_untranslated_flow(&mut cluster);
+    let outage = cluster.cut_link(gateway, connection.acceptor.process);
+    move_device(&mut cluster, connection.opener.process);
+    cluster.run_for(300 * SECOND);
+    cluster.network.remove_rule(outage);
+    assert!(measure_push(&mut cluster, &[connection]) <= MAX_PUSH_DELAY);
+}
+
+#[test]
+fn device_that_moves_does_not_wait_for_its_dead_gateway() {
+    let (mut cluster, _) = create_cluster::<3>();
+    let connection = open_untranslated_flow(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    let gateway = cluster.find_gateway(connection.opener).unwrap();
+    cluster.kill(gateway);
+    cluster.run_for(10 * SECOND);
+    move_device(&mut cluster, connection.opener.process);
+    let delay = measure_push(&mut cluster, &[connection]);
+    assert!(delay < 2 * SECOND, "{delay}");
+}
+
+#[test]
+fn migration_on_a_slow_link_completes_and_ends() {
+    for round_trip in [16, 20, 30, 40].map(|tenths| tenths * SECOND / 10) {
+        let (mut cluster, _) = create_cluster::<3>();
+        let connections = open_translated_flows(&mut cluster, NatKind::Symmetric, 10);
+        cluster.run_for(2 * SECOND);
+        let public_ip = cluster.nats[0].public_ip;
+        (cluster.network).add_filter(FilterAction::Delay(round_trip / 2), move |datagram| {
+            [datagram.source.ip(), datagram.destination.ip()].contains(&public_ip)
+        });
+        cluster.nats[0].clear_mappings();
+        for _ in 0..5 {
+            let requests = connections.iter().map(|flow| (flow.opener, flow.acceptor));
+            let delay = transfer_all(&mut cluster, requests.collect());
+            assert!(delay <= 3 * round_trip, "{round_trip}: {delay}");
+            cluster.run_for(3 * SECOND);
+        }
+        cluster.run_for(100 * SECOND);
+        cluster.network.sent.clear();
+        cluster.run_for(100 * SECOND);
+        assert_eq!(count_proofs(&cluster), 0, "{round_trip}");
+        let delay = measure_push(&mut cluster, &connections);
+        assert!(delay <= round_trip, "{round_trip}: {delay}");
+    }
+}
+
+#[test]
+fn anycast_backend_reaches_a_device_that_chooses_its_gateways() {
+    for kind in NatKind::ALL {
+        let (mut cluster, gateways) = create_cluster::<40>();
+        let router = Router::install(&mut cluster, gateways[39]);
+        cluster.add_backend(1);
+        cluster.agent_config.anycast = None;
+        cluster.agent_config.seeds = vec![cluster.get_address(gateways[0])];
+        let device = cluster.add_device();
+        let address = cluster.get_address(device);
+        (cluster.nats).push(Nat::new(kind, address, [10, 7, 0, 1].into()));
+        cluster.update_stack(device, |stack, now| stack.set_local_address(now, address));
+        cluster.wait_until_ready();
+        let start = cluster.now();
+        let connections = open_flows(&mut cluster, device, SERVICE, 5);
+        assert!(cluster.now() - start <= 2 * ROUND_TRIP, "{kind:?}");
+        exchange_all(&mut cluster, &connections);
+        for gateway in &gateways[1..3] {
+            cluster.run_for(100 * SECOND);
+            router.route_all(cluster.get_address(*gateway));
+            assert!(
+                measure_push(&mut cluster, &connections) <= ROUND_TRIP,
+                "{kind:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn push_arrives_after_another_gateway_has_taken_over_the_public_address() {
+    // The device has had no keepalive reply of the old gateway at first.
+    for (idle_time, max_delay) in [(5 * SECOND, 50 * SECOND), (100 * SECOND, 2 * ROUND_TRIP)] {
+        let (mut cluster, _) = create_cluster::<40>();
+        let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1);
+        cluster.run_for(idle_time);
+        let old_gateway = cluster.find_gateway(connections[0].opener).unwrap();
+        let [new_gateway] = cluster.add_gateways();
+        let addresses = [old_gateway, new_gateway].map(|id| cluster.get_address(id));
+        cluster.run_for(5 * SECOND);
+        cluster.kill(old_gateway);
+        cluster.update_membership();
+
+        // A one-to-one NAT, which only the device's datagrams cross.
+        let public_ip = cluster.nats[0].public_ip;
+        let translated = Rc::new(Cell::new(Vec::new()));
+        let queue = Rc::clone(&translated);
+        cluster.network.add_rule(move |datagram| {
+            if datagram.source.ip() == public_ip && datagram.destination == addresses[0] {
+                return FilterAction::Redirect(addresses[1]);
+            } else if datagram.source != addresses[1] || datagram.destination.ip() != public_ip {
+                return FilterAction::Pass;
+            }
+            let mut datagram = datagram.clone();
+            datagram.source = addresses[0];
+            queue.set([queue.take(), vec![datagram]].concat());
+            FilterAction::Drop
+        });
+        let run_for = |cluster: &mut TestCluster, duration| {
+            for _ in 0..duration / LATENCY {
+                cluster.run_for(LATENCY);
+                (translated.take().into_iter()).for_each(|datagram| cluster.inject(0, datagram));
+            }
+        };
+        run_for(&mut cluster, MAX_PUSH_DELAY);
+        cluster.send(connections[0].acceptor, b"push");
+        run_for(&mut cluster, max_delay);
+        let received = &cluster.get_flow(connections[0].opener).received;
+        assert!(received.ends_with(b"push"), "{idle_time}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the push waits for the device's next keepalive")]
+fn known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies() {
+    let (mut cluster, _) = create_cluster::<3>();
+    let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1);
+    cluster.run_for(60 * SECOND);
+    let gateway = cluster.find_gateway(connections[0].opener).unwrap();
+    cluster.kill(gateway);
+    let delay = measure_push(&mut cluster, &connections);
+    assert!(
+        delay < 2 * SECOND,
+        "the push waits for the device's next keepalive"
+    );
+}
