@@ -61,6 +61,8 @@ bitflags::bitflags! {
         const CLOSED = 1 << 4;
         /// Either end has reset or refused the connection: the state is now `Closed`.
         const RESET = 1 << 5;
+        /// The next segment did not fit into `max_capacity`. See [`Connection::retry_segment`].
+        const TRUNCATED = 1 << 6;
     }
 }
 

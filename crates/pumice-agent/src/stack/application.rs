@@ -79,7 +79,9 @@ impl Stack {
     pub fn read(&mut self, id: FlowId, buffer: &mut [u8]) -> Result<Option<usize>, FlowError> {
         let (socket, config) = self.get_socket(id)?;
         let is_ready = socket.peek()?.is_some();
-        Ok(is_ready.then(|| socket.connection.read(config, buffer)))
+        let length = is_ready.then(|| socket.connection.read(config, buffer));
+        self.sockets.retry_truncated_segment(id);
+        Ok(length)
     }
 
     /// Like [`read`](Self::read) without the copy: the first contiguous unread bytes, which are
@@ -92,6 +94,7 @@ impl Stack {
     pub fn consume(&mut self, id: FlowId, count: usize) {
         if let Ok((socket, config)) = self.get_socket(id) {
             socket.connection.consume(config, count);
+            self.sockets.retry_truncated_segment(id);
         }
     }
 

@@ -32,6 +32,13 @@ impl BufferBudget {
         1 << share.max(MIN_BUFFER_BYTES).ilog2()
     }
 
+    /// Adds `length` to `used_bytes` if that stays within the limit, and returns whether it did.
+    pub fn try_reserve(&mut self, length: usize) -> bool {
+        let is_available = length <= self.limit.saturating_sub(self.used_bytes);
+        self.used_bytes += if is_available { length } else { 0 };
+        is_available
+    }
+
     /// Brings `charge` up to date with the buffers of `connection`, or refunds it if there is none.
     #[inline]
     pub fn update_charge(&mut self, charge: &mut u16, connection: Option<&Connection>) {

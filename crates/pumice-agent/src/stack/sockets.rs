@@ -91,6 +91,9 @@ pub(super) struct Sockets {
     pub deferred_ports: Vec<u16>,
     /// The SYNs that have no answer until the application admits or aborts their flows.
     pub deferred_syns: hashbrown::HashMap<FlowId, SegmentHeader>,
+    /// For each full receive buffer, the next segment. Linux repeats that only after a timeout, which
+    /// doubles while the buffer is full, unless an acknowledgment of the whole segment restarts it.
+    truncated_segments: hashbrown::HashMap<FlowId, (SegmentHeader, Box<[u8]>)>,
     /// The losses of written data that no socket's `has_delivery_failure` shows any more.
     pub undelivered_count: usize,
     pub is_throttled: bool,
@@ -115,6 +118,7 @@ impl Sockets {
             endings: Vec::new(),
             deferred_ports: Vec::new(),
             deferred_syns: hashbrown::HashMap::new(),
+            truncated_segments: hashbrown::HashMap::new(),
             undelivered_count: 0,
             is_throttled: false,
         }
@@ -187,6 +191,7 @@ impl Sockets {
             self.sockets[id.get_index()] = None;
             self.origins.remove(&id);
             self.deferred_syns.remove(&id);
+            self.take_truncated_segment(id);
         }
     }
 
@@ -278,8 +283,46 @@ impl Sockets {
             allowance,
         );
         self.update_charge(id);
+        if changes.contains(Events::TRUNCATED) {
+            self.keep_truncated_segment(id, delivery.header.clone(), delivery.payload.into());
+        }
         self.mark_dirty(id);
         if !changes.is_empty() {
+            self.queue_events(id, changes);
+        }
+    }
+
+    /// Replaces the truncated segment of `id`, if the budget allows.
+    fn keep_truncated_segment(&mut self, id: FlowId, header: SegmentHeader, payload: Box<[u8]>) {
+        self.take_truncated_segment(id);
+        if self.budget.try_reserve(payload.len()) {
+            self.truncated_segments.insert(id, (header, payload));
+        }
+    }
+
+    #[inline]
+    fn take_truncated_segment(&mut self, id: FlowId) -> Option<(SegmentHeader, Box<[u8]>)> {
+        if self.truncated_segments.is_empty() {
+            return None;
+        }
+        let (header, payload) = self.truncated_segments.remove(&id)?;
+        self.budget.used_bytes -= payload.len();
+        Some((header, payload))
+    }
+
+    /// Stores the segment of `id` that did not fit, after the application has read.
+    #[inline]
+    pub fn retry_truncated_segment(&mut self, id: FlowId) {
+        let Some((header, payload)) = self.take_truncated_segment(id) else {
+            return;
+        };
+        let allowance = self.budget.get_allowance();
+        if let Some((socket, config)) = self.get_with_config(id) {
+            let changes = (socket.connection).retry_segment(config, &header, &payload, allowance);
+            self.update_charge(id);
+            if changes.contains(Events::TRUNCATED) {
+                self.keep_truncated_segment(id, header, payload);
+            }
             self.queue_events(id, changes);
         }
     }

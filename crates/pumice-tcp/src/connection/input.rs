@@ -89,6 +89,25 @@ impl Connection {
         events | self.advance_closing_state() | self.reset_if_delivered()
     }
 
+    /// Stores more of a segment that caused [`Events::TRUNCATED`]. Call it after each read, until
+    /// that event is absent.
+    pub fn retry_segment(
+        &mut self,
+        config: &Config,
+        header: &SegmentHeader,
+        payload: &[u8],
+        max_capacity: usize,
+    ) -> Events {
+        if self.has_ended() || self.is_orphan() {
+            return Events::empty();
+        }
+        // The time sets only the deadline of a delayed ACK.
+        let events =
+            self.handle_content(config, self.last_send_time, header, payload, max_capacity);
+        self.request_ack();
+        events | self.advance_closing_state()
+    }
+
     /// RFC 5961, 3.2. `TimeWait` ignores resets (RFC 1337).
     fn handle_reset(&mut self, header: &SegmentHeader) -> Events {
         if self.state == State::TimeWait {
@@ -275,8 +294,10 @@ impl Connection {
         }
 
         let is_window_open = self.get_advertised_window() > 0;
+        let mut events = Events::empty();
         if is_truncated && start == next && is_window_open && self.get_readable_length() > 0 {
             self.flags.insert(Flags::MEMORY_FULL);
+            events |= Events::TRUNCATED;
         }
         let is_second_segment =
             self.receive_next - self.last_acknowledgment > self.path.get_segment_size();
@@ -285,11 +306,8 @@ impl Connection {
         } else {
             self.schedule_delayed_ack(config, now);
         }
-        if self.receive_next == next {
-            Events::empty()
-        } else {
-            Events::READABLE
-        }
+        events.set(Events::READABLE, self.receive_next != next);
+        events
     }
 
     fn advance_closing_state(&mut self) -> Events {

@@ -96,6 +96,27 @@ fn unread_data_in_either_direction_stays_within_the_budget_and_is_delivered_late
     }
 }
 
+/// Linux would repeat that segment only after a timeout of up to 120 s.
+#[test]
+fn segment_that_found_the_buffer_full_is_stored_at_the_next_read() {
+    let (mut cluster, flow, _) = open_many_flows(1 << 20);
+    let start_length = cluster.get_flow(flow.acceptor).received.len();
+    cluster.set_reading(flow.acceptor, false);
+    let bytes: Vec<u8> = (0..300_000).map(|index| (index % 251) as u8).collect();
+    cluster.send(flow.opener, &bytes);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(flow.opener.process);
+    cluster.run_for(SECOND);
+    cluster.set_reading(flow.acceptor, true);
+    cluster.run_for(SECOND);
+    let received = &cluster.get_flow(flow.acceptor).received[start_length..];
+    // The buffer's capacity is 64 KiB.
+    let expected = (64 << 10) + 1..66 << 10;
+    assert!(expected.contains(&received.len()), "{}", received.len());
+    assert!(bytes.starts_with(received));
+    assert_eq!(get_buffer_bytes(&cluster, flow.acceptor.process), 0);
+}
+
 #[test]
 fn lost_segment_is_repaired_although_the_receiver_has_no_memory_for_the_probes() {
     let (mut cluster, flow, _) = open_many_flows(0);
