@@ -7,6 +7,9 @@ The proxy's window therefore stayed closed while the program read 1.3 MB, and th
 
 **Fix.** `TCP_NOTSENT_LOWAT` of 64 KiB on the local sockets of both proxies, so the stream's window follows the program's reads.
 
+The first version of this fix lost data at a drain's timeout: the rest of a closed connection now waited in the proxy, where it had been in the kernel.
+The limit is therefore lifted once both directions have closed (`closed_connection_leaves_its_data_to_the_kernel_at_the_drain_timeout`).
+
 **Cost.** A stalled connection holds up to 4 MB less in the kernel, so its writer blocks that much earlier.
 
 **Test.** `stream_progresses_whenever_the_program_has_read_512_kibibytes`. It waits for progress after each read, so it depends on no rate.

@@ -105,10 +105,7 @@ pub(super) fn create_bridge(
         let settings = Listener {
             address: get_listener_address(listener.port),
             service: listener.service.as_deref().map(ServiceId::from_name),
-            weight: match (&listener.offer.health_check, &listener.offer.weight_file) {
-                (None, None) => listener.offer.weight,
-                _ => 0,
-            },
+            weight: listener.offer.read_initial_weight(),
         };
         agent.listen(now, settings).map_err(|error| {
             let name = listener.service.as_deref().unwrap_or("listener");

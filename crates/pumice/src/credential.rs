@@ -190,8 +190,11 @@ impl CredentialWatcher {
         };
         loop {
             tokio::time::sleep(FILE_POLL_INTERVAL).await;
+            // A hung file system must not block the endpoint's thread.
+            let config = self.config.clone();
+            let file = tokio::task::spawn_blocking(move || read_file(&config)).await;
             let Some(file) =
-                read_file(&self.config).filter(|new| Some(new) != self.known_file.as_ref())
+                (file.ok().flatten()).filter(|new| Some(new) != self.known_file.as_ref())
             else {
                 continue;
             };

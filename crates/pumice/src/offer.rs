@@ -31,37 +31,64 @@ pub struct OfferSource {
 }
 
 impl OfferSource {
+    /// The weight before the first health check or poll of `weight_file`. It reads that file.
+    pub fn read_initial_weight(&self) -> u16 {
+        match (&self.health_check, &self.weight_file) {
+            (Some(_), _) => 0,
+            (None, Some(path)) => read_weight(path).ok().flatten().unwrap_or(self.weight),
+            (None, None) => self.weight,
+        }
+    }
+
     /// Follows the sources on a new task until every receiver is dropped. The weight is 0 until the
     /// first health check has ended.
     pub fn spawn(mut self) -> watch::Receiver<Offer> {
         let mut is_checked = self.health_check.is_none();
         let check = self.health_check.take();
         let mut health = check.map_or_else(|| watch::channel(true).1, HealthCheck::spawn);
-        let (sender, receiver) = watch::channel(Offer::default());
-        let (mut weight, mut last_error) = (self.weight, None);
+        let (weight_sender, mut weight) = watch::channel(self.read_initial_weight());
+        let build_offer = |weight, is_checked, is_healthy| Offer {
+            weight: if is_checked { weight } else { 0 },
+            is_healthy,
+        };
+        let (sender, receiver) =
+            watch::channel(build_offer(*weight.borrow(), is_checked, *health.borrow()));
+        if let Some(path) = self.weight_file {
+            tokio::spawn(follow_weight_file(path, self.weight, weight_sender));
+        }
         tokio::spawn(async move {
             loop {
-                match self.weight_file.as_deref().map_or(Ok(None), read_weight) {
-                    Ok(value) => (weight, last_error) = (value.unwrap_or(self.weight), None),
-                    Err(error) if last_error.as_ref() != Some(&error) => {
-                        tracing::warn!(error, weight, "keeping the weight");
-                        last_error = Some(error);
-                    }
-                    Err(_) => {}
-                }
-                let offer = Offer {
-                    weight: if is_checked { weight } else { 0 },
-                    is_healthy: *health.borrow(),
-                };
-                sender.send_if_modified(|old| std::mem::replace(old, offer) != offer);
                 tokio::select! {
                     () = sender.closed() => return,
                     Ok(()) = health.changed() => is_checked = true,
-                    () = tokio::time::sleep(WEIGHT_POLL_INTERVAL), if self.weight_file.is_some() => {}
+                    Ok(()) = weight.changed() => {}
                 }
+                let offer = build_offer(*weight.borrow(), is_checked, *health.borrow());
+                sender.send_if_modified(|old| std::mem::replace(old, offer) != offer);
             }
         });
         receiver
+    }
+}
+
+/// Publishes the weight in the file at `path`, or `default_weight` while it does not exist.
+async fn follow_weight_file(path: PathBuf, default_weight: u16, sender: watch::Sender<u16>) {
+    let mut last_error = None;
+    while !sender.is_closed() {
+        // A hung file system must not block the endpoint's thread.
+        let path = path.clone();
+        match tokio::task::spawn_blocking(move || read_weight(&path)).await {
+            Ok(Ok(weight)) => {
+                sender.send_replace(weight.unwrap_or(default_weight));
+                last_error = None;
+            }
+            Ok(Err(error)) if last_error.as_ref() != Some(&error) => {
+                tracing::warn!(error, weight = *sender.borrow(), "keeping the weight");
+                last_error = Some(error);
+            }
+            _ => {}
+        }
+        tokio::time::sleep(WEIGHT_POLL_INTERVAL).await;
     }
 }
 
@@ -87,5 +114,26 @@ pub async fn warn_of_unknown_service(name: String, is_unknown: impl Fn(&str) -> 
                 "no gateway has this service in `services`, so it gets no connections"
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A restarted agent offers this weight at once, so 0 would refuse connections.
+    #[tokio::test]
+    async fn first_offer_has_the_weight_of_the_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("weight");
+        let source = OfferSource {
+            weight: 5,
+            weight_file: Some(path.clone()),
+            health_check: None,
+        };
+        assert_eq!(source.read_initial_weight(), 5);
+        std::fs::write(path, "7\n").unwrap();
+        assert_eq!(source.read_initial_weight(), 7);
+        assert_eq!(source.spawn().borrow().weight, 7);
     }
 }

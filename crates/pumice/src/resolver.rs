@@ -12,11 +12,14 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 /// While a name has no address, as early in a boot, the delay between lookups doubles from this.
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// The wait for a silent address before the next one is tried too (RFC 8305, 5).
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// An IP address or a DNS name, with a port: `192.0.2.1:80`, `[2001:db8::1]:80` or `example.net:80`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,20 +27,44 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 pub struct HostAddress(String);
 
 impl HostAddress {
+    /// The port.
+    pub fn get_port(&self) -> u16 {
+        let port = self.0.rsplit(':').next().and_then(|port| port.parse().ok());
+        port.expect("every constructor requires a port")
+    }
+
     /// Opens a kernel TCP connection to the first of the host's addresses that accepts one.
     /// Its `SO_LINGER` is 0, so that the server sees a reset if this process is killed.
     pub(crate) async fn connect_tcp(&self, timeout: Duration) -> io::Result<TcpStream> {
         let connect = async {
-            let mut result = Err(io::Error::other(format!("{self} has no address")));
-            for address in lookup_host(&self.0).await? {
-                result = connect_address(address).await;
-                if result.is_ok() {
-                    break;
-                }
+            match lookup_host(&self.0).await?.collect::<Vec<_>>()[..] {
+                [] => Err(io::Error::other(format!("{self} has no address"))),
+                [address] => connect_address(address).await,
+                ref addresses => connect_any(addresses).await,
             }
-            result
         };
         tokio::time::timeout(timeout, connect).await?
+    }
+}
+
+/// Tries `addresses` in order, and returns the first connection or the last error. An attempt starts
+/// when an earlier one fails, or after [`CONNECTION_ATTEMPT_DELAY`].
+async fn connect_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let (mut addresses, mut attempts) = (addresses.iter(), JoinSet::new());
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        if let Some(&address) = addresses.next() {
+            attempts.spawn(connect_address(address));
+        }
+        tokio::select! {
+            biased;
+            attempt = attempts.join_next() => match attempt.transpose()? {
+                Some(Ok(socket)) => return Ok(socket),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(CONNECTION_ATTEMPT_DELAY), if addresses.len() > 0 => {}
+        }
     }
 }
 
@@ -258,6 +285,30 @@ mod tests {
             (&bytes[..], result.unwrap_err().kind()),
             (&b"ab"[..], io::ErrorKind::ConnectionReset)
         );
+    }
+
+    #[tokio::test]
+    async fn silent_and_refusing_addresses_do_not_hide_an_accepting_one() {
+        let bind_socket = || {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket
+                .bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into())
+                .unwrap();
+            let address = socket.local_addr().unwrap().as_socket().unwrap();
+            (socket, address)
+        };
+        let [silent, refusing, accepting] = [(); 3].map(|()| bind_socket());
+        accepting.0.listen(8).unwrap();
+        // A full accept queue drops SYNs.
+        silent.0.listen(0).unwrap();
+        let _queued = std::net::TcpStream::connect(silent.1).unwrap();
+        pumice_io::wait_readable([std::os::fd::AsFd::as_fd(&silent.0)], None).unwrap();
+        let socket = connect_any(&[silent.1, refusing.1, accepting.1])
+            .await
+            .unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), accepting.1);
+        let error = connect_any(&[refusing.1; 2]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 
     #[tokio::test]

@@ -62,8 +62,10 @@ pub fn run_proxy(
             () = wait_for_signals(stop_count.clone(), 1) => return Ok(()),
         };
         tokio::select! {
-            result = proxy(endpoint, stop_count.clone()) => result,
+            result = proxy(endpoint.clone(), stop_count.clone()) => result,
             () = wait_for_signals(stop_count, 2) => {
+                // A gateway without a flow's session passes its reset only after a query.
+                let _ = endpoint.close(Duration::ZERO).await;
                 anyhow::bail!("a second signal interrupted the drain")
             }
         }

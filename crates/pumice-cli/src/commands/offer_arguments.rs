@@ -78,12 +78,12 @@ impl OfferArguments {
         }
     }
 
-    /// The configured check. `preamble` is sent only if the check goes to `server`.
+    /// The configured check. `preamble` is sent only if the check goes to the port of `server`.
     fn build_check(self, server: &HostAddress, preamble: Vec<u8>) -> Option<HealthCheck> {
         let address = self.health_address.unwrap_or_else(|| server.clone());
         Some(HealthCheck {
             http_path: self.health_check?.0,
-            preamble: if address == *server {
+            preamble: if address.get_port() == server.get_port() {
                 preamble
             } else {
                 Vec::new()

@@ -103,6 +103,16 @@ impl Fixture {
             .unwrap()
     }
 
+    /// Restarts the only gateway once idle flows have sent their last ACKs, and waits until it knows
+    /// the only inside endpoint.
+    pub fn evict_sessions(&mut self) {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        self.cluster.restart_gateway(0).unwrap();
+        pumice_testbed::wait_until("the gateway to know the backend", || {
+            fetch_cluster(self).endpoints.len() == 1
+        });
+    }
+
     /// Kills gateway `index`, and starts another at a new address.
     pub fn replace_gateway(&mut self, index: usize) {
         self.cluster.kill_gateway(index).unwrap();

@@ -107,6 +107,25 @@ fn drain_of_connect_carries_the_connections_in_its_accept_queue() {
     }
 }
 
+#[test]
+fn closed_connection_leaves_its_data_to_the_kernel_at_the_drain_timeout() {
+    const LENGTH: usize = 512 << 10;
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "--drain-timeout 5m");
+    let arguments = format!("connect --listen 0 --to {SERVICE_ADDRESS} --drain-timeout 1s");
+    let mut connect = fixture.spawn_endpoint(&arguments, None);
+    let (client, mut accepted) = server.open_connection(read_listen_address(&connect));
+    client.shutdown(Shutdown::Write).unwrap();
+    accepted.write_all(&vec![7; LENGTH]).unwrap();
+    drop(accepted);
+    // `serve` exits once `connect` has acknowledged everything.
+    for proxy in [&mut serve, &mut connect] {
+        proxy.send_signal(Signal::TERM);
+        assert!(proxy.wait_for_exit().success());
+    }
+    assert_eq!(read_to_end(&client).len(), LENGTH);
+}
+
 /// Returns once `server` has accepted a connection. Its opener sends the final ACK when the returned
 /// runtime next runs.
 fn start_late_handshake(

@@ -55,6 +55,58 @@ fn tcp_check_of_a_proxy_protocol_server_sends_a_local_header() {
 }
 
 #[test]
+fn check_of_the_same_port_under_another_name_sends_a_local_header() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let port = server.address.port();
+    let options = format!("--proxy-protocol --health-check tcp --health-address localhost:{port}");
+    let _serve = fixture.spawn_serve(server.address, &options);
+    let mut bytes = Vec::new();
+    server.accept().read_to_end(&mut bytes).unwrap();
+    assert_eq!(bytes, [PROXY_SIGNATURE, &[0x20, 0, 0, 0]].concat());
+}
+
+#[test]
+fn connections_continue_while_the_weight_file_or_the_credential_cannot_be_read() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let credential = fixture.issue_credential();
+    let weight_path = credential.with_file_name("weight");
+    let arguments = format!(
+        "serve --service {SERVICE_NAME} --to {} --weight-file {}",
+        server.address,
+        weight_path.display()
+    );
+    let mut serve = fixture.spawn_endpoint(&arguments, Some(&credential));
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (client, accepted) = server.open_connection(proxy);
+    // A read of a FIFO blocks like one on a hung file system. Opening the other end waits for the reader.
+    std::fs::remove_file(&credential).unwrap();
+    let _writers = [weight_path, credential].map(|path| {
+        let mut command = std::process::Command::new("mkfifo");
+        assert!(command.arg(&path).status().unwrap().success());
+        let writer = std::fs::File::options().write(true).open(path).unwrap();
+        assert_connected(&client, &accepted);
+        writer
+    });
+    drop((client, accepted));
+    serve.send_signal(Signal::TERM);
+    assert!(serve.wait_for_exit().success());
+}
+
+#[test]
+fn second_signal_resets_flows_that_no_gateway_has_cached() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "--drain-timeout 5m");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (client, _accepted) = server.open_connection(proxy);
+    fixture.evict_sessions();
+    serve.send_signal(Signal::TERM);
+    serve.wait_for_line("draining");
+    serve.send_signal(Signal::TERM);
+    assert_eq!(read_until_reset(&client), b"");
+    assert_eq!(serve.wait_for_exit().code(), Some(1));
+}
+
+#[test]
 fn http_check_reads_the_whole_response() {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());
     let serve = fixture.spawn_serve(server.address, "--health-check /health --health-timeout 1m");

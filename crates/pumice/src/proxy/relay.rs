@@ -119,7 +119,12 @@ impl Relay {
             self.copy_to_stream().await?;
             self.stream.send_fin().map_err(Failure::Stream)
         };
-        let closed = poll_fn(|context| self.stream.poll_closed(context).map_err(Failure::Stream));
+        let closed = async {
+            (poll_fn(|context| self.stream.poll_closed(context)).await).map_err(Failure::Stream)?;
+            // The peer needs no more progress, and what the kernel holds outlives this process.
+            (SockRef::from(&self.socket).set_tcp_notsent_lowat(u32::MAX >> 1))
+                .map_err(Failure::Socket)
+        };
         tokio::select! {
             biased;
             result = async { tokio::try_join!(biased; incoming, outgoing, closed) } => result.map(drop),
