@@ -103,7 +103,7 @@ pub(crate) enum ReturnPath {
     Holder([u8; 8]),
     /// Likewise, but the device uses the anycast address, so every gateway passes its NAT.
     AnycastHolder([u8; 8]),
-    /// The peer may be a device whose NAT admits one unknown gateway. Every gateway gets a probe once
+    /// The peer may be a device whose NAT admits one unknown gateway. Every gateway gets a resend once
     /// the flow has had this many timeouts.
     Unknown(u8),
 }

@@ -3,11 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SessionId};
+use pumice_wire::{AddressClaim, AddressCounter, Frame, Instant, SegmentHeader, SessionId};
 
 use super::input::DropReason;
 use super::{Agent, Arrival, SavedFlow};
-use crate::discovery::GatewayKey;
 use crate::failover::{Evidence, MIN_RESEND_INTERVAL};
 use crate::flow::{CoarseTime, Phase, ReturnPath};
 use crate::host::LOCAL_HOST;
@@ -18,7 +17,7 @@ const MAX_PROOF_DELAY: Duration = Duration::from_secs(1);
 /// An unknown return path is searched at this timeout, and at each double of it. The first resend gets
 /// round a dead gateway, so a storm starts few searches.
 const FIRST_SEARCH_TIMEOUT_COUNT: u8 = 2;
-/// A device has left a gateway that has gone well within `user_timeout` divided by this. After that
+/// A device leaves a failed gateway well within `user_timeout` divided by this. After that
 /// silence, its holder assumes that another gateway has taken over the public address.
 const LOST_PATH_DIVISOR: u32 = 3;
 
@@ -172,18 +171,13 @@ impl Agent {
     #[inline]
     pub(super) fn route_copy(
         &mut self,
-        now: Instant,
         index: u32,
         target: Target,
         is_ack_or_first: bool,
     ) -> Option<Target> {
         let flow = &self.flows[index];
-        let timeout_count = flow.resend_timer.timeout_count;
-        if matches!(flow.return_path, ReturnPath::Unknown(count) if timeout_count >= count) {
-            self.search_return_path(index);
-            return None;
-        }
-        let (key, is_resend) = (flow.return_path.get_peer_gateway()?, timeout_count > 0);
+        let key = flow.return_path.get_peer_gateway()?;
+        let is_resend = flow.resend_timer.timeout_count > 0;
         let is_needed = match self.config.anycast {
             Some(_) => is_resend && matches!(flow.return_path, ReturnPath::Holder(_)),
             None => key != flow.gateway && (is_ack_or_first || is_resend),
@@ -195,41 +189,53 @@ impl Agent {
         if !gateways.is_failed(key) {
             return gateways.get_target(key, flow.flow_key);
         }
-        if is_resend {
-            self.report_path_failure(now, index, key, target);
-        }
+        // If only this host's path to `gateway` has failed, the device's keepalives still succeed and it
+        // would never move. `PathFailure` reports that.
+        let gateway =
+            (self.registration.as_ref()?.find_gateway_address(key)).filter(|_| is_resend)?;
+        let backup = flow.backup.get_intact(flow.session_id)?;
+        (self.io.link).push_frame(target, &Frame::PathFailure { gateway, backup });
         None
     }
 
-    /// Handles a resend to `target` of the flow at `index`, whose device was heard through the failed
-    /// gateway `key`.
+    /// Copies a resend of the flow at `index` to every gateway, if the one that passes its device's NAT
+    /// is unknown and a search is due.
     #[cold]
-    fn report_path_failure(&mut self, now: Instant, index: u32, key: GatewayKey, target: Target) {
-        let flow = &self.flows[index];
-        let address =
-            (self.registration.as_ref()).and_then(|state| state.find_gateway_address(key));
-        // If only this host's path to `gateway` has failed, the device's keepalives still succeed and it
-        // would never move. `PathFailure` reports that.
-        if let (Some(gateway), Some(backup)) = (address, flow.backup.get_intact(flow.session_id)) {
-            (self.io.link).push_frame(target, &Frame::PathFailure { gateway, backup });
-        } else if now - flow.resend_timer.wait_start > self.config.user_timeout / LOST_PATH_DIVISOR
-        {
-            self.search_return_path(index);
-        }
-    }
-
-    /// Probes the peer of the flow at `index` through every gateway. Its answer shows the return path.
-    #[cold]
-    fn search_return_path(&mut self, index: u32) {
+    pub(super) fn search_return_path(
+        &mut self,
+        now: Instant,
+        index: u32,
+        header: &SegmentHeader,
+        payload: [&[u8]; 2],
+    ) {
         let flow = &mut self.flows[index];
-        flow.return_path = ReturnPath::Unknown(flow.resend_timer.timeout_count.saturating_mul(2));
-        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let (timer, gateways) = (
+            &flow.resend_timer,
+            &self.hosts[flow.host_index as usize].gateways,
+        );
+        let is_due = match flow.return_path {
+            ReturnPath::Unknown(timeout_count) => timer.timeout_count >= timeout_count,
+            ReturnPath::Holder(_) => {
+                now - timer.wait_start > self.config.user_timeout / LOST_PATH_DIVISOR
+                    && (flow.return_path.get_peer_gateway())
+                        .is_some_and(|key| gateways.is_failed(key))
+            }
+            _ => false,
+        };
+        if !is_due {
+            return;
+        }
+        flow.return_path = ReturnPath::Unknown(timer.timeout_count.saturating_mul(2));
         let keys = gateways.get_list().iter().map(|gateway| gateway.key);
         let targets =
             Vec::from_iter(keys.filter_map(|key| gateways.get_target(key, flow.flow_key)));
+        // The answer to a probe would look like that to a needless resend, so content is copied itself.
+        let has_content =
+            header.get_end_sequence(payload[0].len() + payload[1].len()) != header.sequence;
         let probe = flow.sequences.build_probe();
+        let header = if has_content { header } else { &probe };
         for target in targets {
-            self.push_packet(index, target, &probe, [&[], &[]], false);
+            self.push_packet(index, target, header, payload, false);
         }
     }
 
