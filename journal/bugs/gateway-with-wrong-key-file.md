@@ -30,7 +30,7 @@ The verdict "the others lack my key" now ends with its witnesses.
 
 The seeded wrong key files then found a worse one, in 24 of 4,000 seeds. A wrong gateway that was the only one reachable taught the endpoints its key, and they kept every *right* gateway unready for good. Endpoints
 now prove a retirement at any time, but a different key only for two minutes after a start or a conflict with peers, and never against an agreeing peer or a reload.
-Flows that such a gateway opens with no witness at all are still lost, so the simulator gives a gateway a wrong file only while a ready peer can answer it.
+Flows that such a gateway opened with no witness at all were still lost, until it [used the fallback key for them](unverified-key-loses-flows.md).
 
 **Endpoints.** The upper half of a list's version names its cluster. An outside host ignores another cluster until its seeds have answered for that one three times, with no answer of its own in between, over
 `user_timeout` if it has flows. Never changing would strand every device after a deliberate rebuild.

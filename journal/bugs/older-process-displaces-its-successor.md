@@ -11,7 +11,7 @@ pause of the gateway had let both leases lapse. It won, denied the successor's s
 
 Test: `routine_heartbeat_does_not_make_its_process_look_older`.
 
-**Not fixed, and now a stated assumption.** A gateway that hears the old process *before* the new one must take it for the holder. The docs blamed only partitions, but
+**Not fixed here, but [later](old-process-raises-its-counter.md).** A gateway that hears the old process *before* the new one must take it for the holder. The docs blamed only partitions, but
 a gateway that has just started does the same (seeds 11958 and 13466). It sees a record with a higher counter, tells the old process to raise its own, and believes the next denial. From there
 this looks exactly like a successor whose clock was set back, for which P5 needs the raise: see [the model check](../model-check.md).
 

@@ -65,6 +65,10 @@ pub(crate) struct Registration {
     rank: Option<u64>,
     moved_at_millis: u64,
     takeover: Takeover,
+    /// The earliest time at which a successor may have started without fencing this process.
+    first_absence: Option<Instant>,
+    /// The highest counter of a process that may have succeeded this one, and when a gateway first named it.
+    possible_successor: Option<(u64, Instant)>,
     cluster_keys: Option<KeySummary>,
 }
 
@@ -84,6 +88,8 @@ impl Registration {
             rank: None,
             moved_at_millis: 0,
             takeover: Takeover::Complete,
+            first_absence: None,
+            possible_successor: None,
             cluster_keys: None,
         }
     }
@@ -245,12 +251,14 @@ impl Registration {
         now: Instant,
         rng: &mut impl Rng,
         ack: &HeartbeatAck,
+        user_timeout: Duration,
     ) -> Option<AgentState> {
         let key = GatewayKey::from_address(ack.gateway.data_address);
         if self.is_leaving && !self.leases.contains_key(&key) {
             return None;
         }
         let round_trip = self.get_round_trip_time(now, ack);
+        let is_deferring = self.defer_to_successor(now, ack, user_timeout);
         let lease = self
             .leases
             .entry(key)
@@ -302,14 +310,15 @@ impl Registration {
                 if now - *self.first_accepted_at.get_or_insert(now) >= lease_duration {
                     self.rank.get_or_insert(self.counter);
                 }
-                if ack.gateway.state == GatewayState::Ready {
+                // A gateway announces key 0 while nobody has confirmed its own keys.
+                if ack.gateway.state == GatewayState::Ready && ack.keys.sealing_key.key_id.0 != 0 {
                     self.cluster_keys = Some(ack.keys);
                 }
             }
             Verdict::Challenge => lease.expedite_heartbeat(now),
             Verdict::RaiseCounter => {
                 lease.fenced_since = None;
-                if now >= self.contested_until {
+                if now >= self.contested_until && !is_deferring {
                     lease.expedite_heartbeat(now);
                 }
             }
@@ -340,11 +349,47 @@ impl Registration {
         let is_outranked = ack.verdict == Verdict::RaiseCounter
             && ack.rival_counter >= self.counter
             && !self.is_contested(now);
-        if self.advance_takeover(now, lease_duration) || is_outranked {
+        if !is_deferring && (self.advance_takeover(now, lease_duration) || is_outranked) {
             self.counter = self.counter.max(ack.rival_counter).saturating_add(1);
             self.expedite_all_heartbeats(now);
         }
         None
+    }
+
+    /// Whether the counter must stay below that of a process that may have succeeded this one, because a
+    /// higher one lets gateways reset that process's flows.
+    ///
+    /// A counter starts at the wall-clock time, so one from after this process was first out of contact
+    /// suggests a successor. It may be a predecessor's if the clock was set back, and a successor may have
+    /// died. So this ends when the flows that were waiting for it have timed out.
+    fn defer_to_successor(
+        &mut self,
+        now: Instant,
+        ack: &HeartbeatAck,
+        user_timeout: Duration,
+    ) -> bool {
+        let Some(rank) = self.rank else { return false };
+        if self.first_absence.is_none() {
+            self.first_absence = (self.leases.values())
+                .filter_map(|lease| lease.find_absence_start(now))
+                .min();
+        }
+        let get_wall_clock = |time| rank.saturating_add(self.get_uptime_millis(time));
+        let is_from_absence = |start| {
+            (get_wall_clock(start).max(self.counter)..=get_wall_clock(now))
+                .contains(&ack.rival_counter)
+        };
+        if ack.is_order_unknown.0
+            && self.first_absence.is_some_and(is_from_absence)
+            && (self.possible_successor).is_none_or(|(counter, _)| counter < ack.rival_counter)
+        {
+            self.possible_successor = Some((ack.rival_counter, now));
+        }
+        // A gateway that hears both processes knows their order.
+        if ack.verdict == Verdict::RaiseCounter && !ack.is_order_unknown.0 {
+            self.possible_successor = None;
+        }
+        (self.possible_successor).is_some_and(|(_, since)| now - since < user_timeout)
     }
 
     /// Returns whether the takeover completes now.

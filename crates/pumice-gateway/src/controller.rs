@@ -125,7 +125,7 @@ impl Controller {
         let start_grace_end =
             first_lease_end.max(wait_deadline.unwrap_or(now) + config.heartbeat_period);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
-        let key_reports = KeyReports::new(now, &policy.settings.keys);
+        let key_reports = KeyReports::new(now, &policy.settings.keys, config.expects_peers);
         let mut controller = Self {
             publisher: Arc::new(Publisher::new(Snapshot {
                 directory: Default::default(),
@@ -163,7 +163,7 @@ impl Controller {
             is_snapshot_stale: false,
             published_flags: DatagramFlags::empty(),
             state,
-            visibility: Visibility::new(start_grace_end),
+            visibility: Visibility::new(now, start_grace_end),
             first_lease_end,
             lapse_counter,
             last_lease_check_at: now,

@@ -27,8 +27,8 @@ pub enum EndpointCoverage {
     /// The operator knows that this many inside endpoints run. If exactly as many are in lease, the
     /// others are dead. See [`ClusterKeyReports::compute_min_count_age`].
     Count(u32),
-    /// No flow outlives this much silence of its endpoint, so a gateway that has run for as long
-    /// has seen every endpoint that matters, and one that has been silent for as long is dead.
+    /// No flow outlives this much silence of its endpoint, so a gateway that has run for as long,
+    /// with no gap in its coverage, has seen every endpoint that matters, and one that has been silent for as long is dead.
     MaxSilence(Duration),
 }
 
@@ -40,6 +40,10 @@ pub enum KeyInUse {
     Backups(KeyId, u64),
     #[error("sealing key {0} is missing or changed, but this gateway seals with it")]
     Sealing(KeyId),
+    #[error(
+        "sealing key {0} is missing or changed, but gateway {1} has sealed with it within the last lease"
+    )]
+    PeerSealing(KeyId, SocketAddr),
     #[error("a cluster secret is missing, but the credential of endpoint {0} is from it")]
     Credential(EndpointId),
 }
@@ -80,7 +84,7 @@ pub enum RotationBlocker {
         found_count: u32,
     },
     #[error(
-        "{reported_count} endpoints have reported, but no gateway has run long enough to know one that fell silent earlier"
+        "{reported_count} endpoints have reported, but no gateway has run long enough to know one that fell silent earlier, or that only a lost gateway heard"
     )]
     ColdGateways { reported_count: u32 },
 }
@@ -201,7 +205,9 @@ impl ClusterKeyReports {
 
     fn check_coverage(&self, coverage: EndpointCoverage) -> Option<RotationBlocker> {
         let reported_count = self.find_maximum(|report| report.reported_count);
-        let uptime = Duration::from_millis(self.find_maximum(|report| report.uptime_millis));
+        let covered_time = Duration::from_millis(self.find_maximum(|report| {
+            (report.uptime_millis).saturating_sub(report.coverage_start_millis.0)
+        }));
         // A gateway whose report lacks an endpoint may since have counted that one's old backups,
         // and would refuse the reload.
         // One that has reported and then lost its lease may be dead, and is not among those that run.
@@ -215,7 +221,7 @@ impl ClusterKeyReports {
                     found_count,
                 })
             }
-            EndpointCoverage::MaxSilence(max_silence) if uptime < max_silence => {
+            EndpointCoverage::MaxSilence(max_silence) if covered_time < max_silence => {
                 Some(RotationBlocker::ColdGateways { reported_count })
             }
             _ => None,

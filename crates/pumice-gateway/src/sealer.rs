@@ -14,7 +14,7 @@ use crate::record::Record;
 use crate::{ClusterKeys, DropReason, Secret};
 
 /// The id of the key that derives from the cluster secret, with which a gateway seals after the cluster
-/// has retired its own keys. It is below every other id, so holders have such backups resealed.
+/// has retired its own keys, or before anyone has confirmed them. It is below every other id, so holders have such backups resealed.
 pub(crate) const FALLBACK_KEY_ID: KeyId = KeyId(0);
 
 /// Room for any backup.

@@ -37,7 +37,7 @@ pub(crate) enum KeyAgreement {
         has_fallback: bool,
     },
     Shared {
-        /// The newest activated key that the other gateways have too.
+        /// The newest activated key that the other gateways have too, or the fallback key if that is unknown.
         sealing_key_id: KeyId,
         /// The ids under which another gateway uses a key that this one lacks.
         foreign_key_ids: BTreeSet<KeyId>,

@@ -208,6 +208,11 @@ impl Field<'_> for Padding {
 /// The last field of a message, which older senders omit. The default value is not encoded, and a
 /// truncated one reads as the default, since those senders may pad the message with zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(
+    feature = "serde",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(transparent)
+)]
 pub struct Suffix<T>(pub T);
 
 impl<'a, T: Field<'a> + Default + PartialEq> Field<'a> for Suffix<T> {

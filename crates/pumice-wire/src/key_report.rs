@@ -4,6 +4,7 @@ use core::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 
+use crate::codec::Suffix;
 use crate::{EndpointId, KeyId, wire_struct};
 
 /// The most keys of one report. A rotation needs two.
@@ -73,5 +74,8 @@ wire_struct! {
         /// The shortest silence of the endpoints that have not reported, or have an old backup or an
         /// old credential. It is 0 if one of them is in lease, or there is none.
         pub min_silence_millis: u64,
+        /// The latest uptime at which another gateway may have had an endpoint that this one never heard.
+        #[cfg_attr(feature = "serde", serde(default))]
+        pub coverage_start_millis: Suffix<u64>,
     }
 }

@@ -119,7 +119,9 @@ impl Agent {
             gateways.add_round_trip_sample(now, round_trip);
             gateways.clear_suspicion(arrival.key, now - round_trip);
         }
-        if let Some(state) = registration.handle_ack(now, &mut self.rng, &ack) {
+        if let Some(state) =
+            registration.handle_ack(now, &mut self.rng, &ack, self.config.user_timeout)
+        {
             self.stop_agent(state);
         } else if ack.verdict == Verdict::Accepted && self.final_state.is_none() {
             let mut prober = self.io.get_prober(now, LOCAL_HOST);

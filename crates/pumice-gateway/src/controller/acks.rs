@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 
-use pumice_wire::codec::Field;
+use pumice_wire::codec::{Field, Suffix};
 use pumice_wire::{
     Claims, DatagramHeader, DatagramToken, Frame, Heartbeat, HeartbeatAck, Instant, LeaseNonce,
     MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
@@ -18,6 +18,8 @@ use crate::directory::Endpoint;
 pub(super) struct Receiver {
     pub address: SocketAddr,
     pub signer: Signer,
+    /// Whether it is younger than the registered incarnation of its identifier.
+    pub is_successor: bool,
 }
 
 impl Receiver {
@@ -25,6 +27,7 @@ impl Receiver {
         Self {
             address: endpoint.address,
             signer: endpoint.signer,
+            is_successor: false,
         }
     }
 }
@@ -58,6 +61,7 @@ impl Controller {
     ) {
         let endpoint = self.registry.directory.get(receiver.signer.endpoint_id);
         let ack = HeartbeatAck {
+            is_order_unknown: Suffix(verdict == Verdict::RaiseCounter && !receiver.is_successor),
             verdict,
             nonce: self.create_nonce(now, receiver),
             echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),
@@ -66,7 +70,7 @@ impl Controller {
                 endpoint.counter.max(required_counter.saturating_sub(1))
             }),
             period_millis: self.heartbeat_period.as_millis() as u32,
-            keys: self.key_reports.arbiter.keys.summary,
+            keys: self.key_reports.get_announced_summary(),
             observed_address: receiver.address,
             unknown_service_mask: heartbeat.map_or(0, |heartbeat| {
                 self.compute_unknown_service_mask(&heartbeat.claims)

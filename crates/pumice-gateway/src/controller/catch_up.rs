@@ -303,9 +303,13 @@ impl Controller {
             return;
         };
         let credential = derive_credential(secret, hint.claims, hint.member, hint.address.ip());
+        if self.policy.is_credential_revoked(&credential) {
+            self.record_revoked_host(endpoint_id, hint.incarnation);
+        }
         let receiver = Receiver {
             address: hint.address,
             signer: create_signer(&credential, hint.incarnation),
+            is_successor: false,
         };
         if self.catch_up.challenged.is_empty() {
             self.catch_up.challenge_at = now + RETRY_INTERVAL;

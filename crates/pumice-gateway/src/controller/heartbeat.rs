@@ -39,6 +39,7 @@ impl Claimant<'_> {
         Receiver {
             address: self.address,
             signer: create_signer(self.credential, self.incarnation),
+            is_successor: false,
         }
     }
 
@@ -113,7 +114,20 @@ impl Controller {
             claimant.report.narrow_start_bounds(start_bounds);
         }
         if let Some(verdict) = self.evaluate_heartbeat(now, &claimant)? {
-            self.send_ack(now, &claimant.get_receiver(), verdict, Some(&heartbeat));
+            let is_successor = verdict == Verdict::RaiseCounter
+                && self
+                    .registry
+                    .entries
+                    .get(&endpoint_id)
+                    .is_some_and(|rival| {
+                        rival.endpoint.get_incarnation() != claimant.incarnation
+                            && (claimant.get_contender()).is_successor_of(&rival.get_contender(now))
+                    });
+            let receiver = Receiver {
+                is_successor,
+                ..claimant.get_receiver()
+            };
+            self.send_ack(now, &receiver, verdict, Some(&heartbeat));
         }
         Ok(())
     }
@@ -163,6 +177,7 @@ impl Controller {
         let (heartbeat, endpoint_id) = (claimant.heartbeat, claimant.heartbeat.claims.endpoint_id);
         if self.policy.is_credential_revoked(claimant.credential) {
             self.report_claimant(DirectoryEventKind::Revoked, claimant);
+            self.record_revoked_host(endpoint_id, claimant.incarnation);
             return Ok(Some(Verdict::Revoked));
         }
         let own_entry = (self.registry.entries.get(&endpoint_id))
@@ -241,6 +256,21 @@ impl Controller {
             self.check_keys(now);
         }
         Ok(Some(verdict))
+    }
+
+    /// Records that the flows of a revoked `incarnation` have ended. The settings name only the group of a
+    /// group's host, so a gateway that never served it has no other evidence for a reset.
+    pub(super) fn record_revoked_host(
+        &mut self,
+        endpoint_id: EndpointId,
+        incarnation: Incarnation,
+    ) {
+        if !self.policy.is_revoked(endpoint_id)
+            && self.registry.known_ids.len() < self.config.max_endpoint_count
+        {
+            self.registry
+                .add_former_incarnations(endpoint_id, &[incarnation]);
+        }
     }
 
     fn accept_goodbye(&mut self, claimant: &Claimant<'_>) -> Verdict {

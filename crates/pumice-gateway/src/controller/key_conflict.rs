@@ -97,7 +97,7 @@ pub(super) struct PeerKeys {
 pub(super) struct KeyArbiter {
     /// Its sealing key is `active_key`, or an older one while that is unconfirmed.
     pub keys: KeySet,
-    /// The key that the file names as the sealing key.
+    /// The key that the file names as the sealing key, or its successor once a witness has retired it.
     active_key: KeyFingerprint,
     /// It outlasts its witnesses.
     pub conflict: Option<KeyConflict>,
@@ -162,6 +162,18 @@ impl KeyArbiter {
             .filter(|key| key.key_id <= self.active_key.key_id)
             .find(is_confirmed)
             .unwrap_or(self.active_key);
+        // One witness that has retired the key shows that the others are about to.
+        let own_id = self.keys.summary.sealing_key.key_id;
+        if let Some(key) = (witnesses.iter().map(|peer| peer.keys.summary))
+            .filter(|summary| own_id < summary.oldest_key_id)
+            .map(|summary| summary.sealing_key)
+            .find(|key| {
+                self.keys.fingerprints.contains(key)
+                    && (witnesses.iter()).all(|peer| peer.keys.fingerprints.contains(key))
+            })
+        {
+            (self.active_key, self.keys.summary.sealing_key) = (key, key);
+        }
 
         if witnesses.is_empty() {
             let has_ally = peers.iter().any(|peer| self.compare_peer(peer).is_none());

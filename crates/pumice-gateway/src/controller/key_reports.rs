@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::codec::{Field, encode};
-use pumice_wire::{Instant, KeyFingerprint, KeyId, KeyReport, MAX_REPORTED_KEYS};
+use pumice_wire::codec::{Field, Suffix, encode};
+use pumice_wire::{Instant, KeyFingerprint, KeyId, KeyReport, KeySummary, MAX_REPORTED_KEYS};
 
-use super::Controller;
 use super::key_conflict::{KeyArbiter, KeyConflict, KeySet, PeerKeys};
 use super::peers::MAX_REPORT_COUNT;
+use super::visibility::Visibility;
+use super::{Controller, LEASE_PERIOD_COUNT};
+use crate::sealer::FALLBACK_KEY_ID;
 use crate::snapshot::KeyAgreement;
 use crate::{ClusterKeyReports, ClusterKeys, DropReason, KeyInUse, Secret};
 
@@ -27,6 +29,15 @@ struct ReceivedReport {
     report: KeyReport,
     peer: PeerKeys,
     expires_at: Instant,
+    /// Whether it counts more endpoints than this gateway had at about that time.
+    has_more_endpoints: bool,
+}
+
+fn has_more_endpoints(report: &KeyReport, visibility: &Visibility) -> bool {
+    let known_count = report
+        .reported_count
+        .saturating_add(report.unreported_count);
+    visibility.is_outnumbered(report.leased_count, known_count)
 }
 
 fn may_have_old_backups(report: &KeyReport) -> bool {
@@ -55,6 +66,14 @@ pub(super) struct KeyReports {
     start_time: Instant,
     /// The last time at which some gateway may have sealed with another key than this one does.
     last_disagreement_at: Instant,
+    /// The last time at which another gateway may have had an endpoint that this one never heard.
+    coverage_start: Instant,
+    /// Whether nothing but its own file shows that the gateway's sealing key is the cluster's. It then seals
+    /// with the fallback key, is no witness, and tells endpoints of no key.
+    is_unverified: bool,
+    /// For each of this gateway's keys, the latest peer that reported sealing with it, and until when
+    /// heartbeats may lack those backups.
+    peer_sealers: BTreeMap<KeyId, (SocketAddr, Instant)>,
     /// The latest report of each peer, by data address.
     received: BTreeMap<SocketAddr, ReceivedReport>,
     /// By process id. It outlasts `received`, so that a late copy does not revive a dead peer's keys.
@@ -75,8 +94,11 @@ fn create_key_set(keys: &ClusterKeys) -> KeySet {
 }
 
 impl KeyReports {
-    pub fn new(now: Instant, keys: &ClusterKeys) -> Self {
+    pub fn new(now: Instant, keys: &ClusterKeys, expects_peers: bool) -> Self {
         Self {
+            coverage_start: now,
+            is_unverified: expects_peers,
+            peer_sealers: BTreeMap::new(),
             start_time: now,
             last_disagreement_at: now,
             received: BTreeMap::new(),
@@ -85,7 +107,10 @@ impl KeyReports {
             may_see_old_backups: true,
             arbiter: KeyArbiter::new(now, create_key_set(keys)),
             agreement: KeyAgreement::Shared {
-                sealing_key_id: keys.sealing_key_id,
+                sealing_key_id: match expects_peers {
+                    true => FALLBACK_KEY_ID,
+                    false => keys.sealing_key_id,
+                },
                 foreign_key_ids: BTreeSet::new(),
             },
         }
@@ -107,6 +132,20 @@ impl KeyReports {
         };
         uptimes.insert(report.process_id, latest);
         Some(now)
+    }
+
+    /// What endpoints learn. The summary of the fallback key conflicts with no keys.
+    pub fn get_announced_summary(&self) -> KeySummary {
+        match self.is_unverified {
+            true => KeySummary {
+                oldest_key_id: FALLBACK_KEY_ID,
+                sealing_key: KeyFingerprint {
+                    key_id: FALLBACK_KEY_ID,
+                    fingerprint: 0,
+                },
+            },
+            false => self.arbiter.keys.summary,
+        }
     }
 
     fn get_sealing_key_id(&self) -> KeyId {
@@ -168,10 +207,17 @@ impl Controller {
             match backup_count {
                 _ if new_keys.sealing_keys.get(&key_id) == Some(key) => {}
                 1.. => return Err(KeyInUse::Backups(key_id, backup_count)),
-                0 if [old_keys.sealing_key_id, sealing_key_id].contains(&key_id) => {
+                0 if [old_keys.sealing_key_id.max(sealing_key_id), sealing_key_id]
+                    .contains(&key_id) =>
+                {
                     return Err(KeyInUse::Sealing(key_id));
                 }
-                0 => {}
+                0 => match self.key_reports.peer_sealers.get(&key_id) {
+                    Some(&(address, end)) if now < end => {
+                        return Err(KeyInUse::PeerSealing(key_id, address));
+                    }
+                    _ => {}
+                },
             }
         }
         let dropped_secrets =
@@ -190,7 +236,9 @@ impl Controller {
     }
 
     fn are_keys_confirmed(&self) -> bool {
-        self.get_key_conflict().is_none() && !self.catch_up.is_waiting()
+        self.get_key_conflict().is_none()
+            && !self.catch_up.is_waiting()
+            && !self.key_reports.is_unverified
     }
 
     fn build_key_report(&self, now: Instant) -> KeyReport {
@@ -214,6 +262,9 @@ impl Controller {
             old_credential_ids: Default::default(),
             leased_count: 0,
             min_silence_millis: 0,
+            coverage_start_millis: Suffix(
+                (self.key_reports.coverage_start - self.key_reports.start_time).as_millis() as u64,
+            ),
         };
         let mut silences = Vec::new();
         for (&endpoint_id, entry) in &self.registry.entries {
@@ -275,6 +326,20 @@ impl Controller {
         if !has_capacity || address == self.config.data_address {
             return Ok(());
         }
+        let is_successor = (received.get(&address)).is_some_and(|old| {
+            old.has_more_endpoints && old.report.process_id != report.process_id
+        });
+        if is_successor {
+            self.key_reports.coverage_start = now;
+        }
+        let own_key = self
+            .key_reports
+            .arbiter
+            .keys
+            .find_key(report.sealing_key_id);
+        if report.is_confirmed && own_key == Some(keys.summary.sealing_key) {
+            (self.key_reports.peer_sealers).insert(report.sealing_key_id, (address, expires_at));
+        }
         let is_changed = received.get(&address).is_none_or(|old| {
             let (old, new) = (&old.report, &report);
             (&old.keys, old.sealing_key_id, old.is_confirmed)
@@ -293,6 +358,7 @@ impl Controller {
                 is_confirmed: report.is_confirmed,
                 is_older,
             },
+            has_more_endpoints: has_more_endpoints(&report, &self.visibility),
             report,
             expires_at,
         };
@@ -313,19 +379,38 @@ impl Controller {
     /// Like [`Self::check_keys`], for changed keys. A gateway that was in conflict has no vote on them.
     pub(super) fn check_reloaded_keys(&mut self, now: Instant) {
         let was_confirmed = self.are_keys_confirmed();
+        // An operator who rotates the keys of a gateway without peers vouches for the file.
+        self.key_reports.is_unverified &=
+            self.get_key_conflict().is_some() || !self.key_reports.received.is_empty();
         (self.key_reports.arbiter).replace_keys(now, create_key_set(&self.policy.settings.keys));
         self.evaluate_keys(now, was_confirmed);
     }
 
     fn evaluate_keys(&mut self, now: Instant, was_confirmed: bool) {
+        let mut has_coverage_gap = self.is_partitioned(now);
         let reports = &mut self.key_reports;
-        (reports.received).retain(|_, received| now < received.expires_at);
+        reports.received.retain(|_, received| {
+            // This gateway's counts lag by one pass, so a new endpoint may reach the peer's first.
+            if received.expires_at - now > self.heartbeat_period * (LEASE_PERIOD_COUNT - 1) {
+                received.has_more_endpoints &=
+                    has_more_endpoints(&received.report, &self.visibility);
+            }
+            has_coverage_gap |= received.expires_at <= now && received.has_more_endpoints;
+            now < received.expires_at
+        });
+        if has_coverage_gap {
+            reports.coverage_start = now;
+        }
         (reports.latest_uptimes).retain(|_, latest| now - latest.arrived_at < MAX_REPORT_DELAY);
         let peers = Vec::from_iter(reports.received.values().map(|received| &received.peer));
         let endpoints = (self.registry.entries.values())
             .filter(|entry| entry.endpoint.is_leased(now))
             .filter_map(|entry| entry.report.cluster_keys);
-        (reports.arbiter).update(now, was_confirmed, &peers, endpoints);
+        (reports.arbiter).update(now, was_confirmed, &peers, endpoints.clone());
+        let sealing_key = reports.arbiter.keys.summary.sealing_key;
+        reports.is_unverified = reports.is_unverified
+            && (peers.iter()).all(|peer| !peer.keys.fingerprints.contains(&sealing_key))
+            && { endpoints }.all(|summary| summary.sealing_key != sealing_key);
         let agreement = match reports.arbiter.conflict {
             // The fallback key needs a cluster secret that is still in use. An inside endpoint's lease
             // proves that only if this gateway has no `standby_secret`.
@@ -334,7 +419,7 @@ impl Controller {
                     && self.policy.settings.keys.standby_secret.is_none(),
             },
             None => KeyAgreement::Shared {
-                sealing_key_id: reports.get_sealing_key_id(),
+                sealing_key_id: reports.get_announced_summary().sealing_key.key_id,
                 foreign_key_ids: (reports.received.values())
                     .flat_map(|received| {
                         received.iter_foreign_key_ids(

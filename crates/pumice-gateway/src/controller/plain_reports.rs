@@ -18,14 +18,15 @@ const MAX_BOUNDS_LENGTH: usize = 85 * 12;
 
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
+        let is_partitioned = self.is_partitioned(now);
         if let Some(census) = &mut self.census {
             let members = iter_members(&self.registry);
             self.plain_snapshot = Arc::new(PlainSnapshot {
                 holders: census.build_index(
                     now,
                     self.config.heartbeat_period,
-                    self.visibility.is_isolated,
-                    self.visibility.has_unheard_gateway,
+                    is_partitioned,
+                    self.visibility.all_heard_at,
                     members,
                 ),
                 conflicts: self.egress_conflicts.clone(),

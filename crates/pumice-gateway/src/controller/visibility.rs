@@ -23,8 +23,8 @@ const COUNT_HISTORY_LENGTH: usize = LEASE_CHECKS_PER_PERIOD as usize + 2;
 pub(super) struct Visibility {
     /// For each lapsed endpoint, the time after which no peer's report counts it if it is dead. Sorted.
     lapse_deadlines: Vec<Instant>,
-    /// The latest first.
-    leased_counts: [u32; COUNT_HISTORY_LENGTH],
+    /// The endpoints in lease, and those that have not departed. The latest pass comes first.
+    endpoint_counts: [(u32, u32); COUNT_HISTORY_LENGTH],
     /// Until then, a gateway that has heard nothing may be the first of its cluster to start.
     start_grace_end: Instant,
     /// The issue of the newest nonce that a heartbeat has echoed, and that heartbeat's arrival.
@@ -32,7 +32,9 @@ pub(super) struct Visibility {
     /// Whether the gateway must not take flows, because it has lost the inside network.
     pub is_isolated: bool,
     /// Whether an endpoint in lease has answers from more gateways than this one hears.
-    pub has_unheard_gateway: bool,
+    has_unheard_gateway: bool,
+    /// The latest pass at which that was not so.
+    pub all_heard_at: Instant,
     /// Whether another gateway may have an endpoint in lease that this one lacks.
     pub has_partial_directory: bool,
     /// The backends that are overdue by the next pass, until peers' counts can show whether they run.
@@ -40,11 +42,20 @@ pub(super) struct Visibility {
 }
 
 impl Visibility {
-    pub fn new(start_grace_end: Instant) -> Self {
+    pub fn new(now: Instant, start_grace_end: Instant) -> Self {
         Self {
             start_grace_end,
+            all_heard_at: now,
             ..Self::default()
         }
+    }
+
+    /// Whether a peer's counts of endpoints in lease, and of those that have not departed, exceed every
+    /// recent one of this gateway.
+    pub fn is_outnumbered(&self, leased_count: u32, known_count: u32) -> bool {
+        let counts = self.endpoint_counts.iter();
+        counts.clone().all(|counts| counts.0 < leased_count)
+            || counts.clone().all(|counts| counts.1 < known_count)
     }
 
     /// Records an echo of the nonce of `issued_at`. One that is too late for a lease still shows that the
@@ -96,11 +107,14 @@ impl Controller {
             }
         }
         visibility.lapse_deadlines.sort_unstable();
-        visibility.leased_counts.rotate_right(1);
-        visibility.leased_counts[0] = self.leased_count;
+        visibility.endpoint_counts.rotate_right(1);
+        visibility.endpoint_counts[0] = (self.leased_count, self.leased_count + self.lapsed_count);
         let contact_timeout = self.config.heartbeat_period * CONTACT_PERIOD_COUNT;
         visibility.has_unheard_gateway =
             usize::from(answering_count) > 1 + self.peers.count_heard(now, contact_timeout);
+        if !visibility.has_unheard_gateway {
+            visibility.all_heard_at = now;
+        }
         self.is_snapshot_stale |= late_backends != visibility.late_backends;
         visibility.late_backends = late_backends;
         self.compare_with_peers(now);
@@ -109,10 +123,10 @@ impl Controller {
     /// Call it after a peer's report too, and then [`Self::update_state`].
     pub(super) fn compare_with_peers(&mut self, now: Instant) {
         let visibility = &self.visibility;
-        let recent_count = visibility.leased_counts.into_iter().max().unwrap_or(0);
         let has_partial_directory = visibility.has_unheard_gateway
             || self.peers.iter_reports().any(|report| {
-                report.gateway.state == GatewayState::Ready && report.leased_count > recent_count
+                report.gateway.state == GatewayState::Ready
+                    && visibility.is_outnumbered(report.leased_count, 0)
             });
         self.is_snapshot_stale |= has_partial_directory != visibility.has_partial_directory;
         self.visibility.has_partial_directory = has_partial_directory;
@@ -122,6 +136,14 @@ impl Controller {
             // publishes `first_lease_end`.
             self.first_lease_end = now + self.get_lease_duration();
         }
+    }
+
+    /// Whether other gateways may get endpoints, and then die, without this one learning of either.
+    /// Endpoints count a dead gateway for less than a lease, so one that they count for longer runs.
+    pub(super) fn is_partitioned(&self, now: Instant) -> bool {
+        self.visibility.is_isolated
+            || self.visibility.has_unheard_gateway
+                && now - self.visibility.all_heard_at > self.get_lease_duration()
     }
 
     /// Whether a peer has twice as many endpoints, and reported that after it would have lost the dead ones.

@@ -63,8 +63,6 @@ pub(crate) struct Census {
     updated_at: Instant,
     /// A gateway that is out of contact is taken to forward no SYN-ACK after this time.
     contact_complete_at: Instant,
-    /// The latest time at which this gateway heard every gateway that its endpoints do.
-    all_heard_at: Instant,
     /// A hash of the possible holders and of which of them are in lease, in any order.
     digest: u64,
     /// By a random identifier of each process, so that a restart does not end a disagreement.
@@ -78,7 +76,6 @@ impl Census {
             warm_at: now + holder_timeout,
             updated_at: now,
             contact_complete_at: now + holder_timeout,
-            all_heard_at: now,
             digest: 0,
             peers: BTreeMap::new(),
         }
@@ -188,25 +185,18 @@ impl Census {
     }
 
     /// Builds the index. Call it several times a `period`. `is_isolated` says that this gateway
-    /// has lost most of its endpoints, so that their silence says nothing about them.
-    /// `has_unheard_gateway` says that an endpoint hears a gateway that this one does not, which may
-    /// have further endpoints.
+    /// has lost most of its endpoints or a running peer, so that silence says nothing. At `all_heard_at`
+    /// it last heard every gateway that its endpoints do.
     pub fn build_index<'a>(
         &mut self,
         now: Instant,
         period: Duration,
         is_isolated: bool,
-        has_unheard_gateway: bool,
+        all_heard_at: Instant,
         members: impl Iterator<Item = CensusMember<'a>>,
     ) -> HolderIndex {
         let contact_timeout = period * CONTACT_PERIOD_COUNT;
         let was_paused = now - std::mem::replace(&mut self.updated_at, now) > contact_timeout;
-        if !has_unheard_gateway {
-            self.all_heard_at = now;
-        }
-        // Endpoints count a dead gateway for less than `contact_timeout`. One that they count for longer
-        // runs, and may die without ever reporting its endpoints.
-        let is_isolated = is_isolated || now - self.all_heard_at > contact_timeout;
         if was_paused || is_isolated {
             self.warm_at = now + self.holder_timeout;
         }
@@ -230,7 +220,7 @@ impl Census {
             .peers
             .values()
             .map(|peer| peer.agreed_at)
-            .fold(self.all_heard_at, Instant::min);
+            .fold(all_heard_at, Instant::min);
         for member in members.filter(|member| self.is_possible_holder(now, member)) {
             for draws in member.accepted_draws {
                 draws.rotate_generations(now, period, member.reported_at);

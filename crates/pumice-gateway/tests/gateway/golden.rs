@@ -129,6 +129,7 @@ fn every_frame_type_has_its_bytes() {
             .collect(),
         }),
         encode_body(HeartbeatAck {
+            is_order_unknown: Default::default(),
             verdict: Verdict::RaiseCounter,
             nonce: lease_nonce,
             echoed_uptime_millis: 2,
@@ -168,6 +169,7 @@ fn every_frame_type_has_its_bytes() {
             old_credential_ids: [endpoint_id].into_iter().collect(),
             leased_count: 7,
             min_silence_millis: 8,
+            coverage_start_millis: Default::default(),
         }),
     ];
     let address_counter = AddressCounter(3);

@@ -184,3 +184,34 @@ fn revoking_the_group_revokes_every_host() {
         .err();
     assert_eq!(error, Some(EnrollmentError::Revoked));
 }
+
+/// Sends on a flow of a group's host at a gateway that has started with the group revoked. The host's
+/// next heartbeat reaches it only if `is_host_heard`.
+fn assert_reset_after_revocation_by_restart(is_host_heard: bool) {
+    let (mut gateway, device) = (Gateway::new(10, |_| {}), Peer::create_device());
+    let mut host = enroll_host(&mut gateway, &create_group(), [10, 1, 0, 5])
+        .unwrap()
+        .unwrap();
+    gateway.register(&mut host);
+    let flow = gateway.open_flow(&device, 1, SERVICE, &host);
+    let mut gateway = Gateway::new(10, |_| {});
+    gateway.replace_settings(|settings| settings.revoked_endpoints = [GROUP_ID].into());
+    if is_host_heard {
+        assert_eq!(gateway.send_heartbeat(&mut host).verdict, Verdict::Revoked);
+    }
+    gateway.send_packet(&device, &flow.request[0]);
+    gateway.send_backup(&device, &flow.backup);
+    let reset_count = gateway.get_event(pumice_gateway::Event::PeerDeparted);
+    assert_eq!(reset_count, 1, "the flow of a revoked host was not reset");
+}
+
+#[test]
+fn restarted_gateway_resets_the_flows_of_a_revoked_groups_host_that_it_hears() {
+    assert_reset_after_revocation_by_restart(true);
+}
+
+#[test]
+#[should_panic(expected = "the flow of a revoked host was not reset")]
+fn known_issue_restarted_gateway_resets_the_flows_of_a_revoked_groups_host_that_has_exited() {
+    assert_reset_after_revocation_by_restart(false);
+}

@@ -172,7 +172,7 @@ impl TestCluster {
         let mut config = self.gateway_config.clone();
         config.data_address = data_address;
         config.control_address = SocketAddr::new(data_address.ip(), data_address.port() + 1);
-        config.expects_peers = self.iter_gateways().next().is_some();
+        config.expects_peers |= self.iter_gateways().next().is_some();
         let clock = self.draw_clock();
         let mut gateway = Gateway::new(config, self.settings.clone(), self.random.random(), clock)
             .expect("the settings are valid");

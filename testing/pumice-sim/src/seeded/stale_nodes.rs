@@ -167,7 +167,8 @@ impl Run<'_> {
             })
     }
 
-    /// A file is wrong only in comparison, so a gateway gets one only if it has a witness.
+    /// An outside endpoint joins the cluster of its first ready seed, so a gateway gets another cluster's
+    /// file only if it has a witness.
     pub fn set_key_file(&mut self, index: u32, file: Option<WrongKeyFile>) {
         // A gateway that no peer has told of the mismatch takes another secret only at a restart.
         let needs_restart = self.has_other_secret(index)
@@ -175,7 +176,7 @@ impl Run<'_> {
                 other == index && !gateway.controller.has_wrong_key_file()
             });
         self.wrong_key_file = file
-            .filter(|_| self.has_witness())
+            .filter(|&file| file != WrongKeyFile::OtherCluster || self.has_witness())
             .map(|file| (index, file));
         self.wrong_key_file_count += u64::from(self.wrong_key_file.is_some());
         let (target, now) = (Target::new(Role::Gateway, index), self.cluster.now());

@@ -32,6 +32,12 @@ impl Run<'_> {
     pub fn supersede_hosts(&mut self, target: Target) {
         for id in self.iter_processes(target) {
             self.finish_host(id, Outcome::Died);
+            // The old process recognizes its successor by the wall clocks, once it has a rank.
+            if self.has_rank(target, id)
+                && self.script.tuning.stale_node != Some(StaleNode::SuspendedVm)
+            {
+                self.unhidden_processes.push(id);
+            }
             let instance = self.instances.entry(target).or_default();
             instance.superseded_processes.push(id);
             if self.generator.draw_flag(0.5) {
@@ -108,9 +114,13 @@ impl Run<'_> {
         }
     }
 
-    /// Applies the assumption that `gateway` hears an old process or a clone only after the current one.
+    /// Applies the assumption that `gateway` hears a clone, or an old process that cannot recognize its
+    /// successor, only after the current one.
     pub fn set_superseded_addresses(&mut self, gateway: ProcessId) {
         let addresses = self.iter_superseded_hosts().filter_map(|(target, id)| {
+            if self.unhidden_processes.contains(&id) {
+                return None;
+            }
             let current = self
                 .cluster
                 .get_endpoint(self.iter_processes(target).next()?)?;

@@ -1,5 +1,5 @@
-//! A gateway hears the old process of an identity without its successor. That is outside the
-//! assumptions of P1, so flows may be reset, but none may be delivered to the wrong process.
+//! A gateway hears the old process of an identity without its successor. The successor's flows wait,
+//! unless the wall clocks hide the order of the two. None may be delivered to the wrong process.
 
 use pumice_agent::{AgentState, FlowError};
 use pumice_gateway::EndpointState;
@@ -7,7 +7,8 @@ use pumice_sim::{Connection, Datagram, End, ProcessId, RuleId, SECOND, SERVICE, 
 use pumice_wire::InnerAddress;
 
 use crate::fixtures::{
-    EVERY_TIMEOUT, count_cached_flows, count_flows, exchange_all, get_public_address, open_flows,
+    EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, exchange_all,
+    get_public_address, open_flows,
 };
 
 const FLOW_COUNT: usize = 3;
@@ -40,7 +41,8 @@ fn remove_rules(cluster: &mut TestCluster, rules: &[RuleId]) {
 
 impl SplitIdentity {
     /// With `is_restarted`, the old process's gateway starts empty after the successor has its flows.
-    fn new(is_restarted: bool) -> Self {
+    /// The successor's wall clock is `clock_lead_millis` ahead of the old process's.
+    fn new(is_restarted: bool, clock_lead_millis: u64) -> Self {
         let mut cluster = TestCluster::new();
         // Both processes must use the same ports, and each has one to spare.
         cluster.settings.public_ports = 2000..=2000 + FLOW_COUNT as u16;
@@ -52,6 +54,7 @@ impl SplitIdentity {
         let device_cuts = cut_pairs(&mut cluster, &device_pairs);
         let old_flows = open_flows(&mut cluster, old_device, SERVICE, FLOW_COUNT);
 
+        cluster.wall_clock_millis += clock_lead_millis;
         let successor = cluster.add_backend(1);
         let backend_pairs = [(old_process, new_gateway), (successor, old_gateway)];
         let backend_cuts = cut_pairs(&mut cluster, &backend_pairs);
@@ -183,7 +186,7 @@ fn is_reset(error: &Option<FlowError>) -> bool {
 #[test]
 fn both_processes_serve_their_own_flows_until_the_old_one_is_fenced() {
     for is_restarted in [false, true] {
-        let mut split = SplitIdentity::new(is_restarted);
+        let mut split = SplitIdentity::new(is_restarted, 0);
         // Two acceptors serve one inner address, so P3's assumption does not hold either.
         let old_addresses = split.list_public_addresses(&split.old_flows);
         let new_addresses = split.list_public_addresses(&split.new_flows);
@@ -195,9 +198,75 @@ fn both_processes_serve_their_own_flows_until_the_old_one_is_fenced() {
 }
 
 #[test]
+fn successors_flows_wait_at_a_gateway_that_hears_only_the_old_process() {
+    for is_restarted in [false, true] {
+        let mut split = SplitIdentity::new(is_restarted, 0);
+        let (cluster, new_flows) = (&mut split.cluster, split.new_flows.clone());
+        let new_gateway = cluster.find_gateway(new_flows[0].opener).unwrap();
+        remove_rules(cluster, &split.device_cuts);
+        let cuts = cut_pairs(cluster, &[(split.new_device, new_gateway)]);
+        for flow in &new_flows {
+            cluster.send(flow.opener, b"request");
+        }
+        cluster.run_for(60 * SECOND);
+        assert_no_reset(cluster);
+        remove_rules(cluster, &cuts);
+        for flow in &new_flows {
+            cluster.wait_until(|cluster| {
+                cluster
+                    .get_flow(flow.acceptor)
+                    .received
+                    .ends_with(b"request")
+            });
+        }
+        split.assert_convergence();
+    }
+}
+
+#[test]
+fn old_process_that_resumes_at_a_cold_gateway_resets_no_flow_of_its_successor() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let (old_process, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(old_process, true);
+    let successor = cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    let flow = cluster.connect(device, SERVICE);
+    let cut = cluster.cut_link(successor, gateway);
+    cluster.restart_gateway(gateway);
+    cluster.set_paused(old_process, false);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(30 * SECOND);
+    assert_no_reset(&cluster);
+    cluster.network.remove_rule(cut);
+    cluster.wait_until(|cluster| cluster.get_flow(flow.acceptor).received == b"request");
+}
+
+#[test]
+fn old_process_regains_its_identity_once_its_dead_successors_flows_have_timed_out() {
+    let mut cluster = TestCluster::new();
+    cluster.add_gateways::<1>();
+    let (old_process, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(old_process, true);
+    let successor = cluster.add_backend(1);
+    cluster.run_for(5 * SECOND);
+    cluster.kill(successor);
+    cluster.run_for(5 * SECOND);
+    cluster.set_paused(old_process, false);
+    cluster.run_for(125 * SECOND);
+    assert_eq!(
+        cluster.connect(device, SERVICE).acceptor.process,
+        old_process
+    );
+}
+
+/// The old process takes a counter from the future for that of a predecessor, and raises its own.
+#[test]
 fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_old_process() {
     for is_restarted in [false, true] {
-        let mut split = SplitIdentity::new(is_restarted);
+        let mut split = SplitIdentity::new(is_restarted, 86_400_000);
         let (cluster, new_flows) = (&mut split.cluster, split.new_flows.clone());
         let new_gateway = cluster.find_gateway(new_flows[0].opener).unwrap();
         remove_rules(cluster, &split.device_cuts);

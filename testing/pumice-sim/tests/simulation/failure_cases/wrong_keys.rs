@@ -1,6 +1,10 @@
 //! A gateway that returns with an old or wrong key file stays out, and costs no flow.
 
-use pumice_gateway::{ClusterKeys, KeyConflict, Secret, StandbySecret, UnreadyCause};
+use std::time::Duration;
+
+use pumice_gateway::{
+    ClusterKeys, EndpointCoverage, KeyConflict, KeyInUse, Secret, StandbySecret, UnreadyCause,
+};
 use pumice_sim::{End, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::{Backup, Frame, GatewayState, KeyId};
 
@@ -20,6 +24,12 @@ fn reload_gateway(cluster: &mut TestCluster, gateway: ProcessId) {
     cluster.update_gateway(gateway, |gateway, now| {
         gateway.controller.replace_settings(now, settings).unwrap()
     });
+}
+
+/// Whether `gateway` may reload the cluster's current keys.
+fn check_keys_in_use(cluster: &TestCluster, gateway: ProcessId) -> Result<(), KeyInUse> {
+    let controller = &cluster.get_gateway(gateway).unwrap().controller;
+    controller.check_keys_in_use(cluster.read_clock(gateway), &cluster.settings.keys)
 }
 
 fn get_backup_key_id(cluster: &mut TestCluster, end: End) -> KeyId {
@@ -181,6 +191,93 @@ fn no_flow_opens_under_a_retired_key_while_every_peer_is_down() {
         exchange_all(&mut cluster, &[flow]);
         cluster.run_for(5 * SECOND);
         assert_eq!(get_backup_key_id(&mut cluster, flow.acceptor), KeyId(2));
+    }
+}
+
+#[test]
+fn gateway_that_returns_between_the_reloads_of_a_retirement_seals_with_the_new_key() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10, 20], 2);
+    let [first, second] = cluster.add_gateways();
+    let router = Router::install(&mut cluster, first);
+    let device = open_inbound_flow(&mut cluster).opener.process;
+    set_keys(&mut cluster, &[20], 2);
+    reload_gateway(&mut cluster, first);
+    set_keys(&mut cluster, &[10, 20], 1);
+    let [stale] = cluster.add_gateways();
+    cluster.wait_until_ready();
+    router.route_all(cluster.get_address(stale));
+    let flows = open_flows(&mut cluster, device, SERVICE, FLOW_COUNT);
+    assert_eq!(get_backup_key_id(&mut cluster, flows[0].acceptor), KeyId(2));
+    set_keys(&mut cluster, &[20], 2);
+    for gateway in [second, stale] {
+        assert_eq!(check_keys_in_use(&cluster, gateway), Ok(()));
+        reload_gateway(&mut cluster, gateway);
+    }
+    router.route_all(cluster.get_address(first));
+    exchange_all(&mut cluster, &flows);
+}
+
+#[test]
+fn reload_keeps_a_key_with_which_a_peer_has_just_sealed() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10, 20], 2);
+    let [gateway] = cluster.add_gateways();
+    set_keys(&mut cluster, &[10, 20], 1);
+    let [stale] = cluster.add_gateways();
+    cluster.wait_until_ready();
+    set_keys(&mut cluster, &[20], 2);
+    cluster.restart_gateway(stale);
+    cluster.run_for(SECOND);
+    assert!(check_keys_in_use(&cluster, gateway).is_err());
+    cluster.run_for(3 * SECOND);
+    assert_eq!(check_keys_in_use(&cluster, gateway), Ok(()));
+}
+
+#[test]
+fn flows_of_a_gateway_that_starts_first_with_a_wrong_key_outlive_it() {
+    for (wrong_key, wrong_key_id) in [(10, 1), (21, 2)] {
+        let mut cluster = TestCluster::new();
+        cluster.gateway_config.expects_peers = true;
+        set_keys(&mut cluster, &[wrong_key], wrong_key_id);
+        let [wrong] = cluster.add_gateways();
+        let device = open_inbound_flow(&mut cluster).opener.process;
+        let flows = open_flows(&mut cluster, device, SERVICE, FLOW_COUNT);
+        cluster.run_for(EVERY_TIMEOUT);
+        set_keys(&mut cluster, &[20], 2);
+        let gateways = cluster.add_gateways::<2>();
+        cluster.run_for(10 * SECOND);
+        cluster.kill(wrong);
+        assert_eq!(gateways.map(|id| get_cause(&cluster, id)), [None; 2]);
+        exchange_all(&mut cluster, &flows);
+        assert_eq!(get_backup_key_id(&mut cluster, flows[0].acceptor), KeyId(2));
+    }
+}
+
+#[test]
+fn uptime_permits_no_retirement_after_the_death_of_a_peer_that_knew_more_endpoints() {
+    for is_backend_hidden in [false, true] {
+        let mut cluster = TestCluster::new();
+        let [survivor, peer] = cluster.add_gateways();
+        cluster.add_client(2);
+        cluster.run_for(60 * SECOND);
+        let backend = cluster.add_backend(1);
+        if is_backend_hidden {
+            cluster.cut_link(backend, survivor);
+        }
+        cluster.run_for(5 * SECOND);
+        cluster.kill(peer);
+        cluster.update_membership();
+        let key = cluster.settings.keys.iter_fingerprints().next().unwrap();
+        let coverage = EndpointCoverage::MaxSilence(Duration::from_secs(40));
+        for (duration, is_blocked) in [(5, is_backend_hidden), (30, is_backend_hidden), (10, false)]
+        {
+            cluster.run_for(duration * SECOND);
+            let controller = &cluster.get_gateway(survivor).unwrap().controller;
+            let reports = controller.get_key_reports(cluster.read_clock(survivor));
+            let blockers = reports.find_retirement_blockers(key, 1, coverage);
+            assert_eq!(!blockers.is_empty(), is_blocked, "{blockers:?}");
+        }
     }
 }
 

@@ -1,0 +1,25 @@
+# An old process raised its counter above its successor's
+
+**Found by** the simulator, whose generator was then restricted, and repeated on real processes by an independent model tester. A backend was replaced while its old process was paused.
+The only gateway restarted and heard only the old process for 2 s, and the successor's flow was reset.
+
+**Root cause.** The gateway saw a record with a higher counter and told the old process to raise its own. After that, its denials counted against the successor's records.
+The gateway cannot tell that process from a successor whose clock was set back, which must raise its counter for its predecessor's flows to be reset.
+
+**Fix.** The process can often tell. A counter is the wall-clock time of a start, so a successor's lies in the old process's own lifetime, at or after a time when some gateway was silent or fenced it.
+A process with a rank does not raise its counter above such a value for `user_timeout`. Waiting only after a pause of its own would not cover partitions.
+
+**Failed attempts.**
+
+| rule | failure |
+|---|---|
+| Defer to any counter from the process's lifetime | In seed 42733099 a successor's clock was set back by 5 s, and a flow of its predecessor was reset 12.6 s late. Hence the absence. |
+| Defer on every *raise counter* | A successor deferred to an old process that had raised its counter, although the gateway knew their order. The answer now has `is_order_unknown`. |
+
+**Cost.** If the successor has died, the old process regains the identity only after `user_timeout`. An old gateway never sets the flag, and an old endpoint ignores it.
+
+**What remains.** These two executions give the gateway and the process the same inputs. In the first, process A is replaced by B, whose wall clock is a day ahead, and a cold gateway hears only A.
+In the second, B ran first and has died, and A started with a clock that is a day behind. A's denial must reset B's flows in the second, and must not in the first. The same holds for a VM whose clocks stopped,
+and for a process that was replaced within its first lease. The simulator still hides the old process in those cases, and no longer in any other.
+
+Tests: the module `superseded_process`.
