@@ -65,7 +65,9 @@ impl Network {
     fn start() -> Self {
         let router = Namespace::create("router");
         router.enable_forwarding();
-        router.set_sysctl("net/ipv4/fib_multipath_hash_policy", "1");
+        // Policy 1 would reuse the sending socket's hash, which a real router never sees.
+        router.set_sysctl("net/ipv4/fib_multipath_hash_fields", "0x37");
+        router.set_sysctl("net/ipv4/fib_multipath_hash_policy", "3");
         let anycast = format!("{ANYCAST_IP}:7400").parse().ok();
         let mut fixture = Fixture::start_with(0, |config| {
             (config.anycast, config.workers) = (anycast, 2);
@@ -279,7 +281,7 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
             socket,
         )
     };
-    let _router_bird = start_bird(&network.router, "router.conf", &get_subnet(0));
+    let (_router_bird, router_socket) = start_bird(&network.router, "router.conf", &get_subnet(0));
     let mut processes = Vec::from_iter(network.gateways.iter().enumerate().map(|(index, host)| {
         let (bird, bird_socket) = start_bird(host, "gateway.conf", &get_subnet(index));
         let admin_socket = network
@@ -302,6 +304,25 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     network.check_flows();
 
     network.restart_gateway(0);
+    network.wait_for_next_hops(&[0, 1, 2]);
+    network.check_flows();
+
+    // The router's hold timer expires, as after a link failure. By default it then refuses the
+    // session for a minute.
+    processes[0].1.send_signal(Signal::STOP);
+    network.wait_for_next_hops(&[1, 2]);
+    let protocols = (network.router).run(&format!(
+        "birdc -s {} show protocols all",
+        router_socket.display()
+    ));
+    for line in protocols
+        .lines()
+        .filter(|line| line.contains("Error wait:"))
+    {
+        let wait_seconds: f64 = line.rsplit('/').next().unwrap().parse().unwrap();
+        assert!(wait_seconds <= 10.0, "{line}");
+    }
+    processes[0].1.send_signal(Signal::CONT);
     network.wait_for_next_hops(&[0, 1, 2]);
     network.check_flows();
 
