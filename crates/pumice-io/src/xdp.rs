@@ -156,6 +156,7 @@ pub fn attach_program(options: &XdpOptions<'_>) -> io::Result<(XdpProgram, XdpMa
         worker_count,
         reports_fins: options.reports_fins.into(),
         has_rings: options.has_rings.into(),
+        is_generic: options.is_generic.into(),
         session_check_key: options.session_check_key,
     });
     let report_slot_count = worker_count * FIN_REPORT_SLOT_COUNT;

@@ -142,6 +142,8 @@ pub struct Parameters {
     pub reports_fins: u32,
     /// 1 if the program copies datagrams to the workers' rings, and 0 if they take the sockets.
     pub has_rings: u32,
+    /// 1 if the program runs in the kernel's stack, where a frame may be a batch of datagrams.
+    pub is_generic: u32,
     /// The key of the check bits of session ids.
     pub session_check_key: MacKey,
 }

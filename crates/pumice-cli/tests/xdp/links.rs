@@ -116,3 +116,75 @@ fn vlan_tags_stay_in_the_frame_and_tagged_frames_are_not_forwarded() {
     let (_, packet) = fixture.receive(End::Backend, select_packet);
     assert!(packet.ends_with(b"no tag"));
 }
+
+/// The router's entry is permanent. The kernel would otherwise collect it, and so end the program's use of it.
+fn start_with_static_router() -> Option<(Fixture, Namespace)> {
+    let (fixture, device) = start_with_remote_device(false)?;
+    (fixture.gateway_namespace).run("ip neighbour change 10.1.2.2 dev outside nud permanent");
+    Some((fixture, device))
+}
+
+/// Waits until 20 packets with `payload` in a row reach the device.
+fn wait_for_delivery(fixture: &Fixture, payload: &[u8]) {
+    let datagram = fixture.encode(End::Backend, TcpFlags::ACK, payload);
+    wait_until("20 packets in a row arrive", || {
+        fixture.renew_lease(0);
+        (0..20).all(|_| {
+            fixture.send(End::Backend, 0, &datagram);
+            (fixture.try_receive(End::Device, Duration::from_millis(200), select_packet))
+                .is_some_and(|(_, packet)| packet.ends_with(payload))
+        })
+    });
+}
+
+#[test]
+fn destination_with_a_discovered_path_mtu_follows_a_new_route() {
+    let Some((fixture, _device)) = start_with_static_router() else {
+        return;
+    };
+    fixture.endpoint_namespace.run("ip link set far mtu 1400");
+    assert_long_packets_arrive(&fixture);
+    (fixture.gateway_namespace).run("ip route add 10.1.5.0/24 via 10.1.1.2");
+    (fixture.endpoint_namespace).set_sysctl("net/ipv4/conf/outside/forwarding", "0");
+    wait_for_delivery(&fixture, b"new route");
+}
+
+/// The kernel then leaves the fragmentation to routers.
+#[test]
+fn packets_above_the_path_mtu_arrive_under_a_locked_mtu() {
+    let Some((fixture, _device)) = start_with_static_router() else {
+        return;
+    };
+    (fixture.gateway_namespace).run("ip route replace default via 10.1.2.2 mtu lock 1280");
+    fixture.endpoint_namespace.run("ip link set far mtu 1100");
+    wait_for_delivery(&fixture, &LONG_PAYLOAD[..1150]);
+}
+
+#[test]
+fn route_without_carrier_is_left_for_the_next_one() {
+    let Some((fixture, _device)) = start_with_static_router() else {
+        return;
+    };
+    let gateway = &fixture.gateway_namespace;
+    gateway.set_sysctl("net/ipv4/conf/outside/ignore_routes_with_linkdown", "1");
+    gateway.run("ip route add default via 10.1.1.2 metric 20");
+    fixture.endpoint_namespace.run("ip link set outside down");
+    wait_for_delivery(&fixture, b"second uplink");
+}
+
+#[test]
+fn stale_neighbour_is_verified_without_a_datagram_of_the_sockets() {
+    let Some(fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    let gateway = &fixture.gateway_namespace;
+    (fixture.endpoint_namespace).run("ip address add 10.1.2.9/24 dev outside");
+    gateway.set_sysctl("net/ipv4/neigh/outside/gc_stale_time", "3600");
+    gateway.set_sysctl("net/ipv4/neigh/outside/delay_first_probe_time", "0");
+    gateway.set_sysctl("net/ipv4/neigh/outside/ucast_solicit", "1");
+    gateway.run("ip neighbour add 10.1.2.9 dev outside lladdr 02:00:00:00:00:99 nud stale");
+    gateway.run("ip route add 10.1.7.0/24 via 10.1.2.9");
+    wait_until("the kernel has dropped the wrong address", || {
+        !(gateway.run("ip neighbour show 10.1.2.9")).contains("02:00:00:00:00:99")
+    });
+}

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use pumice_io::Signal;
+use pumice_io::{SendBatch, Signal, Transmit, UdpSocket};
 use pumice_testbed::scripted::{create_device_header, encode_open};
 use pumice_testbed::wait_until;
-use pumice_wire::TcpFlags;
+use pumice_wire::{Frame, TcpFlags};
 
 use crate::fixture::{End, Fixture, Options, select_packet};
 
@@ -141,4 +141,35 @@ fn syns_beyond_their_ring_are_dropped_and_counted() {
             == old_count + BURST_LENGTH
     });
     assert!((1..BURST_LENGTH / 2).contains(&fixture.get_metric("xdp.dropped_syns")));
+}
+
+/// A virtual link passes the batch on as one packet, and generic mode runs before its segmentation.
+#[test]
+fn every_datagram_of_a_batch_arrives_in_generic_mode() {
+    let options = Options {
+        is_generic: true,
+        ..Options::default()
+    };
+    let Some(fixture) = Fixture::start(options, |_| {}) else {
+        return;
+    };
+    let bind_socket = || UdpSocket::bind(([10, 1, 3, 1], 0).into(), Default::default());
+    let socket = fixture.endpoint_namespace.call(bind_socket).unwrap();
+    let opens = [6001, 6002, 6003].map(|port| {
+        let mut tuple = fixture.flow.tuples[0];
+        tuple.source.port = port;
+        encode_open(fixture.device_header, tuple, 1)
+    });
+    let transmits = opens.iter().map(|payload| Transmit {
+        destination: fixture.cluster.gateways()[0].config.listen,
+        payload,
+        is_coalescible: true,
+    });
+    fixture.renew_lease(0);
+    assert_eq!(SendBatch::new().send(&socket, transmits).sent_count, 3);
+    let mut syn_count = 0;
+    fixture.receive(End::Backend, |_, frame| {
+        syn_count += usize::from(matches!(frame, Frame::Syn { .. }));
+        (syn_count == opens.len()).then_some(())
+    });
 }

@@ -12,7 +12,7 @@ use foldhash::{HashMap, HashMapExt};
 use ipnet::IpNet;
 use pumice_xdp::{IPV6_WORD_COUNT, NextHop, PackedIp};
 
-use super::routing_table::RoutingTable;
+use super::routing_table::{Route, RoutingTable};
 use super::{Plain, convert_map};
 
 /// The most routes, and the most neighbours. A host with more forwards through its workers.
@@ -117,7 +117,7 @@ impl NextHopTable {
             (self.map.remove(&create_key(&prefix))).map_err(io::Error::other)?;
             self.entries.remove(&prefix);
         }
-        table.map(drop)
+        table?.verify_stale_neighbours()
     }
 }
 
@@ -135,31 +135,61 @@ fn resolve_next_hops(table: &RoutingTable) -> HashMap<IpNet, NextHop> {
             mtu: route_mtu.min(interface_mtu),
         })
     };
-    let mut routes: Vec<_> = table.routes.iter().rev().collect();
-    routes.sort_by_key(|route| Reverse(route.priority));
-    // The last of equal keys stays: the lowest priority, and of those the kernel's first.
-    let best_routes: HashMap<_, _> = (routes.iter()).map(|route| (route.prefix, route)).collect();
+    let best_routes = select_routes(table);
+    let find_route = |ip: IpAddr| {
+        std::iter::successors(Some(IpNet::from(ip)), IpNet::supernet)
+            .find_map(|prefix| best_routes.get(&prefix))
+    };
+    let resolve_router = |route: &Route| {
+        (route.paths.iter()).find_map(|&(index, router)| resolve(index, router?, route.mtu))
+    };
     let mut entries = HashMap::new();
     for (prefix, route) in &best_routes {
-        let next_hop =
-            (route.paths.iter()).find_map(|&(index, router)| resolve(index, router?, route.mtu));
-        entries.insert(*prefix, next_hop.unwrap_or_default());
+        entries.insert(*prefix, route.and_then(resolve_router).unwrap_or_default());
     }
     for &(interface_index, ip) in table.neighbours.keys() {
-        let route = std::iter::successors(Some(IpNet::from(ip)), IpNet::supernet)
-            .find_map(|prefix| best_routes.get(&prefix));
-        if let Some(route) = route.filter(|route| route.paths.contains(&(interface_index, None))) {
+        if let Some(Some(route)) = find_route(ip)
+            && route.paths.contains(&(interface_index, None))
+        {
             entries.extend(
                 resolve(interface_index, ip, route.mtu).map(|next_hop| (ip.into(), next_hop)),
             );
         }
     }
+    // An exception only lowers an MTU. One with another path is a redirect, or belongs to a route that a
+    // better one now hides.
+    for exception in table.routes.iter().filter(|route| route.priority.is_none()) {
+        let ip = exception.prefix.addr();
+        let is_on_route = find_route(ip).copied().flatten().is_some_and(|route| {
+            (exception.paths.first()).is_some_and(|path| route.paths.contains(path))
+        });
+        let next_hop = std::iter::successors(Some(IpNet::from(ip)), IpNet::supernet)
+            .find_map(|prefix| entries.get(&prefix))
+            .filter(|_| is_on_route)
+            .map(|next_hop| NextHop {
+                mtu: next_hop.mtu.min(exception.mtu),
+                ..*next_hop
+            });
+        entries.insert(ip.into(), next_hop.unwrap_or_default());
+    }
     entries
+}
+
+/// The ordinary route with the lowest priority for each prefix. It is `None` if several have that
+/// priority, since the kernel then chooses by their preference and their routers' reachability.
+fn select_routes(table: &RoutingTable) -> HashMap<IpNet, Option<&Route>> {
+    let mut routes = Vec::from_iter(table.routes.iter().filter(|route| route.priority.is_some()));
+    routes.sort_unstable_by_key(|route| (route.prefix, route.priority));
+    (routes.chunk_by(|left, right| left.prefix == right.prefix))
+        .map(|routes| {
+            let is_tied = (routes.get(1)).is_some_and(|next| next.priority == routes[0].priority);
+            (routes[0].prefix, (!is_tied).then_some(routes[0]))
+        })
+        .collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::routing_table::Route;
     use super::*;
 
     #[test]
@@ -193,7 +223,10 @@ mod tests {
                 ),
                 create_route("10.2.0.0/16", 0, &[(3, Some("10.1.0.1"))]),
                 create_route("10.3.0.0/16", 0, &[]),
+                create_route("10.4.0.0/16", 5, &[(2, Some("10.0.0.1"))]),
+                create_route("10.4.0.0/16", 5, &[(2, Some("10.0.0.2"))]),
             ],
+            stale_neighbours: Vec::new(),
         };
         let mut actual: Vec<_> = (resolve_next_hops(&table).iter())
             .map(|(prefix, next_hop)| format!("{prefix} {}", next_hop.mac_addresses[0] as u8))
@@ -207,6 +240,7 @@ mod tests {
             "10.0.0.2/32 2",
             "10.2.0.0/16 0",
             "10.3.0.0/16 0",
+            "10.4.0.0/16 0",
         ];
         assert_eq!(actual, expected);
 

@@ -9,10 +9,12 @@ use netlink_packet_core::{
     Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
 };
 use netlink_packet_route::link::{LinkAttribute, LinkMessage};
-use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
+use netlink_packet_route::neighbour::{
+    NeighbourAddress, NeighbourAttribute, NeighbourFlags, NeighbourMessage, NeighbourState,
+};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteMetric,
-    RouteNextHopAttribute, RouteNextHopFlags, RouteType,
+    RouteMetricLock, RouteNextHopAttribute, RouteNextHopFlags, RouteType,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
@@ -31,6 +33,8 @@ pub(super) struct RoutingTable {
     pub neighbours: HashMap<(u32, IpAddr), MacAddress>,
     /// The routes of the tables `local` and `main`, with the exceptions that ICMP has created.
     pub routes: Vec<Route>,
+    /// Those of `neighbours` that the kernel verifies only when it next sends to them.
+    pub stale_neighbours: Vec<(u32, IpAddr)>,
 }
 
 #[derive(Debug)]
@@ -41,7 +45,7 @@ pub(super) struct Route {
     /// The configured or discovered MTU, or `u32::MAX`.
     pub mtu: u32,
     /// Each is an interface index and a router, which an on-link route lacks. There is no path
-    /// if the route is not plain unicast.
+    /// if the route is not plain unicast, has lost its link, or has a locked MTU, which clears DF.
     pub paths: Vec<(u32, Option<IpAddr>)>,
 }
 
@@ -66,7 +70,13 @@ impl RoutingTable {
                     table.interfaces.extend(parse_link(&link, interface_names));
                 }
                 RouteNetlinkMessage::NewNeighbour(neighbour) => {
-                    table.neighbours.extend(parse_neighbour(&neighbour));
+                    let entry = parse_neighbour(&neighbour);
+                    // Another flag marks an entry that a daemon maintains, and a request would clear it.
+                    let header = &neighbour.header;
+                    let is_stale = header.state == NeighbourState::Stale
+                        && NeighbourFlags::Router.contains(header.flags);
+                    (table.stale_neighbours).extend(entry.filter(|_| is_stale).map(|(key, _)| key));
+                    table.neighbours.extend(entry);
                 }
                 RouteNetlinkMessage::NewRoute(route) => table.routes.extend(parse_route(&route)),
                 _ => {}
@@ -74,6 +84,38 @@ impl RoutingTable {
         }
         Ok(table)
     }
+
+    /// Makes the kernel verify the stale neighbours on the program's interfaces. It does not see the
+    /// frames that are sent to them.
+    pub fn verify_stale_neighbours(&self) -> io::Result<()> {
+        let socket = Socket::new(libc::NETLINK_ROUTE)?;
+        for &(interface_index, ip) in &self.stale_neighbours {
+            if !self.interfaces.contains_key(&interface_index) {
+                continue;
+            }
+            let (family, address) = match ip {
+                IpAddr::V4(ip) => (AddressFamily::Inet, NeighbourAddress::Inet(ip)),
+                IpAddr::V6(ip) => (AddressFamily::Inet6, NeighbourAddress::Inet6(ip)),
+            };
+            let mut request = NeighbourMessage::default();
+            (request.header.family, request.header.ifindex) = (family, interface_index);
+            request.header.flags = NeighbourFlags::Use;
+            request
+                .attributes
+                .push(NeighbourAttribute::Destination(address));
+            // The only expected error, for an entry that has gone meanwhile, needs no handling.
+            send_request(&socket, RouteNetlinkMessage::NewNeighbour(request), 0)?;
+        }
+        Ok(())
+    }
+}
+
+fn send_request(socket: &Socket, request: RouteNetlinkMessage, flags: u16) -> io::Result<()> {
+    let mut header = NetlinkHeader::default();
+    header.flags = NLM_F_REQUEST | flags;
+    let mut buffer = Vec::new();
+    (NetlinkMessage::new(header, request.into()).emit(&mut buffer)).map_err(io::Error::other)?;
+    socket.send(&buffer, 0).map(drop)
 }
 
 fn dump_table(
@@ -82,13 +124,8 @@ fn dump_table(
     max_count: usize,
     mut handle_message: impl FnMut(RouteNetlinkMessage),
 ) -> io::Result<()> {
-    let mut header = NetlinkHeader::default();
-    header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    let mut buffer = Vec::new();
-    (NetlinkMessage::new(header, request.into()).emit(&mut buffer)).map_err(io::Error::other)?;
-    socket.send(&buffer, 0)?;
-    buffer.resize(DUMP_BUFFER_BYTES, 0);
-    let mut unread = 0..0;
+    send_request(socket, request, NLM_F_DUMP)?;
+    let (mut buffer, mut unread) = (vec![0; DUMP_BUFFER_BYTES], 0..0);
     for _ in 0..=max_count {
         if unread.is_empty() {
             unread = 0..socket.recv(&mut buffer, 0)?.min(buffer.len());
@@ -144,16 +181,24 @@ fn parse_route(route: &RouteMessage) -> Option<Route> {
         AddressFamily::Inet6 => Ipv6Addr::UNSPECIFIED.into(),
         _ => return None,
     };
-    let mut is_plain =
-        header.kind == RouteType::Unicast && header.tos == 0 && header.source_prefix_length == 0;
+    let mut is_plain = header.kind == RouteType::Unicast
+        && header.tos == 0
+        && header.source_prefix_length == 0
+        && !header
+            .flags
+            .intersects(RouteFlags::Dead | RouteFlags::LinkDown);
     let (mut interface_index, mut router, mut priority, mut paths) = (None, None, 0, Vec::new());
     let mut mtu = u32::MAX;
     for attribute in &route.attributes {
         match attribute {
             RouteAttribute::Metrics(metrics) => {
                 for metric in metrics {
-                    if let RouteMetric::Mtu(value @ 1..) = metric {
-                        mtu = *value;
+                    match metric {
+                        RouteMetric::Mtu(value @ 1..) => mtu = *value,
+                        RouteMetric::Lock(locks) => {
+                            is_plain &= !locks.contains(RouteMetricLock::Mtu)
+                        }
+                        _ => {}
                     }
                 }
             }

@@ -334,7 +334,11 @@ fn find_leased_holder(segment: &Segment) -> Result<(EndpointEntry, u64), Outcome
 /// The frame from `offset` on, if that has `min_length` bytes. The verifier allows access only to those.
 #[inline(always)]
 #[allow(clippy::mut_from_ref, reason = "the context only points to the frame")]
-fn get_bytes(context: &XdpContext, offset: usize, min_length: usize) -> Option<&mut [u8]> {
+pub(super) fn get_bytes(
+    context: &XdpContext,
+    offset: usize,
+    min_length: usize,
+) -> Option<&mut [u8]> {
     // SAFETY: the context is valid. Volatile reads keep the optimizer from passing these pointers
     // between functions as 32-bit integers.
     let [start, end] = unsafe {

@@ -4,17 +4,34 @@ use aya_ebpf::btf_maps::{ArrayOfMaps, RingBuf};
 use aya_ebpf::macros::btf_map;
 use aya_ebpf::programs::XdpContext;
 use pumice_wire::codec::Field;
-use pumice_wire::{DatagramHeader, OPEN_FRAME_TYPE, is_heartbeat_datagram};
+use pumice_wire::{
+    DatagramFlags, DatagramHeader, OPEN_FRAME_TYPE, TRAILER_LENGTH, is_heartbeat_datagram,
+};
 
 use super::maps::{RingRecord, get_parameters, get_record_buffer, is_priority_token};
+use super::plain::get_bytes;
 use super::underlay::{Underlay, copy_frame_bytes};
 use super::{PACKET_OFFSET, get_worker_lane};
 use crate::headers::ETHERNET_HEADER_LENGTH;
-use crate::{Outcome, RingClass, RingHeader};
+use crate::{Headers, Outcome, RingClass, RingHeader};
 
 /// The loader creates the rings, each with its own size.
 #[btf_map]
 static RINGS: ArrayOfMaps<RingBuf<RingHeader, 65_536>, 1> = ArrayOfMaps::new();
+
+/// `Some` if the payload ends with its first frame and any trailer. Otherwise it may be a batch of
+/// datagrams that a virtual link has not segmented, and only a socket learns their length.
+#[inline(never)]
+pub(super) fn has_one_frame<const IS_IPV4: bool>(context: &XdpContext) -> Option<()> {
+    let mut datagram: &[u8] = get_bytes(context, Headers::<IS_IPV4>::LENGTH, PACKET_OFFSET)?;
+    let header = DatagramHeader::from_bytes(Field::read(&mut datagram).ok()?).ok()?;
+    let (_, body_length) = <(u8, u16)>::read(&mut datagram).ok()?;
+    let trailer_length = match header.flags.contains(DatagramFlags::AUTHENTICATED) {
+        true => TRAILER_LENGTH,
+        false => 0,
+    };
+    (usize::from(body_length) + trailer_length == datagram.len()).then_some(())
+}
 
 /// `None` if the datagram must take a socket.
 #[inline(never)]
