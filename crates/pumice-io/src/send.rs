@@ -3,7 +3,6 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 
 use pumice_wire::DatagramHeader;
 
@@ -317,10 +316,16 @@ unsafe fn send_messages(
     );
     // SAFETY: the caller guarantees the inner pointers, and the kernel writes only `msg_len`. It sends
     // no message after one that fails.
-    unsafe {
+    let send = |descriptor| unsafe {
         call_before_deadline((&raw mut (*pointer).msg_hdr.msg_iov).cast(), || {
-            check_result(libc::sendmmsg(socket.as_raw_fd(), pointer, count, 0))
+            check_result(libc::sendmmsg(descriptor, pointer, count, 0))
         })
+    };
+    match socket.call_with_sender(send) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && socket.replace_send_buffer() => {
+            socket.call_with_sender(send)
+        }
+        result => result,
     }
 }
 

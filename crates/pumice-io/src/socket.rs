@@ -51,6 +51,8 @@ pub struct UdpSocket {
     socket: Socket,
     local_address: SocketAddr,
     source_table: Option<Mutex<SourceTable>>,
+    /// Present in a group: the socket that sends in place of `socket`, once that one's buffer has filled.
+    spare_socket: Option<Mutex<Option<Socket>>>,
 }
 
 impl UdpSocket {
@@ -91,7 +93,47 @@ impl UdpSocket {
             socket,
             local_address: bound_address.unwrap_or(address),
             source_table: None,
+            spare_socket: None,
         })
+    }
+
+    /// Enables [`Self::replace_send_buffer`]. The socket's group has a program that selects none of the
+    /// sockets that join it later.
+    pub(crate) fn allow_spare_socket(&mut self) {
+        self.spare_socket = Some(Mutex::default());
+    }
+
+    /// Calls `send` with the descriptor through which this socket's datagrams leave.
+    #[inline]
+    pub(crate) fn call_with_sender<T>(&self, send: impl FnOnce(RawFd) -> T) -> T {
+        let spare = (self.spare_socket.as_ref())
+            .map(|spare| spare.lock().unwrap_or_else(PoisonError::into_inner));
+        let socket = spare.as_deref().and_then(Option::as_ref);
+        send(socket.unwrap_or(&self.socket).as_raw_fd())
+    }
+
+    /// Continues with an empty send buffer, on a new socket of the same address, and returns whether it
+    /// could. Datagrams for an unresolved neighbour occupy their buffer for seconds, and one such
+    /// neighbour can hold all that `net.core.wmem_max` allows by default.
+    #[cold]
+    pub(crate) fn replace_send_buffer(&self) -> bool {
+        let Some(spare) = &self.spare_socket else {
+            return false;
+        };
+        let result = self.socket.send_buffer_size().and_then(|doubled_bytes| {
+            let options = SocketOptions {
+                buffer_bytes: doubled_bytes / 2,
+                enable_gro: false,
+            };
+            Self::bind_with(self.local_address, options, |socket| {
+                socket.set_reuse_port(true)
+            })
+        });
+        let is_replaced = result.is_ok();
+        if let Ok(new) = result {
+            *spare.lock().unwrap_or_else(PoisonError::into_inner) = Some(new.socket);
+        }
+        is_replaced
     }
 
     /// The bound address, with the port that the kernel picked.

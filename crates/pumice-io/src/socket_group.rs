@@ -98,7 +98,7 @@ pub fn bind_socket_group(
             buffer_bytes,
             enable_gro,
         };
-        let member = UdpSocket::bind_with(address, options, |socket| {
+        let mut member = UdpSocket::bind_with(address, options, |socket| {
             socket.set_reuse_port(true)?;
             // A socket that has a program before `bind` cannot join an existing group, so this
             // order makes the first `bind` exclusive.
@@ -107,6 +107,7 @@ pub fn bind_socket_group(
             }
             Ok(())
         })?;
+        member.allow_spare_socket();
         address = member.local_address();
         io::Result::Ok(member)
     };

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod agreement;
+mod dead_neighbours;
 mod dissector;
 mod download;
 mod echo;
