@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use crate::config::{NodeConfig, convert_settings_error};
-use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes, update_plain_routes};
+use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes};
 
 /// The result of a successful reload, and the body of `POST /reload`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,8 +113,8 @@ async fn apply_files(node: &Node) -> Result<ReloadOutcome, ReloadError> {
         Ok::<_, ConfigError>(())
     };
     node.control.call(apply_config).await??;
-    if let Err(error) = update_plain_routes(&config) {
-        tracing::error!(%error, "cannot update the routes of the plain device");
+    if let Some(routes) = &node.plain_routes {
+        routes.set_config(Arc::clone(&config)).await?;
     }
     node.config.send_replace(config);
     Ok(outcome)

@@ -56,7 +56,7 @@ pub struct Site {
     pub gateways: BTreeMap<usize, Process>,
     pub peer: Namespace,
     pub router: Namespace,
-    gateway_hosts: Vec<Namespace>,
+    pub gateway_hosts: Vec<Namespace>,
     extra_config: String,
     directory: TempDir,
 }

@@ -145,6 +145,13 @@ impl Device {
         Ok(())
     }
 
+    /// Whether the device is up and has a route for each of `prefixes`.
+    pub fn has_transit_routes(&mut self, prefixes: &[IpNet]) -> io::Result<bool> {
+        let routes = std::collections::BTreeSet::from_iter(self.list_routes()?);
+        Ok(self.link.header.flags.contains(LinkFlags::Up)
+            && prefixes.iter().all(|prefix| routes.contains(prefix)))
+    }
+
     /// Deletes the device with its addresses, routes and policy rules.
     pub fn delete(mut self) -> io::Result<()> {
         let (table, routes) = (self.get_table(), self.list_routes()?);

@@ -53,6 +53,11 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
     };
     let state = node.control.call(read_state).await?;
     if state.0 == GatewayState::Ready {
+        if let Some(failure) = (node.plain_routes.as_ref()).and_then(|routes| routes.get_failure())
+        {
+            let text = format!("starting\nplain peers cannot be served: {failure}\n");
+            return Ok((StatusCode::SERVICE_UNAVAILABLE, text));
+        }
         match timeout(WORKER_TIMEOUT, node.call_workers(|_| ())).await {
             Ok(results) => drop(results?),
             Err(_) => {

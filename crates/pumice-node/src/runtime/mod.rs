@@ -5,6 +5,7 @@ mod event_log;
 mod event_loop;
 mod moderation;
 mod plain_device;
+mod plain_routes;
 mod socket_io;
 mod worker_loop;
 #[cfg_attr(not(feature = "xdp"), path = "xdp_absent.rs")]
@@ -23,7 +24,8 @@ use tokio::sync::watch;
 
 pub(crate) use control_loop::ControlLoop;
 pub(crate) use event_loop::{ExitSender, LoopHandle, RequestError};
-pub(crate) use plain_device::{list_plain_prefixes, update_plain_routes};
+pub(crate) use plain_device::list_plain_prefixes;
+use plain_routes::PlainRoutes;
 pub(crate) use socket_io::SocketCounters;
 pub(crate) use worker_loop::WorkerLoop;
 
@@ -58,6 +60,8 @@ pub(crate) struct Node {
     pub(crate) control: LoopHandle<ControlLoop>,
     pub(crate) workers: Vec<LoopHandle<WorkerLoop>>,
     pub(crate) flow_log_retention: Option<Retention>,
+    /// Present if the gateway serves plain peers.
+    pub(crate) plain_routes: Option<PlainRoutes>,
     pub(crate) config_path: PathBuf,
     pub(crate) start_time: Instant,
     /// The configuration in force.
@@ -120,6 +124,10 @@ impl Node {
         let mut anycast_sockets = anycast_sockets.into_iter().flatten();
         let mut plain_queues = plain_device::open_plain_queues(config)
             .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
+        let plain_routes = (config.plain.as_ref())
+            .map(|_| PlainRoutes::start(Arc::new(config.clone()), exit_sender))
+            .transpose()
+            .map_err(|error| ConfigError::for_key(config_path, "plain", error))?;
         let mut workers = Vec::new();
         for (index, (worker, data_sockets)) in worker_states
             .into_iter()
@@ -159,6 +167,7 @@ impl Node {
             control: LoopHandle::spawn("control".into(), control_loop, exit_sender)?,
             workers,
             flow_log_retention,
+            plain_routes,
             config_path: config_path.to_owned(),
             start_time: now,
             traffic: Mutex::default(),

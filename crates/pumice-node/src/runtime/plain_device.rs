@@ -62,7 +62,7 @@ pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>>
 }
 
 /// Routes the addresses of `config` to its device, and no others.
-pub(crate) fn update_plain_routes(config: &NodeConfig) -> io::Result<()> {
+pub(super) fn update_plain_routes(config: &NodeConfig) -> io::Result<()> {
     let (Some(plain), prefixes) = (&config.plain, list_plain_prefixes(config)?) else {
         return Ok(());
     };
@@ -73,20 +73,18 @@ pub(crate) fn update_plain_routes(config: &NodeConfig) -> io::Result<()> {
     )
 }
 
-/// Sets up the device of `config`, if it has one, and returns a queue for each worker.
+/// Creates the device of `config`, if it has one, and returns a queue for each worker.
 pub(super) fn open_plain_queues(config: &NodeConfig) -> io::Result<Vec<PlainQueue>> {
     let devices = config
         .plain
         .iter()
         .flat_map(|plain| std::iter::repeat_n(&plain.device, config.workers));
     let queues: io::Result<_> = devices.map(|device| PlainQueue::open(device)).collect();
-    let queues = queues.map_err(|error| {
+    queues.map_err(|error| {
         io::Error::other(format!(
             "cannot open the TUN device, which needs CAP_NET_ADMIN: {error}"
         ))
-    })?;
-    update_plain_routes(config)?;
-    Ok(queues)
+    })
 }
 
 /// The host's kernel sends router solicitations and MLD reports on every device. They come from no
