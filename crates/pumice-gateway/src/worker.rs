@@ -27,7 +27,7 @@ use std::net::SocketAddr;
 
 use hdrhistogram::Histogram;
 use pumice_memory::prefetch::visit_sessions;
-use pumice_wire::{DatagramFlags, Instant, Outbox, get_datagram_limit};
+use pumice_wire::{DEFAULT_PATH_MTU, DatagramFlags, Instant, Outbox, get_datagram_limit};
 
 pub use self::inspection::Prediction;
 use self::plain_forwarding::PlainState;
@@ -49,6 +49,9 @@ use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, S
 /// The most timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
 const MAX_TIMERS_PER_TURN: usize = 1024;
 const MAX_LATENCY_MICROS: u64 = 10_000_000;
+/// Routers deliver an ICMP error about the anycast address to any gateway (RFC 7690), so the sender of
+/// a datagram from that address cannot discover a path's MTU.
+const ANYCAST_PATH_MTU: u16 = DEFAULT_PATH_MTU;
 
 /// Forwards, opens and recovers flows. [`Controller::create_worker`](crate::Controller::create_worker) makes one.
 ///
@@ -143,7 +146,8 @@ impl Worker {
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
             ),
-            outbox: Outbox::new(get_datagram_limit(config.path_mtu)),
+            outbox: Outbox::new(get_datagram_limit(config.path_mtu))
+                .with_anycast_limit(get_datagram_limit(ANYCAST_PATH_MTU)),
             packet_buffer: Vec::new(),
             counters: Counters::default(),
             recovery_latency: Histogram::new_with_max(MAX_LATENCY_MICROS, 2)

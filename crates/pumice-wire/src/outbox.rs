@@ -99,6 +99,8 @@ impl OpenSlots {
 #[derive(Debug)]
 pub struct Outbox {
     datagram_limit: usize,
+    /// Replaces `datagram_limit` on a route with [`DatagramFlags::ANYCAST`].
+    anycast_limit: usize,
     buffer: Vec<u8>,
     used_length: usize,
     slots: Vec<Slot>,
@@ -111,11 +113,29 @@ impl Outbox {
     pub fn new(datagram_limit: usize) -> Self {
         Self {
             datagram_limit,
+            anycast_limit: datagram_limit,
             buffer: Vec::new(),
             used_length: 0,
             slots: Vec::new(),
             open_slots: OpenSlots::default(),
             last_slot_index: 0,
+        }
+    }
+
+    /// Bundles frames only up to `anycast_limit` bytes on the routes with [`DatagramFlags::ANYCAST`].
+    #[must_use]
+    pub fn with_anycast_limit(self, anycast_limit: usize) -> Self {
+        Self {
+            anycast_limit,
+            ..self
+        }
+    }
+
+    #[inline]
+    fn get_limit(&self, route: &Route<'_>) -> usize {
+        match route.header.flags.contains(DatagramFlags::ANYCAST) {
+            true => self.anycast_limit,
+            false => self.datagram_limit,
         }
     }
 
@@ -195,7 +215,7 @@ impl Outbox {
         let signer = route.signer.filter(|_| frame.requires_authentication());
         let body_length = frame.get_body_length();
         let length = 2 * FRAME_HEADER_LENGTH + body_length + packet_length;
-        if HEADER_LENGTH + length + signer.map_or(0, |_| TRAILER_LENGTH) > self.datagram_limit {
+        if HEADER_LENGTH + length + signer.map_or(0, |_| TRAILER_LENGTH) > self.get_limit(route) {
             self.push_frame(route, frame);
             return self.allocate_packet(route, packet_length);
         }
@@ -248,17 +268,17 @@ impl Outbox {
         if !route.is_bundled {
             return self.open_slot(route, length);
         }
-        let new_index = self.slots.len();
+        let (new_index, limit) = (self.slots.len(), self.get_limit(route));
         let newest_index = self
             .open_slots
             .get_or_insert((route.address, route.header), new_index);
         let slot = self.slots.get(*newest_index);
-        if slot.is_some_and(|slot| slot.accepts(signer, frame_length, self.datagram_limit)) {
+        if slot.is_some_and(|slot| slot.accepts(signer, frame_length, limit)) {
             return *newest_index;
         }
         *newest_index = new_index;
         // Full datagrams are then adjacent in the buffer, and the kernel copies a run in one piece.
-        self.open_slot(route, length.max(self.datagram_limit))
+        self.open_slot(route, length.max(limit))
     }
 
     fn open_slot(&mut self, route: &Route<'_>, capacity: usize) -> usize {

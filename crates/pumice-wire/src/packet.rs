@@ -282,6 +282,41 @@ impl<'a> PacketBuilder<'a> {
         packet
     }
 
+    /// Passes the segment to `emit`, in equal parts if it is longer than `max_length`, which exceeds the
+    /// length of its headers. It is not a SYN.
+    #[inline]
+    pub fn split_segment(&self, max_length: usize, mut emit: impl FnMut(&PacketBuilder<'_>)) {
+        if self.get_length() <= max_length {
+            return emit(self);
+        }
+        let (mut header, mut payload) = (self.header.clone(), self.payload);
+        let length = payload[0].len() + payload[1].len();
+        let max_payload_length = max_length - (self.get_length() - length);
+        let part_length = length.div_ceil(length.div_ceil(max_payload_length));
+        while payload[0].len() + payload[1].len() > max_payload_length {
+            let (head, tail);
+            (head, payload[0]) = payload[0].split_at(part_length.min(payload[0].len()));
+            (tail, payload[1]) = payload[1].split_at(part_length - head.len());
+            let part = SegmentHeader {
+                flags: header.flags - TcpFlags::FIN - TcpFlags::PSH,
+                ..header.clone()
+            };
+            emit(&PacketBuilder {
+                header: &part,
+                payload: [head, tail],
+                ..*self
+            });
+            header.sequence += part_length as u32;
+            header.urgent_pointer = header.urgent_pointer.saturating_sub(part_length as u16);
+            header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
+        }
+        emit(&PacketBuilder {
+            header: &header,
+            payload,
+            ..*self
+        });
+    }
+
     #[inline]
     fn get_tcp_header_length(&self) -> usize {
         TCP_HEADER_LENGTH

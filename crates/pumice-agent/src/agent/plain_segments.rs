@@ -304,38 +304,20 @@ impl Agent {
         index: u32,
         target: Target,
         header: &SegmentHeader,
-        mut payload: [&[u8]; 2],
+        payload: [&[u8]; 2],
     ) {
         let (Some(token), Some(flow)) = (self.plain.token, self.plain.get_mut(index)) else {
             return;
         };
         let length = payload[0].len() + payload[1].len();
-        let (tuple, mut header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
-        let overhead = PacketBuilder::for_plain_header(tuple, &header).get_length();
-        let max_length = usize::from(flow.path_mtu) - overhead;
-        while payload[0].len() + payload[1].len() > max_length {
-            let part_length = length.div_ceil(length.div_ceil(max_length));
-            let (head, tail);
-            (head, payload[0]) = payload[0].split_at(part_length.min(payload[0].len()));
-            (tail, payload[1]) = payload[1].split_at(part_length - head.len());
-            let part = SegmentHeader {
-                flags: header.flags - TcpFlags::FIN - TcpFlags::PSH,
-                ..header.clone()
-            };
-            let packet = PacketBuilder {
-                payload: [head, tail],
-                ..PacketBuilder::for_plain_header(tuple, &part)
-            };
-            self.io.link.push_plain_packet(target, token, &packet);
-            header.sequence += part_length as u32;
-            header.urgent_pointer = header.urgent_pointer.saturating_sub(part_length as u16);
-            header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
-        }
-        let packet = PacketBuilder {
+        let (tuple, header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
+        let segment = PacketBuilder {
             payload,
             ..PacketBuilder::for_plain_header(tuple, &header)
         };
-        self.io.link.push_plain_packet(target, token, &packet);
+        segment.split_segment(flow.path_mtu.into(), |part| {
+            self.io.link.push_plain_packet(target, token, part);
+        });
     }
 
     /// Sends a segment that the agent has made in the peer's numbering.

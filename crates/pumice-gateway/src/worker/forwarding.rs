@@ -95,7 +95,9 @@ impl<'a> Turn<'a> {
             match self.find_translation(&session, sender, source.address) {
                 Ok(translation) => {
                     self.forward_packet(&translation, bytes);
-                    if let Some(kind) = FlowEventKind::from_flags(flags, sender) {
+                    if let Some(kind) = FlowEventKind::from_flags(flags, sender)
+                        && packet.verify_checksums().is_ok()
+                    {
                         self.state.flow_events.push(kind, &session);
                     }
                     return Ok(());
@@ -110,6 +112,9 @@ impl<'a> Turn<'a> {
             }
             self.count_event(Event::CacheMiss);
         }
+        // A recovery may reset the flow on the strength of `key`, and the XDP program's rings skip the
+        // UDP checksum.
+        packet.verify_checksums()?;
         self.start_recovery(Purpose::Forward(key), source, Some((packet, arrived_at)))
     }
 

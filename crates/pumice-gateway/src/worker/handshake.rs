@@ -9,10 +9,10 @@ use pumice_wire::{
     SessionFlags, SessionId, SessionOption, TcpFlags, Tuple, get_max_segment_size,
 };
 
-use super::Turn;
 use super::input::{Input, Sender};
 use super::offer::{MAX_SYN_LENGTH, Offer, create_option, write_syn};
 use super::placement::Failure;
+use super::{ANYCAST_PATH_MTU, Turn};
 use crate::counters::REFUSAL_LABELS;
 use crate::directory::Endpoint;
 use crate::record::{Record, Side};
@@ -31,7 +31,10 @@ impl<'a> Turn<'a> {
         padding: Padding,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
-        let (packet, header) = self.parse_syn(bytes, TcpFlags::SYN)?;
+        let (packet, mut header) = self.parse_syn(bytes, TcpFlags::SYN)?;
+        if input.source.flags.contains(SessionFlags::ANYCAST) {
+            limit_segment_size(&mut header, &packet, ANYCAST_PATH_MTU);
+        }
         let (opener_route, opener_counter) = match input.sender {
             Sender::Inside(endpoint) => (self.get_inside_route(endpoint), endpoint.counter),
             _ => (
@@ -348,9 +351,13 @@ impl<'a> Turn<'a> {
         if header.flags.difference(TcpFlags::PSH) != expected_flags {
             return Err(DropReason::UnexpectedFlags);
         }
-        let limit =
-            get_max_segment_size(self.state.config.path_mtu, packet.tuple.source.ip.is_ipv4());
-        header.max_segment_size = header.max_segment_size.map(|size| size.min(limit));
+        limit_segment_size(&mut header, &packet, self.state.config.path_mtu);
         Ok((packet, header))
     }
+}
+
+/// Makes the segments that answer `syn`, whose header is `header`, fit `path_mtu`.
+fn limit_segment_size(header: &mut SegmentHeader, syn: &Packet<'_>, path_mtu: u16) {
+    let limit = get_max_segment_size(path_mtu, syn.tuple.source.ip.is_ipv4());
+    header.max_segment_size = header.max_segment_size.map(|size| size.min(limit));
 }

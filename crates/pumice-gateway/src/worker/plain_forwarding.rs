@@ -109,32 +109,74 @@ impl<'a> Turn<'a> {
             result => result?,
         };
         match packet.get_flags() & (TcpFlags::SYN | TcpFlags::ACK | TcpFlags::RST) {
-            TcpFlags::SYN => return self.offer_plain_syn(bytes, None, arrival.is_relayed),
-            flags if flags.is_empty() => return Err(DropReason::UnexpectedFlags),
-            _ if bytes.len() > get_max_plain_packet_length(self.state.config.path_mtu) => {
-                return Err(DropReason::Oversized);
+            TcpFlags::SYN => self.offer_plain_syn(bytes, None, arrival.is_relayed),
+            flags if flags.is_empty() => Err(DropReason::UnexpectedFlags),
+            flags if flags.contains(TcpFlags::SYN) => {
+                let (_, header) = self.parse_syn(bytes, TcpFlags::SYN | TcpFlags::ACK)?;
+                let bytes = PacketBuilder::for_plain_header(packet.tuple, &header).to_vec();
+                self.route_peer_packet(&Packet::parse(&bytes)?, arrival)
             }
-            _ => {}
+            _ if bytes.len() > get_max_plain_packet_length(self.state.config.path_mtu) => {
+                self.split_peer_packet(&packet, arrival)
+            }
+            _ => self.route_peer_packet(&packet, arrival),
         }
+    }
+
+    /// No ICMP error can ask an IPv6 peer for less than 1,280 bytes, and the XDP program passes packets
+    /// on before the kernel would send one.
+    #[cold]
+    fn split_peer_packet(
+        &mut self,
+        packet: &Packet<'_>,
+        arrival: Arrival,
+    ) -> Result<(), DropReason> {
+        packet.verify_checksums()?;
+        let (header, mut result) = (packet.parse_header()?, Ok(()));
+        if header.flags.contains(TcpFlags::RST) {
+            return Err(DropReason::Oversized);
+        }
+        let segment = PacketBuilder {
+            payload: [packet.payload, &[]],
+            ..PacketBuilder::for_plain_header(packet.tuple, &header)
+        };
+        segment.split_segment(
+            get_max_plain_packet_length(self.state.config.path_mtu),
+            |part| {
+                result = result.and_then(|()| {
+                    self.route_peer_packet(&Packet::parse(&part.to_vec())?, arrival)
+                });
+            },
+        );
+        result
+    }
+
+    /// Forwards `packet`, which fits a datagram, to its likely holder, or looks the holder up.
+    #[inline]
+    fn route_peer_packet(
+        &mut self,
+        packet: &Packet<'_>,
+        arrival: Arrival,
+    ) -> Result<(), DropReason> {
         let holder_id = self.find_likely_holder(&packet.tuple)?;
         match holder_id.and_then(|id| self.snapshot.directory.get_leased(self.now, id)) {
             // A relayed packet is forwarded only after its holder has claimed it. A wrong holder would
             // return it, and it could be relayed in a loop.
             Some(holder) if !arrival.is_relayed => {
-                self.forward_to_holder(holder, &packet);
+                self.forward_to_holder(holder, packet);
                 Ok(())
             }
             None if !arrival.is_relayed && !self.state.plain.lookups.is_window_open() => {
                 packet.verify_checksums()?;
                 (self.state.plain.lookups.misses).push(
                     self.now,
-                    &packet,
+                    packet,
                     &packet.parse_header()?,
                 )?;
                 self.count_event(Event::QueryQueued);
                 Ok(())
             }
-            _ => self.look_up_packet(&packet, holder_id, arrival),
+            _ => self.look_up_packet(packet, holder_id, arrival),
         }
     }
 
@@ -268,6 +310,7 @@ impl<'a> Turn<'a> {
             return Ok(());
         }
         if let Some(kind) = FlowEventKind::from_flags(flags, side) {
+            packet.verify_checksums()?;
             self.log_plain_flow(kind, endpoint, side, packet.tuple);
         }
         self.state.plain.output_bytes.extend_from_slice(bytes);

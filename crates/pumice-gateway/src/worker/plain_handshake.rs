@@ -1,5 +1,7 @@
 //! Places the SYNs of plain clients, and grants public ports toward plain servers.
 
+use std::net::IpAddr;
+
 use pumice_wire::{
     EndpointId, FlowHashKind, Frame, PacketBuilder, PlainOffer, RefuseReason, RejectReason,
     TcpFlags, Threshold, Tuple, compute_draw,
@@ -124,12 +126,12 @@ impl<'a> Turn<'a> {
                 return Err(Failure::Unreachable);
             }
             let is_directory_complete = self.snapshot.is_directory_complete(self.now);
-            return self.place_plain_flow(tuple, None).ok_or(
-                match self.count_backends(tuple.destination) {
-                    0 if is_directory_complete => Failure::Refused(RefuseReason::NoBackend),
+            return self.place_plain_flow(tuple, None).ok_or_else(|| {
+                match key.is_some_and(|key| self.has_other_backend(&key, tuple.source.ip)) {
+                    false if is_directory_complete => Failure::Refused(RefuseReason::NoBackend),
                     _ => Failure::Unreachable,
-                },
-            );
+                }
+            });
         };
         if reason == RejectReason::NotListening {
             (self.state.statistics)
@@ -147,6 +149,16 @@ impl<'a> Turn<'a> {
                 ..offer
             },
         ))
+    }
+
+    /// Whether the service of `key` has a backend that is not on the host of the client at `client_ip`.
+    fn has_other_backend(&self, key: &BalancerKey, client_ip: IpAddr) -> bool {
+        let select = |backend: &Backend| {
+            let endpoint = self.snapshot.directory.get(backend.endpoint_id);
+            (endpoint.is_none_or(|endpoint| endpoint.address.ip() != client_ip)).then_some(())
+        };
+        (self.snapshot.balancers.get(key))
+            .is_some_and(|balancer| balancer.pick_next(0, None, select).is_some())
     }
 
     /// The first usable backend after `rejecter_id` in the weighted rendezvous order of `tuple`.

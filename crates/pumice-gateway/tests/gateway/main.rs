@@ -1,6 +1,7 @@
 //! Scripted frames into a gateway, and the frames that must come out.
 
 mod balancing;
+mod damaged_packets;
 mod directory;
 mod egress_rules;
 mod fixture;
@@ -12,5 +13,7 @@ mod invalid_credentials;
 mod limits;
 mod outcomes;
 mod peers;
+mod plain_refusals;
 mod rotation;
+mod segment_sizes;
 mod service_limits;

@@ -1,0 +1,40 @@
+//! The SYNs of plain clients that no backend can take.
+
+use std::net::SocketAddr;
+
+use pumice_wire::*;
+
+use crate::fixture::*;
+
+#[test]
+fn client_on_the_host_of_every_backend_is_reset() {
+    let mut gateway = Gateway::new(10, |config| config.holder_timeout = Some(SECOND * 120));
+    gateway.advance(SECOND * 4);
+    let tuple = Tuple {
+        source: parse_inner("10.1.0.1:5000"),
+        destination: parse_inner(SERVICE),
+    };
+    let header = SegmentHeader {
+        flags: TcpFlags::SYN,
+        ..SegmentHeader::default()
+    };
+    let syn = PacketBuilder::for_plain_header(tuple, &header).to_vec();
+    for (id, host_number, expected_count) in [(1, 1, 1), (2, 1, 1), (3, 2, 0)] {
+        gateway.register(&mut Peer {
+            address: SocketAddr::from(([10, 1, 0, host_number], 7000 + id)),
+            ..Peer::create_inside(id)
+        });
+        gateway.advance(SECOND / 2);
+        gateway.worker.handle_plain_packet(gateway.now, &syn);
+        let mut reset_count = 0;
+        gateway.worker.drain_plain_packets(|bytes| {
+            reset_count += usize::from(
+                Packet::parse(bytes)
+                    .unwrap()
+                    .get_flags()
+                    .contains(TcpFlags::RST),
+            );
+        });
+        assert_eq!(reset_count, expected_count, "backend {id}");
+    }
+}
