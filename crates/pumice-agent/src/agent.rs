@@ -35,7 +35,7 @@ use slab::Slab;
 pub use self::restore::{Identity, SavedFlow, SavedPhase};
 use crate::backup_store::KeyUsages;
 use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, Turnover};
-use crate::failover::ResendBudget;
+use crate::failover::{DestinationDelays, ResendBudget};
 use crate::flow_table::FlowTable;
 use crate::former_sessions::FormerSessions;
 use crate::host::{Host, LOCAL_HOST};
@@ -146,6 +146,8 @@ pub struct Agent {
     hosts: Slab<Host>,
     /// That of [`LOCAL_HOST`]. An emulated device has one flow, which no budget would limit.
     resend_budget: ResendBudget<FlowId>,
+    /// Those of [`LOCAL_HOST`], for the same reason.
+    destination_delays: DestinationDelays,
     host_timers: TimerQueue,
     last_fetched_list: Arc<GatewayList>,
     registration: Option<Registration>,
@@ -242,6 +244,7 @@ impl Agent {
             notices: VecDeque::new(),
             hosts: Slab::from_iter([(LOCAL_HOST as usize, host)]),
             resend_budget: ResendBudget::new(),
+            destination_delays: DestinationDelays::default(),
             host_timers: TimerQueue::default(),
             last_fetched_list: seeds.clone(),
             turnover: Turnover::default(),

@@ -2,6 +2,7 @@
 //! plain type with no access to the agent. `docs/architecture.md` describes how they combine.
 
 mod connect_limiter;
+mod destination_delays;
 mod gateway_health;
 mod gateway_table;
 mod queue_delay;
@@ -10,6 +11,7 @@ mod resend_timer;
 mod search;
 
 pub(crate) use connect_limiter::ConnectLimiter;
+pub(crate) use destination_delays::DestinationDelays;
 pub(crate) use gateway_health::Evidence;
 pub(crate) use gateway_table::GatewayTable;
 pub(crate) use queue_delay::QueueDelay;

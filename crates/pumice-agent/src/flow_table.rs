@@ -77,9 +77,9 @@ pub(crate) struct FlowTable {
     pub unvalidated_count: usize,
     /// The active flows that this endpoint has accepted, by local port.
     accepted_counts: BTreeMap<u16, u32>,
-    /// Recent searches that found no free port, by their tuple with the lowest port. Freeing any
-    /// tuple clears it, so a full pool costs one scan for each freed tuple, not for each SYN.
-    exhausted_searches: Vec<Tuple>,
+    /// Recent searches that found no free port, by their tuple with the lowest port and their highest port.
+    /// Freeing any tuple clears it, so a full pool costs one scan for each freed tuple, not for each SYN.
+    exhausted_searches: Vec<(Tuple, u16)>,
 }
 
 /// More searches than this evict each other, which costs only their repetition.
@@ -236,7 +236,7 @@ impl FlowTable {
         ports: RangeInclusive<u16>,
         make_tuple: impl Fn(u16) -> Tuple,
     ) -> Option<u16> {
-        let search = make_tuple(*ports.start());
+        let search = (make_tuple(*ports.start()), *ports.end());
         if self.exhausted_searches.contains(&search) {
             return None;
         }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use pumice_wire::{EndpointId, Instant};
 
-use self::holder::Holder;
+use self::holder::{AnswerKind, Holder};
 pub(crate) use self::holder::{Entry, HolderTiming, QUEUED_NOTICE_DELAY};
 use self::window::{LATE_INTERVAL, Window};
 
@@ -263,13 +263,18 @@ impl<T> Scheduler<T> {
     /// Records the answer to a request that was first sent at `sent_at`. A sample that is too long is
     /// harmless, and discarding it after a retry would never measure a slow holder.
     pub fn record_answer(&mut self, now: Instant, holder_id: EndpointId, sent_at: Instant) {
-        self.record_round_trip(now, holder_id, sent_at, f32::INFINITY);
+        self.record_round_trip(now, holder_id, sent_at, AnswerKind::Reply);
     }
 
     /// Like [`Self::record_answer`], but the shared window grows slowly: a connection's packets load the
     /// link for several more round trips, so a window that doubled would overshoot many times over.
     pub fn record_syn_answer(&mut self, now: Instant, holder_id: EndpointId, sent_at: Instant) {
-        self.record_round_trip(now, holder_id, sent_at, MAX_SYN_GROWTH_FACTOR);
+        self.record_round_trip(now, holder_id, sent_at, AnswerKind::Accept);
+    }
+
+    /// Like [`Self::record_syn_answer`], for a SYN that was rejected.
+    pub fn record_rejection(&mut self, now: Instant, holder_id: EndpointId, sent_at: Instant) {
+        self.record_round_trip(now, holder_id, sent_at, AnswerKind::Reject);
     }
 
     fn record_round_trip(
@@ -277,20 +282,31 @@ impl<T> Scheduler<T> {
         now: Instant,
         holder_id: EndpointId,
         sent_at: Instant,
-        max_timeliness: f32,
+        kind: AnswerKind,
     ) {
-        let delay = self.get_timing(holder_id).record_answer(now, now - sent_at);
+        let max_timeliness = match kind {
+            AnswerKind::Reply => f32::INFINITY,
+            AnswerKind::Accept | AnswerKind::Reject => MAX_SYN_GROWTH_FACTOR,
+        };
+        let delay = self
+            .get_timing(holder_id)
+            .record_answer(now, now - sent_at, kind);
         self.recent_delays.retain(|(id, _)| *id != holder_id);
         self.recent_delays.truncate(RECENT_HOLDER_COUNT - 1);
         self.recent_delays.push_front((holder_id, delay));
         let shared_delay = self.get_shared_delay();
         let holder = self.get_holder(holder_id);
-        holder.record_sample(now, sent_at, shared_delay);
+        holder.record_sample(now, sent_at, shared_delay, kind);
         let timeliness = holder
             .timing
-            .get_timeliness(now - sent_at)
+            .get_timeliness(now - sent_at, kind)
             .min(max_timeliness);
         (self.shared_window).record_sample(now, sent_at, timeliness, self.send_times.len() as u32);
+        if kind == AnswerKind::Reply
+            && let Some(holder) = self.holders.get_mut(&holder_id)
+        {
+            holder.adopt_longer_route(now - sent_at, &mut self.shared_window);
+        }
         let earlier_count = self.send_times.partition_point(|&time| time < sent_at);
         self.send_times.drain(..earlier_count);
         self.send_times.pop_front_if(|time| *time == sent_at);
@@ -305,7 +321,12 @@ impl<T> Scheduler<T> {
     /// A timeout shrinks only the holder's window, since a dead holder says nothing about the link.
     pub fn record_timeout(&mut self, now: Instant, holder_id: EndpointId, sent_at: Instant) {
         if self.send_times.front().is_none_or(|&time| time > sent_at) {
-            (self.get_holder(holder_id)).record_sample(now, sent_at, Duration::ZERO);
+            (self.get_holder(holder_id)).record_sample(
+                now,
+                sent_at,
+                Duration::ZERO,
+                AnswerKind::Reject,
+            );
         }
     }
 

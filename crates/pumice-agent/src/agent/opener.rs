@@ -1,6 +1,7 @@
 //! The opener's side of the handshake.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{Backup, InnerAddress, Instant, Nonce, SessionId, Tuple};
@@ -91,7 +92,7 @@ impl Agent {
         }
         let nonce = self.draw_nonce(tuple);
         let limiter = &mut self.hosts[host_index as usize].connect_limiter;
-        if !limiter.is_admitting(now) {
+        if !limiter.is_admitting(now) && self.destination_delays.is_late(tuple.destination) {
             self.counters.shed_count += 1;
             return Err(ConnectError::Overloaded);
         }
@@ -208,14 +209,9 @@ impl Agent {
         let is_duration_valid = timer.timeout_count == 0
             || timer.reason == WaitReason::Queued
             || arrival.key != flow.gateway;
-        let (host, duration) = (
-            &mut self.hosts[flow.host_index as usize],
-            arrival.now - flow.resend_timer.wait_start,
-        );
-        host.connect_limiter
-            .handle_completion(arrival.now, duration);
+        let host_index = flow.host_index;
+        let duration = self.record_handshake_duration(arrival.now, index);
         if is_first {
-            let host_index = flow.host_index;
             self.schedule_first_refresh(arrival.now, host_index, duration);
         }
         self.key_usages
@@ -228,6 +224,26 @@ impl Agent {
         (flow.resend_timer).handle_handshake(arrival.now, duration * is_duration_valid.into());
         self.schedule_flow(index);
         Ok(())
+    }
+
+    /// Passes the handshake that the flow at `index` has just completed to its host's limiter, and
+    /// returns its duration.
+    pub(super) fn record_handshake_duration(&mut self, now: Instant, index: u32) -> Duration {
+        let flow = &self.flows[index];
+        let duration = now - flow.resend_timer.wait_start;
+        let limiter = &mut self.hosts[flow.host_index as usize].connect_limiter;
+        limiter.has_completed_handshake = true;
+        if flow.host_index == LOCAL_HOST
+            && let Some(delay) = (self.destination_delays).record_handshake(
+                now,
+                flow.tuple.destination,
+                flow.peer_id,
+                duration,
+            )
+        {
+            limiter.handle_completion(now, delay);
+        }
+        duration
     }
 
     /// The acceptor of an aborted flow still holds its handshake. That of a closed one does not.

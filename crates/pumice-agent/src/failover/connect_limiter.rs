@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
-/// A handshake is late if it takes this much longer than the host's fastest one. The limit changes
-/// once in each period of this length.
-const TARGET_DELAY: Duration = Duration::from_millis(150);
+/// A handshake is late if it takes this much longer than the fastest one with its acceptor. The limit
+/// changes once in each period of this length.
+pub(super) const TARGET_DELAY: Duration = Duration::from_millis(150);
 /// The consecutive late periods that start the limit, each weighted by its delay in units of
 /// [`TARGET_DELAY`]. A passing storm has fewer.
 const LATE_PERIOD_LIMIT: u8 = 20;
@@ -18,7 +18,7 @@ const MIN_HANDSHAKE_LIMIT: u32 = 16;
 #[derive(Debug)]
 pub(crate) struct ConnectLimiter {
     period_end: Instant,
-    min_duration_micros: u32,
+    pub has_completed_handshake: bool,
     /// The late handshakes of this period, less the timely ones.
     late_balance: i32,
     late_period_count: u8,
@@ -30,7 +30,7 @@ pub(crate) struct ConnectLimiter {
 impl ConnectLimiter {
     pub const UNLIMITED: Self = Self {
         period_end: Instant::ZERO,
-        min_duration_micros: u32::MAX,
+        has_completed_handshake: false,
         late_balance: 0,
         late_period_count: 0,
         handshake_limit: u32::MAX,
@@ -43,21 +43,19 @@ impl ConnectLimiter {
     }
 
     pub fn is_first_handshake_pending(&self) -> bool {
-        self.handshake_count > 0 && self.min_duration_micros == u32::MAX
+        self.handshake_count > 0 && !self.has_completed_handshake
     }
 
     fn is_stale(&self, now: Instant) -> bool {
         now > self.period_end + 3 * TARGET_DELAY * LATE_PERIOD_LIMIT.into()
     }
 
-    /// Records a handshake that completed after `duration`.
-    pub fn handle_completion(&mut self, now: Instant, duration: Duration) {
+    /// Records a handshake that took `delay` longer than the fastest one with its acceptor.
+    pub fn handle_completion(&mut self, now: Instant, delay: Duration) {
         if self.is_stale(now) {
             (self.late_period_count, self.handshake_limit) = (0, u32::MAX);
         }
-        let micros = u32::try_from(duration.as_micros()).unwrap_or(u32::MAX);
-        self.min_duration_micros = self.min_duration_micros.min(micros);
-        let lateness = (micros - self.min_duration_micros) as f32 / TARGET_DELAY.as_micros() as f32;
+        let lateness = delay.div_duration_f32(TARGET_DELAY);
         self.late_balance += if lateness > 1.0 { 1 } else { -1 };
         if now < self.period_end {
             return;

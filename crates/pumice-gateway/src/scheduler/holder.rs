@@ -16,6 +16,12 @@ pub(crate) const QUEUED_NOTICE_DELAY: Duration = Duration::from_millis(200);
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A holder's shortest round trip is that of the last one or two periods, so a longer route is adopted.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
+/// One worker of forty cannot lower a shared queue, so a longer round trip is adopted only with time.
+const MAX_ADOPTED_ROUND_TRIP: Duration = Duration::from_millis(250);
+/// A round trip is steady if it differs from the smoothed one by less than itself divided by this.
+const STEADY_DIVISOR: u32 = 32;
+/// With fewer queued misses, [`MIN_QUERY_WINDOW`] recovers them within P4's 2 s at any adoptable round trip.
+const MIN_ADOPTION_BACKLOG: usize = 16;
 /// However small its window, and however many SYNs fill it, a holder may have this many queries
 /// unanswered. A SYN whose answer is lost keeps its slot for all of P4's 2 s.
 const MIN_QUERY_WINDOW: u32 = 2;
@@ -35,12 +41,46 @@ pub(super) struct Queue<T> {
     pub is_ready: bool,
 }
 
+/// What a holder has sent. The kinds take different times without any queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum AnswerKind {
+    /// The answer to a query.
+    Reply,
+    Accept,
+    Reject,
+}
+
+/// The shortest round trips of the current and the previous [`BASELINE_PERIOD`].
+#[derive(Clone, Copy, Debug, Default)]
+struct Baseline {
+    min_round_trips: [Duration; 2],
+    period_end: Instant,
+}
+
+impl Baseline {
+    fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
+        if self.period_end == Instant::ZERO {
+            self.min_round_trips[0] = round_trip;
+        }
+        if now >= self.period_end {
+            self.min_round_trips = [round_trip, self.min_round_trips[0]];
+            self.period_end = now + BASELINE_PERIOD;
+        }
+        self.min_round_trips[0] = self.min_round_trips[0].min(round_trip);
+    }
+
+    fn get_min(self) -> Duration {
+        self.min_round_trips[0].min(self.min_round_trips[1])
+    }
+}
+
 /// What a worker has measured of one holder.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct HolderTiming {
-    /// Of the current and the previous [`BASELINE_PERIOD`].
-    min_round_trips: [Duration; 2],
-    period_end: Instant,
+    /// Of all answers.
+    route_baseline: Baseline,
+    /// Of accepted SYNs, which may include a proxy's handshake with its server.
+    accept_baseline: Baseline,
     pub smoothed_round_trip: Duration,
     pub last_answer_at: Instant,
     /// The last transmission of the newest query that has an answer. Earlier unanswered ones are lost.
@@ -53,27 +93,35 @@ pub(crate) struct HolderTiming {
 
 impl HolderTiming {
     /// Returns the part of `round_trip` that was spent in queues.
-    pub(super) fn record_answer(&mut self, now: Instant, round_trip: Duration) -> Duration {
-        if self.period_end == Instant::ZERO {
-            self.min_round_trips[0] = round_trip;
+    pub(super) fn record_answer(
+        &mut self,
+        now: Instant,
+        round_trip: Duration,
+        kind: AnswerKind,
+    ) -> Duration {
+        self.route_baseline.record_round_trip(now, round_trip);
+        if kind == AnswerKind::Accept {
+            self.accept_baseline.record_round_trip(now, round_trip);
         }
-        if now >= self.period_end {
-            self.min_round_trips = [round_trip, self.min_round_trips[0]];
-            self.period_end = now + BASELINE_PERIOD;
-        }
-        self.min_round_trips[0] = self.min_round_trips[0].min(round_trip);
         self.smoothed_round_trip = (self.smoothed_round_trip * 7 + round_trip) / 8;
         self.last_answer_at = now;
-        round_trip - self.get_baseline()
+        round_trip.saturating_sub(self.get_baseline(kind))
     }
 
-    fn get_baseline(&self) -> Duration {
-        self.min_round_trips[0].min(self.min_round_trips[1])
+    fn get_baseline(&self, kind: AnswerKind) -> Duration {
+        let route_round_trip = self.route_baseline.get_min();
+        match kind {
+            AnswerKind::Reply => route_round_trip,
+            // A proxy may reject when its server has, and so as late as it accepts.
+            AnswerKind::Accept | AnswerKind::Reject => {
+                route_round_trip.max(self.accept_baseline.get_min())
+            }
+        }
     }
 
     /// The longest timely round trip, divided by `delay`.
-    pub(super) fn get_timeliness(&self, delay: Duration) -> f32 {
-        (self.get_baseline() + TARGET_QUEUE_DELAY).div_duration_f32(delay)
+    pub(super) fn get_timeliness(&self, delay: Duration, kind: AnswerKind) -> f32 {
+        (self.get_baseline(kind) + TARGET_QUEUE_DELAY).div_duration_f32(delay)
     }
 }
 
@@ -118,9 +166,36 @@ impl<T> Holder<T> {
     }
 
     /// Adjusts the window for a request that was sent at `sent_at`, and spent `shared_delay` elsewhere.
-    pub fn record_sample(&mut self, now: Instant, sent_at: Instant, shared_delay: Duration) {
-        let timeliness = self.timing.get_timeliness(now - sent_at - shared_delay);
+    pub fn record_sample(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        shared_delay: Duration,
+        kind: AnswerKind,
+    ) {
+        let timeliness = self
+            .timing
+            .get_timeliness(now - sent_at - shared_delay, kind);
         (self.window).record_sample(now, sent_at, timeliness, self.in_flight_count);
+    }
+
+    /// Takes the late `round_trip` of a query for that of a longer route, if it is steady and too short for
+    /// a harmful queue, and misses pile up behind a window that has shrunk to its minimum without lowering it.
+    pub fn adopt_longer_route(&mut self, round_trip: Duration, shared_window: &mut Window) {
+        let is_exhausted =
+            |window: &Window| window.is_late() && window.get_size() <= MIN_QUERY_WINDOW;
+        let miss_classes = [Class::Inward, Class::Outward];
+        if (is_exhausted(&self.window) || is_exhausted(shared_window))
+            && round_trip < MAX_ADOPTED_ROUND_TRIP
+            && round_trip.abs_diff(self.timing.smoothed_round_trip) < round_trip / STEADY_DIVISOR
+            && self.timing.get_timeliness(round_trip, AnswerKind::Reply) < 1.0
+            && (miss_classes.iter())
+                .any(|&class| self.queues[class as usize].entries.len() >= MIN_ADOPTION_BACKLOG)
+        {
+            self.timing.route_baseline.min_round_trips = [round_trip; 2];
+            self.window.restore_initial_size();
+            shared_window.restore_initial_size();
+        }
     }
 
     /// Returns when the next SYN may follow one that took `round_trip`. Windows of one request at all
@@ -167,7 +242,7 @@ impl<T> Holder<T> {
         let round_trip_count = 1 + self.queues[class as usize].delayed_count as u32 / size;
         self.timing
             .smoothed_round_trip
-            .max(self.timing.get_baseline())
+            .max(self.timing.get_baseline(AnswerKind::Reply))
             * round_trip_count
     }
 

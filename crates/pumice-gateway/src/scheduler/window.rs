@@ -41,6 +41,12 @@ impl Window {
         self.size.ceil() as u32
     }
 
+    /// Undoes the shrinking that a longer route has caused.
+    pub fn restore_initial_size(&mut self) {
+        self.size = self.size.max(self.initial_size);
+        self.late_since = None;
+    }
+
     /// Whether the latest answer was late.
     pub fn is_late(&self) -> bool {
         self.late_since.is_some()

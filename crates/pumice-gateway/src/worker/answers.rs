@@ -36,7 +36,7 @@ impl<'a> Turn<'a> {
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
         let session_id = contents.session_id;
         // Behind routers, `Accept` may reach another gateway, so an acceptor also sends this.
-        self.finish_offer(session_id, locator.get_endpoint_id());
+        self.finish_offer(session_id, locator.get_endpoint_id(), true);
         if self.state.recoveries.find(session_id).is_empty()
             && self
                 .state

@@ -190,7 +190,7 @@ impl<'a> Turn<'a> {
             return Err(DropReason::RecordMismatch);
         }
         // Routers send the acceptor's later packets here too, whichever gateway has admitted the SYN.
-        if !self.finish_offer(session.session_id, option.endpoint_id)
+        if !self.finish_offer(session.session_id, option.endpoint_id, true)
             && input.source.is_relayable
             && !self.state.admission.try_charge_accept()
         {

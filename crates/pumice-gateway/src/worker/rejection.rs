@@ -71,6 +71,7 @@ impl<'a> Turn<'a> {
         self.finish_offer(
             record.session.session_id,
             record.session.acceptor.get_endpoint_id(),
+            false,
         );
         if let (RejectReason::CookieRequired, Sender::Inside(backend), Locator::Outside(_)) =
             (rejection.reason, input.sender, record.session.opener)

@@ -218,12 +218,20 @@ impl Turn<'_> {
 
     /// Frees the slot of the SYN that an inside `sender_id` has answered. Returns whether there was one.
     #[inline]
-    pub(super) fn finish_offer(&mut self, session_id: SessionId, sender_id: EndpointId) -> bool {
+    pub(super) fn finish_offer(
+        &mut self,
+        session_id: SessionId,
+        sender_id: EndpointId,
+        is_accepted: bool,
+    ) -> bool {
         let slot = (sender_id.is_inside()).then(|| self.state.admission.remove_sent(session_id));
         let Some((sent_at, acceptor_id)) = slot.flatten() else {
             return false;
         };
-        (self.state.scheduler).record_syn_answer(self.now, acceptor_id, sent_at);
+        match is_accepted {
+            true => (self.state.scheduler).record_syn_answer(self.now, acceptor_id, sent_at),
+            false => (self.state.scheduler).record_rejection(self.now, acceptor_id, sent_at),
+        }
         self.release_syn_slot(acceptor_id, sent_at);
         true
     }

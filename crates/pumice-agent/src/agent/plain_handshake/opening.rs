@@ -24,9 +24,7 @@ impl Agent {
         {
             return Err(DropReason::Unexpected);
         }
-        let flow = &self.flows[index];
-        (self.hosts[flow.host_index as usize].connect_limiter)
-            .handle_completion(now, now - flow.resend_timer.wait_start);
+        self.record_handshake_duration(now, index);
         match self.plain.allocate_port(tuple, ports.0..=ports.1) {
             Some(outer_tuple) => {
                 self.open_plain_flow(index, outer_tuple);

@@ -1,5 +1,6 @@
 //! Storms that exceed the capacity of links or processors. Times are virtual, so they are exact.
 
+mod distance;
 mod endpoint_queues;
 mod floor;
 mod large_cluster;

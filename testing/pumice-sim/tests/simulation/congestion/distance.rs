@@ -1,0 +1,142 @@
+//! Distance, a slow server and another destination's trouble are not overload.
+
+use std::net::SocketAddr;
+
+use pumice_sim::{End, FilterAction, Micros, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_wire::{Frame, InnerAddress};
+
+use crate::fixtures::{clear_caches, exchange_all, open_flows};
+
+fn delay_datagrams_from(cluster: &mut TestCluster, source: SocketAddr, delay: Micros) {
+    (cluster.network).add_filter(FilterAction::Delay(delay), move |datagram| {
+        datagram.source == source
+    });
+}
+
+/// Starts 200 connections a second to each of `destinations` for 10 s, and returns how many of those
+/// to the first one are not established.
+fn count_failures(
+    cluster: &mut TestCluster,
+    opener: ProcessId,
+    destinations: &[InnerAddress],
+) -> usize {
+    let openers: Vec<Option<End>> = Vec::from_iter((0..2000).map(|_| {
+        cluster.run_for(SECOND / 200);
+        let ends = destinations
+            .iter()
+            .map(|&destination| cluster.try_start_connect(opener, 0, destination).ok());
+        Vec::from_iter(ends)[0]
+    }));
+    cluster.run_for(5 * SECOND);
+    let is_established = |end: End| cluster.get_flow(end).session_id.is_some();
+    (openers
+        .iter()
+        .filter(|end| !end.is_some_and(is_established)))
+    .count()
+}
+
+/// Returns a cluster with a backend, and its client and its outside server.
+fn create_cluster() -> (TestCluster, ProcessId, SocketAddr) {
+    let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
+    cluster.add_gateways::<2>();
+    cluster.add_backend(1);
+    let (client, server) = (cluster.add_client(2), cluster.add_server());
+    cluster.wait_until_ready();
+    let address = cluster.get_address(server);
+    (cluster, client, address)
+}
+
+#[test]
+fn nearby_connection_causes_no_refusal_of_distant_ones() {
+    let (mut cluster, client, server) = create_cluster();
+    delay_datagrams_from(&mut cluster, server, SECOND / 5);
+    cluster.connect(client, SERVICE);
+    assert_eq!(count_failures(&mut cluster, client, &[SERVER]), 0);
+}
+
+#[test]
+fn nearby_backend_causes_no_refusal_of_the_distant_ones_of_its_service() {
+    let (mut cluster, client, _) = create_cluster();
+    for endpoint_id in 3..9 {
+        let backend = cluster.add_backend(endpoint_id);
+        let address = cluster.get_address(backend);
+        delay_datagrams_from(&mut cluster, address, SECOND / 5);
+    }
+    cluster.run_for(5 * SECOND);
+    assert_eq!(count_failures(&mut cluster, client, &[SERVICE]), 0);
+}
+
+#[test]
+fn late_destination_causes_no_refusal_of_another() {
+    let (mut cluster, client, server) = create_cluster();
+    cluster.connect(client, SERVER);
+    delay_datagrams_from(&mut cluster, server, SECOND);
+    let destinations = [SERVICE, SERVER, SERVER, SERVER];
+    assert_eq!(count_failures(&mut cluster, client, &destinations), 0);
+}
+
+#[test]
+fn backend_that_accepts_slowly_draws_no_refusal() {
+    for delay in [70_000, 300_000] {
+        let mut cluster = TestCluster::new();
+        let [gateway] = cluster.add_gateways();
+        cluster.add_backend(1);
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let gateway_address = cluster.get_address(gateway);
+        // A proxy answers a SYN when its server has, and a query at once.
+        (cluster.network).add_filter(FilterAction::Delay(delay), move |datagram| {
+            datagram.destination == gateway_address
+                && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Accept { .. }))
+        });
+        let connections = open_flows(&mut cluster, device, SERVICE, 16);
+        cluster.run_for(SECOND);
+        clear_caches(&mut cluster, gateway);
+        exchange_all(&mut cluster, &connections);
+        let failure_count = count_failures(&mut cluster, device, &[SERVICE]);
+        assert_eq!(failure_count, 0, "delay = {delay} µs");
+    }
+}
+
+#[test]
+fn longer_route_to_a_backend_does_not_throttle_recovery() {
+    let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
+    let [gateway] = cluster.add_gateways();
+    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.wait_until_ready();
+    let connections = open_flows(&mut cluster, device, SERVICE, 3000);
+    for (delay, flow_count) in [(0, 10), (80_000, 3000)] {
+        let address = cluster.get_address(backend);
+        if delay > 0 {
+            delay_datagrams_from(&mut cluster, address, delay);
+        }
+        clear_caches(&mut cluster, gateway);
+        let duration = exchange_all(&mut cluster, &connections[..flow_count]);
+        assert!(duration < 2 * SECOND, "duration = {duration} µs");
+    }
+}
+
+#[test]
+fn widened_port_range_ends_the_refusals() {
+    let mut cluster = TestCluster::new();
+    cluster.settings.public_ports = 10_000..=10_015;
+    let [gateway] = cluster.add_gateways();
+    let (client, _) = (cluster.add_client(1), cluster.add_server());
+    cluster.wait_until_ready();
+    let open_flows_in_turn = |cluster: &mut TestCluster| {
+        for _ in 0..16 {
+            cluster.connect(client, SERVER);
+        }
+    };
+    open_flows_in_turn(&mut cluster);
+    let refused = cluster.start_connect(client, 0, SERVER);
+    cluster.wait_for_error(refused);
+    cluster.settings.public_ports = 10_000..=10_031;
+    let settings = cluster.settings.clone();
+    cluster.update_gateway(gateway, |gateway, now| {
+        gateway.controller.replace_settings(now, settings).unwrap()
+    });
+    open_flows_in_turn(&mut cluster);
+}
