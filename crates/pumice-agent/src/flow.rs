@@ -379,6 +379,8 @@ impl Flow {
             Phase::Accepting { .. } if self.sequences.is_waiting() => {
                 wait_end.max(self.resend_timer.wait_start + user_timeout + user_timeout)
             }
+            // The transport has not answered the SYN, and the opener has stopped repeating it.
+            Phase::Accepting { .. } => wait_end,
             _ => match self.sequences.get_orphan_deadline(user_timeout) {
                 Some(deadline) => deadline.max(grace_end),
                 None if self.sequences.is_waiting() => wait_end,

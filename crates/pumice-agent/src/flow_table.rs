@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
 use pumice_memory::prefetch::{BATCH_LENGTH, prefetch_value};
-use pumice_wire::{SessionId, Tuple};
+use pumice_wire::{Instant, SessionId, Tuple};
 use rand::Rng;
 use slab::Slab;
 
@@ -75,7 +75,10 @@ pub(crate) struct FlowTable {
     pub active_count: usize,
     pub handshake_count: usize,
     pub unvalidated_count: usize,
-    /// The active flows that this endpoint has accepted, by local port.
+    /// The number of the latest [`HANDSHAKE_PERIOD_MILLIS`] with an unvalidated SYN, and the counts of such
+    /// SYNs in it and in the period before.
+    recent_syns: (u64, [usize; 2]),
+    /// The active flows that this endpoint has accepted, by local port, without unvalidated handshakes.
     accepted_counts: BTreeMap<u16, u32>,
     /// Recent searches that found no free port, by their tuple with the lowest port and their highest port.
     /// Freeing any tuple clears it, so a full pool costs one scan for each freed tuple, not for each SYN.
@@ -84,6 +87,8 @@ pub(crate) struct FlowTable {
 
 /// More searches than this evict each other, which costs only their repetition.
 const MAX_EXHAUSTED_SEARCHES: usize = 256;
+/// An unvalidated handshake counts as a flow for one to two of these, in which a real one completes.
+const HANDSHAKE_PERIOD_MILLIS: u64 = 500;
 
 impl FlowTable {
     pub fn new(hash_seed: u64) -> Self {
@@ -96,6 +101,7 @@ impl FlowTable {
             active_count: 0,
             handshake_count: 0,
             unvalidated_count: 0,
+            recent_syns: (0, [0; 2]),
             accepted_counts: BTreeMap::new(),
             exhausted_searches: Vec::new(),
         }
@@ -103,6 +109,29 @@ impl FlowTable {
 
     pub fn len(&self) -> usize {
         self.flows.len()
+    }
+
+    /// The flows that count against `max_flow_count`: all but the unvalidated handshakes that have lasted,
+    /// which anyone can forge.
+    pub fn count_limited_flows(&self, now: Instant) -> usize {
+        let recent_count = self.count_recent_syns(now).iter().sum();
+        self.len() - self.unvalidated_count.saturating_sub(recent_count)
+    }
+
+    /// Records that an unvalidated handshake has begun.
+    pub fn record_unvalidated_syn(&mut self, now: Instant) {
+        let [current_count, previous_count] = self.count_recent_syns(now);
+        let period = now.as_millis() / HANDSHAKE_PERIOD_MILLIS;
+        self.recent_syns = (period, [current_count + 1, previous_count]);
+    }
+
+    fn count_recent_syns(&self, now: Instant) -> [usize; 2] {
+        let (period, counts) = self.recent_syns;
+        match (now.as_millis() / HANDSHAKE_PERIOD_MILLIS).saturating_sub(period) {
+            0 => counts,
+            1 => [0, counts[0]],
+            _ => [0; 2],
+        }
     }
 
     pub fn get_mut(&mut self, index: u32) -> Option<&mut Flow> {
@@ -204,7 +233,14 @@ impl FlowTable {
 
     fn update_accepted_count(&mut self, index: u32, change: i32) {
         let flow = &self.flows[index as usize];
-        if !flow.is_opener && flow.is_active() {
+        let is_unvalidated = matches!(
+            flow.phase,
+            Phase::Accepting {
+                is_validated: false,
+                ..
+            }
+        );
+        if !flow.is_opener && flow.is_active() && !is_unvalidated {
             let count = self
                 .accepted_counts
                 .entry(flow.tuple.source.port)

@@ -13,7 +13,7 @@ const CLOSE_CONFIRMATION_FLAGS: TcpFlags = TcpFlags::ACK.union(TcpFlags::PSH);
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-    struct Flags: u16 {
+    struct Flags: u32 {
         const FIN_SENT = 1;
         const FIN_RECEIVED = 2;
         /// The application has closed the flow, and so can no longer give up on it.
@@ -44,6 +44,8 @@ bitflags::bitflags! {
         const LAST_ACK_SENDER = 16384;
         /// The peer reports gaps. A restored flow learns this from the first SACK block.
         const SACK_PERMITTED = 32768;
+        /// `ACK_UNCONFIRMED` is set only for a window update.
+        const WINDOW_UPDATE = 1 << 16;
     }
 }
 
@@ -209,6 +211,20 @@ impl SequenceTracker {
         is_optional
     }
 
+    /// Ends the wait if it is only for the confirmation of a repeated window update, and returns whether it
+    /// was. An idle peer may be offline for any time, and a blocked one probes the window itself.
+    #[inline]
+    pub fn try_cancel_window_update(&mut self) -> bool {
+        let is_window_update = (self.flags)
+            .contains(Flags::WINDOW_UPDATE | Flags::ACK_UNCONFIRMED | Flags::PROBING)
+            && !self.has_unacknowledged_content()
+            && !self.is_ending_unconfirmed();
+        if is_window_update {
+            self.cancel_confirmation();
+        }
+        is_window_update
+    }
+
     pub fn is_reset_unconfirmed(&self) -> bool {
         self.flags.contains(Flags::RESET_UNCONFIRMED)
     }
@@ -293,10 +309,10 @@ impl SequenceTracker {
         }
         // Only the transport's segments confirm provisional sequence numbers. The agent's own probes and
         // ACKs are built from them, and the transport's probes start before `SND.UNA`.
-        if self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
+        let is_first_segment = self.flags.contains(Flags::SEQUENCES_PROVISIONAL)
             && (header.get_end_sequence(length) != header.sequence
-                || header.sequence + 1 != self.send_unacknowledged && *header != self.build_ack())
-        {
+                || header.sequence + 1 != self.send_unacknowledged && *header != self.build_ack());
+        if is_first_segment {
             self.flags -= Flags::SEQUENCES_PROVISIONAL | Flags::SEQUENCES_UNKNOWN;
             self.flags.insert(Flags::UNACKNOWLEDGED_GUESSED);
             self.set_initial_sequence(header.sequence);
@@ -330,8 +346,13 @@ impl SequenceTracker {
             SentKind::Retransmission
         } else {
             // A TCP announces a window that has doubled, because the old one may have blocked its peer.
-            let is_window_update = header.window > old_window && header.window / 2 >= old_window;
+            // The window that an earlier process last saw is unknown, and may have been zero.
+            let is_window_update = header.window > old_window && header.window / 2 >= old_window
+                || is_first_segment && header.window > 0;
             if is_window_update && !self.flags.contains(Flags::FIN_RECEIVED) {
+                if !self.flags.contains(Flags::ACK_UNCONFIRMED) {
+                    self.flags.insert(Flags::WINDOW_UPDATE);
+                }
                 self.flags.insert(Flags::ACK_UNCONFIRMED);
             }
             SentKind::Unanswered
@@ -348,6 +369,7 @@ impl SequenceTracker {
 
     /// Requires an answer to the last ACK.
     pub fn expect_confirmation(&mut self) {
+        self.flags.remove(Flags::WINDOW_UPDATE);
         self.flags.insert(Flags::PROBING | Flags::ACK_UNCONFIRMED);
     }
 
@@ -555,6 +577,16 @@ mod tests {
             tracker.handle_received(Instant::ZERO, &create_header(7, 100), 0, false);
             assert!(!tracker.is_answer_required());
         }
+    }
+
+    #[test]
+    fn first_window_of_a_restored_flow_is_repeated() {
+        let mut tracker = SequenceTracker::new(Instant::ZERO);
+        tracker.relearn_sequences();
+        tracker.set_provisional_sequences(SequenceNumber(100), SequenceNumber(7));
+        let window_update = create_header(100, 7);
+        tracker.handle_sent(&window_update, 0);
+        assert_eq!(tracker.build_unconfirmed_segment(), Some(window_update));
     }
 
     #[test]

@@ -50,6 +50,8 @@ bitflags::bitflags! {
         const INPUT_DISCARDED = 1 << 16;
         /// A reset has dropped unacknowledged data.
         const OUTPUT_DISCARDED = 1 << 17;
+        /// A segment after the peer's SYN had timestamps. A middlebox may have removed them from this end's.
+        const TIMESTAMPS_RECEIVED = 1 << 18;
     }
 }
 

@@ -196,6 +196,7 @@ impl Bridge {
             syn_timestamp: connection.handshake.syn.timestamp,
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
             has_delivered_data: connection.may_have_delivered_data(),
+            is_window_closed: connection.is_window_closed,
             replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)
                 .map(|added| (added.option.value, added.option.echo)),

@@ -117,6 +117,8 @@ pub(super) struct Connection {
     pub is_accept_deferred: bool,
     /// Whether the kernel was given the peer's data in [`Stage::Completing`].
     pub has_delivered_data: bool,
+    /// Whether the bridge has answered the opener with a zero window, while the kernel has no socket.
+    pub is_window_closed: bool,
     /// The handshake's probes that no listener has reset. Any of them may have met a socket.
     pub unanswered_probe_count: u8,
     /// The final ACKs that the kernel has reset while an earlier probe was unanswered.
@@ -129,6 +131,9 @@ pub(super) struct Connection {
     pub added_timestamps: Option<AddedTimestamps>,
     /// The window scale of the kernel's answer to a replayed SYN, if the peer was told another.
     pub replayed_window_scale: Option<Option<u8>>,
+    /// Whether the peer has sent timestamps since the handshake. It sends none if a middlebox has removed
+    /// them from the SYN-ACK.
+    has_received_timestamps: bool,
     /// Those of the kernel's last segment.
     timestamps: Option<Timestamps>,
     local_fin: Fin,
@@ -166,6 +171,8 @@ impl Connection {
             is_socket_unlisted: false,
             added_timestamps: None,
             replayed_window_scale: None,
+            has_received_timestamps: false,
+            is_window_closed: false,
             timestamps: None,
             local_fin: Fin::Absent,
             remote_fin: Fin::Absent,
@@ -282,11 +289,15 @@ impl Connection {
     ) {
         // Linux would accept it without a check for wrapped sequence numbers (RFC 7323, 3.2).
         if header.timestamps.is_none()
-            && self.handshake.syn_ack.timestamp.is_some()
+            && self.has_received_timestamps
             && header.get_end_sequence(payload.len()) != header.sequence
         {
             return;
         }
+        // The final ACK is the bridge's own.
+        self.has_received_timestamps |= header.timestamps.is_some()
+            && self.stage == Stage::Established
+            && self.handshake.syn_ack.timestamp.is_some();
         if let (Some(added), Some(peer)) = (&mut self.added_timestamps, header.timestamps) {
             let initial_value = self.handshake.get_own_syn().timestamp.unwrap_or_default();
             let is_in_order =

@@ -283,5 +283,7 @@ wire_struct! {
         pub added_timestamps: Option<(u32, u32)>,
         /// The window scale of the kernel's answer to a replayed SYN, if the peer was told another.
         pub replayed_window_scale: Option<Option<u8>>,
+        /// Whether the opener has had an answer to its final ACK, and so no longer repeats it.
+        pub is_window_closed: bool,
     }
 }

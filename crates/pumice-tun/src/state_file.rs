@@ -213,6 +213,7 @@ mod tests {
         has_delivered_data: true,
         added_timestamps: Some((10, 11)),
         replayed_window_scale: Some(Some(12)),
+        is_window_closed: true,
     };
 
     fn get_address() -> SocketAddr {

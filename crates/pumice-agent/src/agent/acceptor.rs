@@ -231,9 +231,15 @@ impl Agent {
         if self.final_state.is_some() || is_contested || !self.listeners.is_accepting(address) {
             return Some(RejectReason::NotListening);
         }
-        (self.flows.len() >= self.config.max_flow_count
+        (self.flows.count_limited_flows(now) >= self.config.max_flow_count
             || self.flows.handshake_count >= MAX_HANDSHAKES)
             .then_some(RejectReason::Overloaded)
+    }
+
+    /// Whether an opener must prove its address, while `handshake_count` others have not.
+    pub(super) fn is_cookie_required(&self, handshake_count: usize) -> bool {
+        handshake_count >= self.config.max_unvalidated_count
+            || self.flows.len() >= self.config.max_flow_count
     }
 
     fn check_admission(
@@ -245,7 +251,7 @@ impl Agent {
         let flows = &self.flows;
         if let Some(reason) = self.check_listener(now, syn.packet.tuple.destination) {
             Some(reason)
-        } else if !is_validated && flows.unvalidated_count >= self.config.max_unvalidated_count {
+        } else if !is_validated && self.is_cookie_required(flows.unvalidated_count) {
             Some(RejectReason::CookieRequired)
         } else if flows.find_by_tuple(&syn.packet.tuple.reverse()).is_some()
             || flows.find_by_session(syn.session.session_id).is_some()

@@ -118,7 +118,14 @@ impl Agent {
         }
     }
 
-    pub(super) fn insert_flow(&mut self, now: Instant, flow: Flow) -> FlowId {
+    pub(super) fn insert_flow(&mut self, now: Instant, mut flow: Flow) -> FlowId {
+        if let Phase::Accepting { is_validated, .. } = flow.phase {
+            // The handshake times out even if the transport never answers its SYN.
+            flow.resend_timer.wait_start = now;
+            if !is_validated {
+                self.flows.record_unvalidated_syn(now);
+            }
+        }
         self.start_keepalive_scan(now);
         self.statistics
             .get_service_mut(flow.get_service_address())

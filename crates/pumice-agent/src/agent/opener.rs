@@ -68,7 +68,7 @@ impl Agent {
         if !tuple.has_one_family() {
             return Err(ConnectError::MixedFamilies(tuple));
         }
-        if self.flows.len() >= self.config.max_flow_count {
+        if self.flows.count_limited_flows(now) >= self.config.max_flow_count {
             return Err(ConnectError::TooManyFlows);
         }
         if tuple.source.port == 0 {

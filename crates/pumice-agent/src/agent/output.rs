@@ -57,6 +57,10 @@ impl Agent {
         header: &SegmentHeader,
         payload: [&[u8]; 2],
     ) {
+        if header.get_end_sequence(payload[0].len() + payload[1].len()) != header.sequence {
+            // Content carries the window, and has a whole `user_timeout`.
+            self.flows[index].sequences.try_cancel_window_update();
+        }
         let flow = &self.flows[index];
         let was_waiting = flow.sequences.is_waiting();
         let length = payload[0].len() + payload[1].len();

@@ -18,9 +18,9 @@ use crate::flow::{Flow, Phase};
 use crate::link::Target;
 use crate::plain::{CookieJar, CookieMatch, Handshake, PlainFlow, PlainRecord};
 
-/// A SYN-ACK is resent after 1, 3, 7, 15 and 31 s, as Linux does.
+/// A SYN-ACK is resent after 1, 3, 7, 15 and 31 s, as Linux does, and then every 16 s until `user_timeout`.
 pub(super) const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RESEND_COUNT: u32 = 5;
+const MAX_DOUBLING_COUNT: u32 = 4;
 /// The final ACK, and a window probe or a FIN. TCP retransmits further ones.
 const MAX_EARLY_PACKET_COUNT: usize = 2;
 
@@ -59,6 +59,7 @@ impl Agent {
                         header: handshake.syn.clone(),
                         ..syn
                     };
+                    self.flows[index].resend_timer.restart(arrival.now);
                     self.deliver_plain_segment(arrival, index, syn, None, deliver);
                     return Ok(());
                 }
@@ -110,7 +111,11 @@ impl Agent {
         if self.plain.thresholds.reserve(arrival.now, offer.threshold) {
             self.announce_offers(arrival.now);
         }
-        if needs_cookie || self.plain.handshake_count >= self.config.max_unvalidated_count {
+        // A cookie would establish a connection that the server refuses and another backend could take.
+        // A refusal frees its handshake at once.
+        let may_refuse = self.plain.refusing_ports.contains(&offer.port);
+        let handshake_count = self.plain.handshake_count / if may_refuse { 2 } else { 1 };
+        if needs_cookie || self.is_cookie_required(handshake_count) {
             let limit = self.get_segment_limit(&outer_tuple);
             let syn_ack = self.plain.cookies.issue_cookie(
                 arrival.now,
@@ -193,7 +198,7 @@ impl Agent {
                 .ok_or(DropReason::Unexpected)?,
         };
         let phase = Phase::Accepting {
-            is_validated: true,
+            is_validated: cookie_syn_ack.is_some(),
             attempt: offer.attempt,
             reply_target: None,
         };
@@ -297,13 +302,16 @@ impl Agent {
                 header: syn.clone(),
                 ..segment
             };
+            self.flows[index].resend_timer.restart(arrival.now);
             self.deliver_plain_segment(arrival, index, syn, None, deliver);
             return Ok(());
         }
         let CookieMatch::First(offer, mut syn) = cookie_match else {
             return Err(DropReason::Unexpected);
         };
-        if self.flows.len() >= self.config.max_flow_count || self.plain.spent_cookies.is_full() {
+        if self.flows.count_limited_flows(arrival.now) >= self.config.max_flow_count
+            || self.plain.spent_cookies.is_full()
+        {
             return Err(DropReason::Unexpected);
         }
         if self
@@ -349,6 +357,9 @@ impl Agent {
         target: Target,
         header: &SegmentHeader,
     ) {
+        if header.flags.contains(TcpFlags::ACK) {
+            (self.plain.refusing_ports).remove(&self.flows[index].tuple.source.port);
+        }
         let Some(flow) = self.plain.get_mut(index) else {
             return;
         };
@@ -395,6 +406,9 @@ impl Agent {
         reason: RejectReason,
         attempt: u8,
     ) {
+        if reason == RejectReason::NotListening {
+            (self.plain.refusing_ports).insert(self.flows[index].tuple.source.port);
+        }
         let Some(PlainFlow {
             record,
             handshake: Some(handshake),
@@ -436,17 +450,18 @@ impl Agent {
                     record,
                     handshake: Some(handshake),
                     ..
-                }) = self.plain.get_mut(id.index)
+                }) = self.plain.count_resend(id.index)
             {
-                handshake.resend_count += 1;
                 let (outer_tuple, syn_ack, count) = (
                     record.outer_tuple,
                     handshake.syn_ack.clone(),
                     handshake.resend_count,
                 );
-                if count < MAX_RESEND_COUNT {
-                    self.plain
-                        .schedule_resend(now + FIRST_RESEND_INTERVAL * (1 << count), id);
+                // An established client that waits for a greeting sends nothing unprompted.
+                let wait_start = self.flows[id.index].resend_timer.wait_start;
+                if !handshake.is_overdue() || now < wait_start + self.config.user_timeout {
+                    let interval = FIRST_RESEND_INTERVAL * (1 << count.min(MAX_DOUBLING_COUNT));
+                    self.plain.schedule_resend(now + interval, id);
                 }
                 // The gateway that delivered the SYN may have died with the final ACK.
                 if let Phase::Accepting { reply_target, .. } = &mut self.flows[id.index].phase {

@@ -77,6 +77,14 @@ pub(crate) struct Handshake {
     pub early_packets: Option<Vec<Box<[u8]>>>,
 }
 
+impl Handshake {
+    /// Whether the client has not completed it in 31 s, after which Linux resends no SYN-ACK. It is
+    /// kept for a client that an outage has cut off, but is most likely forged.
+    pub fn is_overdue(&self) -> bool {
+        self.resend_count >= 5
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct PlainFlow {
     pub record: PlainRecord,

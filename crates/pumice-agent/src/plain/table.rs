@@ -1,7 +1,7 @@
 //! The plain flows of an agent, by flow index and by outer tuple.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
@@ -29,7 +29,10 @@ pub(crate) struct PlainTable {
     pub cookies: CookieJar,
     /// The cookies that have opened a flow, for at least as long as they are valid.
     pub spent_cookies: Tombstones,
+    /// The handshakes that are not [overdue](super::Handshake::is_overdue).
     pub handshake_count: usize,
+    /// The local ports on which the transport has refused the latest SYN that it answered.
+    pub refusing_ports: BTreeSet<u16>,
     /// Parallel to the agent's flows. It is empty until the first plain flow.
     flows: Vec<Option<PlainFlow>>,
     by_tuple: HashTable<u32>,
@@ -48,6 +51,7 @@ impl PlainTable {
             cookies: CookieJar::new(key),
             spent_cookies: Tombstones::new(MAX_COOKIE_AGE, key.compute_hash(&[0])),
             handshake_count: 0,
+            refusing_ports: BTreeSet::new(),
             flows: Vec::new(),
             by_tuple: HashTable::new(),
             hash_seed: key.compute_hash(&[]),
@@ -130,7 +134,17 @@ impl PlainTable {
 
     pub fn finish_handshake(&mut self, index: u32) {
         let handshake = self.get_mut(index).and_then(|flow| flow.handshake.take());
-        self.handshake_count -= usize::from(handshake.is_some());
+        self.handshake_count -= usize::from(handshake.is_some_and(|state| !state.is_overdue()));
+    }
+
+    /// Counts a resend of the SYN-ACK of the flow at `index`, if it has a handshake, and returns the flow.
+    pub fn count_resend(&mut self, index: u32) -> Option<&PlainFlow> {
+        let handshake = self.get_mut(index)?.handshake.as_mut()?;
+        let was_overdue = handshake.is_overdue();
+        handshake.resend_count = handshake.resend_count.saturating_add(1);
+        let is_overdue = handshake.is_overdue();
+        self.handshake_count -= usize::from(is_overdue && !was_overdue);
+        self.get(index)
     }
 
     /// Names a connection by its tuple and by an `acknowledgment` of its peer, for a tombstone.

@@ -270,3 +270,19 @@ fn clients_connect_by_cookie_during_a_syn_flood() {
         (0..30).for_each(|_| assert_echoes(&connections));
     }
 }
+
+#[test]
+fn client_works_if_a_middlebox_removes_the_timestamps_of_the_syn_ack() {
+    let Some(site) = Site::start(&["nft"]) else {
+        return;
+    };
+    let _backend = site.add_echo_backend(1, HostKind::Tun);
+    for command in [
+        "add table ip scrub",
+        "add chain ip scrub forward { type filter hook forward priority 0 ; }",
+        "add rule ip scrub forward tcp sport 80 reset tcp option timestamp",
+    ] {
+        site.router.run(&format!("nft {command}"));
+    }
+    assert_echoes(&[site.connect(SERVICES[0])]);
+}

@@ -135,6 +135,16 @@ fn connections_that_wait_for_the_accept_queue_outlive_a_restart() {
 }
 
 #[test]
+fn connections_wait_for_the_accept_queue_longer_than_the_user_timeout() {
+    const USER_TIMEOUT: Duration = Duration::from_secs(12);
+    let config = format!("user_timeout = '{USER_TIMEOUT:?}'");
+    overflow_accept_queue_with(&config, ("tcp_syncookies", "2"), |network, agent| {
+        std::thread::sleep(USER_TIMEOUT + Duration::from_secs(2));
+        agent.restart(&network.backend);
+    });
+}
+
+#[test]
 fn replayed_syn_may_get_other_options() {
     for settings in [
         &[("tcp_rmem", "4096 131072 1000000000")][..],
@@ -168,10 +178,25 @@ fn replayed_syn_may_get_other_options() {
 
 /// Completes eight handshakes, six of them with data, on a listener that has room for two. Calls
 /// `action` before the server accepts them.
-fn overflow_accept_queue((key, value): (&str, &str), action: impl FnOnce(&Network, &mut Agent)) {
+fn overflow_accept_queue(setting: (&str, &str), action: impl FnOnce(&Network, &mut Agent)) {
+    overflow_accept_queue_with("", setting, action);
+}
+
+/// `extra_config` continues the agents' configuration file.
+fn overflow_accept_queue_with(
+    extra_config: &str,
+    (key, value): (&str, &str),
+    action: impl FnOnce(&Network, &mut Agent),
+) {
     let Some(network) = Network::start(&["nstat"]) else {
         return;
     };
+    let path = network.get_path("endpoint.toml");
+    std::fs::write(
+        &path,
+        std::fs::read_to_string(&path).unwrap() + extra_config,
+    )
+    .unwrap();
     network
         .backend
         .set_sysctl(&format!("net/ipv4/{key}"), value);

@@ -4,7 +4,7 @@
 //! not by the peer's clock. So the check holds at any rate, delay and idle time. The peer may be
 //! any TCP, whose own check needs only a timestamp that advances at least once in 2^31 bytes.
 
-use pumice_wire::{SegmentHeader, SequenceNumber, Timestamps};
+use pumice_wire::{SegmentHeader, SequenceNumber, TcpFlags, Timestamps};
 
 use super::{Connection, Flags};
 
@@ -33,6 +33,9 @@ impl Connection {
         if let Some(Timestamps { echo, .. }) = header.timestamps {
             return self.timestamps.is_stale_echo(echo);
         }
+        if !self.flags.contains(Flags::TIMESTAMPS_RECEIVED) {
+            return false;
+        }
         // The agent's own window updates and last ACKs have no timestamps.
         let is_last_ack = self.flags.contains(Flags::FIN_SENT | Flags::FIN_RECEIVED)
             && (header.sequence, header.acknowledgment) == (self.receive_next, self.send_next);
@@ -47,6 +50,9 @@ impl Connection {
             && !header.sequence.is_after(self.last_acknowledgment)
         {
             self.timestamps.echo = timestamps.value;
+            if !header.flags.contains(TcpFlags::SYN) {
+                self.flags.insert(Flags::TIMESTAMPS_RECEIVED);
+            }
         }
     }
 }

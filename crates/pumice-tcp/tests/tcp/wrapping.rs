@@ -16,6 +16,14 @@ struct Peer {
 
 impl Peer {
     fn new() -> Self {
+        let mut peer = Self::in_syn_received();
+        peer.script.receive_header(&peer.build_header(1, 1), b"");
+        peer.script.expire_timer();
+        peer.receive_segments();
+        peer
+    }
+
+    fn in_syn_received() -> Self {
         let config = Config {
             max_segment_size: u16::MAX,
             ..Config::default()
@@ -27,9 +35,6 @@ impl Peer {
         };
         let script = Script::in_syn_received(config, &syn);
         let mut peer = Self { script, echo: 0 };
-        peer.receive_segments();
-        peer.script.receive_header(&peer.build_header(1, 1), b"");
-        peer.script.expire_timer();
         peer.receive_segments();
         peer
     }
@@ -110,5 +115,17 @@ fn clock_of_the_peer_is_echoed_after_any_idle_time() {
             peer.receive_segments().unwrap().echo,
             header.timestamps.unwrap().value
         );
+    }
+}
+
+#[test]
+fn peer_that_has_not_seen_timestamps_in_the_syn_ack_sends_without_a_limit() {
+    let mut script = Peer::in_syn_received().script;
+    let chunk = [0; CHUNK_BYTES as usize];
+    for offset in (0..3 << 30).step_by(chunk.len()) {
+        let events = script.receive_header(&build_header(ACK, offset + 1, 1), &chunk);
+        assert!(events.contains(Events::READABLE), "offset = {offset}");
+        script.connection.consume(&script.config, chunk.len());
+        script.poll_headers();
     }
 }

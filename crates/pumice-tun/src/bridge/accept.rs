@@ -44,7 +44,20 @@ pub(super) struct HeldSegments {
 impl HeldSegments {
     fn push(&mut self, id: FlowId, segment: Segment) {
         let total_bytes = self.total_bytes + get_memory_size(&segment);
-        if total_bytes <= MAX_HELD_BYTES && self.get(id).len() < MAX_HELD_SEGMENT_COUNT {
+        let is_copy = |(header, payload): &Segment| {
+            (header.sequence, header.flags, header.window, payload.len())
+                == (
+                    segment.0.sequence,
+                    segment.0.flags,
+                    segment.0.window,
+                    segment.1.len(),
+                )
+        };
+        let held = self.get(id);
+        if total_bytes <= MAX_HELD_BYTES
+            && held.len() < MAX_HELD_SEGMENT_COUNT
+            && !held.iter().any(is_copy)
+        {
             self.total_bytes = total_bytes;
             self.by_flow.entry(id).or_default().push(segment);
         }
@@ -140,15 +153,37 @@ impl Bridge {
                 // Rounding to the window scale accounts for a difference of 1.
                 let is_window_update =
                     header.window.abs_diff(handshake.build_final_ack().window) > 1;
+                let is_answer_overdue = (has_content || !is_next)
+                    && (connection.is_window_closed
+                        || connection.check_count == MAX_DOUBLING_COUNT);
                 if has_content || !is_next || is_window_update {
                     self.held_segments.push(id, (header, payload));
                 }
                 if stage == Stage::Accepting || is_data_awaited && has_content && is_next {
                     self.write_final_ack(now, id, output);
+                } else if is_answer_overdue {
+                    self.close_window(now, id);
                 }
             }
             _ => {}
         }
+    }
+
+    /// Answers the opener with a zero window, behind which it waits for the accept queue without a timeout.
+    fn close_window(&mut self, now: Instant, id: FlowId) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        let header = SegmentHeader {
+            sequence: connection.handshake.syn_ack.get_end(),
+            acknowledgment: connection.handshake.syn.get_end(),
+            flags: TcpFlags::ACK,
+            ..SegmentHeader::default()
+        };
+        if !std::mem::replace(&mut connection.is_window_closed, true) {
+            self.write_flow(id);
+        }
+        self.agent.send_segment(now, id, &header, [&[], &[]]);
     }
 
     /// Handles a segment from the kernel while [`Stage::is_accepting`] holds. Returns `false` if it
@@ -374,7 +409,10 @@ impl Bridge {
         }
         if let Some(connection) = self.connections.get_mut(id) {
             let handshake = connection.handshake;
-            if header.flags == TcpFlags::ACK && payload.is_empty() && !connection.has_delivered_data
+            if header.flags == TcpFlags::ACK
+                && payload.is_empty()
+                && !connection.has_delivered_data
+                && !connection.is_window_closed
             {
                 // The answer to the probe is of no use to the peer.
                 let sequence = header.sequence + handshake.sequence_offset;

@@ -30,6 +30,7 @@ fn restore_connection(
     let (stage, phase) = match (record.is_confirmed, handshake.is_opener) {
         (true, _) => (Stage::Established, SavedPhase::Established),
         (false, true) => (Stage::Unconfirmed, SavedPhase::Unconfirmed(&final_ack)),
+        (false, false) if trailer.is_window_closed => (Stage::Completing, SavedPhase::Established),
         (false, false) => (Stage::Accepting, SavedPhase::Accepting(&syn_ack)),
     };
     let saved = SavedFlow {
@@ -50,6 +51,12 @@ fn restore_connection(
     connection.is_socket_unlisted = true;
     connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
     connection.replayed_window_scale = trailer.replayed_window_scale;
+    connection.is_window_closed = trailer.is_window_closed;
+    if stage == Stage::Completing {
+        let (send_next, receive_next) = connection.get_sequences();
+        agent.restore_sequences(id, send_next, receive_next);
+        agent.restore_claim_window(id, send_next..send_next, receive_next);
+    }
     Some(id)
 }
 

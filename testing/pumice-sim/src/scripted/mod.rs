@@ -47,7 +47,8 @@ const SERVICE_NAME: &str = "web";
 const SERVER_UNDERLAY: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 3, 0, 1)), 7000);
 /// Keeps the inner addresses of outside endpoints apart from those of inside ones.
 const FIRST_DEVICE_NUMBER: u32 = 1 << 19;
-const BACKEND_PORT: u16 = 8080;
+/// The port on which backends listen.
+pub const BACKEND_PORT: u16 = 8080;
 /// Longer than the default `user_timeout`, so that any flow has had its result.
 const WAIT_TIMEOUT: Micros = 300 * SECOND;
 

@@ -60,3 +60,30 @@ fn shrunken_window_keeps_its_flow_alive_at_a_low_rate() {
     cluster.wait_until(|cluster| cluster.get_flow(connection.acceptor).received == expected);
     assert_eq!(cluster.get_flow(connection.opener).error, None);
 }
+
+#[test]
+fn unanswered_window_update_ends_no_idle_flow() {
+    let (mut cluster, _, connection, zero_window) = create_flow();
+    let Connection { opener, acceptor } = connection;
+    cluster.set_reading(acceptor, false);
+    // It fills most of the receive buffer, and all of it is acknowledged.
+    cluster.send(
+        opener,
+        &vec![0; cluster.tcp_config.receive_buffer_bytes as usize * 3 / 4],
+    );
+    cluster.run_for(3 * SECOND);
+    let device = zero_window.destination;
+    let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.destination == device
+    });
+    cluster.network.sent.clear();
+    cluster.set_reading(acceptor, true);
+    cluster.run_for(300 * SECOND);
+    let is_for_device = |(_, datagram): &(_, Datagram)| {
+        datagram.destination == device && datagram.iter_packets().next().is_some()
+    };
+    assert!(cluster.network.sent.iter().any(is_for_device));
+    cluster.network.remove_rule(rule);
+    assert_eq!(cluster.get_flow(acceptor).error, None);
+    cluster.exchange(acceptor, opener);
+}

@@ -4,6 +4,7 @@ mod amplification;
 mod floods;
 mod forgery;
 mod gateway_list;
+mod half_open;
 mod lying_endpoint;
 mod memory;
 mod replay;
