@@ -27,7 +27,7 @@ use super::state_file::StateFile;
 pub struct TunCounters {
     /// Flows continued from the state file.
     pub restored_flows: u64,
-    /// Slots of the state file that were damaged.
+    /// Slots of the state file that were damaged, or had the tuple of a later flow.
     pub lost_slots: u64,
     /// Sockets that were reset at the start because the state file had no flow for them.
     pub orphaned_sockets: u64,
@@ -117,7 +117,7 @@ pub(super) struct Bridge {
     held_segments: accept::HeldSegments,
     connections: Connections,
     /// The slots that share a tuple with another, until the sockets have shown which are live.
-    conflicting_slots: Vec<SavedSlot>,
+    pub conflicting_slots: Vec<SavedSlot>,
     /// Each connection's `check_time`, if it has one.
     checks: BTreeSet<(Instant, FlowId)>,
     inherited_timeouts: inherited_timeouts::InheritedTimeouts,

@@ -31,6 +31,8 @@ pub fn restore_without_device(
     let agent = create_agent(agent_config, &state_file, Some(saved), [0; 32], now);
     let mut bridge = Bridge::new(agent, state_file, Vec::new());
     (bridge.restore_flows(now)).map_err(TunError::describe("read the state file"))?;
+    let slots = std::mem::take(&mut bridge.conflicting_slots);
+    bridge.restore_ranked_slots(now, slots);
     let packets = &mut Coalescer::default();
     for &delay in delays {
         now += delay;

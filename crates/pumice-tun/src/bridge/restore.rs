@@ -114,17 +114,10 @@ impl Bridge {
     ) -> io::Result<Vec<Backoff>> {
         let (sockets, mut backoffs) = (diagnostics.list_sockets()?, Vec::new());
         let slots = std::mem::take(&mut self.conflicting_slots);
-        // Of the slots that share a tuple, only the first is restored.
-        for saved in resolve_conflicts(slots, &sockets, diagnostics, queues)? {
-            let tables = (&mut self.agent, &mut self.connections);
-            let contents = (saved.record, Backup(&saved.backup), saved.trailer);
-            if let Some(id) = restore_connection(tables, now, saved.slot, contents) {
-                self.counters.restored_flows += 1;
-                self.schedule_check(id, now);
-            } else {
-                self.clear_slot(saved.slot);
-            }
-        }
+        self.restore_ranked_slots(
+            now,
+            resolve_conflicts(slots, &sockets, diagnostics, queues)?,
+        );
         let all_tuples: HashSet<Tuple> = sockets.iter().map(|socket| socket.tuple).collect();
         for socket in &sockets {
             let tuple = socket.tuple;
@@ -149,6 +142,21 @@ impl Bridge {
             }
         }
         Ok(backoffs)
+    }
+
+    /// Restores the first of the `slots` that share a tuple, and frees the others.
+    pub fn restore_ranked_slots(&mut self, now: Instant, slots: Vec<SavedSlot>) {
+        for saved in slots {
+            let tables = (&mut self.agent, &mut self.connections);
+            let contents = (saved.record, Backup(&saved.backup), saved.trailer);
+            if let Some(id) = restore_connection(tables, now, saved.slot, contents) {
+                self.counters.restored_flows += 1;
+                self.schedule_check(id, now);
+            } else {
+                self.counters.lost_slots += 1;
+                self.clear_slot(saved.slot);
+            }
+        }
     }
 
     /// Gives the restored flow `id` the state of `socket`, and returns the socket's backoff.
