@@ -52,3 +52,11 @@ Three tests failed once each at `4939075`, beside builds, fuzzers and the simula
 | `trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames` | It counted 109 stalls for the burst's 101, on two cores that it shared with that load. Not traced. | None: [lab tests need about one core](../docs/testing.md#continuous-integration). |
 
 At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once beside a release build and the simulator: a connection was refused as overloaded. The test allows no refusal, and is unchanged.
+
+## Two of those, traced
+
+- **`drained_backend_keeps_its_flows_and_gets_no_new_ones`** most likely met [a fault of the product](bugs/one-pause-starts-the-connect-limit.md): the test opens 400 flows at once, and one stall of 3 s gives the same refusal on the virtual clock.
+- **`trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames`** counted the stalls of the whole run. On one core beside 25 busy loops, 4 of 9 runs had 10 to 21 more before the fault, when only first exchanges run: a late answer moves a flow, which counts as a stall.
+  The test now requires exactly 101 from the burst on, and that the total agrees with the timeline. One of those 9 runs still failed, with 82, on its 28th of a core.
+
+`client_may_reuse_its_port_after_a_reboot_and_for_two_addresses` passed 36 of 36 runs beside a test that forks, at a load average of about 40.

@@ -10,6 +10,8 @@ pub(super) const TARGET_DELAY: Duration = Duration::from_millis(150);
 /// The consecutive late periods that start the limit, each weighted by its delay in units of
 /// [`TARGET_DELAY`]. A passing storm has fewer.
 const LATE_PERIOD_LIMIT: u8 = 20;
+/// The handshakes that one pause has delayed complete within two periods, which must not start the limit.
+const MAX_PERIOD_WEIGHT: u8 = LATE_PERIOD_LIMIT / 2 - 1;
 const MIN_HANDSHAKE_LIMIT: u32 = 16;
 
 /// Limits the handshakes in flight. No gateway sees the queue in an opener's socket or on its link,
@@ -68,7 +70,7 @@ impl ConnectLimiter {
         }
         self.late_period_count = self
             .late_period_count
-            .saturating_add((lateness as u8).max(1));
+            .saturating_add((lateness as u8).clamp(1, MAX_PERIOD_WEIGHT));
         if self.late_period_count >= LATE_PERIOD_LIMIT {
             let limit = self.handshake_limit.min(self.handshake_count) / 2;
             self.handshake_limit = limit.max(MIN_HANDSHAKE_LIMIT);

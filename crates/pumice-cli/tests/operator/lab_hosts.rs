@@ -133,7 +133,15 @@ fn run_with_external_gateway(host_list_suffix: &str) -> serde_json::Value {
     });
     let report = run_lab(directory, "merge 1.json 2.json", 0);
     assert_eq!(report["flows"]["swept"], 400);
-    assert_eq!(report["stall_ms"]["count"], 101);
+    // On a busy machine a flow may also change its gateway in its first exchange, long before the burst.
+    let count_stalls = |is_in_burst: bool| -> u64 {
+        let entries = report["timeline"].as_array().unwrap().iter();
+        (entries.filter(|entry| (entry["at_ms"].as_f64().unwrap() >= 4000.0) == is_in_burst))
+            .map(|entry| entry["stalls"].as_u64().unwrap())
+            .sum()
+    };
+    assert_eq!(count_stalls(true), 101);
+    assert_eq!(report["stall_ms"]["count"], 101 + count_stalls(false));
     assert_eq!(report["storm"]["flows"], 101);
     report
 }

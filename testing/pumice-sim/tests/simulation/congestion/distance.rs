@@ -140,3 +140,18 @@ fn widened_port_range_ends_the_refusals() {
     });
     open_flows_in_turn(&mut cluster);
 }
+
+#[test]
+fn one_pause_of_the_opener_causes_no_refusal_after_it() {
+    let (mut cluster, client, _) = create_cluster();
+    cluster.connect(client, SERVICE);
+    let openers = [(); 100].map(|()| cluster.start_connect(client, 0, SERVICE));
+    cluster.run_for(100);
+    cluster.set_paused(client, true);
+    cluster.run_for(4 * SECOND);
+    cluster.set_paused(client, false);
+    for opener in openers {
+        cluster.finish_connect(opener);
+    }
+    open_flows(&mut cluster, client, SERVICE, 400);
+}
