@@ -9,7 +9,8 @@
 //! PUMICE_AUDIT_SEEDS=0..60 cargo test --release -p pumice-cli --test audit -- --ignored --nocapture
 //! ```
 //!
-//! `PUMICE_AUDIT_PROGRAM` is the absolute path of another `pumice` binary to check.
+//! `PUMICE_AUDIT_PROGRAM` is the absolute path of another `pumice` binary to check. The processes that
+//! start before the load run `PUMICE_AUDIT_OLD_PROGRAM`, if that is set, so that each restart is an upgrade.
 
 mod capture;
 mod checker;

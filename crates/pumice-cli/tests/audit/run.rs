@@ -66,7 +66,9 @@ pub struct Run {
 
 impl Run {
     pub fn spawn_pumice(&self, arguments: &str) -> Process {
-        let program = std::env::var_os("PUMICE_AUDIT_PROGRAM");
+        let is_before_load = self.recorder.start.get().is_none();
+        let program = (std::env::var_os("PUMICE_AUDIT_OLD_PROGRAM").filter(|_| is_before_load))
+            .or_else(|| std::env::var_os("PUMICE_AUDIT_PROGRAM"));
         let mut command = Command::new(program.unwrap_or(env!("CARGO_BIN_EXE_pumice").into()));
         Process::spawn(
             command
