@@ -287,7 +287,7 @@ local frames = {
         read_lease_nonce, define_integer("echoed_uptime_millis", 8), define_integer("rival_counter", 8),
         define_integer("period_millis", 4), read_key_summary, define_address("observed address"),
         define_hex("unknown_service_mask", 2), read_list_version, read_gateway,
-        define_suffix(1, { define_integer("is_order_unknown", 1) }),
+        define_suffix(2, { define_integer("is_order_unknown", 1), define_integer("is_original", 1) }),
     } },
     [21] = { "Gossip", { define_rest("gossip", "bytes") } },
     [22] = { "Relay", { define_address("source"), read_relayed_datagram } },

@@ -348,7 +348,7 @@ impl Registration {
         }
         let is_outranked = ack.verdict == Verdict::RaiseCounter
             && ack.rival_counter >= self.counter
-            && !self.is_contested(now);
+            && (!self.is_contested(now) || ack.suffix.0.is_original);
         if !is_deferring && (self.advance_takeover(now, lease_duration) || is_outranked) {
             self.counter = self.counter.max(ack.rival_counter).saturating_add(1);
             self.expedite_all_heartbeats(now);
@@ -379,14 +379,14 @@ impl Registration {
             (get_wall_clock(start).max(self.counter)..=get_wall_clock(now))
                 .contains(&ack.rival_counter)
         };
-        if ack.is_order_unknown.0
+        if ack.suffix.0.is_order_unknown
             && self.first_absence.is_some_and(is_from_absence)
             && (self.possible_successor).is_none_or(|(counter, _)| counter < ack.rival_counter)
         {
             self.possible_successor = Some((ack.rival_counter, now));
         }
         // A gateway that hears both processes knows their order.
-        if ack.verdict == Verdict::RaiseCounter && !ack.is_order_unknown.0 {
+        if ack.verdict == Verdict::RaiseCounter && !ack.suffix.0.is_order_unknown {
             self.possible_successor = None;
         }
         (self.possible_successor).is_some_and(|(_, since)| now - since < user_timeout)

@@ -17,7 +17,7 @@ pub const MAX_SERVICES: usize = 16;
 pub const MAX_KEY_USAGES: usize = 8;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
-pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 119;
+pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 120;
 /// The most [`Heartbeat::nonce_credit_millis`] that a gateway honours.
 pub const MAX_NONCE_CREDIT_MILLIS: u32 = 60_000;
 
@@ -283,8 +283,20 @@ wire_struct! {
         pub list_version: u64,
         /// The sender.
         pub gateway: GatewayInfo,
-        /// With [`Verdict::RaiseCounter`], whether the process with `rival_counter` may be the younger one.
-        pub is_order_unknown: Suffix<bool>,
+        /// The fields that an older sender omits.
+        pub suffix: Suffix<HeartbeatAckSuffix>,
+    }
+}
+
+wire_struct! {
+    /// The last fields of a [`HeartbeatAck`]. They qualify [`Verdict::RaiseCounter`].
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct HeartbeatAckSuffix {
+        /// Whether the process with `rival_counter` may be the younger one.
+        pub is_order_unknown: bool,
+        /// Whether that process is a copy of the receiver, which has held its lease since before the copy
+        /// appeared. The receiver then raises its counter although other gateways fence it.
+        pub is_original: bool,
     }
 }
 

@@ -39,9 +39,9 @@ pub use backup::{
 };
 pub use control::{
     Claims, DirectoryEntry, EndpointHint, GatewayInfo, GatewayState, Heartbeat, HeartbeatAck,
-    HeartbeatSuffix, KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS, MAX_HEARTBEAT_ACK_LENGTH,
-    MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence, ResponseTimes, ServiceOffer,
-    Verdict, is_heartbeat_datagram,
+    HeartbeatAckSuffix, HeartbeatSuffix, KeyUsage, LeaseNonce, MAX_FORMER_INCARNATIONS,
+    MAX_HEARTBEAT_ACK_LENGTH, MAX_KEY_USAGES, MAX_NONCE_CREDIT_MILLIS, MAX_SERVICES, Precedence,
+    ResponseTimes, ServiceOffer, Verdict, is_heartbeat_datagram,
 };
 pub use datagram::{
     DEFAULT_PATH_MTU, Datagram, DatagramFlags, DatagramHeader, DatagramToken, FRAME_HEADER_LENGTH,

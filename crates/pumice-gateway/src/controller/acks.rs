@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 
 use pumice_wire::codec::{Field, Suffix};
 use pumice_wire::{
-    Claims, DatagramHeader, DatagramToken, Frame, Heartbeat, HeartbeatAck, Instant, LeaseNonce,
-    MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
+    Claims, DatagramHeader, DatagramToken, Frame, Heartbeat, HeartbeatAck, HeartbeatAckSuffix,
+    Instant, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
 };
 
 use super::Controller;
@@ -60,8 +60,20 @@ impl Controller {
         heartbeat: Option<&Heartbeat>,
     ) {
         let endpoint = self.registry.directory.get(receiver.signer.endpoint_id);
+        let is_original =
+            (self.registry.entries.get(&receiver.signer.endpoint_id)).is_some_and(|entry| {
+                entry.endpoint.address == receiver.address
+                    && entry.endpoint.counter < entry.copy_counter_limit
+            });
+        let suffix = match verdict {
+            Verdict::RaiseCounter => HeartbeatAckSuffix {
+                is_order_unknown: !receiver.is_successor && !is_original,
+                is_original,
+            },
+            _ => HeartbeatAckSuffix::default(),
+        };
         let ack = HeartbeatAck {
-            is_order_unknown: Suffix(verdict == Verdict::RaiseCounter && !receiver.is_successor),
+            suffix: Suffix(suffix),
             verdict,
             nonce: self.create_nonce(now, receiver),
             echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),

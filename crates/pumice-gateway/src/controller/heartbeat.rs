@@ -213,6 +213,11 @@ impl Controller {
             .map_or(0, |entry| {
                 entry.report.count_missing_heartbeats(&claimant.report)
             });
+        let leased_since = own_entry
+            .filter(|entry| {
+                entry.endpoint.is_leased(now) && entry.endpoint.address == claimant.address
+            })
+            .map_or(now, |entry| entry.leased_since);
         let verdict = self.claim_identifier(now, claimant);
         if verdict == Some(Verdict::Fenced) {
             self.report_claimant(DirectoryEventKind::Fenced, claimant);
@@ -228,6 +233,9 @@ impl Controller {
         }
         self.store_claimant(claimant);
         self.registry.assign_address(endpoint_id);
+        if let Some(entry) = self.registry.entries.get_mut(&endpoint_id) {
+            entry.leased_since = leased_since;
+        }
         self.counters.add_events(Event::HeartbeatLost, lost_count);
         self.registry.assign_inner_addresses(&heartbeat.claims);
         self.catch_up.record_registration(now, endpoint_id);
@@ -374,8 +382,27 @@ impl Controller {
     fn evaluate_move(&mut self, now: Instant, claimant: &Claimant<'_>) -> Option<Verdict> {
         let heartbeat = claimant.heartbeat;
         let endpoint_id = heartbeat.claims.endpoint_id;
-        let entry = self.registry.entries.get(&endpoint_id)?;
+        let entry = self.registry.entries.get_mut(&endpoint_id)?;
         let is_leased = entry.endpoint.is_leased(now);
+        let moved_at_millis = heartbeat.precedence.moved_at_millis;
+        let time_since_move =
+            Duration::from_millis(heartbeat.uptime_millis.saturating_sub(moved_at_millis));
+        let has_outlived_move = is_leased && now - entry.report.proven_at < time_since_move;
+        // A copy that took over behind a partition has the higher counter, but has replaced nothing. Other
+        // gateways compare only counters, so the original must raise its own. One without a
+        // `socket_identity` is of a release that would not, and both would be fenced.
+        if has_outlived_move
+            && now - entry.leased_since > time_since_move + (now - claimant.report.proven_at)
+            && heartbeat.counter > entry.endpoint.counter
+            && entry.report.socket_identity != 0
+        {
+            entry.copy_counter_limit = heartbeat.counter.saturating_add(1);
+            (entry.endpoint.required_counter)
+                .fetch_max(entry.copy_counter_limit, Ordering::Relaxed);
+            let original = Receiver::for_endpoint(&entry.endpoint);
+            self.send_ack(now, &original, Verdict::RaiseCounter, None);
+            return Some(Verdict::Fenced);
+        }
         let outranks_entry = (claimant.get_contender()).outranks_copy(&entry.get_contender(now));
         if (outranks_entry || !is_leased) && claimant.report.proven_at <= entry.report.proven_at {
             return Some(Verdict::Challenge);
@@ -383,10 +410,7 @@ impl Controller {
         if outranks_entry {
             return Some(Verdict::Accepted);
         }
-        let moved_at_millis = heartbeat.precedence.moved_at_millis;
-        let time_since_move =
-            Duration::from_millis(heartbeat.uptime_millis.saturating_sub(moved_at_millis));
-        if is_leased && now - entry.report.proven_at < time_since_move {
+        if has_outlived_move {
             return Some(Verdict::Fenced);
         }
         let round_trip = now - claimant.report.proven_at;

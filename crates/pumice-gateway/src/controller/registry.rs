@@ -92,6 +92,10 @@ pub(super) struct Entry {
     pub contest_deadline: Instant,
     /// The first and the latest of a series of claims that only a higher counter supports.
     pub counter_claim_times: Option<RangeInclusive<Instant>>,
+    /// Since then it has had a lease at this address without a gap.
+    pub leased_since: Instant,
+    /// 1 above the counter of a copy that has appeared since then, or 0.
+    pub copy_counter_limit: u64,
     /// The incarnation that this one has displaced, and its start bounds. It may still run.
     pub predecessor: Option<(Incarnation, RangeInclusive<i128>)>,
     /// What the balancers have of this endpoint.
@@ -215,6 +219,8 @@ impl Registry {
             contest_count: 0,
             contest_deadline: Instant::ZERO,
             counter_claim_times: None,
+            leased_since: Instant::MAX,
+            copy_counter_limit: 0,
             offers: Vec::new(),
             has_offer_history: false,
         };

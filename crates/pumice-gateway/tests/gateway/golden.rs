@@ -129,7 +129,7 @@ fn every_frame_type_has_its_bytes() {
             .collect(),
         }),
         encode_body(HeartbeatAck {
-            is_order_unknown: Default::default(),
+            suffix: Default::default(),
             verdict: Verdict::RaiseCounter,
             nonce: lease_nonce,
             echoed_uptime_millis: 2,

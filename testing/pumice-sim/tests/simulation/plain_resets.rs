@@ -250,3 +250,28 @@ fn gateway_relays_the_flows_of_an_endpoint_that_it_cannot_reach() {
             > 0
     );
 }
+
+#[test]
+#[should_panic(expected = "the lost flow has no RST after 10 s")]
+fn known_issue_cold_gateway_resets_the_flow_of_a_restarted_backend() {
+    let mut site = Site::new();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.run_for(70 * SECOND);
+    let (opener, acceptor) = site.open_flow(backend);
+    site.cluster.exchange(opener, acceptor);
+    let address = site.cluster.get_address(backend);
+    for process in site.gateways.into_iter().chain([backend]) {
+        site.cluster.kill(process);
+    }
+    site.cluster.add_backend_at(1, address);
+    site.cluster.restart_gateway(site.gateways[0]);
+    site.cluster.run_for(4 * SECOND);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(10 * SECOND);
+    let error = site.cluster.get_flow(opener).error;
+    assert_eq!(
+        error,
+        Some(FlowError::ResetByPeer),
+        "the lost flow has no RST after 10 s"
+    );
+}

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use pumice_agent::{AgentState, Stack};
 use pumice_gateway::issue_credential;
 use pumice_sim::{
-    Connection, FilterAction, Micros, ProcessId, Program, SECOND, SERVICE, ScriptedEndpoint,
-    TestCluster,
+    Connection, FilterAction, Micros, ProcessId, Program, RuleId, SECOND, SERVICE,
+    ScriptedEndpoint, TestCluster,
 };
 use pumice_wire::{Claims, EndpointId, Frame, Instant};
 
@@ -120,6 +120,85 @@ fn original_wins_at_a_gateway_that_heard_the_clone_first() {
     cluster.network.remove_rule(cut);
     cluster.run_for(SECOND);
     assert_fenced(&mut cluster, clone, &flows);
+}
+
+/// A clone that has served for 15 s in a zone with a restarted gateway, which is cut off from the original's.
+struct PartitionedClone {
+    cluster: TestCluster,
+    clone: ProcessId,
+    original_flows: Vec<Connection>,
+    clone_flows: Vec<Connection>,
+    cuts: Vec<RuleId>,
+}
+
+impl PartitionedClone {
+    fn new() -> Self {
+        let create_cluster = || {
+            let mut cluster = TestCluster::new();
+            cluster.settings.public_ports = 2000..=2007;
+            cluster.agent_config.socket_identity = 1;
+            let gateways = cluster.add_gateways::<2>();
+            let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+            cluster.run_for(10 * SECOND);
+            (cluster, gateways, backend, device)
+        };
+        let (mut replica, _, backend, _) = create_cluster();
+        let image = VmImage::suspend(&mut replica, backend);
+        let (mut cluster, [near, far], original, device) = create_cluster();
+        let original_flows = open_flows(&mut cluster, device, SERVICE, 6);
+        let far = cluster.restart_gateway(far);
+        let clone = image.resume(&mut cluster, NEW_ADDRESS.parse().unwrap());
+        let far_device = cluster.add_device();
+        let mut cuts = Vec::new();
+        for left in [near, original, device] {
+            for right in [far, clone, far_device] {
+                cuts.extend([cluster.cut_link(left, right), cluster.cut_link(right, left)]);
+            }
+        }
+        for gateway in [near, far] {
+            cluster.update_gateway(gateway, |gateway, now| {
+                gateway.controller.set_peers(now, [])
+            });
+        }
+        cluster.run_for(15 * SECOND);
+        let clone_flows = open_flows(&mut cluster, far_device, SERVICE, 6);
+        Self {
+            cluster,
+            clone,
+            original_flows,
+            clone_flows,
+            cuts,
+        }
+    }
+}
+
+#[test]
+fn original_that_kept_its_lease_wins_against_a_clone_that_took_over_behind_a_partition() {
+    let mut split = PartitionedClone::new();
+    let cluster = &mut split.cluster;
+    (split.cuts.iter()).for_each(|&cut| cluster.network.remove_rule(cut));
+    cluster.update_membership();
+    cluster.run_for(3 * SECOND);
+    assert_fenced(cluster, split.clone, &split.original_flows);
+}
+
+#[test]
+#[should_panic(expected = "two live flows share a public tuple")]
+fn known_issue_clone_behind_a_partition_shares_no_tuple_with_its_original() {
+    let PartitionedClone {
+        cluster,
+        original_flows,
+        clone_flows,
+        ..
+    } = PartitionedClone::new();
+    let get_address = |&flow: &Connection| get_public_address(&cluster, flow);
+    let addresses = Vec::from_iter(original_flows.iter().map(get_address));
+    assert!(
+        !clone_flows
+            .iter()
+            .any(|flow| addresses.contains(&get_address(flow))),
+        "two live flows share a public tuple"
+    );
 }
 
 #[test]
