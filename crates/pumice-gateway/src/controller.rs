@@ -124,6 +124,7 @@ impl Controller {
         // A service manager waits for the first `Ready`, so the end of the catch-up must come first.
         let start_grace_end =
             first_lease_end.max(wait_deadline.unwrap_or(now) + config.heartbeat_period);
+        let fill_end = now + config.heartbeat_period * u32::from(config.expects_peers);
         let lapse_counter = seed_hasher.hash(&1u64) as u16;
         let key_reports = KeyReports::new(now, &policy.settings.keys, config.expects_peers);
         let mut controller = Self {
@@ -163,7 +164,7 @@ impl Controller {
             is_snapshot_stale: false,
             published_flags: DatagramFlags::empty(),
             state,
-            visibility: Visibility::new(now, start_grace_end),
+            visibility: Visibility::new(now, fill_end, start_grace_end),
             first_lease_end,
             lapse_counter,
             last_lease_check_at: now,

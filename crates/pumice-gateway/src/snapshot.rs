@@ -58,7 +58,8 @@ pub(crate) struct Snapshot {
     pub directory: Directory,
     /// Has no entry for a service without backends.
     pub balancers: Arc<HashMap<BalancerKey, Arc<Balancer>>>,
-    /// The services that have a healthy backend at a ready peer, and none here.
+    /// The services that have a healthy backend at a ready peer, and none here, and those whose placement
+    /// must wait for the directory to fill.
     pub remote_services: BTreeSet<BalancerKey>,
     pub policy: Arc<Policy>,
     pub plain: Arc<PlainSnapshot>,

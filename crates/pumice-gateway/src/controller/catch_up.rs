@@ -112,9 +112,17 @@ impl Controller {
             Progress::Partial => is_settled,
             Progress::Complete => catch_up.challenged.is_empty(),
         };
-        catch_up
-            .wait_deadline
-            .take_if(|deadline| is_caught_up || *deadline <= now);
+        let has_wait_ended = (catch_up.wait_deadline)
+            .take_if(|deadline| is_caught_up || *deadline <= now)
+            .is_some();
+        // A ready peer that has only just started lacks the same endpoints.
+        if has_wait_ended
+            && catch_up.progress == Progress::Complete
+            && is_caught_up
+            && self.key_reports.get_longest_peer_uptime() >= self.config.heartbeat_period
+        {
+            self.is_snapshot_stale |= self.visibility.end_filling();
+        }
         if catch_up.challenge_at <= now {
             catch_up.challenge_at = now + RETRY_INTERVAL;
             for receiver in Vec::from_iter(catch_up.challenged.values().copied()) {

@@ -134,6 +134,11 @@ impl KeyReports {
         Some(now)
     }
 
+    pub fn get_longest_peer_uptime(&self) -> Duration {
+        let uptimes = self.received.values().map(|peer| peer.report.uptime_millis);
+        Duration::from_millis(uptimes.max().unwrap_or(0))
+    }
+
     /// What endpoints learn. The summary of the fallback key conflicts with no keys.
     pub fn get_announced_summary(&self) -> KeySummary {
         match self.is_unverified {

@@ -9,6 +9,7 @@ use pumice_wire::codec::{Field, encode};
 use pumice_wire::{DatagramHeader, Frame, GatewayInfo, GatewayState, Instant, Route};
 
 use super::{Controller, PeerSummaries};
+use crate::Algorithm;
 use crate::gateway_list::GatewayList;
 use crate::snapshot::BalancerKey;
 
@@ -46,7 +47,7 @@ pub(super) struct Peers {
     lost_addresses: BTreeSet<SocketAddr>,
     /// The configured services without a healthy backend at this gateway.
     unserved_services: BTreeSet<BalancerKey>,
-    /// Those of them that a ready member serves.
+    /// Those of them that a ready member serves, and the services that must wait for the directory to fill.
     pub remote_services: BTreeSet<BalancerKey>,
 }
 
@@ -175,16 +176,27 @@ impl Controller {
 
     /// Finds the services that only peers can serve, and tells peers of a change in this gateway's.
     pub(super) fn update_unserved_services(&mut self, now: Instant) {
-        let unserved_services: BTreeSet<_> = (self.policy.settings.services.iter())
-            .map(|service| BalancerKey {
-                service_id: service.service_id,
-                is_ipv4: service.address.ip.is_ipv4(),
-            })
+        let keys = (self.policy.settings.services.iter()).map(|service| BalancerKey {
+            service_id: service.service_id,
+            is_ipv4: service.address.ip.is_ipv4(),
+        });
+        let unserved_services: BTreeSet<_> = keys
+            .clone()
             .filter(|&key| !self.registry.pools.has_healthy_backend(key))
             .collect();
         self.peers.remote_services = (unserved_services.iter().copied())
             .filter(|key| self.peers.iter_reports().any(|peer| peer.is_serving(key)))
             .collect();
+        if self.visibility.is_filling {
+            // One missing backend would change these choices: a healthy one, or a source's own.
+            let balancing = &self.policy.settings.balancing;
+            let has_affinity = |key: &BalancerKey| {
+                (balancing.get(&key.service_id))
+                    .is_some_and(|own| own.algorithm == Algorithm::SourceAffinity)
+            };
+            (self.peers.remote_services)
+                .extend(keys.filter(|key| unserved_services.contains(key) || has_affinity(key)));
+        }
         if unserved_services != self.peers.unserved_services {
             self.peers.unserved_services = unserved_services;
             self.broadcast_status(now);

@@ -29,6 +29,10 @@ pub(super) struct Visibility {
     start_grace_end: Instant,
     /// The issue of the newest nonce that a heartbeat has echoed, and that heartbeat's arrival.
     last_round_trip: (Instant, Instant),
+    /// Until then, running endpoints may not have repeated their heartbeats to this gateway.
+    fill_end: Instant,
+    /// Whether `fill_end` had not passed at the latest comparison.
+    pub is_filling: bool,
     /// Whether the gateway must not take flows, because it has lost the inside network.
     pub is_isolated: bool,
     /// Whether an endpoint in lease has answers from more gateways than this one hears.
@@ -42,12 +46,20 @@ pub(super) struct Visibility {
 }
 
 impl Visibility {
-    pub fn new(now: Instant, start_grace_end: Instant) -> Self {
+    pub fn new(now: Instant, fill_end: Instant, start_grace_end: Instant) -> Self {
         Self {
             start_grace_end,
             all_heard_at: now,
+            fill_end,
+            is_filling: now < fill_end,
             ..Self::default()
         }
+    }
+
+    /// Records that the endpoints of a ready peer have registered. Returns whether that ends a wait.
+    pub fn end_filling(&mut self) -> bool {
+        self.fill_end = Instant::ZERO;
+        std::mem::take(&mut self.is_filling)
     }
 
     /// Whether a peer's counts of endpoints in lease, and of those that have not departed, exceed every
@@ -135,7 +147,11 @@ impl Controller {
             // After an isolation the directory refills gradually, as after a start. The change to `Ready`
             // publishes `first_lease_end`.
             self.first_lease_end = now + self.get_lease_duration();
+            self.visibility.fill_end = now + self.heartbeat_period;
         }
+        let is_filling = now < self.visibility.fill_end;
+        self.is_snapshot_stale |= is_filling != self.visibility.is_filling;
+        self.visibility.is_filling = is_filling;
     }
 
     /// Whether other gateways may get endpoints, and then die, without this one learning of either.

@@ -123,6 +123,13 @@ impl Run<'_> {
             .map(|claims| issue_credential(&self.settings.keys.cluster_secret, claims));
         let mut config = plan.get_agent_config(credential, time);
         config.keepalive_interval = tuning.keepalive_interval;
+        let mut address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
+        address.set_port(address.port() + port_offset);
+        if config.credential.is_some() {
+            config.socket_identity = crc32fast::hash(address.to_string().as_bytes())
+                .max(1)
+                .into();
+        }
         if let Some(count) = tuning.max_unvalidated_count {
             config.max_unvalidated_count = count;
         }
@@ -167,8 +174,6 @@ impl Run<'_> {
         let mut host = Host::with_stack((plan, self.tally), id, stack, clock);
         host.get_link_mut().isolated_sends = Some(Vec::new());
         host.start_load(Instant::from_micros(clock.as_micros() - time));
-        let mut address = get_socket_address(plan.get_socket(id), tuning.is_underlay_ipv6);
-        address.set_port(address.port() + port_offset);
         let endpoint = LoadEndpoint {
             window_monitor: (tuning.has_closed_windows)
                 .then(|| WindowMonitor::new(id.endpoint.target.role.get_side())),

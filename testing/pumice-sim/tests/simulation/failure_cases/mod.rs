@@ -5,6 +5,7 @@ mod departures;
 mod directory;
 mod finding_gateways;
 mod flow_steps;
+mod incomplete_directory;
 mod leases;
 mod list_refresh;
 mod recovery;
