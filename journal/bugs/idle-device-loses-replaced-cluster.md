@@ -14,3 +14,4 @@ The probe alone was not enough. A device asked an unlisted sender for the list o
 **Cost.** One recovery for each such flow. A filtering NAT drops the probe: there only the device's own keepalives, DNS or anycast find the new gateways.
 
 Tests: `idle_device_survives_the_replacement_of_every_gateway`, and for the cost `death_of_the_oldest_gateway_causes_no_probe_of_a_flow_that_was_opened_beside_a_survivor`.
+The NAT is `known_issue_idle_device_behind_a_filtering_nat_misses_a_quick_replacement_of_every_gateway`.

@@ -19,3 +19,4 @@ The second row also had the separate baseline that [slow-server-draws-overload-r
 **What remains.** A route that grows beyond 250 ms is still adopted only after 30 to 60 s: one worker of forty cannot tell it from a shared queue.
 
 Test: `longer_route_to_a_backend_does_not_throttle_recovery`.
+What remains is `known_issue_route_that_grows_beyond_250_ms_throttles_recovery`, in which 3,000 flows take 7.3 s.

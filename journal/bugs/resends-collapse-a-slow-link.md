@@ -30,3 +30,5 @@ Duration over the link's time for the payload alone, for downloads in the simula
 Without SACK a repeated ACK may mean a loss, so such flows behave as before. A queue longer than `user_timeout` still ends flows: 40 flows of 50 kB at 64 kbit/s do.
 
 Tests: the module `congestion::slow_link`.
+
+**Open.** The resends of that first round trip can themselves lengthen the queue beyond `user_timeout`: `known_issue_first_resends_of_many_flows_lengthen_a_slow_queue_beyond_user_timeout`. Empty probes in place of most of them should cut that by two thirds, and were not tried.

@@ -15,3 +15,4 @@ Each step needs an answer, so a flow has one segment in flight, and it takes no 
 Behind routers an endpoint cannot choose, and the gateway's random relay is unchanged.
 
 Test: `resends_find_the_only_gateway_of_forty_that_reaches_the_backend`.
+The lateness is `known_issue_finding_the_only_gateway_that_reaches_a_backend_takes_over_two_seconds`.

@@ -101,20 +101,30 @@ fn backend_that_accepts_slowly_draws_no_refusal() {
 
 #[test]
 fn longer_route_to_a_backend_does_not_throttle_recovery() {
+    check_recovery_on_longer_route(80_000);
+}
+
+#[test]
+#[should_panic(expected = "recovery took")]
+fn known_issue_route_that_grows_beyond_250_ms_throttles_recovery() {
+    check_recovery_on_longer_route(260_000);
+}
+
+fn check_recovery_on_longer_route(added_delay: Micros) {
     let mut cluster = TestCluster::new();
     cluster.network.is_recording = false;
     let [gateway] = cluster.add_gateways();
     let (backend, device) = (cluster.add_backend(1), cluster.add_device());
     cluster.wait_until_ready();
     let connections = open_flows(&mut cluster, device, SERVICE, 3000);
-    for (delay, flow_count) in [(0, 10), (80_000, 3000)] {
+    for (delay, flow_count) in [(0, 10), (added_delay, 3000)] {
         let address = cluster.get_address(backend);
         if delay > 0 {
             delay_datagrams_from(&mut cluster, address, delay);
         }
         clear_caches(&mut cluster, gateway);
         let duration = exchange_all(&mut cluster, &connections[..flow_count]);
-        assert!(duration < 2 * SECOND, "duration = {duration} µs");
+        assert!(duration < 2 * SECOND, "recovery took {duration} µs");
     }
 }
 

@@ -42,6 +42,20 @@ fn overloaded_gateways_serve_established_flows_first() {
     );
 }
 
+#[test]
+#[should_panic(expected = "recovery was late")]
+fn known_issue_new_connections_delay_the_recoveries_of_a_burst_at_overloaded_gateways() {
+    let storm = Storm {
+        duration: 12 * SECOND,
+        ..create_storm(Bottleneck::Gateways(40), 200)
+    };
+    let outcome = storm.run_to_end();
+    assert!(
+        outcome.max_stall < 2 * SECOND,
+        "recovery was late: {outcome:?}"
+    );
+}
+
 /// The dead gateway's flows send within 10 s, so the overload is the only cause of a queue.
 fn create_spread_storm(is_routed: bool) -> Storm {
     Storm {

@@ -108,3 +108,17 @@ fn flow_fails_over_promptly_once_its_link_is_fast_again() {
     let stall = exchange_all(&mut cluster, &[flow]);
     assert!(stall < SECOND / 2, "stall = {stall} µs");
 }
+
+#[test]
+#[should_panic(expected = "TimedOut")]
+fn known_issue_first_resends_of_many_flows_lengthen_a_slow_queue_beyond_user_timeout() {
+    let transfer = Transfer {
+        kilobit_rate: 64,
+        flow_count: 40,
+        message_length: 15_000,
+        message_count: 1,
+        is_download: true,
+        is_full_size: false,
+    };
+    assert!(transfer.measure_slowdown() < 10.0);
+}

@@ -1,9 +1,10 @@
 //! If any gateway can carry a flow, the flow's ends find that gateway.
 
-use pumice_sim::{FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{FilterAction, NatKind, ProcessId, SECOND, SERVICE, TestCluster};
 use pumice_wire::Frame;
 
 use crate::fixtures::{count_frames, exchange_all, get_full_size_horizon, open_flows};
+use crate::migration::open_translated_flows;
 
 /// Makes `gateway` list only itself, as when it has lost its peers.
 fn remove_peers(cluster: &mut TestCluster, gateway: ProcessId) {
@@ -81,40 +82,52 @@ fn backend_returns_to_a_gateway_that_it_had_forgotten_when_its_seed_dies() {
 
 #[test]
 fn resends_find_the_only_gateway_of_forty_that_reaches_the_backend() {
-    // Whether the horizon is that of the full size, how long no gateway reaches the backend, and the
-    // limit of the wait after that.
     for case in [(false, 0, 10), (false, 40, 40), (true, 0, 50)] {
-        let (is_full_size, outage_seconds, max_wait_seconds) = case;
-        let mut cluster = TestCluster::new();
-        cluster.network.is_recording = false;
-        if is_full_size {
-            cluster.gateway_config.min_horizon = get_full_size_horizon();
-        }
-        let gateways = cluster.add_gateways::<40>();
-        let backend = cluster.add_backend(1);
-        let device = cluster.add_device();
-        cluster.wait_until_ready();
-        let connections = open_flows(&mut cluster, device, SERVICE, 100);
-        cluster.run_for(SECOND);
-        let rules = gateways.map(|gateway| cluster.cut_link(backend, gateway));
-        if outage_seconds == 0 {
-            cluster.network.remove_rule(rules[0]);
-        }
-        cluster.run_for(10 * SECOND);
-        for connection in &connections {
-            cluster.send(connection.opener, b"request");
-        }
-        cluster.run_for(outage_seconds * SECOND);
-        cluster.network.remove_rule(rules[0]);
-        let wait = cluster.wait_until(|cluster| {
-            connections.iter().all(|connection| {
-                assert_eq!(cluster.get_flow(connection.opener).error, None, "{case:?}");
-                cluster.get_flow(connection.acceptor).received == b"request"
-            })
-        });
-        println!("{case:?}: wait = {wait} µs");
-        assert!(wait < max_wait_seconds * SECOND, "{case:?}");
+        check_sweep(case);
     }
+}
+
+#[test]
+#[should_panic(expected = "the sweep took")]
+fn known_issue_finding_the_only_gateway_that_reaches_a_backend_takes_over_two_seconds() {
+    check_sweep((true, 0, 2));
+}
+
+/// `case` is whether the horizon is that of the full size, the seconds for which no gateway reaches the
+/// backend, and the most seconds that a request may wait after that.
+fn check_sweep(case: (bool, u64, u64)) {
+    let (is_full_size, outage_seconds, max_wait_seconds) = case;
+    let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
+    if is_full_size {
+        cluster.gateway_config.min_horizon = get_full_size_horizon();
+    }
+    let gateways = cluster.add_gateways::<40>();
+    let backend = cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let connections = open_flows(&mut cluster, device, SERVICE, 100);
+    cluster.run_for(SECOND);
+    let rules = gateways.map(|gateway| cluster.cut_link(backend, gateway));
+    if outage_seconds == 0 {
+        cluster.network.remove_rule(rules[0]);
+    }
+    cluster.run_for(10 * SECOND);
+    for connection in &connections {
+        cluster.send(connection.opener, b"request");
+    }
+    cluster.run_for(outage_seconds * SECOND);
+    cluster.network.remove_rule(rules[0]);
+    let wait = cluster.wait_until(|cluster| {
+        connections.iter().all(|connection| {
+            assert_eq!(cluster.get_flow(connection.opener).error, None, "{case:?}");
+            cluster.get_flow(connection.acceptor).received == b"request"
+        })
+    });
+    assert!(
+        wait < max_wait_seconds * SECOND,
+        "the sweep took {wait} µs: {case:?}"
+    );
 }
 
 #[test]
@@ -143,6 +156,26 @@ fn idle_device_survives_the_replacement_of_every_gateway() {
         let duration = exchange_all(&mut cluster, &connections);
         assert!(duration < 2 * SECOND, "duration = {duration} µs");
     }
+}
+
+#[test]
+#[should_panic(expected = "the request was lost")]
+fn known_issue_idle_device_behind_a_filtering_nat_misses_a_quick_replacement_of_every_gateway() {
+    let mut cluster = TestCluster::new();
+    let old_gateways = cluster.add_gateways::<2>();
+    let flow = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1)[0];
+    cluster.run_for(10 * SECOND);
+    cluster.add_gateways::<2>();
+    cluster.run_for(5 * SECOND);
+    for gateway in old_gateways {
+        cluster.kill(gateway);
+    }
+    cluster.update_membership();
+    cluster.run_for(20 * SECOND);
+    cluster.send(flow.opener, b"last request");
+    cluster.run_for(100 * SECOND);
+    let received = &cluster.get_flow(flow.acceptor).received;
+    assert!(received.ends_with(b"last request"), "the request was lost");
 }
 
 #[test]
