@@ -11,6 +11,9 @@ use super::added_timestamps::AddedTimestamps;
 use super::coalescer::Coalescer;
 use super::records::{Handshake, build_old_ack};
 
+/// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
+const MIN_SEGMENT_SIZE: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     /// The kernel has sent a SYN.
@@ -106,6 +109,8 @@ pub(super) struct Connection {
     pub origin: Option<Box<Origin>>,
     /// Its slot in the state file.
     pub slot: Option<u32>,
+    /// Whether the slot has an earlier backup, because a write has failed.
+    pub is_slot_stale: bool,
     /// The queue that the kernel last used for it. Writing there keeps the kernel's choice.
     pub queue_index: u8,
     /// When to ask whether the socket still exists, and how often that was asked in this stage.
@@ -159,6 +164,7 @@ impl Connection {
             handshake,
             origin: None,
             slot: None,
+            is_slot_stale: false,
             queue_index: id.get_index() as u8,
             check_time: Instant::MAX,
             check_count: 0,
@@ -433,22 +439,46 @@ impl Connection {
         }
     }
 
+    /// The longest payload for a segment with `header`, on a path that takes `limit` without options.
+    #[inline]
+    pub fn get_segment_size(&self, limit: u16, header: &SegmentHeader) -> usize {
+        usize::from(limit.min(self.handshake.get_peer_segment_size()))
+            .saturating_sub(header.get_option_length())
+            .max(MIN_SEGMENT_SIZE)
+    }
+
     /// A segment that the peer must answer. The last one sent acts as a tail loss probe: its SACK
-    /// makes the kernel retransmit all that was lost before it.
-    pub fn build_resend(&self) -> Option<(SegmentHeader, &[u8])> {
+    /// makes the kernel retransmit all that was lost before it. One that exceeds `limit` is resent in
+    /// parts, each after the peer has acknowledged the one before.
+    pub fn build_resend(&self, limit: u16) -> Option<(SegmentHeader, &[u8])> {
         let position = self.position?;
         let segment = self.unacknowledged_segment.as_ref();
         let (sequence, flags, payload) = match segment {
             Some(segment) => (segment.sequence, segment.flags, &*segment.payload),
             None => (self.peer_position?.receive_next - 1, TcpFlags::ACK, &[][..]),
         };
-        let header = SegmentHeader {
+        let mut header = SegmentHeader {
             window: position.window,
             timestamps: self.timestamps,
             urgent_pointer: segment.map_or(0, |segment| segment.urgent_pointer),
             ..build_header(sequence, position.receive_next, flags)
         };
-        Some((header, payload))
+        let segment_size = self.get_segment_size(limit, &header);
+        if payload.len() <= segment_size {
+            return Some((header, payload));
+        }
+        let acknowledged_length = (self.peer_position)
+            .filter(|peer| peer.receive_next.is_after(sequence))
+            .map_or(0, |peer| (peer.receive_next - sequence) as usize);
+        let start = acknowledged_length.min(payload.len());
+        let end = (start + segment_size).min(payload.len());
+        header.sequence += start as u32;
+        header.urgent_pointer = header.urgent_pointer.saturating_sub(start as u16);
+        header.flags.set(TcpFlags::URG, header.urgent_pointer > 0);
+        if end < payload.len() {
+            header.flags -= TcpFlags::FIN | TcpFlags::PSH;
+        }
+        Some((header, &payload[start..end]))
     }
 
     /// `SND.NXT` and `RCV.NXT`, or those of the handshake while they are unknown.

@@ -7,7 +7,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use pumice_io::tun::{Device, DeviceSettings, RoutingMonitor, TunQueue, list_host_addresses};
+use pumice_io::tun::{
+    Device, DeviceSettings, RoutingMonitor, TunQueue, find_routed_prefix, list_host_addresses,
+};
 use pumice_io::{ReadReadiness, read_clock};
 use pumice_wire::{Instant, get_max_segment_size};
 
@@ -36,6 +38,8 @@ pub(super) struct HostSetup {
     monitor_readiness: ReadReadiness,
     /// The device that the queues are attached to, once a repair has found it.
     device_index: Option<u32>,
+    /// Whether moving the queues to a new device has failed.
+    is_detached: bool,
     next_repair_time: Instant,
     /// Whether a notification has been read since the last repair, or that repair has failed.
     needs_repair: bool,
@@ -56,6 +60,7 @@ impl HostSetup {
             monitor_readiness: ReadReadiness::register(&monitor)?,
             monitor,
             device_index: None,
+            is_detached: false,
             next_repair_time: Instant::ZERO,
             needs_repair: false,
         })
@@ -86,17 +91,26 @@ impl HostSetup {
         (self.next_repair_time, self.needs_repair) = (now + REPAIR_INTERVAL, true);
         let name = &self.device_name;
         let is_attached = |device: &Device| {
-            self.device_index
-                .is_none_or(|index| index == device.get_index())
+            !self.is_detached
+                && self
+                    .device_index
+                    .is_none_or(|index| index == device.get_index())
         };
         let mut device = match Device::find(name)?.filter(is_attached) {
             Some(device) => device,
             None => {
+                // Sockets with `SO_BINDTODEVICE` need the former index, which may be taken by now.
+                let _device = (self.device_index)
+                    .map(|index| TunQueue::create_device_with_index(name, index));
+                self.is_detached = true;
                 queues.iter().try_for_each(|queue| queue.reopen(name))?;
+                self.is_detached = false;
                 Device::find(name)?.ok_or(io::ErrorKind::NotFound)?
             }
         };
-        self.device_index = Some(device.get_index());
+        if self.device_index.replace(device.get_index()).is_none() {
+            device.delete_stale_routes(&self.settings)?;
+        }
         let repair = Repair {
             change_count: device.apply_settings(&self.settings)?,
             device_index: device.get_index(),
@@ -111,7 +125,8 @@ impl HostSetup {
 }
 
 /// Fails if the agent would take traffic from another device than `own_device`: if that has one of
-/// `addresses`, or a subnet that contains one of `routes`. A route to one neighbour is allowed.
+/// `addresses`, a subnet that contains one of `routes`, or one of `routes` itself. A route to one
+/// neighbour is allowed.
 pub(super) fn check_conflicts(
     addresses: &[IpAddr],
     routes: &[IpNet],
@@ -143,6 +158,16 @@ pub(super) fn check_conflicts(
             continue;
         };
         return Err(TunError::InvalidSetting(cause));
+    }
+    // A restart must continue its flows, so it restores a replaced route as a repair would.
+    if own_device.is_none()
+        && let Some(route) =
+            find_routed_prefix(routes).map_err(TunError::describe("list the host's routes"))?
+    {
+        return Err(TunError::InvalidSetting(format!(
+            "route {route} would replace this host's own route for that prefix, and cut off its \
+             connections; delete that route, or route only the addresses that the cluster serves"
+        )));
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! The Unix socket on which an agent answers queries: one line of JSON in, one out.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
@@ -13,14 +15,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::bridge::Bridge;
 use super::data_path::DataPath;
 use super::{TunCounters, TunError, TunInstance};
 
 const MAX_REQUEST_BYTES: u64 = 512;
-/// Further clients wait in the socket's backlog.
+/// A further client closes an earlier one.
 const MAX_CLIENT_COUNT: usize = 256;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -132,19 +134,40 @@ pub(super) async fn serve_queries(
     path: Arc<DataPath>,
     local_addresses: Arc<[SocketAddr]>,
 ) {
-    let mut clients = JoinSet::new();
+    let (mut tasks, mut clients) = (JoinSet::new(), Vec::<Client>::new());
     loop {
-        while clients.try_join_next().is_some() {}
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        while tasks.try_join_next().is_some() {}
+        clients.retain(|client| !client.task.is_finished());
         if clients.len() >= MAX_CLIENT_COUNT {
-            clients.join_next().await;
+            evict_client(&mut clients);
         }
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                let answer = answer_client(stream, path.clone(), local_addresses.clone());
-                clients.spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer));
-            }
-            Err(_) => tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await,
-        }
+        let user_id = stream.peer_cred().ok().map(|peer| peer.uid());
+        let answer = answer_client(stream, path.clone(), local_addresses.clone());
+        let task = tasks.spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer));
+        clients.push(Client { user_id, task });
+        // The new task reads its request, and an evicted one closes its socket.
+        tokio::task::yield_now().await;
+    }
+}
+
+struct Client {
+    user_id: Option<u32>,
+    task: AbortHandle,
+}
+
+/// Closes the oldest of `clients` whose user has the most, so that no user displaces another.
+fn evict_client(clients: &mut Vec<Client>) {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for client in clients.iter() {
+        *counts.entry(client.user_id).or_default() += 1;
+    }
+    let index = (0..clients.len()).min_by_key(|&index| Reverse(counts[&clients[index].user_id]));
+    if let Some(index) = index {
+        clients.remove(index).task.abort();
     }
 }
 

@@ -50,7 +50,10 @@ pub(super) fn check_sockets(
             .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
         for (check, state) in checks.iter().zip(&mut states) {
             if *state == SocketState::Absent && check.needs_nat_lookup {
-                *state = diagnostics.find_translated_connection(&check.tuple);
+                *state = match check.has_failed {
+                    true => diagnostics.find_translated_connection(&check.tuple),
+                    false => diagnostics.find_open_translated_connection(&check.tuple),
+                };
             }
         }
         path.update_bridge(output, |bridge, now, packets| {

@@ -3,13 +3,15 @@
 //! It is an array of slots, each `magic (4) | version (2) | length (2) | body | CRC-32 (4)` or all
 //! zeros. Nothing is synchronized to disk, because the kernel's sockets end with its page cache.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, BufReader, Read};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use pumice_wire::Backup;
 use pumice_wire::codec::{Field, read_bytes};
+use rustix::fs::OFlags;
+use rustix::io::Errno;
 
 use super::TunError;
 use super::records::{AccessRecord, ClusterRecord, FlowRecord, FlowTrailer, IdentityRecord};
@@ -20,6 +22,10 @@ const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
 const CLUSTER_SLOT: u32 = 1;
 const FIRST_FLOW_SLOT: u32 = 2;
+/// The file has each flow's session id and migration key.
+const FILE_MODE: u32 = 0o600;
+/// Linux's `MAXSYMLINKS`.
+const MAX_LINK_COUNT: usize = 40;
 
 type SlotBytes = [u8; SLOT_LENGTH];
 
@@ -41,8 +47,8 @@ impl StateFile {
             fs::create_dir_all(directory).map_err(describe())?;
         }
         let mut options = File::options();
-        options.read(true).write(true).create(true).mode(0o600);
-        let file = options.open(path).map_err(describe())?;
+        options.read(true).write(true).create(true).mode(FILE_MODE);
+        let (file, target_path) = open_trusted_file(path, options).map_err(describe())?;
         match file.try_lock() {
             Err(TryLockError::Error(error)) => return Err(describe()(error)),
             // An `nlink` of 0 means that the lock's previous owner has deleted the file since it was opened.
@@ -59,9 +65,12 @@ impl StateFile {
             Ok((MAGIC, VERSION)) => {}
             _ => return Err(TunError::UnknownStateFile(path.to_owned(), VERSION)),
         }
+        if file.metadata().map_err(describe())?.mode() & 0o077 != 0 {
+            (file.set_permissions(Permissions::from_mode(FILE_MODE))).map_err(describe())?;
+        }
         Ok(Self {
             file,
-            path: path.to_owned(),
+            path: target_path,
             slot_count: FIRST_FLOW_SLOT,
             free_slots: Vec::new(),
         })
@@ -70,8 +79,9 @@ impl StateFile {
     /// The gateways in the file at `path`, or none if it is unreadable. A predecessor may hold its lock.
     pub fn read_gateways(path: &Path) -> Vec<std::net::SocketAddr> {
         let mut bytes = [0; SLOT_LENGTH];
-        let read = |file: File| file.read_exact_at(&mut bytes, get_offset(CLUSTER_SLOT));
-        let cluster = (File::open(path).and_then(read).ok()).and_then(|()| decode_slot(&mut bytes));
+        let read = |(file, _): (File, _)| file.read_exact_at(&mut bytes, get_offset(CLUSTER_SLOT));
+        let opened = open_trusted_file(path, File::options().read(true).clone());
+        let cluster = (opened.and_then(read).ok()).and_then(|()| decode_slot(&mut bytes));
         cluster.map_or(Vec::new(), |cluster: ClusterRecord| {
             cluster.gateways.to_vec()
         })
@@ -174,6 +184,44 @@ impl StateFile {
         crc32fast::hash(&bytes[..length]).write(&mut &mut bytes[length..]);
         self.file.write_all_at(&bytes, get_offset(slot))
     }
+}
+
+/// Opens the regular file at `path`, and returns it with its path after symbolic links. Only this user
+/// or root may own a link. The file may also belong to its directory's owner, such as a service's user.
+fn open_trusted_file(path: &Path, mut options: OpenOptions) -> io::Result<(File, PathBuf)> {
+    let trusted_ids = [rustix::process::geteuid().as_raw(), 0];
+    let build_owner_error = |kind: &str, path: &Path, owner_id: u32| {
+        let (path, user_id) = (path.display(), trusted_ids[0]);
+        let cause =
+            format!("the {kind} {path} belongs to user {owner_id}; expected user {user_id}");
+        io::Error::new(io::ErrorKind::PermissionDenied, cause)
+    };
+    // Opening a FIFO would block.
+    options.custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed());
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINK_COUNT {
+        let directory = path.parent().unwrap_or(&path);
+        if let Ok(link) = fs::symlink_metadata(&path)
+            && link.is_symlink()
+        {
+            if !trusted_ids.contains(&link.uid()) {
+                return Err(build_owner_error("symbolic link", &path, link.uid()));
+            }
+            path = directory.join(fs::read_link(&path)?);
+            continue;
+        }
+        let file = options.open(&path)?;
+        let metadata = file.metadata()?;
+        let owner_id = metadata.uid();
+        return if !metadata.is_file() {
+            Err(io::Error::other("it is not a regular file"))
+        } else if trusted_ids.contains(&owner_id) || owner_id == fs::metadata(directory)?.uid() {
+            Ok((file, path))
+        } else {
+            Err(build_owner_error("file", &path, owner_id))
+        };
+    }
+    Err(Errno::LOOP.into())
 }
 
 fn get_offset(slot: u32) -> u64 {
@@ -355,6 +403,19 @@ mod tests {
         drop(file);
         assert_eq!(fs::metadata(&path).unwrap().len(), 4 * SLOT_LENGTH as u64);
         assert_eq!(read_session_numbers(&path, TRAILER), [0]);
+    }
+
+    #[test]
+    fn own_link_is_followed_to_a_file_that_becomes_private() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "target"].map(|name| directory.path().join(name));
+        drop(create_file(&target, 1));
+        fs::set_permissions(&target, Permissions::from_mode(0o666)).unwrap();
+        std::os::unix::fs::symlink("target", &link).unwrap();
+        assert_eq!(read_session_numbers(&link, TRAILER), [0]);
+        assert_eq!(fs::metadata(&target).unwrap().mode() & 0o777, FILE_MODE);
+        StateFile::open(&link).unwrap().delete().unwrap();
+        assert!(link.is_symlink() && !target.exists());
     }
 
     #[test]

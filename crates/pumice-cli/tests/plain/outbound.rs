@@ -221,3 +221,23 @@ fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
         site.sum_counter("drop.forbidden_source") > 0
     });
 }
+
+#[test]
+fn restart_with_another_inner_address_resets_the_outbound_flows() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    let listener = site.peer.call(|| TcpListener::bind(SERVERS[0])).unwrap();
+    let mut host = add_tun_client(&site, 1);
+    let client = set_timeouts(
+        host.namespace
+            .call(|| TcpStream::connect(SERVERS[0]))
+            .unwrap(),
+    );
+    let _server = listener.accept().unwrap();
+    site.run_pumice(
+        "credential issue --id 1 --address 10.0.0.3 --address fd00::1 --output 1.credential --force",
+    );
+    site.restart_endpoint(&mut host);
+    assert_reset(&client);
+}

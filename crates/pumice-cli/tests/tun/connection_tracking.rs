@@ -95,3 +95,29 @@ fn cleanup_and_a_new_incarnation_reset_sockets_behind_the_hosts_nat() {
         }
     }
 }
+
+#[test]
+fn flows_through_the_hosts_nat_are_found_in_any_zone() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    for (host, zone) in [(&network.client, 7), (&network.backend, 300)] {
+        host.run("nft add table ip zones");
+        for hook in ["prerouting", "output"] {
+            host.run(&format!(
+                "nft add chain ip zones {hook} {{ type filter hook {hook} priority raw ; }}"
+            ));
+            host.run(&format!(
+                "nft add rule ip zones {hook} ip protocol tcp ct zone set {zone}"
+            ));
+        }
+    }
+    let (_container, mut agents, pairs) = open_translated_flows(&network);
+    // A restart checks every socket within 50 ms, and a running agent once a minute.
+    agents[0].restart(&network.client);
+    agents[1].restart(&network.backend);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    for (client, server) in &pairs {
+        exchange_messages(server, client);
+    }
+}

@@ -1,18 +1,21 @@
 //! `pumice agent` with Linux's TCP and real programs, in network namespaces. These tests need root.
 
 mod connection_tracking;
+mod cookies;
 mod differential;
 mod dns;
 mod enrollment;
 mod fixture;
 mod handshake;
 mod host;
+mod host_files;
 mod idle;
 mod interoperation;
 mod network;
 mod operation;
 mod programs;
 mod restart;
+mod routing;
 mod slow_uplink;
 mod stale_segments;
 mod streams;

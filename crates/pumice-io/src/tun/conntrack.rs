@@ -1,9 +1,12 @@
 //! Connections that the host's own NAT translates, so that their sockets have other tuples.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use netlink_packet_core::NLM_F_DUMP;
+use netlink_packet_core_09::{DefaultNla, Nla};
 use netlink_packet_netfilter::conntrack::{
     self, ConntrackAttribute, ConntrackMessage, IPTuple, ProtoInfo, ProtoInfoTCP, ProtoTuple,
     Protocol, Status,
@@ -17,51 +20,107 @@ use super::SocketState;
 use super::netlink::Netlink;
 
 /// From `linux/netfilter/nf_conntrack_tcp.h`.
+const TCP_CONNTRACK_ESTABLISHED: u8 = 3;
 const TCP_CONNTRACK_TIME_WAIT: u8 = 7;
 const TCP_CONNTRACK_CLOSE: u8 = 8;
+/// From `linux/netfilter/nfnetlink_conntrack.h`.
+const CTA_ZONE: u16 = 18;
+const CTA_TUPLE_ZONE: u16 = 3;
+const DEFAULT_ZONE: u16 = 0;
+
+/// The pause after a search for zones, as a multiple of its duration.
+const ZONE_SEARCH_PAUSE_FACTOR: u32 = 20;
+/// Below the age at which an open flow's socket is first checked.
+const MAX_ZONE_SEARCH_PAUSE: Duration = Duration::from_secs(30);
 
 /// Queries the connection tracking table of one network namespace.
-pub(super) struct ConnectionTracker(Option<Netlink<NetfilterMessage>>);
+pub(super) struct ConnectionTracker {
+    netlink: Option<Netlink<NetfilterMessage>>,
+    /// Those that had a translated connection at the last search. A lookup covers only one zone.
+    zones: BTreeSet<u16>,
+    /// The earliest time of the next search, after the first.
+    next_search_time: Option<Instant>,
+}
 
 impl ConnectionTracker {
     /// On a kernel without netfilter's netlink interface, every lookup finds nothing.
     pub fn open() -> Self {
-        Self(Netlink::open().ok())
-    }
-
-    /// The state of the translated connection that has `tuple` on the wire.
-    pub fn find_translated(&mut self, tuple: &Tuple) -> SocketState {
-        match self.read_entry(tuple).map(|entry| entry.tcp_state) {
-            None | Some(TCP_CONNTRACK_CLOSE) => SocketState::Absent,
-            Some(TCP_CONNTRACK_TIME_WAIT) => SocketState::TranslatedClosing,
-            Some(_) => SocketState::Open,
+        Self {
+            netlink: Netlink::open().ok(),
+            zones: BTreeSet::new(),
+            next_search_time: None,
         }
     }
 
-    fn read_entry(&mut self, tuple: &Tuple) -> Option<TranslatedEntry> {
-        let replies = self.0.as_mut()?.send_request(build_request(tuple), 0);
-        TranslatedEntry::from_reply(replies.ok()?.pop()?)
+    /// The state of the translated connection that has `tuple` on the wire. If it `is_expected` and
+    /// in no known zone, the whole table is searched for other zones.
+    pub fn find_translated(&mut self, tuple: &Tuple, is_expected: bool) -> SocketState {
+        let state = self.read_state(tuple);
+        let start_time = Instant::now();
+        let is_search_due =
+            (self.next_search_time).is_none_or(|time| is_expected && time <= start_time);
+        if state != SocketState::Absent || !is_search_due {
+            return state;
+        }
+        self.zones.clear();
+        visit_translated_entries(|entry| self.zones.extend(entry.zones));
+        let pause = (start_time.elapsed() * ZONE_SEARCH_PAUSE_FACTOR).min(MAX_ZONE_SEARCH_PAUSE);
+        self.next_search_time = Some(Instant::now() + pause);
+        self.read_state(tuple)
+    }
+
+    fn read_state(&mut self, tuple: &Tuple) -> SocketState {
+        let read_zone = |zone: &u16| {
+            let replies = self
+                .netlink
+                .as_mut()?
+                .send_request(build_request(tuple, *zone), 0);
+            match TranslatedEntry::from_reply(replies.ok()?.pop()?)?.tcp_state {
+                TCP_CONNTRACK_CLOSE => None,
+                TCP_CONNTRACK_TIME_WAIT => Some(SocketState::TranslatedClosing),
+                _ => Some(SocketState::Open),
+            }
+        };
+        let state = [DEFAULT_ZONE].iter().chain(&self.zones).find_map(read_zone);
+        state.unwrap_or(SocketState::Absent)
     }
 }
 
 /// The tuples on the wire, from one of `local_addresses`, of the connections that the host's NAT
 /// translates. It reads the whole table, and finds none on a kernel without netfilter's netlink interface.
 pub fn list_translated_tuples(local_addresses: &[IpAddr]) -> Vec<Tuple> {
-    let header = NetfilterHeader::new(NetfilterProtoFamily::Unspec, 0, 0);
-    let request = NetfilterMessage::new(header, ConntrackMessage::Get(Vec::new()));
     let mut tuples = Vec::new();
-    let handle_reply = |reply: io::Result<_>| {
-        let entry = (reply.ok().and_then(TranslatedEntry::from_reply))
-            .filter(|entry| entry.tcp_state != TCP_CONNTRACK_CLOSE);
-        let outbound_tuples = entry.into_iter().flat_map(|entry| entry.tuples);
+    visit_translated_entries(|entry| {
         tuples.extend(
-            (outbound_tuples.map(|tuple| tuple.reverse()))
+            (entry.tuples.into_iter().map(Tuple::reverse))
                 .filter(|tuple| local_addresses.contains(&tuple.source.ip)),
         );
+    });
+    tuples
+}
+
+/// Calls `visit` for each translated connection of any zone that has not been reset.
+fn visit_translated_entries(mut visit: impl FnMut(TranslatedEntry)) {
+    let header = NetfilterHeader::new(NetfilterProtoFamily::Unspec, 0, 0);
+    let request = NetfilterMessage::new(header, ConntrackMessage::Get(Vec::new()));
+    let handle_reply = |reply: io::Result<_>| {
+        if let Some(entry) = reply.ok().and_then(TranslatedEntry::from_reply)
+            && entry.tcp_state != TCP_CONNTRACK_CLOSE
+        {
+            visit(entry);
+        }
     };
     let _ = Netlink::open()
         .and_then(|mut netlink| netlink.send_requests([request], NLM_F_DUMP, handle_reply));
-    tuples
+}
+
+/// The zone in `attribute`, if that is of type `kind`.
+fn parse_zone(attribute: &DefaultNla, kind: u16) -> Option<u16> {
+    let mut bytes = [0; 2];
+    (attribute.kind() == kind && attribute.value_len() == bytes.len()).then(|| {
+        attribute.emit_value(&mut bytes);
+        u16::from_be_bytes(bytes)
+    })
 }
 
 /// A TCP connection with source or destination NAT.
@@ -69,6 +128,8 @@ struct TranslatedEntry {
     tcp_state: u8,
     /// Of each direction, before translation.
     tuples: Vec<Tuple>,
+    /// Of both directions or of each, unless it is the default one.
+    zones: Vec<u16>,
 }
 
 impl TranslatedEntry {
@@ -78,13 +139,22 @@ impl TranslatedEntry {
             return None;
         };
         let (mut is_translated, mut state, mut tuples) = (false, None, Vec::new());
+        let mut zones = Vec::new();
         for attribute in attributes {
             match attribute {
                 ConntrackAttribute::CtaTupleOrig(key) | ConntrackAttribute::CtaTupleReply(key) => {
                     tuples.extend(parse_key(&key));
+                    if let Some(conntrack::Tuple::Other(field)) = key.last() {
+                        zones.extend(parse_zone(field, CTA_TUPLE_ZONE));
+                    }
                 }
+                ConntrackAttribute::Other(field) => zones.extend(parse_zone(&field, CTA_ZONE)),
                 ConntrackAttribute::CtaStatus(status) => {
                     is_translated = status.intersects(Status::SrcNat | Status::DstNat);
+                    // Linux reports no state for a connection in a flowtable.
+                    state = state.or(status
+                        .contains(Status::Offload)
+                        .then_some(TCP_CONNTRACK_ESTABLISHED));
                 }
                 ConntrackAttribute::CtaProtoInfo(protocols) => {
                     if let [ProtoInfo::TCP(fields)] = &protocols[..] {
@@ -98,7 +168,11 @@ impl TranslatedEntry {
             }
         }
         let tcp_state = state.filter(|_| is_translated)?;
-        Some(Self { tcp_state, tuples })
+        Some(Self {
+            tcp_state,
+            tuples,
+            zones,
+        })
     }
 }
 
@@ -132,7 +206,7 @@ fn parse_key(key: &[conntrack::Tuple]) -> Option<Tuple> {
 
 /// The table has each direction's tuple as it was before translation, so the key is the inbound
 /// one. A lookup matches either direction.
-fn build_request(tuple: &Tuple) -> NetfilterMessage {
+fn build_request(tuple: &Tuple, zone: u16) -> NetfilterMessage {
     let Tuple {
         source,
         destination,
@@ -152,6 +226,14 @@ fn build_request(tuple: &Tuple) -> NetfilterMessage {
         true => NetfilterProtoFamily::IPv4,
         false => NetfilterProtoFamily::IPv6,
     };
-    let request = ConntrackMessage::Get(vec![ConntrackAttribute::CtaTupleOrig(key)]);
+    let mut attributes = vec![ConntrackAttribute::CtaTupleOrig(key)];
+    // A kernel without zones refuses the attribute.
+    if zone != DEFAULT_ZONE {
+        attributes.push(ConntrackAttribute::Other(DefaultNla::new(
+            CTA_ZONE,
+            zone.to_be_bytes().into(),
+        )));
+    }
+    let request = ConntrackMessage::Get(attributes);
     NetfilterMessage::new(NetfilterHeader::new(family, 0, 0), request)
 }

@@ -12,7 +12,8 @@ use netlink_packet_route::RouteNetlinkMessage::{
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteMessage, RouteMetric, RouteProtocol, RouteScope, RouteType,
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteProtocol, RouteScope,
+    RouteType,
 };
 use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
@@ -26,6 +27,8 @@ use crate::socket::check_result;
 const QUEUE_LENGTH: u32 = 32_767;
 
 const MIN_IPV6_MTU: u16 = 1280;
+/// The most preferred metric of an IPv6 route, since 0 stands for the default of 1,024.
+const MIN_IPV6_METRIC: u32 = 1;
 
 /// A network device, as it was when it was found. Every change outlives this value.
 pub struct Device {
@@ -81,7 +84,8 @@ impl Device {
         }
         for &ip in &settings.addresses {
             requests.push((format!("address {ip}"), NewAddress(self.build_address(ip))));
-            let route = self.build_route(settings, IpNet::new_assert(ip, 0), self.get_table());
+            let default_prefix = IpNet::new_assert(ip, 0);
+            let route = self.build_source_route(settings, default_prefix, self.get_table(), ip);
             requests.push((format!("route from {ip}"), NewRoute(route)));
             for &prefix in settings
                 .routes
@@ -90,23 +94,54 @@ impl Device {
                 // A default route consists of policy rules.
                 .filter(|prefix| prefix.prefix_len() > 0)
             {
-                let mut route = self.build_route(settings, prefix, MAIN_TABLE);
-                route.attributes.push(RouteAttribute::PrefSource(ip.into()));
-                requests.push((format!("route {prefix}"), NewRoute(route)));
+                let route = self.build_source_route(settings, prefix, MAIN_TABLE, ip);
+                let name = format!("route {prefix}");
+                if let Some(rival) = self.find_rival_route(prefix) {
+                    // Among routes of one metric, a new one is the first for IPv4 and the last for IPv6.
+                    let obstacle = if ip.is_ipv4() { route.clone() } else { rival };
+                    if get_metric(&obstacle) == get_metric(&route) {
+                        requests.push((name.clone(), DelRoute(obstacle)));
+                    }
+                }
+                requests.push((name, NewRoute(route)));
             }
         }
         let add_context =
             |name: &str, error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
         let mut change_count = 0;
         for (name, request) in requests {
-            let result = self
-                .netlink
-                .apply_change(request, NLM_F_CREATE, libc::EEXIST);
+            let (flags, unchanged_code) = match request {
+                DelRoute(_) => (0, libc::ESRCH),
+                _ => (NLM_F_CREATE, libc::EEXIST),
+            };
+            let result = self.netlink.apply_change(request, flags, unchanged_code);
             change_count += usize::from(result.map_err(|error| add_context(&name, error))?);
         }
         let table = self.get_table();
         let rule_count = update_rules(&mut self.netlink, settings, table);
         Ok(change_count + rule_count.map_err(|error| add_context("policy rule", error))?)
+    }
+
+    /// Deletes the routes that would give new connections an address of an earlier configuration.
+    /// It reads all of the host's routes.
+    pub fn delete_stale_routes(&mut self, settings: &DeviceSettings) -> io::Result<()> {
+        let (output_device, table) = (RouteAttribute::Oif(self.get_index()), self.get_table());
+        let is_stale = |route: &RouteMessage| {
+            let is_former_source = |attribute: &RouteAttribute| {
+                matches!(attribute, RouteAttribute::PrefSource(source)
+                    if settings.addresses.iter().all(|ip| *source != (*ip).into()))
+            };
+            route.attributes.contains(&output_device)
+                && route.attributes.iter().any(is_former_source)
+                && (is_in_table(route, table)
+                    || is_in_table(route, MAIN_TABLE)
+                        && get_destination(route)
+                            .is_some_and(|prefix| settings.routes.contains(&prefix)))
+        };
+        for route in filter_routes(&mut self.netlink, is_stale)? {
+            self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+        }
+        Ok(())
     }
 
     /// Brings up a device without addresses, and routes exactly `prefixes` to it, for packets of up to
@@ -176,23 +211,41 @@ impl Device {
     }
 
     fn list_routes(&mut self) -> io::Result<Vec<IpNet>> {
-        let (output_device, mut prefixes) = (RouteAttribute::Oif(self.get_index()), Vec::new());
-        self.netlink
-            .send_requests([GetRoute(RouteMessage::default())], NLM_F_DUMP, |reply| {
-                if let Ok(NewRoute(route)) = reply
-                    && route.attributes.contains(&output_device)
-                {
-                    prefixes.extend(route.attributes.iter().filter_map(|attribute| {
-                        let ip: IpAddr = match *attribute {
-                            RouteAttribute::Destination(RouteAddress::Inet(ip)) => ip.into(),
-                            RouteAttribute::Destination(RouteAddress::Inet6(ip)) => ip.into(),
-                            _ => return None,
-                        };
-                        IpNet::new(ip, route.header.destination_prefix_length).ok()
-                    }));
-                }
-            })?;
-        Ok(prefixes)
+        let output_device = RouteAttribute::Oif(self.get_index());
+        let routes = filter_routes(&mut self.netlink, |route| {
+            route.attributes.contains(&output_device)
+        })?;
+        Ok(routes.iter().filter_map(get_destination).collect())
+    }
+
+    /// The main table's route for `prefix` that Linux uses, if that is another device's. It asks for
+    /// two addresses, since a dump at each repair would take seconds on a router.
+    fn find_rival_route(&mut self, prefix: IpNet) -> Option<RouteMessage> {
+        let output_device = RouteAttribute::Oif(self.get_index());
+        [prefix.network(), prefix.broadcast()]
+            .into_iter()
+            .find_map(|ip| {
+                let mut request = RouteMessage::default();
+                request.header.address_family = get_family(ip);
+                request.header.destination_prefix_length = prefix.max_prefix_len();
+                request.header.flags = RouteFlags::FibMatch | RouteFlags::LookupTable;
+                request.attributes = vec![RouteAttribute::Destination(ip.into())];
+                // The lookup fails if there is no route.
+                let NewRoute(route) = self
+                    .netlink
+                    .send_request(GetRoute(request), 0)
+                    .ok()?
+                    .pop()?
+                else {
+                    return None;
+                };
+                // Two agents with one prefix would displace each other for ever.
+                (get_destination(&route) == Some(prefix)
+                    && !resembles_agent_route(&route)
+                    && is_in_table(&route, MAIN_TABLE)
+                    && !route.attributes.contains(&output_device))
+                .then_some(route)
+            })
     }
 
     fn build_link(&self) -> LinkMessage {
@@ -209,6 +262,26 @@ impl Device {
         address.header.index = self.get_index();
         address.attributes.push(AddressAttribute::Local(ip));
         address
+    }
+
+    /// A route of the most preferred metric, whose connections get the address `source`.
+    fn build_source_route(
+        &self,
+        settings: &DeviceSettings,
+        prefix: IpNet,
+        table: u32,
+        source: IpAddr,
+    ) -> RouteMessage {
+        let mut route = self.build_route(settings, prefix, table);
+        route
+            .attributes
+            .push(RouteAttribute::PrefSource(source.into()));
+        (route.attributes).extend(
+            source
+                .is_ipv6()
+                .then_some(RouteAttribute::Priority(MIN_IPV6_METRIC)),
+        );
+        route
     }
 
     fn build_route(&self, settings: &DeviceSettings, prefix: IpNet, table: u32) -> RouteMessage {
@@ -232,6 +305,75 @@ impl Device {
         }
         route
     }
+}
+
+/// The routes of all tables that satisfy `predicate`.
+fn filter_routes(
+    netlink: &mut Netlink<RouteNetlinkMessage>,
+    predicate: impl Fn(&RouteMessage) -> bool,
+) -> io::Result<Vec<RouteMessage>> {
+    let mut routes = Vec::new();
+    netlink.send_requests([GetRoute(RouteMessage::default())], NLM_F_DUMP, |reply| {
+        if let Ok(NewRoute(route)) = reply
+            && predicate(&route)
+        {
+            routes.push(route);
+        }
+    })?;
+    Ok(routes)
+}
+
+/// The prefix of `route`, unless it is a default route.
+fn get_destination(route: &RouteMessage) -> Option<IpNet> {
+    route.attributes.iter().find_map(|attribute| {
+        let ip: IpAddr = match *attribute {
+            RouteAttribute::Destination(RouteAddress::Inet(ip)) => ip.into(),
+            RouteAttribute::Destination(RouteAddress::Inet6(ip)) => ip.into(),
+            _ => return None,
+        };
+        IpNet::new(ip, route.header.destination_prefix_length).ok()
+    })
+}
+
+fn get_metric(route: &RouteMessage) -> u32 {
+    let metric = route
+        .attributes
+        .iter()
+        .find_map(|attribute| match attribute {
+            RouteAttribute::Priority(metric) => Some(*metric),
+            _ => None,
+        });
+    metric.unwrap_or(0)
+}
+
+/// Whether `route` has the form of [`Device::build_source_route`]. Another agent's established flows
+/// follow its address rule, so they do not depend on that route.
+fn resembles_agent_route(route: &RouteMessage) -> bool {
+    let mut has_source = false;
+    for attribute in &route.attributes {
+        match attribute {
+            RouteAttribute::Gateway(_) | RouteAttribute::MultiPath(_) => return false,
+            RouteAttribute::PrefSource(_) => has_source = true,
+            _ => {}
+        }
+    }
+    has_source && route.header.protocol == RouteProtocol::Static
+}
+
+fn is_in_table(route: &RouteMessage, table: u32) -> bool {
+    route.attributes.contains(&RouteAttribute::Table(table))
+}
+
+/// One of `prefixes`, other than a default route, for which the main table has a unicast route that is
+/// no agent's.
+pub fn find_routed_prefix(prefixes: &[IpNet]) -> io::Result<Option<IpNet>> {
+    let routes = filter_routes(&mut Netlink::open()?, |route| {
+        route.header.kind == RouteType::Unicast
+            && !resembles_agent_route(route)
+            && is_in_table(route, MAIN_TABLE)
+            && get_destination(route).is_some_and(|prefix| prefixes.contains(&prefix))
+    })?;
+    Ok(routes.first().and_then(get_destination))
 }
 
 /// An address of one of the host's devices.

@@ -10,7 +10,10 @@ mod settings;
 mod socket_diagnostics;
 
 pub use conntrack::list_translated_tuples;
-pub use device::{Device, HostAddress, RoutingMonitor, get_namespace_cookie, list_host_addresses};
+pub use device::{
+    Device, HostAddress, RoutingMonitor, find_routed_prefix, get_namespace_cookie,
+    list_host_addresses,
+};
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
 pub use settings::DeviceSettings;
 pub use socket_diagnostics::{SocketDiagnostics, SocketInfo, SocketState};

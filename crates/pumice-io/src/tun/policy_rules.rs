@@ -1,6 +1,7 @@
 //! The policy routing rules of a device, kept ahead of other tunnels' rules.
 
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP};
@@ -21,17 +22,21 @@ const DEFAULT_PRIORITY: u32 = 32_765;
 /// The source ports that a rule can select.
 const SOURCE_PORTS: RulePortRange = RulePortRange::new(1, u16::MAX - 1);
 
-/// The three consecutive rules of a default route, which precede the address rule. A route in the main
-/// table would also take the agent's datagrams, other UDP, and the replies of the host's own servers.
+/// The rules of a default route, at four consecutive priorities that end with the address rule's. A
+/// route in the main table would also take the agent's datagrams, other UDP, and the replies of the
+/// host's own servers. Only `connect` routes without a source address, and the device's address that
+/// it then gets selects the address rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum DefaultRouteStep {
-    /// Skips the other two for a packet with a source port. Only `connect` routes without one, and
-    /// the device's address that it then gets selects the address rule.
+    /// Skips the next two steps for a packet with a source port. IPv6 rules cannot select the lack
+    /// of a source address, so there it also skips them for a packet with one.
     SkipBoundSockets,
-    /// Uses the main table for TCP, without its default route.
+    /// Uses the table of a later rule for TCP, without its default route.
     UseSpecificRoutes,
     /// Uses the device's table for TCP.
     UseDevice,
+    /// The target of the first step, which Linux would ignore without one.
+    End,
 }
 
 /// The fields of a rule that the agent sets.
@@ -61,14 +66,15 @@ impl Rule {
                 _ => {}
             }
         }
-        let has_attribute = |attribute| message.attributes.contains(&attribute);
-        let is_tcp = has_attribute(RuleAttribute::IpProtocol(IpProtocol::Tcp));
+        let is_tcp = (message.attributes).contains(&RuleAttribute::IpProtocol(IpProtocol::Tcp));
+        let skips_two_steps =
+            (message.attributes).contains(&RuleAttribute::Goto(rule.priority.saturating_add(3)));
         rule.default_route_step = match rule.table {
             _ if !rule.has_kernel_protocol => None,
-            MAIN_TABLE if is_tcp => Some(DefaultRouteStep::UseSpecificRoutes),
+            _ if header.action == RuleAction::Nop => Some(DefaultRouteStep::End),
             FIRST_TABLE.. if is_tcp => Some(DefaultRouteStep::UseDevice),
-            _ => has_attribute(RuleAttribute::SourcePortRange(SOURCE_PORTS))
-                .then_some(DefaultRouteStep::SkipBoundSockets),
+            _ if is_tcp => Some(DefaultRouteStep::UseSpecificRoutes),
+            _ => skips_two_steps.then_some(DefaultRouteStep::SkipBoundSockets),
         };
         rule
     }
@@ -85,15 +91,22 @@ impl Rule {
         message.attributes.extend(match self.default_route_step {
             Some(DefaultRouteStep::SkipBoundSockets) => {
                 message.header.action = RuleAction::Goto;
-                vec![
-                    RuleAttribute::SourcePortRange(SOURCE_PORTS),
-                    RuleAttribute::Goto(self.priority + 3),
-                ]
+                let ports = (self.source.is_none_or(|prefix| prefix.addr().is_ipv4()))
+                    .then_some(RuleAttribute::SourcePortRange(SOURCE_PORTS));
+                Vec::from_iter(
+                    ports
+                        .into_iter()
+                        .chain([RuleAttribute::Goto(self.priority + 3)]),
+                )
             }
-            Some(DefaultRouteStep::UseSpecificRoutes) => {
+            Some(DefaultRouteStep::UseSpecificRoutes) if self.destination.is_none() => {
                 vec![tcp, RuleAttribute::SuppressPrefixLen(0)]
             }
-            Some(DefaultRouteStep::UseDevice) => vec![tcp],
+            Some(DefaultRouteStep::UseSpecificRoutes | DefaultRouteStep::UseDevice) => vec![tcp],
+            Some(DefaultRouteStep::End) => {
+                message.header.action = RuleAction::Nop;
+                Vec::new()
+            }
             None => Vec::new(),
         });
         if let Some(prefix) = self.source {
@@ -113,7 +126,7 @@ impl Rule {
 
     /// Whether some agent has added this rule for an inner address.
     fn is_address_rule(&self) -> bool {
-        self.table >= FIRST_TABLE && self.source.is_some()
+        self.table >= FIRST_TABLE && self.source.is_some() && self.default_route_step.is_none()
     }
 
     /// Whether this rule is part of the default route through `table`, in a list of `rules`.
@@ -121,8 +134,10 @@ impl Rule {
         self.default_route_step.is_some_and(|step| {
             rules.iter().any(|(last, _)| {
                 (last.table, last.default_route_step) == (table, Some(DefaultRouteStep::UseDevice))
-                    && last.priority
-                        == self.priority + (DefaultRouteStep::UseDevice as u32 - step as u32)
+                    && last.priority.checked_add(step as u32)
+                        == self
+                            .priority
+                            .checked_add(DefaultRouteStep::UseDevice as u32)
             })
         })
     }
@@ -131,6 +146,7 @@ impl Rule {
     fn get_routed_prefix(&self) -> Option<IpNet> {
         self.destination
             .filter(|_| self.table == MAIN_TABLE && self.has_kernel_protocol)
+            .filter(|_| self.default_route_step.is_none())
     }
 }
 
@@ -172,6 +188,81 @@ fn choose_priority(rules: &[(Rule, RuleMessage)], settings: &DeviceSettings) -> 
         .fold(DEFAULT_PRIORITY, u32::min)
 }
 
+/// The destination and the table of each rule from `priority` on that can route a `connect`, in order.
+fn list_later_lookups(rules: &[(Rule, RuleMessage)], priority: u32) -> Vec<(Option<IpNet>, u32)> {
+    let get_lookup = |(rule, message): &(Rule, RuleMessage)| {
+        use RuleAttribute::{Destination, Priority, Protocol, SuppressPrefixLen, Table};
+        if message.header.flags.contains(RuleFlags::Invert) {
+            return Some((None, rule.table));
+        }
+        let has_no_other_selector = message.attributes.iter().all(|attribute| {
+            matches!(
+                attribute,
+                Destination(_) | Priority(_) | Protocol(_) | SuppressPrefixLen(_) | Table(_)
+            )
+        });
+        has_no_other_selector.then_some((rule.destination, rule.table))
+    };
+    (rules.iter())
+        .filter(|(rule, _)| (priority..=DEFAULT_PRIORITY).contains(&rule.priority))
+        .filter(|(_, message)| message.header.action == RuleAction::ToTable)
+        .filter_map(get_lookup)
+        .chain([(None, MAIN_TABLE)])
+        .collect()
+}
+
+/// The rules of a default route for `address_rule`, each after those that it relies on. They leave
+/// the more specific routes of `lookups` their connections.
+fn build_default_route_rules(
+    address_rule: Rule,
+    is_ipv4: bool,
+    lookups: impl Iterator<Item = (Option<IpNet>, u32)>,
+) -> Vec<Rule> {
+    use DefaultRouteStep::{End, SkipBoundSockets, UseDevice, UseSpecificRoutes};
+    let no_source = is_ipv4.then(|| IpNet::from(IpAddr::from(Ipv4Addr::UNSPECIFIED)));
+    let build_rule = |step, source, (destination, table)| Rule {
+        priority: address_rule.priority.saturating_sub(3) + step as u32,
+        source,
+        destination,
+        table,
+        has_kernel_protocol: true,
+        default_route_step: Some(step),
+    };
+    let mut rules = vec![
+        build_rule(End, None, (None, 0)),
+        build_rule(SkipBoundSockets, no_source, (None, 0)),
+    ];
+    if !is_ipv4 {
+        // A rule for `::/0` would also match the lack of an address.
+        rules.extend([0, 1 << 127].map(|bits| {
+            let half = IpNet::new_assert(Ipv6Addr::from_bits(bits).into(), 1);
+            build_rule(SkipBoundSockets, Some(half), (None, 0))
+        }));
+    }
+    for lookup in lookups {
+        let rule = build_rule(UseSpecificRoutes, no_source, lookup);
+        if !rules.contains(&rule) {
+            rules.push(rule);
+        }
+    }
+    rules.push(build_rule(UseDevice, no_source, (None, address_rule.table)));
+    rules
+}
+
+/// Deletes `rules`, which are in the order of their priorities. A default route's `UseDevice` must not
+/// outlast the steps that limit it, nor these their target.
+fn delete_in_safe_order<'a>(
+    netlink: &mut Netlink<RouteNetlinkMessage>,
+    rules: impl Iterator<Item = &'a (Rule, RuleMessage)>,
+) -> io::Result<()> {
+    let mut rules = Vec::from_iter(rules);
+    rules.sort_by_key(|(rule, _)| rule.default_route_step != Some(DefaultRouteStep::UseDevice));
+    for (_, message) in rules {
+        netlink.apply_change(DelRule(message.clone()), 0, libc::ENOENT)?;
+    }
+    Ok(())
+}
+
 /// Sends packets from the device's addresses to `table`. Where another program's rule precedes the
 /// main table, it also sends the device's routed prefixes to the main table. Returns the number of
 /// rules added.
@@ -192,6 +283,11 @@ pub(super) fn update_rules(
             has_kernel_protocol: true,
             ..Rule::default()
         };
+        let address_rule = Rule {
+            source,
+            table,
+            ..base
+        };
         let mut expected_rules: Vec<_> = (settings.routes.iter())
             .filter(|prefix| get_family(prefix.addr()) == family && prefix.prefix_len() > 0)
             .filter(|_| priority < DEFAULT_PRIORITY)
@@ -199,26 +295,15 @@ pub(super) fn update_rules(
                 destination: Some(*prefix),
                 ..base
             })
-            .chain([Rule {
-                source,
-                table,
-                ..base
-            }])
+            .chain([address_rule])
             .collect();
         if settings.routes.contains(&IpNet::new_assert(ip, 0).trunc()) {
-            use DefaultRouteStep::{SkipBoundSockets, UseDevice, UseSpecificRoutes};
-            // The last rule is added last, so that it never takes the host's own subnets.
-            let steps = [
-                (SkipBoundSockets, 0),
-                (UseSpecificRoutes, MAIN_TABLE),
-                (UseDevice, table),
-            ];
-            expected_rules.extend(steps.map(|(step, table)| Rule {
-                priority: priority.saturating_sub(3) + step as u32,
-                table,
-                default_route_step: Some(step),
-                ..base
-            }));
+            let lookups = (expected_rules.iter().filter_map(Rule::get_routed_prefix))
+                .map(|prefix| (Some(prefix), MAIN_TABLE))
+                .chain(list_later_lookups(&rules, priority.saturating_sub(1)));
+            let default_route_rules =
+                build_default_route_rules(address_rule, ip.is_ipv4(), lookups);
+            expected_rules.extend(default_route_rules);
         }
         for expected in &expected_rules {
             if rules.iter().all(|(rule, _)| rule != expected) {
@@ -230,16 +315,15 @@ pub(super) fn update_rules(
                 added_count += 1;
             }
         }
-        for (rule, message) in rules.iter().cloned() {
+        let obsolete_rules = rules.iter().filter(|(rule, _)| {
             let is_own = rule.is_address_rule() && rule.source == source
                 || rule.is_default_route_rule(&rules, table)
                 || rule
                     .get_routed_prefix()
                     .is_some_and(|prefix| settings.routes.contains(&prefix));
-            if is_own && !expected_rules.contains(&rule) {
-                netlink.apply_change(DelRule(message), 0, libc::ENOENT)?;
-            }
-        }
+            is_own && !expected_rules.contains(rule)
+        });
+        delete_in_safe_order(netlink, obsolete_rules)?;
     }
     Ok(added_count)
 }
@@ -251,15 +335,12 @@ pub(super) fn delete_rules(
     routes: &[IpNet],
 ) -> io::Result<()> {
     let rules = list_rules(netlink)?;
-    for (rule, message) in rules.iter().cloned() {
-        if rule.table == table
+    let own_rules = rules.iter().filter(|(rule, _)| {
+        rule.table == table
             || rule.is_default_route_rule(&rules, table)
             || rule
                 .get_routed_prefix()
                 .is_some_and(|prefix| routes.contains(&prefix))
-        {
-            netlink.apply_change(DelRule(message), 0, libc::ENOENT)?;
-        }
-    }
-    Ok(())
+    });
+    delete_in_safe_order(netlink, own_rules)
 }

@@ -78,6 +78,32 @@ impl TunQueue {
         Ok(Self(device.as_fd().try_clone_to_owned()?.into()))
     }
 
+    /// Creates the device `name` with the interface `index`, which tun-rs cannot choose. The device
+    /// lasts until the result is dropped, or for good once another queue has been opened.
+    pub fn create_device_with_index(name: &str, index: u32) -> io::Result<File> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .open("/dev/net/tun")?;
+        // SAFETY: all zeros are a valid `ifreq`.
+        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+        for (target, byte) in request.ifr_name[..libc::IFNAMSIZ - 1]
+            .iter_mut()
+            .zip(name.bytes())
+        {
+            *target = byte as libc::c_char;
+        }
+        let flags = libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE | libc::IFF_VNET_HDR;
+        request.ifr_ifru.ifru_flags = flags as libc::c_short;
+        // SAFETY: the kernel reads the four bytes of `index`.
+        check_result(unsafe {
+            libc::ioctl(file.as_raw_fd(), libc::TUNSETIFINDEX, &raw const index)
+        })?;
+        // SAFETY: the kernel reads and writes one `ifreq`.
+        check_result(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) })?;
+        Ok(file)
+    }
+
     /// Replaces this queue by a new one of the device `name`, under the same file descriptor.
     pub fn reopen(&self, name: &str) -> io::Result<()> {
         let queue = Self::open(name)?;

@@ -123,7 +123,13 @@ impl SocketDiagnostics {
     /// The state of the connection that the host's own NAT translates to `tuple`. Its socket has
     /// another tuple, and may be in another network namespace.
     pub fn find_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
-        self.tracker.find_translated(tuple)
+        self.tracker.find_translated(tuple, false)
+    }
+
+    /// Like [`Self::find_translated_connection`], for a flow that has not ended. It also finds a
+    /// connection in a tracking zone that is new, for which it may read the whole table.
+    pub fn find_open_translated_connection(&mut self, tuple: &Tuple) -> SocketState {
+        self.tracker.find_translated(tuple, true)
     }
 
     /// All sockets that have received a segment. It fails on a kernel without TCP

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use pumice_agent::{Ending, FlowError, FlowId, NoticeKind};
+use pumice_agent::{Ending, FlowError, FlowId, NoticeKind, SavedFlow};
 use pumice_io::tun::SocketState;
-use pumice_wire::{Instant, Tuple};
+use pumice_wire::{Backup, Instant, Tuple};
 
 use super::Bridge;
 use crate::coalescer::Coalescer;
@@ -18,12 +18,17 @@ const MAX_DOUBLING_COUNT: u8 = 6;
 /// A tracking entry can outlive its socket by days, so it holds a failed flow for only this many checks.
 const MAX_TRANSLATED_RESET_COUNT: u8 = 12;
 
+/// The interval between attempts to replace a flow's slot.
+const REWRITE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A request to find the socket of a flow.
 pub(crate) struct SocketCheck {
     pub id: FlowId,
     pub tuple: Tuple,
     /// Whether the lack of a socket would end a connection that the host's NAT may translate.
     pub needs_nat_lookup: bool,
+    /// Whether the socket has been reset, so that its absence is expected.
+    pub has_failed: bool,
 }
 
 /// Counts a check of `connection`, and returns the interval until the next one.
@@ -50,7 +55,8 @@ impl Bridge {
                     );
                 }
                 NoticeKind::Resend => {
-                    if let Some((header, payload)) = connection.build_resend() {
+                    let limit = self.segment_limits.get(&connection.tuple);
+                    if let Some((header, payload)) = connection.build_resend(limit) {
                         self.agent.send_segment(now, id, &header, [payload, &[]]);
                     }
                 }
@@ -70,11 +76,25 @@ impl Bridge {
                         _ => self.fail_connection(now, id),
                     }
                 }
-                NoticeKind::BackupReplaced if connection.slot.is_some() => {
+                NoticeKind::BackupReplaced if connection.slot.is_none() => {}
+                NoticeKind::BackupReplaced if connection.stage.is_accepting() => {
                     self.save_flow(now, id);
                 }
-                NoticeKind::BackupReplaced => {}
+                NoticeKind::BackupReplaced => self.rewrite_flow(now, id),
                 NoticeKind::Expired => self.remove_connection(id),
+            }
+        }
+    }
+
+    /// Saves a flow whose slot is out of date. The flow needs its slot only after a restart, so it
+    /// outlives a failure, and its checks repeat the write.
+    fn rewrite_flow(&mut self, now: Instant, id: FlowId) {
+        let is_written = self.write_flow(id);
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.is_slot_stale = !is_written;
+            let check_time = connection.check_time.min(now + REWRITE_INTERVAL);
+            if !is_written {
+                self.schedule_check(id, check_time);
             }
         }
     }
@@ -98,6 +118,7 @@ impl Bridge {
                 checks.push(SocketCheck {
                     id,
                     tuple: connection.tuple,
+                    has_failed: connection.stage == Stage::Failed,
                     needs_nat_lookup: match connection.stage {
                         Stage::Unconfirmed | Stage::Established => true,
                         Stage::Failed => connection.check_count < MAX_TRANSLATED_RESET_COUNT,
@@ -130,6 +151,15 @@ impl Bridge {
             return;
         };
         let deadline = match connection.stage {
+            // The public ports of a flow to a plain server belong to its inner address, which a
+            // restart has replaced. Gateways drop its segments without an answer.
+            Stage::Unconfirmed | Stage::Established
+                if connection.handshake.is_opener
+                    && !self.inner_addresses.contains(&connection.tuple.source.ip)
+                    && SavedFlow::get_plain_tuple(Backup(self.agent.get_backup(id))).is_some() =>
+            {
+                now
+            }
             Stage::Unconfirmed | Stage::Established => {
                 self.inherited_timeouts.get_deadline(&self.agent, id)
             }
@@ -184,7 +214,11 @@ impl Bridge {
             // The agent's own timeout ends a handshake.
             _ => return,
         };
+        let is_slot_stale = connection.is_slot_stale;
         self.schedule_check(id, deadline.min(now + interval));
+        if is_slot_stale {
+            self.rewrite_flow(now, id);
+        }
     }
 
     /// Makes every check due, so that a drain does not wait for a flow whose socket has

@@ -11,8 +11,8 @@ use crate::coalescer::Coalescer;
 use crate::connection::{Connection, Stage};
 use crate::records::{Handshake, SynFields};
 
-/// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
-const MIN_SEGMENT_SIZE: usize = 16;
+/// An IPv6 SYN cookie raises the kernel's MSS to this, whatever the path takes.
+const MIN_IPV6_COOKIE_SEGMENT_SIZE: usize = 1220;
 /// A batch of this many packets shows a backlog, which single datagrams would prolong.
 const MIN_BACKLOG_COUNT: usize = 32;
 const EMPTY: [&[u8]; 2] = [&[], &[]];
@@ -79,7 +79,9 @@ impl Bridge {
         }
         let is_handled = match connection.map(|connection| (connection.id, connection.stage)) {
             _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),
-            None | Some((_, Stage::Released)) => false,
+            // A packet from another address is misrouted or untranslated, and its socket may be healthy.
+            None => !self.inner_addresses.contains(&packet.tuple.source.ip),
+            Some((_, Stage::Released)) => false,
             Some((id, Stage::Failed)) => {
                 self.correct_reset(now, id, &header);
                 false
@@ -147,9 +149,12 @@ impl Bridge {
             }
             may_be_probe = is_empty && !is_requested && connection.is_socket_unlisted;
         }
-        let segment_size = usize::from(limit.min(connection.handshake.get_peer_segment_size()))
-            .saturating_sub(header.get_option_length())
-            .max(MIN_SEGMENT_SIZE);
+        let segment_size = connection.get_segment_size(limit, &header);
+        // The kernel ignores an ACK or a SACK for a part of its segment, so all of it is kept for resends.
+        let whole_header = (payload.len() > segment_size
+            && payload.len() <= MIN_IPV6_COOKIE_SEGMENT_SIZE
+            && connection.tuple.source.ip.is_ipv6())
+        .then(|| header.clone());
         let (last_flags, mut rest) = (header.flags & (TcpFlags::FIN | TcpFlags::PSH), payload);
         header.flags -= last_flags;
         while rest.len() > segment_size {
@@ -163,7 +168,10 @@ impl Bridge {
         header.flags |= last_flags;
         self.agent.send_segment(now, id, &header, [rest, &[]]);
         let is_save_due = connection.advance_added_timestamp(&header, rest.len());
-        connection.record_sent(&header, rest);
+        match &whole_header {
+            Some(header) => connection.record_sent(header, payload),
+            None => connection.record_sent(&header, rest),
+        }
         let is_closing = connection.is_closing();
         if is_save_due {
             self.write_flow(id);

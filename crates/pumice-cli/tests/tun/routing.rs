@@ -1,0 +1,231 @@
+//! The agent's routes and policy rules, and the host's connections that do not use them.
+
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+
+use pumice_testbed::{Namespace, TIMEOUT, set_timeouts, wait_until};
+use socket2::{Domain, Socket, Type};
+
+use crate::fixture::{
+    Agent, CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, SERVICE_IPV6, accept_stream,
+    format_instance_options,
+};
+use crate::streams::exchange_messages;
+
+const CLIENT_IPS: [&str; 2] = [CLIENT_IP, "fd09:1::2"];
+const SERVICES: [&str; 2] = [SERVICE_IPV4, SERVICE_IPV6];
+
+fn start_default_route_agent(network: &Network) -> Agent {
+    network.start_agent(&network.client, "client0", "--route 0.0.0.0/0 --route ::/0")
+}
+
+/// Connects from `client_host` to a new listener on `ip` in `server_host`.
+fn open_direct_pair(
+    client_host: &Namespace,
+    server_host: &Namespace,
+    ip: &str,
+) -> (TcpStream, TcpStream) {
+    let listener = server_host.call(|| TcpListener::bind((ip, 0))).unwrap();
+    let address = listener.local_addr().unwrap();
+    let client = client_host.call(|| TcpStream::connect_timeout(&address, TIMEOUT));
+    (set_timeouts(client.unwrap()), accept_stream(&listener))
+}
+
+fn assert_services_work(network: &Network, listener: &TcpListener) {
+    for address in SERVICES {
+        let (client, server) = network.open_pair(listener, address);
+        exchange_messages(&client, &server);
+    }
+}
+
+#[test]
+fn incoming_connections_outlive_misrouting_to_the_device() {
+    let Some(network) = Network::start(&["ss"]) else {
+        return;
+    };
+    let _agent = start_default_route_agent(&network);
+    for ip in CLIENT_IPS {
+        let (client, server) = open_direct_pair(&network.backend, &network.client, ip);
+        let route = format!("{} dev client0", client.local_addr().unwrap().ip());
+        network.client.run(&format!("ip route add {route}"));
+        std::io::Write::write_all(&mut &server, b"x").unwrap();
+        wait_until("the server has retransmitted", || {
+            assert!(server.take_error().unwrap().is_none(), "a reset arrived");
+            network.client.run("ss -Htni").contains("backoff:")
+        });
+        network.client.run(&format!("ip route delete {route}"));
+        std::io::Read::read_exact(&mut &client, &mut [0]).unwrap();
+        exchange_messages(&client, &server);
+    }
+}
+
+#[test]
+fn incoming_connections_keep_their_route_without_the_address_rule() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let mut agent = start_default_route_agent(&network);
+    agent.process.kill();
+    for (version, inner_ip, ip, peer_ip) in [
+        ("-4", "192.0.0.8", CLIENT_IPS[0], "10.9.2.2"),
+        ("-6", "100::8", CLIENT_IPS[1], "fd09:2::2"),
+    ] {
+        (network.client).run(&format!("ip {version} rule delete from {inner_ip}"));
+        let route = network.client.run(&format!(
+            "ip route get {peer_ip} from {ip} ipproto tcp sport 22 dport 5000"
+        ));
+        assert!(route.contains("dev eth0"), "{route}");
+    }
+}
+
+#[test]
+fn default_route_works_with_a_netfilter_reverse_path_filter() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    for command in [
+        "add table inet host",
+        "add chain inet host paths { type filter hook prerouting priority 10 ; }",
+        "add rule inet host paths meta l4proto tcp fib saddr . mark . iif oif missing reject with tcp reset",
+    ] {
+        network.client.run(&format!("nft {command}"));
+    }
+    let _agents = [
+        start_default_route_agent(&network),
+        network.start_backend_agent(""),
+    ];
+    for ip in CLIENT_IPS {
+        let (client, server) = open_direct_pair(&network.backend, &network.client, ip);
+        exchange_messages(&client, &server);
+    }
+    assert_services_work(&network, &network.listen());
+}
+
+#[test]
+fn default_route_leaves_another_tunnel_its_prefixes() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let mut agent = start_default_route_agent(&network);
+    let _backend_agent = network.start_backend_agent("");
+    let host = &network.client;
+    for (version, prefix, router) in [
+        ("-4", "10.9.2.0/24", "10.9.1.1"),
+        ("-6", "fd09:2::/64", "fd09:1::1"),
+    ] {
+        for destination in [prefix, "default"] {
+            host.run(&format!("ip route add {destination} via {router} table 52"));
+        }
+        host.run(&format!("ip {version} rule add priority 5270 lookup 52"));
+        wait_until("the rules have moved", || {
+            !host.run(&format!("ip {version} rule")).contains("32765")
+        });
+    }
+    for ip in ["10.9.2.2", "fd09:2::2"] {
+        let (client, server) = open_direct_pair(host, &network.backend, ip);
+        exchange_messages(&client, &server);
+    }
+    assert_services_work(&network, &network.listen());
+    agent.stop();
+    for version in ["-4", "-6"] {
+        let rules = host.run(&format!("ip {version} rule"));
+        assert!(
+            !rules.contains("526") && !rules.contains("32765"),
+            "{rules}"
+        );
+    }
+}
+
+#[test]
+fn route_that_would_shadow_a_static_route_is_refused() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    (network.client).run("ip route add 198.18.0.0/24 via 10.9.1.1 metric 100");
+    let options = format_instance_options(&pumice_tun::TunInstance {
+        device: "client0".into(),
+        state_file: Some(network.get_path("client0.state")),
+    });
+    let mut process = network.client.start(&format!(
+        "{PROGRAM} agent --gateway 10.9.3.2:1 --route 198.18.0.0/24 {options}"
+    ));
+    wait_until("the agent has exited", || {
+        assert!(!process.read_output().contains("the agent has started"));
+        !process.is_running()
+    });
+    process.wait_for_line("route 198.18.0.0/24 would replace");
+}
+
+#[test]
+fn replaced_or_preceded_route_is_restored() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [agent, _backend_agent] = network.start_agents();
+    let listener = network.listen();
+    for change in [
+        "replace 192.0.2.0/24 via 10.9.1.1",
+        "prepend 192.0.2.0/24 via 10.9.1.1 onlink dev eth0",
+        "replace 2001:db8:2::1 via fd09:1::1 metric 1",
+    ] {
+        let repair_count = agent.get_status().counters.host_repairs;
+        network.client.run(&format!("ip route {change}"));
+        wait_until(change, || {
+            agent.get_status().counters.host_repairs > repair_count
+        });
+        assert_services_work(&network, &listener);
+    }
+    (network.client).run("ip route replace 2001:db8:2::1 via fd09:1::1");
+    assert_services_work(&network, &listener);
+}
+
+#[test]
+fn new_connections_use_the_inner_addresses_of_the_last_start() {
+    for routes in [
+        "--route 192.0.2.0/24 --route 2001:db8:2::/64",
+        "--route 0.0.0.0/0 --route ::/0",
+    ] {
+        let Some(network) = Network::start(&[]) else {
+            return;
+        };
+        let (_backend_agent, listener) = (network.start_backend_agent(""), network.listen());
+        for number in [7, 8, 7] {
+            let ips = [format!("192.0.0.{number}"), format!("100::{number}")];
+            let options = format!(
+                "{routes} --inner-address {} --inner-address {}",
+                ips[0], ips[1]
+            );
+            let _agent = network.start_agent(&network.client, "client0", &options);
+            for (address, ip) in SERVICES.into_iter().zip(ips) {
+                let (client, _server) = network.open_pair(&listener, address);
+                let expected_ip: IpAddr = ip.parse().unwrap();
+                assert_eq!(client.local_addr().unwrap().ip(), expected_ip);
+            }
+        }
+    }
+}
+
+#[test]
+fn socket_bound_to_the_device_outlives_its_deletion() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [agent, _backend_agent] = network.start_agents();
+    let listener = network.listen();
+    let socket = network.client.call(|| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind_device(Some(b"client0")).unwrap();
+        socket
+    });
+    let address: SocketAddr = SERVICE_IPV4.parse().unwrap();
+    socket.connect_timeout(&address.into(), TIMEOUT).unwrap();
+    let (client, server) = (set_timeouts(socket.into()), accept_stream(&listener));
+    network.client.run("ip link delete client0");
+    wait_until("the device is restored", || {
+        agent.get_status().counters.host_repairs > 0
+    });
+    let device = network
+        .client
+        .call(|| socket2::SockRef::from(&client).device());
+    assert_eq!(device.ok().flatten().as_deref(), Some(&b"client0"[..]));
+    exchange_messages(&client, &server);
+}
