@@ -15,5 +15,5 @@ pub use load::{MAX_FILE_BYTES, load_toml, parse_toml, resolve_path};
 pub use secret::{ExistingFile, load_secret_text, load_secret_toml, write_secret_file};
 pub use values::{
     ConfigDuration, ConfigSize, FormatVersion, PATH_MTU_RANGE, PortRange, SecretBytes, check_range,
-    deserialize_ignoring_case, deserialize_option_ignoring_case,
+    deserialize_ignoring_case, deserialize_long_duration, deserialize_option_ignoring_case,
 };

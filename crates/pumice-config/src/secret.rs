@@ -15,7 +15,7 @@ use crate::load::{open_file, parse_toml, read_text};
 pub enum ExistingFile {
     /// Return an error and leave the file unchanged.
     Refuse,
-    /// Replace the file, and keep its owner.
+    /// Replace the file, or the target of a symbolic link, and keep its owner.
     Replace,
 }
 
@@ -51,6 +51,13 @@ pub fn write_secret_file(
 }
 
 fn write_atomically(path: &Path, contents: &str, existing_file: ExistingFile) -> io::Result<()> {
+    let path = &match existing_file {
+        ExistingFile::Replace if path.is_symlink() => path.canonicalize()?,
+        _ => path.to_owned(),
+    };
+    if path.metadata().is_ok_and(|old| !old.is_file()) {
+        return Err(io::Error::other("expected a regular file"));
+    }
     let directory = path
         .parent()
         .filter(|parent| !parent.as_os_str().is_empty())

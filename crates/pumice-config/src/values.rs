@@ -13,6 +13,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// The valid values of `path_mtu`: from the IPv6 minimum to a jumbo frame.
 pub const PATH_MTU_RANGE: RangeInclusive<u16> = 1280..=9000;
 
+const DURATION_SYNTAX: &str = "a duration with a unit, such as \"2s\"";
+
 /// Returns the cause of the error if `value` is outside `range`.
 pub fn check_range<T: PartialOrd + fmt::Display>(
     value: T,
@@ -57,6 +59,35 @@ impl fmt::Display for ConfigDuration {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         humantime::format_duration(self.0).fmt(formatter)
     }
+}
+
+/// For `#[serde(deserialize_with)]`: reads a duration that may be months long. It refuses a unit `m`,
+/// which is minutes, where its neighbours suggest months, as in `"1y 6M"`.
+pub fn deserialize_long_duration<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<ConfigDuration, D::Error> {
+    let text: String = deserializer.deserialize_any(TextVisitor(DURATION_SYNTAX, PhantomData))?;
+    let duration = ConfigDuration::deserialize(text.as_str().into_deserializer())?;
+    let units = text.split(|character: char| !character.is_alphabetic());
+    let units = Vec::from_iter(units.filter(|unit| !unit.is_empty()));
+    let has_prefix = |unit: &str, prefix| unit.to_lowercase().starts_with(prefix);
+    let has_days = (units.iter()).any(|unit| {
+        ["y", "mo", "w", "d"]
+            .iter()
+            .any(|prefix| has_prefix(unit, *prefix))
+    });
+    let is_ambiguous = units.iter().enumerate().any(|(index, &unit)| {
+        let previous = index.checked_sub(1).map_or("", |index| units[index]);
+        unit.eq_ignore_ascii_case("m")
+            && !has_prefix(previous, "h")
+            && !(unit == "m" && has_prefix(previous, "d"))
+    });
+    if has_days && is_ambiguous {
+        return Err(de::Error::custom(format_args!(
+            "the unit `m` in {text:?} is ambiguous; write `months` or `min`"
+        )));
+    }
+    Ok(duration)
 }
 
 /// A number of bytes, written with a unit in any letter case, such as `"10GiB"` or `"500 MB"`.
@@ -173,7 +204,7 @@ impl<T: FromStr<Err: fmt::Display>> de::Visitor<'_> for TextVisitor<T> {
 }
 
 macro_rules! implement_serde_as_text {
-    ($type:ty, $expected:literal) => {
+    ($type:ty, $expected:expr) => {
         impl Serialize for $type {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 serializer.collect_str(self)
@@ -188,7 +219,7 @@ macro_rules! implement_serde_as_text {
     };
 }
 
-implement_serde_as_text!(ConfigDuration, "a duration with a unit, such as \"2s\"");
+implement_serde_as_text!(ConfigDuration, DURATION_SYNTAX);
 implement_serde_as_text!(ConfigSize, "a size with a unit, such as \"10GiB\"");
 implement_serde_as_text!(PortRange, "a port range, such as \"1024-65535\"");
 

@@ -1,11 +1,13 @@
 //! The key file, which every gateway of a cluster holds a copy of.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use pumice_config::{
-    ConfigDuration, ConfigError, ExistingFile, FormatVersion, SecretBytes, load_secret_toml,
-    write_secret_file,
+    ConfigDuration, ConfigError, ExistingFile, FormatVersion, MAX_FILE_BYTES, SecretBytes,
+    load_secret_toml, write_secret_file,
 };
 use pumice_gateway::{ClusterKeys, Secret, StandbySecret};
 use pumice_wire::{KeyId, MAX_REPORTED_KEYS};
@@ -102,6 +104,17 @@ pub fn load_keys(path: &Path) -> Result<ClusterKeys, ConfigError> {
         sealing_keys,
         sealing_key_id,
     })
+}
+
+/// Whether `path` is a key file, even one that [`load_keys`] refuses for its mode or for damage.
+pub fn is_key_file(path: &Path) -> Result<bool, ConfigError> {
+    let mut bytes = Vec::new();
+    if path.is_file() {
+        File::open(path)
+            .and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes))
+            .map_err(|error| ConfigError::for_file(path, format_args!("cannot read: {error}")))?;
+    }
+    Ok(memchr::memmem::find(&bytes, b"cluster_secret").is_some())
 }
 
 /// Writes `keys` to `path` with mode 0600.

@@ -5,12 +5,11 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::bail;
 use clap::error::ErrorKind;
-use pumice_config::{CredentialFile, CredentialKind, ExistingFile};
+use pumice_config::{ConfigError, CredentialFile, CredentialKind, ExistingFile};
 use pumice_gateway::{Secret, issue_credential, issue_group_credential};
 use pumice_node::config::{Prefix, parse_service_name};
-use pumice_node::keys::load_keys;
+use pumice_node::keys::{is_key_file, load_keys};
 use pumice_wire::{Claims, EndpointId, GroupClaims, MAX_GROUP_HOST_BITS, MAX_SERVICES, ServiceId};
 
 #[derive(clap::Subcommand)]
@@ -53,7 +52,7 @@ pub struct IssueArguments {
     /// The file to write, with mode 0600
     #[arg(long, short, value_name = "FILE")]
     output: PathBuf,
-    /// Replace the output file if it exists
+    /// Replace the output file if it exists, unless it is a key file
     #[arg(long)]
     force: bool,
 }
@@ -96,11 +95,11 @@ fn renew_file(key_path: &Path, path: &Path) -> anyhow::Result<()> {
         }
     };
     if !(keys.iter_secrets()).any(|secret| issue_again(secret) == file.credential) {
-        bail!(
-            "{} is edited, or from no secret of {}; use `pumice credential issue`",
-            path.display(),
+        let cause = format!(
+            "the file is edited, or from no secret of {}; use `pumice credential issue`",
             key_path.display()
         );
+        return Err(ConfigError::for_file(path, cause).into());
     }
     file.credential = issue_again(&keys.cluster_secret);
     file.save(path, ExistingFile::Replace)?;
@@ -138,6 +137,10 @@ fn issue_file(mut arguments: IssueArguments) -> anyhow::Result<()> {
         credential,
         service_names: arguments.services,
     };
+    if is_key_file(&arguments.output)? {
+        let cause = "--output is a key file, which a credential never replaces";
+        return Err(ConfigError::for_file(&arguments.output, cause).into());
+    }
     let existing_file = if arguments.force {
         ExistingFile::Replace
     } else {

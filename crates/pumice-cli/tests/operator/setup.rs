@@ -1,7 +1,7 @@
 //! `init`, `config check` and `credential issue`.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 use pumice_config::{CredentialFile, CredentialKind};
 use pumice_gateway::issue_credential;
@@ -85,4 +85,55 @@ fn issued_credential_has_the_keys_that_a_gateway_derives() {
         file.credential,
         CredentialKind::Endpoint(issue_credential(&keys.cluster_secret, claims))
     );
+}
+
+#[test]
+fn forced_credential_never_replaces_a_key_file() {
+    let directory = create_cluster_directory();
+    let path = directory.path();
+    let expected_text = fs::read_to_string(path.join("keys.toml")).unwrap();
+    fs::write(path.join("copy.toml"), &expected_text).unwrap();
+    symlink("keys.toml", path.join("link.toml")).unwrap();
+    let issue = "credential issue --id 7 --address 10.0.0.7 --force --output";
+    for name in ["keys.toml", "copy.toml", "link.toml"] {
+        expect_exit(path, &format!("{issue} {name}"), 2, "is a key file");
+        assert_eq!(fs::read_to_string(path.join(name)).unwrap(), expected_text);
+    }
+    fs::write(path.join("empty.toml"), "").unwrap();
+    expect_exit(path, &format!("{issue} empty.toml"), 0, "endpoint 7");
+}
+
+#[test]
+fn key_file_is_rewritten_through_its_symbolic_link() {
+    let directory = create_cluster_directory();
+    let path = directory.path();
+    fs::create_dir(path.join("secrets")).unwrap();
+    let target_path = path.join("secrets/keys.toml");
+    fs::rename(path.join("keys.toml"), &target_path).unwrap();
+    symlink("secrets/keys.toml", path.join("keys.toml")).unwrap();
+    expect_exit(path, "key add --config gateway.toml", 0, "");
+    assert!(path.join("keys.toml").is_symlink());
+    assert_eq!(load_keys(&target_path).unwrap().sealing_keys.len(), 2);
+}
+
+#[test]
+fn flow_log_values_that_would_lose_records_are_refused() {
+    let directory = create_cluster_directory();
+    let check = |table: String, expected_code, expected_text| {
+        fs::write(
+            directory.path().join("a.toml"),
+            format!("flow_log = {table}"),
+        )
+        .unwrap();
+        let command = "config check --config a.toml";
+        expect_exit(directory.path(), command, expected_code, expected_text);
+    };
+    let format_table = |max_age| format!("{{directory = 'a', max_age = '{max_age}'}}");
+    for max_age in ["1y 6M", "1Y6M", "1y 6m", "1w 3M", "6m 15d", "1d 6M"] {
+        check(format_table(max_age), 2, "`months` or `min`");
+    }
+    for max_age in ["1y 6months", "1y 6min", "1d 30m", "90D 12H 30M", "2880m"] {
+        check(format_table(max_age), 0, "is valid");
+    }
+    check("{directory = ''}".into(), 2, "flow_log.directory");
 }

@@ -114,7 +114,10 @@ pub struct FlowLogConfig {
     #[serde(default)]
     pub sync: bool,
     /// A file is deleted this long after its last record.
-    #[serde(default = "FlowLogConfig::get_default_max_age")]
+    #[serde(
+        default = "FlowLogConfig::get_default_max_age",
+        deserialize_with = "pumice_config::deserialize_long_duration"
+    )]
     pub max_age: ConfigDuration,
     /// The oldest files are deleted to keep the directory below this, whatever their age.
     #[serde(default = "FlowLogConfig::get_default_max_size")]
