@@ -27,6 +27,8 @@ pub enum FlowEventKind {
     AcceptorFinished,
     /// An end sent an RST.
     Reset,
+    /// The opener, a device, has proved the new address that the session names.
+    Migrated,
 }
 
 impl FlowEventKind {

@@ -46,6 +46,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             history.damaged_line_count, arguments.public
         );
     }
+    if let Some(path) = history.skipped_paths.first() {
+        eprintln!(
+            "warning: {} entries were not read, such as {}; give a log without `.jsonl` in its name as a PATH",
+            history.skipped_paths.len(),
+            path.display()
+        );
+    }
     let time = arguments.at.unwrap_or_else(Timestamp::now);
     let holders = history.find_holders(time, arguments.destination, arguments.tolerance.0);
     if let Some(deleted_until) = history.deleted_until {

@@ -14,7 +14,8 @@ use pumice_io::{PortReservation, Signal};
 use pumice_node::FlowEnd;
 use pumice_node::config::{FlowLogConfig, RouteConfig};
 use pumice_node::flow_log::{Relation, TupleHistory};
-use pumice_testbed::wait_for_value;
+use pumice_testbed::{Process, check_requirements, wait_for_value};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
@@ -305,10 +306,22 @@ fn retention_bounds_the_directory_and_keeps_the_newest_flows() {
 fn gateway_that_cannot_write_opens_no_flow_and_keeps_old_ones() {
     let mut setup = Setup::start(1);
     let mut old_stream = run(&setup.runtime, open_flow(&setup.clients[0], 1)).unwrap();
-    // A restarted gateway has no open file, and creates none without its directory.
+    // A restarted gateway has no open file, and creates none while a file replaces its directory.
     setup.fixture.cluster.restart_gateway(0).unwrap();
     let moved_directory = setup.get_directory().with_extension("moved");
-    std::fs::rename(setup.get_directory(), &moved_directory).unwrap();
+    std::fs::File::create(&moved_directory).unwrap();
+    let directory = setup.get_directory();
+    let exchange_paths = || {
+        renameat_with(
+            CWD,
+            &directory,
+            CWD,
+            &moved_directory,
+            RenameFlags::EXCHANGE,
+        )
+        .unwrap()
+    };
+    exchange_paths();
     let clients = setup.clients.clone();
     let tasks = Vec::from_iter((0..40).map(|_| {
         let client = clients[1].clone();
@@ -322,7 +335,7 @@ fn gateway_that_cannot_write_opens_no_flow_and_keeps_old_ones() {
     run(&setup.runtime, old_stream.read_u8()).unwrap();
     assert_eq!(setup.observations.lock().unwrap().len(), 1);
 
-    std::fs::rename(moved_directory, setup.get_directory()).unwrap();
+    exchange_paths();
     let _streams = Vec::from_iter(
         tasks
             .into_iter()
@@ -374,4 +387,82 @@ fn records_go_to_new_files_after_a_rotation() {
     let expected_lengths = read_lengths();
     check_new_flows(&setup);
     assert_eq!(read_lengths(), expected_lengths);
+}
+
+#[test]
+fn moved_directory_is_created_again() {
+    let setup = Setup::start(1);
+    let _old_stream = run(&setup.runtime, open_flow(&setup.clients[0], 1)).unwrap();
+    let directory = setup.get_directory();
+    std::fs::rename(&directory, directory.with_extension("moved")).unwrap();
+    setup.observations.lock().unwrap().clear();
+    let _stream = run(&setup.runtime, open_flow(&setup.clients[1], 2)).unwrap();
+    setup.assert_complete();
+}
+
+/// A file system of 16 pages and 8 inodes, in a mount namespace that ends with the process.
+struct SmallDisk {
+    path: PathBuf,
+    _process: Process,
+}
+
+impl SmallDisk {
+    fn mount() -> Option<Self> {
+        if !check_requirements(&["unshare", "mount"]) {
+            return None;
+        }
+        let script = "mount -t tmpfs -o nr_blocks=16,nr_inodes=8 none /mnt && echo mounted && exec sleep 600";
+        let mut process =
+            Process::spawn(Command::new("unshare").args(["--mount", "sh", "-c", script]));
+        process.wait_for_output("mounted");
+        Some(Self {
+            path: format!("/proc/{}/root/mnt", process.get_id()).into(),
+            _process: process,
+        })
+    }
+}
+
+#[test]
+fn retries_on_a_full_disk_leave_no_empty_files() {
+    let Some(disk) = SmallDisk::mount() else {
+        return;
+    };
+    let setup = Setup::start_with(1, FlowLogConfig::new(&disk.path), PORTS);
+    let filler_path = disk.path.join("filler");
+    std::fs::write(&filler_path, vec![0; 2 << 20]).unwrap_err();
+    let client = setup.clients[0].clone();
+    let task = (setup.runtime).spawn(async move { open_flow(&client, 1).await.unwrap() });
+    wait_for_value("three failed writes", || {
+        let status = setup.fixture.cluster.gateways()[0].fetch_status().unwrap();
+        (status.counters["flow_log.write_failures"] >= 3).then_some(())
+    });
+    wait_for_value("a directory with only the filler", || {
+        (disk.path.read_dir().unwrap().count() == 1).then_some(())
+    });
+    std::fs::remove_file(filler_path).unwrap();
+    run(&setup.runtime, task).unwrap();
+}
+
+#[test]
+fn gateway_starts_and_deletes_old_files_without_a_free_inode() {
+    let Some(disk) = SmallDisk::mount() else {
+        return;
+    };
+    let create_file = |index: u64, text: &str, age| {
+        let path = disk
+            .path
+            .join(format!("19700101T000000Z-{index:016x}.jsonl"));
+        std::fs::write(&path, text)?;
+        std::fs::File::open(&path)?.set_modified(std::time::SystemTime::now() - age)?;
+        std::io::Result::Ok(path)
+    };
+    let mut paths = vec![create_file(0, "{}\n", Duration::from_hours(100 * 24)).unwrap()];
+    paths.extend((1..).map_while(|index| create_file(index, "", Duration::from_hours(1)).ok()));
+    let setup = Setup::start_with(1, FlowLogConfig::new(&disk.path), PORTS);
+    wait_for_value("the deletions", || {
+        paths.iter().all(|path| !path.exists()).then_some(())
+    });
+    let stream = run(&setup.runtime, open_flow(&setup.clients[0], 1)).unwrap();
+    let history = TupleHistory::load(std::slice::from_ref(&disk.path), stream.local_address());
+    assert!(history.unwrap().deleted_until.is_some());
 }

@@ -10,14 +10,29 @@ use std::path::Path;
 
 use jiff::Timestamp;
 
-pub(super) const LOG_EXTENSION: &str = "jsonl";
+const LOG_EXTENSION: &str = "jsonl";
 const MARKER_PREFIX: &str = "deleted-until-";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 
-/// Creates `directory` if it is missing, and checks that it is writable.
+/// Creates `directory` if it is missing.
 pub(super) fn create_directory(directory: &Path) -> io::Result<()> {
-    (DirBuilder::new().recursive(true).mode(0o750)).create(directory)?;
-    tempfile::tempfile_in(directory).map(drop)
+    (DirBuilder::new().recursive(true).mode(0o750)).create(directory)
+}
+
+/// Whether `error` says that the blocks, the inodes or a quota are used up.
+pub(super) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
+}
+
+/// Whether the name has a log's extension, perhaps before a rotation's suffix such as `.1.gz`.
+pub(super) fn has_log_extension(path: &Path) -> bool {
+    (path.file_name()).is_some_and(|name| {
+        name.to_string_lossy()
+            .contains(&format!(".{LOG_EXTENSION}"))
+    })
 }
 
 pub(super) fn build_log_name(time: Timestamp) -> String {

@@ -4,6 +4,7 @@
 //! together have every flow that was established within their retention. `journal/flow-log.md` has the reasons.
 
 mod files;
+mod holders;
 mod query;
 mod retention;
 mod writer;
@@ -13,19 +14,23 @@ use pumice_config::FormatVersion;
 use pumice_gateway::FlowEventKind;
 use serde::{Deserialize, Serialize};
 
-pub use query::{Holder, Relation, TupleHistory};
+pub use holders::{Holder, Relation};
+pub use query::TupleHistory;
 pub(crate) use retention::Retention;
 pub(crate) use writer::FlowLogWriter;
 
 use crate::flow_description::FlowDescription;
 
 /// One line of a file.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Record {
     version: FormatVersion<1>,
     time: Timestamp,
     #[serde(with = "EventName")]
     event: FlowEventKind,
+    /// Marks the `recovered` record of a migration. Earlier readers skip a field, but no event.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    migrated: bool,
     flow: FlowDescription,
 }
 
@@ -37,4 +42,6 @@ enum EventName {
     OpenerFinished,
     AcceptorFinished,
     Reset,
+    #[serde(rename = "recovered", skip_deserializing)]
+    Migrated,
 }

@@ -1,113 +1,81 @@
-//! Finds the holders of a public address and port in the files of any number of gateways.
+//! Reads the records of a public address and port from the files of any number of gateways.
 
-use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use flate2::bufread::MultiGzDecoder;
 use jiff::Timestamp;
 use pumice_config::ConfigError;
-use pumice_gateway::FlowEventKind;
-use serde::{Deserialize, Serialize};
 
 use super::Record;
-use super::files::{LOG_EXTENSION, parse_marker_name};
-use crate::flow_description::FlowDescription;
+use super::files::{has_log_extension, parse_marker_name};
+use super::holders::{Holder, Query};
 
 /// Five times the longest record. A longer line is read in parts, which do not parse.
 const MAX_LINE_BYTES: u64 = 4096;
+const READ_BUFFER_BYTES: usize = 1 << 16;
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
-/// The flows that the log has for one public address and port.
+/// The records that the log has for one public address and port.
 #[derive(Debug, Default)]
 pub struct TupleHistory {
-    /// By destination, then by session.
-    flows: BTreeMap<SocketAddr, HashMap<String, FlowHistory>>,
+    /// In the order of their times.
+    records: Vec<Record>,
     /// The files that were read.
     pub file_count: usize,
+    /// The entries of directories that were not read, because they have no log's name or are
+    /// subdirectories that cannot be listed.
+    pub skipped_paths: Vec<PathBuf>,
     /// The lines that name the address and do not parse, such as one that a kill cut short.
     pub damaged_line_count: usize,
     /// Retention has deleted records up to this time, in at least one of the directories.
     pub deleted_until: Option<Timestamp>,
 }
 
-#[derive(Debug)]
-struct FlowHistory {
-    flow: FlowDescription,
-    first_seen_at: Timestamp,
-    /// The earliest time of each kind of event.
-    event_times: [Option<Timestamp>; 5],
-}
-
-/// A flow that a query found.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
-    /// How it relates to the time in question.
-    pub relation: Relation,
-    /// When its SYN-ACK was forwarded. Absent if that gateway's file was not among those read.
-    pub opened_at: Option<Timestamp>,
-    /// When its second FIN or an RST was forwarded. Absent if it is open, or ended unseen.
-    pub closed_at: Option<Timestamp>,
-    /// The flow.
-    pub flow: FlowDescription,
-}
-
-/// How a flow relates to the time in question.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Relation {
-    /// It was the latest flow on its tuple, and had not been seen to close.
-    Held,
-    /// It held the tuple within the tolerance, or its start is unknown, or the start of a
-    /// successor may have been deleted.
-    PossiblyHeld,
-    /// It was the latest flow on its tuple, and had closed.
-    ClosedEarlier,
-}
-
-impl FlowHistory {
-    fn get_time(&self, event: FlowEventKind) -> Option<Timestamp> {
-        self.event_times[event as usize]
-    }
-
-    fn get_close_time(&self) -> Option<Timestamp> {
-        let finish_times = (self.get_time(FlowEventKind::OpenerFinished))
-            .zip(self.get_time(FlowEventKind::AcceptorFinished));
-        let finish_time = finish_times.map(|(opener, acceptor)| opener.max(acceptor));
-        finish_time
-            .into_iter()
-            .chain(self.get_time(FlowEventKind::Reset))
-            .min()
-    }
-}
-
 impl TupleHistory {
-    /// Reads the records of `public_source` from `paths`, each a file or a directory of files.
+    /// Reads the records of `public_source` from `paths`, each a file or a directory tree.
     pub fn load(paths: &[PathBuf], public_source: SocketAddr) -> Result<Self, ConfigError> {
-        let mut history = Self::default();
+        let (mut history, public_source) = (Self::default(), to_canonical(public_source));
         for path in paths {
-            history.read_path(path, public_source)?;
+            if let Some(time) = parse_marker_name(path) {
+                history.deleted_until = history.deleted_until.max(Some(time));
+            } else if path.is_dir() {
+                history.read_directory(path, public_source)?;
+            } else {
+                (history.read_file(path, public_source))
+                    .map_err(|error| ConfigError::for_file(path, error))?;
+            }
         }
+        // The sort is stable, since the records of one turn have the same time.
+        history.records.sort_by_key(|record| record.time);
         Ok(history)
     }
 
-    fn read_path(&mut self, path: &Path, public_source: SocketAddr) -> Result<(), ConfigError> {
+    fn read_directory(
+        &mut self,
+        path: &Path,
+        public_source: SocketAddr,
+    ) -> Result<(), ConfigError> {
         let to_error = |error| ConfigError::for_file(path, error);
-        if let Some(time) = parse_marker_name(path) {
-            self.deleted_until = self.deleted_until.max(Some(time));
-            return Ok(());
-        }
-        if !path.is_dir() {
-            return self.read_file(path, public_source).map_err(to_error);
-        }
-        for file_path in list_directory(path).map_err(to_error)? {
-            if file_path.extension() == Some(LOG_EXTENSION.as_ref()) {
-                match self.read_file(&file_path, public_source) {
-                    // Retention has deleted it since the listing.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    result => result.map_err(|error| ConfigError::for_file(&file_path, error))?,
+        for entry_path in list_directory(path).map_err(to_error)? {
+            if entry_path.is_dir() {
+                // A link may form a cycle, and only root can list `lost+found`.
+                match !entry_path.is_symlink() && fs::read_dir(&entry_path).is_ok() {
+                    true => self.read_directory(&entry_path, public_source)?,
+                    false => self.skipped_paths.push(entry_path),
                 }
+            } else if has_log_extension(&entry_path) {
+                match self.read_file(&entry_path, public_source) {
+                    // Retention has deleted it since the listing.
+                    Err(error)
+                        if error.kind() == io::ErrorKind::NotFound && !entry_path.is_symlink() => {}
+                    result => result.map_err(|error| ConfigError::for_file(&entry_path, error))?,
+                }
+            } else if parse_marker_name(&entry_path).is_none() {
+                self.skipped_paths.push(entry_path);
             }
         }
         // A second listing has the marker of every file that was deleted in the meantime.
@@ -121,22 +89,39 @@ impl TupleHistory {
     }
 
     fn read_file(&mut self, path: &Path, public_source: SocketAddr) -> io::Result<()> {
-        let mut reader = BufReader::with_capacity(1 << 16, File::open(path)?);
+        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path)?);
+        self.file_count += 1;
+        match reader.fill_buf()?.starts_with(&GZIP_MAGIC) {
+            true => self.read_lines(BufReader::new(MultiGzDecoder::new(reader)), public_source),
+            false => self.read_lines(reader, public_source),
+        }
+    }
+
+    fn read_lines(
+        &mut self,
+        mut reader: impl BufRead,
+        public_source: SocketAddr,
+    ) -> io::Result<()> {
+        let start = reader.fill_buf()?;
+        // A power loss can leave zeros in place of records.
+        let first_byte = strip_byte_order_mark(start).trim_ascii_start().first();
+        if !matches!(first_byte, None | Some(b'{' | 0)) {
+            return Err(io::Error::other(
+                "expected JSON lines in UTF-8, plain or in gzip; unpack any other format first",
+            ));
+        }
         let pattern = format!("\"{public_source}\"");
         let finder = memchr::memmem::Finder::new(&pattern);
         let mut line = Vec::new();
-        self.file_count += 1;
         while (&mut reader)
             .take(MAX_LINE_BYTES)
             .read_until(b'\n', &mut line)?
             > 0
         {
             if finder.find(&line).is_some() {
-                match serde_json::from_slice::<Record>(
-                    line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line),
-                ) {
+                match serde_json::from_slice::<Record>(strip_byte_order_mark(&line)) {
                     Ok(record) if record.flow.public_source == public_source => {
-                        self.add_record(record)
+                        self.records.push(record)
                     }
                     Ok(_) => {}
                     Err(_) => self.damaged_line_count += 1,
@@ -147,23 +132,6 @@ impl TupleHistory {
         Ok(())
     }
 
-    fn add_record(
-        &mut self,
-        Record {
-            time, event, flow, ..
-        }: Record,
-    ) {
-        let flows = self.flows.entry(flow.public_destination).or_default();
-        let history = flows.entry(flow.session.clone()).or_insert(FlowHistory {
-            flow,
-            first_seen_at: time,
-            event_times: [None; 5],
-        });
-        history.first_seen_at = history.first_seen_at.min(time);
-        let event_time = &mut history.event_times[event as usize];
-        *event_time = Some(event_time.unwrap_or(time).min(time));
-    }
-
     /// The flows around `time` to `destination`, or to any, most certain first. Clocks may differ
     /// by `tolerance`. A flow that had closed earlier is returned only if there is no other.
     pub fn find_holders(
@@ -172,56 +140,23 @@ impl TupleHistory {
         destination: Option<SocketAddr>,
         tolerance: Duration,
     ) -> Vec<Holder> {
-        let earliest = time.checked_sub(tolerance).unwrap_or(Timestamp::MIN);
-        let latest = time.checked_add(tolerance).unwrap_or(Timestamp::MAX);
-        let mut holders = Vec::new();
-        for (_, flows) in (self.flows.iter())
-            .filter(|(address, _)| destination.is_none_or(|expected| expected == **address))
-        {
-            let mut flows = Vec::from_iter(flows.values());
-            flows.sort_by_key(|history| (history.first_seen_at, &history.flow.session));
-            for (index, history) in flows.iter().enumerate() {
-                let (opened_at, closed_at) = (
-                    history.get_time(FlowEventKind::Opened),
-                    history.get_close_time(),
-                );
-                // No two live flows share a tuple, so each starts after its predecessor and ends before its successor.
-                let previous_start = (index.checked_sub(1))
-                    .map_or(Timestamp::MIN, |index| flows[index].first_seen_at);
-                let next_start =
-                    (flows.get(index + 1)).map_or(Timestamp::MAX, |next| next.first_seen_at);
-                let end = closed_at.unwrap_or(Timestamp::MAX).min(next_start);
-                let relation = if (history.first_seen_at..end).contains(&time) {
-                    let last_seen_at = history.event_times.into_iter().max().flatten();
-                    // A flow that opened between these two times may have no record left.
-                    match last_seen_at < self.deleted_until.min(Some(time)) {
-                        true => Relation::PossiblyHeld,
-                        false => Relation::Held,
-                    }
-                } else if opened_at.unwrap_or(previous_start) <= latest && earliest <= end {
-                    Relation::PossiblyHeld
-                } else if (history.first_seen_at..next_start).contains(&time) {
-                    Relation::ClosedEarlier
-                } else {
-                    continue;
-                };
-                holders.push(Holder {
-                    relation,
-                    opened_at,
-                    closed_at,
-                    flow: history.flow.clone(),
-                });
-            }
-        }
-        holders.sort_by_key(|holder| holder.relation);
-        if holders
-            .iter()
-            .any(|holder| holder.relation != Relation::ClosedEarlier)
-        {
-            holders.retain(|holder| holder.relation != Relation::ClosedEarlier);
-        }
-        holders
+        let query = Query {
+            time,
+            destination: destination.map(to_canonical),
+            tolerance,
+            deleted_until: self.deleted_until,
+        };
+        query.find_holders(&self.records)
     }
+}
+
+/// A dual-stack server reports an IPv4 peer in the IPv4-mapped form.
+fn to_canonical(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
+}
+
+fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
 }
 
 fn list_directory(path: &Path) -> io::Result<Vec<PathBuf>> {
@@ -230,8 +165,11 @@ fn list_directory(path: &Path) -> io::Result<Vec<PathBuf>> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::Relation;
     use super::*;
     use crate::flow_description::FlowEnd;
+
+    const PUBLIC_SOURCE: &str = "203.0.113.1:1024";
 
     /// Version 1 of the format.
     fn format_line(second: u32, event: &str, endpoint_id: u32) -> String {
@@ -267,6 +205,8 @@ mod tests {
             format_line(12, "opener_finished", 1),
             format_line(20, "acceptor_finished", 1),
             format_line(50, "reset", 3),
+            // Only this record shows that flow 3 is the latest, and not a stale one.
+            format_line(46, "acceptor_finished", 3),
             format_line(55, "opened", 4)[..200].into(),
         ];
         let directory = tempfile::tempdir().unwrap();
@@ -287,8 +227,8 @@ mod tests {
             (9, &[(PossiblyHeld, 1)]),
             (15, &[(Held, 1)]),
             (25, &[(ClosedEarlier, 1)]),
-            (40, &[(Held, 2), (PossiblyHeld, 3)]),
-            (48, &[(Held, 3)]),
+            (40, &[(PossiblyHeld, 2), (PossiblyHeld, 3)]),
+            (48, &[(PossiblyHeld, 3)]),
             (59, &[(ClosedEarlier, 3)]),
         ] {
             let time = Timestamp::from_second(second).unwrap();
@@ -309,5 +249,174 @@ mod tests {
                 []
             );
         }
+    }
+
+    /// A record of a plain outbound flow of endpoint 1, whose process is `session`.
+    fn format_plain_line(second: u32, event: &str, session: u32) -> String {
+        format_line(second, event, 1)
+            .replace("10.0.0.1:5", "10.0.0.1:0")
+            .replace("00000001", &format!("{session:08x}"))
+    }
+
+    fn load_lines(lines: &[String]) -> TupleHistory {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), lines.join("\n")).unwrap();
+        TupleHistory::load(&[file.path().into()], PUBLIC_SOURCE.parse().unwrap()).unwrap()
+    }
+
+    /// Each holder's relation, opener and opening time, with a tolerance of 1 s.
+    fn describe_holders(lines: &[String], second: i64) -> String {
+        let time = Timestamp::from_second(second).unwrap();
+        let describe = |lines: &[String]| {
+            let holders = load_lines(lines).find_holders(time, None, Duration::from_secs(1));
+            let descriptions = holders.iter().map(|holder| {
+                let opened_at = holder.opened_at.map(Timestamp::as_second);
+                format!("{:?} {} {opened_at:?}", holder.relation, holder.flow.opener)
+            });
+            Vec::from_iter(descriptions).join(", ")
+        };
+        let description = describe(lines);
+        assert_eq!(
+            describe(&Vec::from_iter(lines.iter().rev().cloned())),
+            description
+        );
+        description
+    }
+
+    #[test]
+    fn plain_flows_on_one_tuple_are_separate() {
+        let lines = [
+            format_plain_line(10, "opened", 1),
+            format_plain_line(14, "reset", 1),
+            format_plain_line(20, "opened", 1),
+            format_plain_line(21, "opened", 1),
+            format_plain_line(30, "opened", 1),
+            // The agent has restarted.
+            format_plain_line(40, "reset", 2),
+        ];
+        for (second, expected) in [
+            (17, "ClosedEarlier endpoint 1 Some(10)"),
+            (25, "Held endpoint 1 Some(20)"),
+            (35, "Held endpoint 1 Some(30)"),
+            (45, "ClosedEarlier endpoint 1 Some(30)"),
+        ] {
+            assert_eq!(describe_holders(&lines, second), expected);
+        }
+    }
+
+    #[test]
+    fn clock_offset_within_the_tolerance_hides_no_open_flow() {
+        // The flow at 11 s came first, through a gateway whose clock is ahead.
+        let lines = [
+            format_line(10, "opened", 1),
+            format_line(11, "opened", 2),
+            format_line(11, "reset", 2),
+        ];
+        assert_eq!(
+            describe_holders(&lines, 30),
+            "PossiblyHeld endpoint 1 Some(10)"
+        );
+        let lines = [(5, "opened"), (10, "opened"), (11, "reset")]
+            .map(|(second, event)| format_plain_line(second, event, 1));
+        assert_eq!(
+            describe_holders(&lines, 30),
+            "PossiblyHeld endpoint 1 Some(10)"
+        );
+    }
+
+    #[test]
+    fn stale_flow_without_an_opening_record_ends_no_other() {
+        let lines = [
+            format_line(10, "opened", 8),
+            format_line(20, "recovered", 7),
+        ];
+        assert_eq!(
+            describe_holders(&lines, 30),
+            "PossiblyHeld endpoint 8 Some(10), PossiblyHeld endpoint 7 None"
+        );
+    }
+
+    #[test]
+    fn flow_of_another_acceptor_ends_no_other() {
+        let lines = [
+            format_line(10, "opened", 1),
+            format_line(20, "opened", 2).replace("10.2.0.9", "10.2.0.10"),
+        ];
+        assert_eq!(
+            describe_holders(&lines, 30),
+            "Held endpoint 2 Some(20), PossiblyHeld endpoint 1 Some(10)"
+        );
+    }
+
+    #[test]
+    fn device_is_named_by_its_address_at_the_time() {
+        let format_device_line = |second, event, host| {
+            let opener = format!(r#""underlay":"10.1.0.{host}:9""#);
+            format_line(second, event, 1).replace(r#""endpoint_id":1"#, &opener)
+        };
+        let mut lines = vec![
+            format_device_line(10, "opened", 2),
+            format_device_line(40, "opener_finished", 3),
+        ];
+        let [old, new] = [2, 3].map(|host| format!("outside 10.1.0.{host}:9 Some(10)"));
+        // An earlier release wrote no record of the migration.
+        let expected = format!("PossiblyHeld {old}, PossiblyHeld {new}");
+        assert_eq!(describe_holders(&lines, 15), expected);
+        assert_eq!(describe_holders(&lines, 50), format!("Held {new}"));
+
+        let migration = format_device_line(20, "recovered", 3);
+        lines.push(migration.replace(r#""flow""#, r#""migrated":true,"flow""#));
+        // A gateway still has the former address in its cache.
+        lines.push(format_device_line(25, "recovered", 2));
+        assert_eq!(describe_holders(&lines, 15), format!("Held {old}"));
+        assert_eq!(describe_holders(&lines, 30), format!("Held {new}"));
+    }
+
+    #[test]
+    fn addresses_match_in_the_form_that_servers_report() {
+        let line = format_line(10, "opened", 1).replace(
+            r#""public_destination":"198.51.100.1:80""#,
+            r#""public_destination":"10.0.0.9:0""#,
+        );
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), line).unwrap();
+        let public_source = "[::ffff:203.0.113.1]:1024".parse().unwrap();
+        let history = TupleHistory::load(&[file.path().into()], public_source).unwrap();
+        for (destination, expected_count) in [
+            ("10.0.0.9:8000", 1),
+            ("[::ffff:10.0.0.9]:8000", 1),
+            ("198.51.100.1:80", 1),
+            ("10.0.0.8:8000", 0),
+        ] {
+            let holders =
+                history.find_holders(Timestamp::MAX, destination.parse().ok(), Duration::ZERO);
+            assert_eq!(holders.len(), expected_count, "{destination}");
+        }
+    }
+
+    #[test]
+    fn rotated_files_are_read_or_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        fs::create_dir(path.join("gateway-1")).unwrap();
+        fs::write(
+            path.join("gateway-1/a.jsonl.1"),
+            format_line(10, "opened", 1),
+        )
+        .unwrap();
+        let file = File::create(path.join("a.jsonl.2.gz")).unwrap();
+        let mut encoder = flate2::write::GzEncoder::new(file, flate2::Compression::best());
+        io::Write::write_all(&mut encoder, format_line(20, "opened", 2).as_bytes()).unwrap();
+        encoder.finish().unwrap();
+        let load_history = || TupleHistory::load(&[path.into()], PUBLIC_SOURCE.parse().unwrap());
+        let history = load_history().unwrap();
+        for (second, endpoint_id) in [(15, 1), (25, 2)] {
+            let time = Timestamp::from_second(second).unwrap();
+            let holders = history.find_holders(time, None, Duration::ZERO);
+            let openers = Vec::from_iter(holders.iter().map(|holder| holder.flow.opener));
+            assert_eq!(openers, [FlowEnd::EndpointId(endpoint_id)]);
+        }
+        fs::write(path.join("a.jsonl.3.xz"), b"\xfd7zXZ\0\0\x04").unwrap();
+        assert_eq!(load_history().unwrap_err().path, path.join("a.jsonl.3.xz"));
     }
 }

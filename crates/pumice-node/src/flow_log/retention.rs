@@ -10,7 +10,10 @@ use std::time::Duration;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 
-use super::files::{build_marker_name, is_log_name, parse_marker_name};
+use super::files::{
+    build_marker_name, create_directory, is_disk_full, is_log_name, parse_marker_name,
+};
+use super::writer::FILE_DURATION;
 use crate::config::FlowLogConfig;
 
 /// The longest time between two passes. A new file also starts one.
@@ -36,6 +39,8 @@ pub(crate) struct RetentionStatus {
     /// Files deleted because of `max_size`, before `max_age`.
     pub(crate) evicted_file_count: u64,
     pub(crate) failure_count: u64,
+    /// The time of a deleted file for which a full disk has not yet taken a marker.
+    unmarked_time: Option<Timestamp>,
 }
 
 struct LogFile {
@@ -47,7 +52,12 @@ struct LogFile {
 impl Retention {
     /// Creates the directory, checks that it is writable, and starts the thread.
     pub(crate) fn start(config: &FlowLogConfig, worker_count: usize) -> io::Result<Self> {
-        super::files::create_directory(&config.directory)?;
+        let directory = &config.directory;
+        match create_directory(directory).and_then(|()| tempfile::tempfile_in(directory)) {
+            // The gateway can still forward established flows, and retention may free space.
+            Err(error) if is_disk_full(&error) => {}
+            result => drop(result?),
+        }
         let (pass_requests, receiver) = mpsc::sync_channel(1);
         let retention = Self {
             pass_requests,
@@ -84,35 +94,89 @@ impl Retention {
 }
 
 /// Deletes closed files, oldest first, until none is older than `max_age` and the open files can
-/// reach their full length within `max_size`.
+/// reach their full length within `max_size`. Returns the first error, after trying the other files.
 fn delete_old_files(
     config: &FlowLogConfig,
     now: Timestamp,
     status: &mut RetentionStatus,
 ) -> io::Result<()> {
-    let (files, mut markers) = list_directory(&config.directory)?;
-    let expiry_time = now.checked_sub(config.max_age.0).unwrap_or(Timestamp::MIN);
+    let Some((files, mut markers)) = ignore_missing(list_directory(&config.directory))? else {
+        status.stored_bytes = 0;
+        return Ok(());
+    };
+    let subtract = |duration| now.checked_sub(duration).unwrap_or(Timestamp::MIN);
     let target_bytes = config.max_size.0 - config.max_size.0 / OPEN_FILE_DIVISOR;
     status.stored_bytes = files.iter().map(|file| file.length).sum();
+    let mut result = Ok(());
     for file in files {
-        let is_expired = file.modification_time < expiry_time;
-        if !is_expired && status.stored_bytes <= target_bytes {
-            break;
-        }
-        // A worker locks its file before the first write, so a new, empty one may still be unlocked.
-        if (file.length == 0 && !is_expired) || is_locked(&file.path)? {
+        let is_expired = file.modification_time < subtract(config.max_age.0);
+        let is_due = match file.length {
+            // A worker locks its file before the first write, so a new, empty one may still be unlocked.
+            0 => file.modification_time < subtract(PASS_INTERVAL),
+            _ => is_expired || status.stored_bytes > target_bytes,
+        };
+        if !is_due {
             continue;
         }
-        advance_marker(&config.directory, &mut markers, file.modification_time)?;
-        ignore_missing(fs::remove_file(&file.path))?;
-        status.stored_bytes -= file.length;
-        if is_expired {
+        // Without permission to read the file, only its age shows that it is closed.
+        let is_open = is_locked(&file.path).or_else(|error| {
+            (file.modification_time < subtract(FILE_DURATION))
+                .then_some(false)
+                .ok_or(error)
+        });
+        let deletion = match is_open {
+            Ok(true) => continue,
+            Ok(false) => delete_file(&config.directory, &file, &mut markers, status),
+            Err(error) => Err(error),
+        };
+        if let Err(error) = deletion {
+            let message = format!("{}: {error}", file.path.display());
+            result = result.and(Err(io::Error::new(error.kind(), message)));
+        } else if file.length > 0 && is_expired {
             status.expired_file_count += 1;
-        } else {
+        } else if file.length > 0 {
             status.evicted_file_count += 1;
             let (path, max_size) = (file.path.display(), config.max_size);
             tracing::warn!(%path, %max_size, "flow log file deleted before max_age, to stay within max_size");
         }
+    }
+    result.and(write_pending_marker(
+        &config.directory,
+        &mut markers,
+        status,
+    ))
+}
+
+/// Writes the marker before the deletion or, if it needs the space of `file`, directly after it.
+fn delete_file(
+    directory: &Path,
+    file: &LogFile,
+    markers: &mut Vec<Timestamp>,
+    status: &mut RetentionStatus,
+) -> io::Result<()> {
+    if file.length > 0 {
+        match advance_marker(directory, markers, file.modification_time) {
+            Err(error) if is_disk_full(&error) => {
+                status.unmarked_time = status.unmarked_time.max(Some(file.modification_time));
+            }
+            result => result?,
+        }
+    }
+    ignore_missing(fs::remove_file(&file.path))?;
+    status.stored_bytes -= file.length;
+    // The end of the pass tries again, and reports the error.
+    let _ = write_pending_marker(directory, markers, status);
+    Ok(())
+}
+
+fn write_pending_marker(
+    directory: &Path,
+    markers: &mut Vec<Timestamp>,
+    status: &mut RetentionStatus,
+) -> io::Result<()> {
+    if let Some(time) = status.unmarked_time {
+        advance_marker(directory, markers, time)?;
+        status.unmarked_time = None;
     }
     Ok(())
 }
@@ -147,8 +211,7 @@ fn is_locked(path: &Path) -> io::Result<bool> {
     }
 }
 
-/// Makes the directory state that records up to `time` may be missing. A marker is empty, so a
-/// full disk still takes it.
+/// Makes the directory state that records up to `time` may be missing.
 fn advance_marker(
     directory: &Path,
     markers: &mut Vec<Timestamp>,
@@ -176,6 +239,8 @@ fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use pumice_config::ConfigSize;
 
     use super::super::files::build_log_name;
@@ -240,5 +305,35 @@ mod tests {
         assert!(!logs[0].exists() && other_file.exists());
         let markers = list_directory(directory.path()).unwrap().1;
         assert_eq!(markers[0].as_second() / DAY_SECONDS, 12);
+    }
+
+    #[test]
+    fn unreadable_file_stops_no_pass() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = FlowLogConfig {
+            max_size: ConfigSize(1000),
+            ..FlowLogConfig::new(directory.path())
+        };
+        let [old, recent, readable] = [1, 2, 3].map(|day| {
+            let name = build_log_name(Timestamp::UNIX_EPOCH);
+            create_file(directory.path().join(name), day, 1000)
+        });
+        for path in [&old, &recent] {
+            fs::set_permissions(path, PermissionsExt::from_mode(0o000)).unwrap();
+        }
+        let now = Timestamp::from_second(2 * DAY_SECONDS + 60).unwrap();
+        let run_pass = move || {
+            // Capabilities belong to one thread. With them, root reads every file.
+            let mut sets = rustix::thread::capabilities(None).unwrap();
+            sets.effective = rustix::thread::CapabilitySet::empty();
+            rustix::thread::set_capabilities(None, sets).unwrap();
+            delete_old_files(&config, now, &mut RetentionStatus::default())
+        };
+        let error = std::thread::spawn(run_pass).join().unwrap().unwrap_err();
+        assert_eq!(
+            [old, recent, readable].map(|path| path.exists()),
+            [false, true, false]
+        );
+        assert_eq!(error.kind(), io::ErrorKind::PermissionDenied);
     }
 }

@@ -11,12 +11,12 @@ use pumice_config::FormatVersion;
 use pumice_gateway::{FlowEventKind, FlowLogMode, Worker};
 use pumice_wire::Instant;
 
-use super::files::build_log_name;
+use super::files::{build_log_name, create_directory};
 use super::{Record, Retention};
 use crate::config::FlowLogConfig;
 
 /// A file is not written to after this time, so that it can be moved or deleted.
-const FILE_DURATION: Duration = Duration::from_secs(3600);
+pub(super) const FILE_DURATION: Duration = Duration::from_secs(3600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct FlowLogWriter {
@@ -45,6 +45,16 @@ impl OpenFile {
     /// False once another program has moved, deleted or replaced the file.
     fn is_at_path(&self) -> bool {
         (self.path.metadata()).is_ok_and(|metadata| metadata.ino() == self.inode)
+    }
+}
+
+impl Drop for OpenFile {
+    /// Each retry on a full disk would otherwise leave an empty file.
+    fn drop(&mut self) {
+        if (self.file.metadata()).is_ok_and(|metadata| metadata.len() == 0) && self.is_at_path() {
+            // Retention deletes the file if this fails.
+            let _ = std::fs::remove_file(&self.path);
+        }
     }
 }
 
@@ -82,6 +92,7 @@ impl FlowLogWriter {
                 version: FormatVersion,
                 time: *time.get_or_insert_with(Timestamp::now),
                 event: event.kind,
+                migrated: event.kind == FlowEventKind::Migrated,
                 flow: (&event.session).into(),
             };
             serde_json::to_writer(&mut self.buffer, &record)
@@ -142,18 +153,28 @@ impl FlowLogWriter {
 
     fn create_file(&self, now: Instant) -> io::Result<OpenFile> {
         self.retention.request_pass();
-        let path = self.config.directory.join(build_log_name(Timestamp::now()));
-        let file = (File::options().append(true).create_new(true).mode(0o640)).open(&path)?;
-        file.try_lock()?;
-        if self.config.sync {
-            File::open(&self.config.directory)?.sync_all()?;
+        let directory = &self.config.directory;
+        // An operator may have moved the directory to an archive.
+        let is_directory_new = !directory.is_dir();
+        if is_directory_new {
+            create_directory(directory)?;
         }
-        Ok(OpenFile {
+        let path = directory.join(build_log_name(Timestamp::now()));
+        let file = (File::options().append(true).create_new(true).mode(0o640)).open(&path)?;
+        let open = OpenFile {
             inode: file.metadata()?.ino(),
             file,
             path,
             creation_time: now,
             length: 0,
-        })
+        };
+        open.file.try_lock()?;
+        if self.config.sync {
+            File::open(directory)?.sync_all()?;
+            if is_directory_new {
+                File::open(directory.join(".."))?.sync_all()?;
+            }
+        }
+        Ok(open)
     }
 }

@@ -1,0 +1,329 @@
+//! Infers from the records of one public address and port which flow held it at a given time.
+//!
+//! An acceptor holds one flow on a tuple at a time, and nothing else orders flows. So only an
+//! acceptor's segments prove that a flow is live and its predecessors are not: `opened` and
+//! `acceptor_finished`. An opener also sends on flows that the acceptor has long forgotten.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use pumice_gateway::FlowEventKind;
+use serde::{Deserialize, Serialize};
+
+use super::Record;
+use crate::flow_description::{FlowDescription, FlowEnd};
+
+/// A plain flow's `opened` record within this time of the previous one is a retransmission.
+const MAX_RETRANSMISSION_GAP: Duration = Duration::from_secs(3);
+
+/// A flow that a query found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// How it relates to the time in question.
+    pub relation: Relation,
+    /// When its SYN-ACK was forwarded. Absent if that gateway's file was not among those read.
+    pub opened_at: Option<Timestamp>,
+    /// When its second FIN or an RST was forwarded. Absent if it is open, or ended unseen.
+    pub closed_at: Option<Timestamp>,
+    /// The flow, with the address that its opener had at the time in question.
+    pub flow: FlowDescription,
+}
+
+/// How a flow relates to the time in question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Relation {
+    /// It was the latest flow on its tuple, and had not been seen to close.
+    Held,
+    /// The records neither show nor exclude that it held the tuple.
+    PossiblyHeld,
+    /// It was the latest flow on its tuple, and had closed.
+    ClosedEarlier,
+}
+
+pub(super) struct Query {
+    pub time: Timestamp,
+    pub destination: Option<SocketAddr>,
+    pub tolerance: Duration,
+    pub deleted_until: Option<Timestamp>,
+}
+
+#[derive(Default)]
+struct FlowHistory<'a> {
+    /// In the order of their times, and never empty.
+    records: Vec<&'a Record>,
+    /// The earliest time of each kind of event.
+    event_times: [Option<Timestamp>; 5],
+    /// The last `opened` record of a plain flow whose host had used the tuple without a logged RST.
+    /// An RST soon after it may be that of the earlier use, from a gateway whose clock is ahead.
+    reopened_at: Option<Timestamp>,
+}
+
+impl<'a> FlowHistory<'a> {
+    fn add_record(&mut self, record: &'a Record) {
+        self.event_times[record.event as usize].get_or_insert(record.time);
+        self.records.push(record);
+    }
+
+    fn get_time(&self, event: FlowEventKind) -> Option<Timestamp> {
+        self.event_times[event as usize]
+    }
+
+    fn get_flow(&self) -> &'a FlowDescription {
+        &self.records[0].flow
+    }
+
+    fn get_close_time(&self) -> Option<Timestamp> {
+        let finish_times = (self.get_time(FlowEventKind::OpenerFinished))
+            .zip(self.get_time(FlowEventKind::AcceptorFinished));
+        let finish_time = finish_times.map(|(opener, acceptor)| opener.max(acceptor));
+        finish_time
+            .into_iter()
+            .chain(self.get_time(FlowEventKind::Reset))
+            .min()
+    }
+
+    /// The first time at which the acceptor is known to have held the flow.
+    fn get_first_proof_time(&self) -> Option<Timestamp> {
+        (self.get_time(FlowEventKind::Opened)).or(self.get_time(FlowEventKind::AcceptorFinished))
+    }
+
+    /// The last time at which the acceptor is known to have held the flow.
+    fn get_last_proof_time(&self) -> Option<Timestamp> {
+        (self.get_time(FlowEventKind::Opened)).max(self.get_time(FlowEventKind::AcceptorFinished))
+    }
+
+    /// Whether `record`, an `opened` of the same host, belongs to a later plain flow than this one.
+    fn is_ended_by(&self, record: &Record) -> bool {
+        let last = self.records[self.records.len() - 1];
+        last.event != FlowEventKind::Opened
+            || add_time(last.time, MAX_RETRANSMISSION_GAP) < record.time
+    }
+}
+
+impl Query {
+    /// `records` are in the order of their times.
+    pub(super) fn find_holders(&self, records: &[Record]) -> Vec<Holder> {
+        let mut tuples = BTreeMap::<_, Vec<_>>::new();
+        for record in records
+            .iter()
+            .filter(|record| self.matches_destination(&record.flow))
+        {
+            let flow = &record.flow;
+            let key = (flow.public_destination, get_plain_service(flow));
+            tuples.entry(key).or_default().push(record);
+        }
+        let mut holders = Vec::new();
+        for records in tuples.values() {
+            let flows = group_by_flow(records);
+            for history in &flows {
+                if let Some(relation) = self.find_relation(history, &flows) {
+                    holders.extend(self.describe_flow(history, relation));
+                }
+            }
+        }
+        holders.sort_by_key(|holder| holder.relation);
+        if holders
+            .first()
+            .is_some_and(|holder| holder.relation != Relation::ClosedEarlier)
+        {
+            holders.retain(|holder| holder.relation != Relation::ClosedEarlier);
+        }
+        holders
+    }
+
+    fn matches_destination(&self, flow: &FlowDescription) -> bool {
+        self.destination
+            .is_none_or(|destination| match get_plain_service(flow) {
+                Some(service) => {
+                    destination == service || destination.ip() == flow.public_destination.ip()
+                }
+                None => destination == flow.public_destination,
+            })
+    }
+
+    /// `flows` are all those of the tuple, `history` included.
+    fn find_relation(&self, history: &FlowHistory, flows: &[FlowHistory]) -> Option<Relation> {
+        let (time, flow) = (self.time, history.get_flow());
+        let opened_at = history.get_time(FlowEventKind::Opened);
+        let (earliest, latest) = (
+            subtract_time(time, self.tolerance),
+            add_time(time, self.tolerance),
+        );
+        if opened_at > Some(latest) {
+            return None;
+        }
+        let others = flows.iter().filter(|other| !std::ptr::eq(*other, history));
+        let rivals = (others.clone()).filter(|other| other.get_flow().acceptor == flow.acceptor);
+        // The plain flows of one host need no certain order, since each names that host.
+        let is_same_host =
+            |other: &FlowHistory| is_plain(flow) && other.get_flow().opener == flow.opener;
+
+        let last_proof_time = history.get_last_proof_time();
+        let known_since = last_proof_time.unwrap_or(history.records[0].time);
+        let is_successor = |other: &FlowHistory, start| match is_same_host(other) {
+            true => start > known_since,
+            false => {
+                start > add_time(opened_at.unwrap_or(known_since), self.tolerance)
+                    && start > known_since
+            }
+        };
+        // The flows are in the order of their first records, so the search ends early.
+        let later_index = flows.partition_point(|other| other.records[0].time <= known_since);
+        let is_replaced_by = |limit| {
+            (flows[later_index..]
+                .iter()
+                .take_while(|other| other.records[0].time <= limit))
+            .filter(|other| other.get_flow().acceptor == flow.acceptor)
+            .any(|other| {
+                other
+                    .get_first_proof_time()
+                    .is_some_and(|start| start <= limit && is_successor(other, start))
+            })
+        };
+        if is_replaced_by(earliest) {
+            return None;
+        }
+        let closed_at = history.get_close_time();
+        let is_close_certain = history
+            .reopened_at
+            .is_none_or(|reopened_at| closed_at > Some(add_time(reopened_at, self.tolerance)));
+        if is_close_certain && closed_at.is_some_and(|closed_at| closed_at < earliest) {
+            return (!is_replaced_by(time)).then_some(Relation::ClosedEarlier);
+        }
+        let Some(opened_at) = opened_at else {
+            // Another flow held the tuple then, or between then and a time at which this one did.
+            let is_excluded = rivals.into_iter().any(|other| {
+                let (first, last) = (other.get_first_proof_time(), other.get_last_proof_time());
+                last > Some(latest)
+                    && first.is_some_and(|first| {
+                        first < earliest.max(last_proof_time.unwrap_or(earliest))
+                    })
+            });
+            return (!is_excluded).then_some(Relation::PossiblyHeld);
+        };
+        let may_have_replaced = |other: &FlowHistory| match other.get_time(FlowEventKind::Opened) {
+            Some(start) if start >= opened_at => start <= time,
+            Some(start) => {
+                !is_same_host(other)
+                    && add_time(start, self.tolerance) >= opened_at
+                    && other.get_close_time().is_none()
+            }
+            None => other.records[0].time > known_since,
+        };
+        // A flow that opened before `deleted_until` may have no record left.
+        let is_latest = time <= known_since
+            || self.deleted_until <= Some(known_since)
+                && !others.into_iter().any(may_have_replaced);
+        let is_open = (opened_at..closed_at.unwrap_or(Timestamp::MAX)).contains(&time);
+        Some(match is_open && is_latest {
+            true => Relation::Held,
+            false => Relation::PossiblyHeld,
+        })
+    }
+
+    /// One holder for each address that the opener may have had, the likeliest first.
+    fn describe_flow(&self, history: &FlowHistory, mut relation: Relation) -> Vec<Holder> {
+        // A gateway's cache may keep a former address. Without records of migrations, which
+        // earlier releases did not write, that cannot be told from a return to it.
+        let has_migrations = history.records.iter().any(|record| record.migrated);
+        let mut current = history.get_flow();
+        let mut seen_openers = HashSet::from([current.opener]);
+        let (mut likeliest, mut candidates) = (current, Vec::new());
+        for pair in history.records.windows(2) {
+            let (previous, record) = (pair[0], pair[1]);
+            let is_new = seen_openers.insert(record.flow.opener);
+            if record.flow.opener == current.opener || has_migrations && !record.migrated && !is_new
+            {
+                continue;
+            }
+            let moved_after = if record.migrated {
+                record.time
+            } else {
+                previous.time
+            };
+            let period =
+                subtract_time(moved_after, self.tolerance)..add_time(record.time, self.tolerance);
+            if period.contains(&self.time) && relation != Relation::ClosedEarlier {
+                candidates.extend([current, &record.flow]);
+                relation = Relation::PossiblyHeld;
+            }
+            current = &record.flow;
+            if record.time <= self.time {
+                likeliest = current;
+            }
+        }
+        let mut listed_openers = HashSet::new();
+        ([likeliest].into_iter().chain(candidates))
+            .filter(|flow| listed_openers.insert(flow.opener))
+            .map(|flow| Holder {
+                relation,
+                opened_at: history.get_time(FlowEventKind::Opened),
+                closed_at: history.get_close_time(),
+                flow: flow.clone(),
+            })
+            .collect()
+    }
+}
+
+/// Returns the flows of one tuple's `records`, in the order of their first records.
+fn group_by_flow<'a>(records: &[&'a Record]) -> Vec<FlowHistory<'a>> {
+    #[derive(PartialEq, Eq, Hash)]
+    enum FlowKey<'a> {
+        Session(&'a str),
+        /// A plain flow's `session` is the same for each use of the tuple, and changes when its
+        /// agent restarts.
+        PlainEnds(FlowEnd, FlowEnd),
+    }
+    let (mut flows, mut indices) = (Vec::<FlowHistory>::new(), HashMap::<_, usize>::new());
+    for &record in records {
+        let flow = &record.flow;
+        let key = match is_plain(flow) {
+            true => FlowKey::PlainEnds(flow.opener, flow.acceptor),
+            false => FlowKey::Session(&flow.session),
+        };
+        let is_plain_opening = is_plain(flow) && record.event == FlowEventKind::Opened;
+        let index = *indices
+            .entry(key)
+            .and_modify(|index| {
+                let previous = &mut flows[*index];
+                let reopened_at =
+                    (previous.get_time(FlowEventKind::Reset).is_none()).then_some(record.time);
+                if is_plain_opening && previous.is_ended_by(record) {
+                    *index = flows.len();
+                    flows.push(FlowHistory {
+                        reopened_at,
+                        ..FlowHistory::default()
+                    });
+                } else if is_plain_opening {
+                    previous.reopened_at = reopened_at;
+                }
+            })
+            .or_insert_with(|| {
+                flows.push(FlowHistory::default());
+                flows.len() - 1
+            });
+        flows[index].add_record(record);
+    }
+    flows
+}
+
+/// A gateway records the inner port of a plain flow as 0.
+fn is_plain(flow: &FlowDescription) -> bool {
+    flow.source.port() == 0 || get_plain_service(flow).is_some()
+}
+
+/// The service address of a plain client's flow.
+fn get_plain_service(flow: &FlowDescription) -> Option<SocketAddr> {
+    (flow.public_destination.port() == 0).then_some(flow.destination)
+}
+
+fn add_time(time: Timestamp, duration: Duration) -> Timestamp {
+    time.checked_add(duration).unwrap_or(Timestamp::MAX)
+}
+
+fn subtract_time(time: Timestamp, duration: Duration) -> Timestamp {
+    time.checked_sub(duration).unwrap_or(Timestamp::MIN)
+}
