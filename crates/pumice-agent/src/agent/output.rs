@@ -107,11 +107,14 @@ impl Agent {
         // A migrated device attaches no backup: the gateway would skip its query, and not detect that the
         // holder lacks the new address. Nor does a flow that has backed off: a gateway can evict the session
         // before a segment's denial returns, but always passes on that of a query.
+        let may_attach = !flow.is_opener || flow.address_counter == AddressCounter::INITIAL;
         let is_attached = self.config.attach_backup
-            && (!flow.is_opener || flow.address_counter == AddressCounter::INITIAL)
             && expects_reply
             && (flow.resend_timer.is_early_resend(now)
                 || !was_waiting && flow.sequences.get_idle_time(now) >= ATTACHMENT_IDLE_TIME);
+        // An endpoint that has left may be gone before a gateway's query for the session arrives.
+        let is_last_reset = self.final_state.is_some() && header.flags.contains(TcpFlags::RST);
+        let is_attached = may_attach && (is_attached || is_last_reset);
         let is_reply_required = expects_reply && !flow.sequences.is_probe_optional();
         for target in (copy_target.or(alternative).into_iter()).chain([target]) {
             self.push_packet(index, target, header, payload, is_attached);

@@ -7,7 +7,7 @@ use pumice::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
 
-use crate::echo::{create_runtime, run};
+use crate::echo::{connect_service, create_runtime, run, start_endpoint};
 use crate::fixture::*;
 use crate::library::Endpoints;
 use crate::streams::{read_all, run_with_endpoints};
@@ -87,6 +87,20 @@ fn runtime_shutdown_resets_the_streams_of_its_tasks() {
         let result = run(&runtime, read_all(&mut stream));
         assert_eq!(result, (vec![7], expected_ending), "{handle}");
     }
+}
+
+#[test]
+fn runtime_shutdown_resets_flows_that_no_gateway_has_cached() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    let mut endpoints = run(&runtime, Endpoints::start(&mut fixture, |_| {}));
+    let client_runtime = create_runtime();
+    let client = start_endpoint(&client_runtime, fixture.create_config(None));
+    let mut stream = run(&client_runtime, connect_service(&client, SERVICE_ADDRESS));
+    let _accepted = run(&runtime, endpoints.listener.accept()).unwrap();
+    fixture.evict_sessions();
+    drop(runtime);
+    let result = run(&client_runtime, read_all(&mut stream));
+    assert_eq!(result, (vec![], Err(ErrorKind::ConnectionReset)));
 }
 
 fn hold_in_task(runtime: &Handle, value: impl Send + 'static) {
