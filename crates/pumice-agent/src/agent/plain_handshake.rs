@@ -473,6 +473,8 @@ impl Agent {
                 {
                     self.push_plain_reply(target, outer_tuple, &syn_ack);
                 }
+            } else {
+                self.resend_final_ack(now, id);
             }
         }
     }

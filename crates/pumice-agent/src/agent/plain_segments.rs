@@ -99,6 +99,7 @@ impl Agent {
                     .get_mut(index)
                     .filter(|_| relation == Match::Current && !is_reset)
                 {
+                    plain.final_ack_sequence = None;
                     plain
                         .window
                         .handle_received(&segment.header, segment.packet.payload.len());
@@ -311,6 +312,13 @@ impl Agent {
         };
         let length = payload[0].len() + payload[1].len();
         let (tuple, header) = (flow.record.outer_tuple, flow.translate_sent(header, length));
+        if let Some(final_ack) = flow.build_final_ack()
+            && final_ack.sequence != header.sequence
+            && self.flows[index].is_active()
+        {
+            let packet = PacketBuilder::for_plain_header(tuple, &final_ack);
+            self.io.link.push_plain_packet(target, token, &packet);
+        }
         let segment = PacketBuilder {
             payload,
             ..PacketBuilder::for_plain_header(tuple, &header)

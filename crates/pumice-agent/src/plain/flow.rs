@@ -90,6 +90,9 @@ pub(crate) struct PlainFlow {
     pub record: PlainRecord,
     pub window: ClaimWindow,
     pub handshake: Option<Box<Handshake>>,
+    /// The sequence number of an opener's final ACK, until the server shows that it has the connection.
+    /// A server that uses SYN cookies has no state before that ACK, and resets any later segment.
+    pub final_ack_sequence: Option<SequenceNumber>,
     /// Lowered by ICMP errors.
     pub path_mtu: u16,
     last_window: u16,
@@ -102,6 +105,7 @@ impl PlainFlow {
             record,
             window: ClaimWindow::default(),
             handshake: None,
+            final_ack_sequence: None,
             path_mtu: u16::MAX,
             last_window: 0,
             last_timestamps: None,
@@ -206,6 +210,14 @@ impl PlainFlow {
             timestamps.echo = timestamps.echo.wrapping_sub(splice.timestamp_offset);
         }
         header
+    }
+
+    /// The final ACK of an opener's handshake, while the server may lack it.
+    pub fn build_final_ack(&self) -> Option<SegmentHeader> {
+        Some(SegmentHeader {
+            sequence: self.final_ack_sequence?,
+            ..self.build_challenge_ack()?
+        })
     }
 
     /// The ACK that a peer without this connection answers with an exact RST (RFC 5961, 3.2).

@@ -13,6 +13,7 @@ mod idle_devices;
 mod migration;
 mod overload;
 mod plain_failure_cases;
+mod plain_final_ack;
 mod plain_reassignment;
 mod plain_resets;
 mod plain_services;

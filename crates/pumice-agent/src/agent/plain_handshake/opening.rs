@@ -4,7 +4,11 @@ use std::net::IpAddr;
 
 use pumice_wire::{InnerAddress, Instant, Nonce, RefuseReason, TcpFlags, Tuple};
 
-use super::{Agent, Arrival, Deliver, DropReason, FlowError, Phase, PlainSegment};
+use super::{
+    Agent, Arrival, Deliver, DropReason, FIRST_RESEND_INTERVAL, FlowError, MAX_DOUBLING_COUNT,
+    Phase, PlainSegment,
+};
+use crate::FlowId;
 
 impl Agent {
     /// Turns an opening flow into a plain one, from a free port of this host's block.
@@ -62,8 +66,39 @@ impl Agent {
             self.set_phase(index, Phase::Established);
             self.flows[index].has_session = true;
             self.store_plain_record(index);
+            if let Some(plain) = self.plain.get_mut(index) {
+                plain.final_ack_sequence = Some(window.send_next);
+            }
+            let id = self.flows[index].get_id(index);
+            (self.plain).schedule_resend(arrival.now + FIRST_RESEND_INTERVAL, id);
             self.deliver_plain_segment(arrival, index, segment, None, deliver);
         }
         Ok(())
+    }
+
+    /// Repeats the final ACK of a silent flow through another gateway, until `user_timeout`. A server that
+    /// uses SYN cookies does not repeat its SYN-ACK. No server answers this ACK, so no flow fails by it.
+    pub(super) fn resend_final_ack(&mut self, now: Instant, id: FlowId) {
+        let (Some(flow), Some(plain)) = (self.flows.get_by_id(id), self.plain.get(id.index)) else {
+            return;
+        };
+        // Every resend of a waiting flow comes with the final ACK.
+        let Some(final_ack) = plain
+            .build_final_ack()
+            .filter(|_| flow.is_active() && !flow.sequences.is_waiting())
+        else {
+            return;
+        };
+        let (outer_tuple, idle_time) =
+            (plain.record.outer_tuple, flow.sequences.get_idle_time(now));
+        if idle_time < self.config.user_timeout {
+            let max_interval = FIRST_RESEND_INTERVAL * (1 << MAX_DOUBLING_COUNT);
+            let interval = idle_time.clamp(FIRST_RESEND_INTERVAL, max_interval);
+            self.plain.schedule_resend(now + interval, id);
+        }
+        self.move_flow(id.index);
+        if let Some(target) = self.route_segment(now, id.index, false) {
+            self.push_plain_reply(target, outer_tuple, &final_ack);
+        }
     }
 }

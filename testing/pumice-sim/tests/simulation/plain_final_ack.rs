@@ -1,0 +1,74 @@
+//! A plain server that uses SYN cookies has no state until it gets a segment that directly follows the
+//! SYN. It resets any other, and never repeats its SYN-ACK.
+
+use pumice_sim::{FilterAction, SECOND};
+use pumice_wire::TcpFlags;
+
+use crate::plain_site::Site;
+
+/// Connects and writes `request`, all of which is lost with a gateway after the SYN-ACK.
+fn check_lost_final_ack(request: &[u8]) {
+    let mut site = Site::new();
+    let host = site.cluster.add_backend(1);
+    site.cluster.run_for(5 * SECOND);
+    let (server, server_underlay) = (
+        site.get_server_address(),
+        site.cluster.get_address(site.peer),
+    );
+    let cluster = &mut site.cluster;
+    let loss = cluster
+        .network
+        .add_filter(FilterAction::Drop, move |datagram| {
+            let mut headers = datagram
+                .iter_packets()
+                .map(|packet| packet.parse_header().unwrap());
+            datagram.destination == server_underlay
+                && headers.any(|header| !header.flags.contains(TcpFlags::SYN))
+        });
+    let opener = cluster.start_connect(host, 0, server);
+    cluster.wait_until(|cluster| cluster.get_flow(opener).session_id.is_some());
+    cluster
+        .network
+        .add_filter(FilterAction::Drop, move |datagram| {
+            let mut headers = datagram
+                .iter_packets()
+                .map(|packet| packet.parse_header().unwrap());
+            datagram.source == server_underlay
+                && headers.any(|header| header.flags.contains(TcpFlags::SYN))
+        });
+    cluster.send(opener, request);
+    cluster.run_for(SECOND / 100);
+    let list_headers = |sent: &[(_, pumice_sim::Datagram)]| -> Vec<_> {
+        let datagrams = sent
+            .iter()
+            .filter(|(_, datagram)| datagram.destination == server_underlay);
+        let packets = datagrams.flat_map(|(_, datagram)| datagram.iter_packets());
+        packets
+            .map(|packet| packet.parse_header().unwrap())
+            .collect()
+    };
+    let syn = list_headers(&cluster.network.sent).remove(0);
+    assert!(syn.flags.contains(TcpFlags::SYN));
+    let start_index = cluster.network.sent.len();
+    cluster.network.remove_rule(loss);
+    cluster.kill(site.gateways[0]);
+    site.route_through(1);
+    site.cluster.run_for(10 * SECOND);
+    let headers = list_headers(&site.cluster.network.sent[start_index..]);
+    assert_eq!(
+        headers.first().map(|header| header.sequence),
+        Some(syn.sequence + 1)
+    );
+    let flows = &site.cluster.get_endpoint(site.peer).unwrap().flows;
+    assert_eq!(flows[0].received, request);
+}
+
+#[test]
+fn first_segment_after_a_lost_flight_directly_follows_the_syn() {
+    check_lost_final_ack(&[7; 4000]);
+}
+
+#[test]
+fn lost_final_ack_of_a_silent_client_is_repeated() {
+    check_lost_final_ack(b"");
+}
