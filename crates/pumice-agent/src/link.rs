@@ -8,6 +8,8 @@ use pumice_wire::{
     PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer, TcpFlags,
 };
 
+use crate::nat_keepalive::AnycastCheck;
+
 /// A flow that has a segment in a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trace {
@@ -54,7 +56,10 @@ impl Target {
 pub(crate) struct Link {
     outbox: Outbox,
     signer: Option<Signer>,
-    anycast: Option<SocketAddr>,
+    pub anycast: Option<SocketAddr>,
+    pub anycast_check: AnycastCheck,
+    /// The flushes with output since the last valid datagram arrived, up to 255.
+    pub unanswered_flush_count: u8,
     flags: DatagramFlags,
     /// From the latest answer to a heartbeat.
     pub priority_token: DatagramToken,
@@ -78,6 +83,8 @@ impl Link {
             outbox: Outbox::new(pumice_wire::get_datagram_limit(config.path_mtu)),
             signer,
             anycast: config.anycast,
+            anycast_check: AnycastCheck::new(config.anycast),
+            unanswered_flush_count: 0,
             flags,
             priority_token: DatagramToken::NONE,
             is_unbundled_requested: false,
@@ -135,6 +142,10 @@ impl Link {
     pub fn push_nat_keepalive(&mut self, target: Target, token: DatagramToken, holder_ids: &[u8]) {
         let mut route = self.get_route(target);
         route.header.token = token;
+        let is_anycast = self.anycast_check.address == Some(target.address);
+        route.header.flags.set(DatagramFlags::ANYCAST, is_anycast);
+        // An inside endpoint asks about its path to the anycast address, so the reply must come from there.
+        route.header.flags.remove(DatagramFlags::PRIORITY);
         let frame = Frame::NatKeepalive {
             address_hash: 0,
             lapse_counter: 0,
@@ -224,6 +235,7 @@ impl Link {
         if self.outbox.is_empty() {
             return;
         }
+        self.unanswered_flush_count = self.unanswered_flush_count.saturating_add(1);
         self.indexed_traces.sort_by_key(|(index, _)| *index);
         self.sorted_traces.clear();
         self.sorted_traces

@@ -56,6 +56,10 @@ impl Listeners {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     fn find_entry(&mut self, address: InnerAddress) -> Option<&mut Entry> {
         (self.entries.iter_mut()).find(|entry| entry.listener.address == address)
     }

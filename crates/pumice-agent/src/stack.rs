@@ -264,6 +264,11 @@ impl Stack {
         &self.agent
     }
 
+    /// See [`Agent::handle_route_change`].
+    pub fn handle_route_change(&mut self, now: Instant) {
+        self.agent.handle_route_change(now);
+    }
+
     /// See [`Agent::set_local_address`].
     pub fn set_local_address(&mut self, now: Instant, address: SocketAddr) {
         self.agent.set_local_address(now, address);

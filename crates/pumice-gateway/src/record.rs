@@ -1,4 +1,4 @@
-//! The description of a flow. Only a device's underlay address and its counter ever change.
+//! The description of a flow. Only a device's underlay address, its counter and ANYCAST ever change.
 
 use std::net::SocketAddr;
 
@@ -122,6 +122,7 @@ impl Session {
                 _ => other.opener,
             },
             address_counter: self.address_counter,
+            flags: self.flags,
             ..*other
         };
         *self == other_here

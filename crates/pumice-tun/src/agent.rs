@@ -262,6 +262,9 @@ impl TunAgent {
                 (self.address_monitor).poll_local_address(now, &self.path.socket, &bridge.agent)
             {
                 bridge.agent.set_local_address(now, address);
+                if self.address_monitor.take_route_change() {
+                    bridge.agent.handle_route_change(now);
+                }
             }
             self.lookup_trigger.request_lookup_if_needed(&bridge.agent);
         });

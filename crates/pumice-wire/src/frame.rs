@@ -346,9 +346,15 @@ frames! {
     Enroll = 38 { request: EnrollmentRequest, padding: Padding, claims: &'a [u8] }
     /// The answer to a [`Frame::Enroll`]: the gateway's X25519 key, and a sealed `Enrollment`.
     Enrolled = 39 { answer: &'a [u8] }
-    /// Device to gateway: the answer to a segment of a session that it does not remember. It counts as a
-    /// [`Frame::Deny`] only if `nonce_tag` is the [tag](Nonce::get_tag) of the session's nonce.
-    TaggedDeny = 40 { session_id: SessionId, peer_id: EndpointId, nonce_tag: u32 }
+    /// Device to gateway: a [`Frame::Deny`] that counts only if `nonce_tag` is the [tag](Nonce::get_tag)
+    /// of the session's nonce.
+    TaggedDeny = 40 {
+        session_id: SessionId,
+        peer_id: EndpointId,
+        nonce_tag: u32,
+        /// Whether the device has closed the session and then moved. Otherwise it does not remember it.
+        is_closed: bool,
+    }
     /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
     Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
     /// Gateway to backend: a plain client's SYN.

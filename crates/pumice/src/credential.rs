@@ -1,8 +1,10 @@
 //! Obtains an inside endpoint's credential from its file, and follows a replacement of that file.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use pumice_config::{CredentialFile, CredentialKind};
@@ -13,7 +15,7 @@ use pumice_wire::{
 };
 use rand::seq::SliceRandom;
 
-use crate::{EndpointConfig, StartError};
+use crate::{EndpointConfig, HostAddress, StartError};
 
 /// How long a host asks gateways for its credential. A service manager then restarts it.
 pub const CREDENTIAL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -81,12 +83,15 @@ impl EndpointConfig {
         parse_answer: impl Fn(&Datagram<'_>) -> Option<T>,
     ) -> Result<T, StartError> {
         let (deadline, mut timeout) = (Instant::now() + total_timeout, INITIAL_ANSWER_TIMEOUT);
+        let mut addresses =
+            BTreeSet::from_iter(self.gateways.iter().filter_map(HostAddress::parse_literal));
+        let found = spawn_lookups(&self.gateways);
         while Instant::now() < deadline {
-            let names = self.gateways.iter().map(ToString::to_string);
-            let mut gateways =
-                Vec::from_iter(names.flat_map(|name| name.to_socket_addrs()).flatten());
-            gateways.sort_unstable();
-            gateways.dedup();
+            if addresses.is_empty() {
+                addresses.extend(found.recv_timeout(timeout).into_iter().flatten());
+            }
+            addresses.extend(found.try_iter().flatten());
+            let mut gateways = Vec::from_iter(addresses.iter().copied());
             gateways.shuffle(&mut rand::rng());
             let answer = (gateways.into_iter())
                 .take_while(|_| Instant::now() < deadline)
@@ -121,6 +126,22 @@ impl EndpointConfig {
         answer.truncate(length);
         Ok(answer)
     }
+}
+
+/// Repeats the lookup of each name among `hosts` until the receiver is dropped. Each has its own thread,
+/// so that a silent name server delays no other address.
+fn spawn_lookups(hosts: &[HostAddress]) -> mpsc::Receiver<Vec<SocketAddr>> {
+    let (sender, receiver) = mpsc::channel();
+    for host in hosts.iter().filter(|host| host.parse_literal().is_none()) {
+        let (name, sender) = (host.to_string(), sender.clone());
+        let look_up = move || Vec::from_iter(name.to_socket_addrs().into_iter().flatten());
+        std::thread::spawn(move || {
+            while sender.send(look_up()).is_ok() {
+                std::thread::sleep(MAX_ANSWER_TIMEOUT);
+            }
+        });
+    }
+    receiver
 }
 
 fn encode_request(frame: &Frame<'_>, signer: Option<&Signer>) -> Vec<u8> {

@@ -172,6 +172,9 @@ impl Driver {
             (self.address_monitor).poll_local_address(now, &self.socket, state.stack.get_agent())
         {
             state.stack.set_local_address(now, address);
+            if self.address_monitor.take_route_change() {
+                state.stack.handle_route_change(now);
+            }
         }
         let is_timer_due = now >= self.timer_deadline;
         if is_timer_due {

@@ -78,7 +78,7 @@ impl Endpoint {
         })
     }
 
-    /// The bound UDP address.
+    /// The UDP address that was bound at the start. A device without `bind` may change its port later.
     pub fn underlay_address(&self) -> SocketAddr {
         self.underlay_address
     }

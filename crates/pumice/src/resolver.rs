@@ -1,5 +1,6 @@
 //! Addresses written as `HOST:PORT`, and their DNS lookups.
 
+use std::collections::BTreeSet;
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -18,6 +19,8 @@ use tokio::time::Instant;
 /// While a name has no address, as early in a boot, the delay between lookups doubles from this.
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// How long a start waits for names, if it has another address. Its flows may be waiting too.
+const START_TIMEOUT: Duration = Duration::from_millis(500);
 /// The wait for a silent address before the next one is tried too (RFC 8305, 5).
 const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
@@ -27,6 +30,16 @@ const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 pub struct HostAddress(String);
 
 impl HostAddress {
+    /// The address, unless this is a name.
+    pub(crate) fn parse_literal(&self) -> Option<SocketAddr> {
+        self.0.parse().ok()
+    }
+
+    /// Whether a later lookup may give an address of any kind. `localhost` is always loopback.
+    pub(crate) fn is_changeable(&self) -> bool {
+        self.parse_literal().is_none() && !self.0.starts_with("localhost:")
+    }
+
     /// The port.
     pub fn get_port(&self) -> u16 {
         let port = self.0.rsplit(':').next().and_then(|port| port.parse().ok());
@@ -151,6 +164,10 @@ pub struct Resolver {
     hosts: Vec<(HostAddress, Vec<SocketAddr>)>,
     interval: Duration,
     trigger: LookupTrigger,
+    /// Each yields its index into `hosts`. They run concurrently, so a silent name delays no other.
+    lookups: JoinSet<(usize, io::Result<Vec<SocketAddr>>)>,
+    /// The indexes of those.
+    pending_indexes: BTreeSet<usize>,
 }
 
 /// Enables the lookups of a [`Resolver`] whose hosts all have an address.
@@ -170,12 +187,14 @@ impl Resolver {
     pub(crate) fn new(hosts: &[HostAddress], interval: Duration) -> Self {
         let hosts = hosts
             .iter()
-            .map(|host| (host.clone(), Vec::new()))
+            .map(|host| (host.clone(), Vec::from_iter(host.parse_literal())))
             .collect();
         Self {
             hosts,
             interval,
             trigger: LookupTrigger::default(),
+            lookups: JoinSet::new(),
+            pending_indexes: BTreeSet::new(),
         }
     }
 
@@ -186,19 +205,51 @@ impl Resolver {
 
     /// The least time between two triggered lookups, or `None` if no host is a DNS name.
     pub fn get_lookup_interval(&self) -> Option<Duration> {
-        let has_name = (self.hosts.iter()).any(|(host, _)| host.0.parse::<SocketAddr>().is_err());
+        let has_name = (self.hosts.iter()).any(|(host, _)| host.parse_literal().is_none());
         has_name.then_some(self.interval)
     }
 
     /// Looks up every host once, and returns all known addresses, sorted.
     pub async fn resolve(&mut self) -> Vec<SocketAddr> {
-        for (host, addresses) in &mut self.hosts {
-            match lookup_host(&host.0).await {
-                Ok(found) => *addresses = found.collect(),
-                Err(error) => tracing::warn!(%host, %error, "cannot resolve a gateway name"),
-            }
+        self.start_lookups();
+        while self.finish_lookup().await.is_some() {}
+        self.get_addresses()
+    }
+
+    /// Like [`Self::resolve`], but leaves slow lookups to [`Self::wait_for_change`] once it has an
+    /// address, or if the caller `has_other_address`.
+    pub(crate) async fn resolve_at_start(&mut self, has_other_address: bool) -> Vec<SocketAddr> {
+        if tokio::time::timeout(START_TIMEOUT, self.resolve())
+            .await
+            .is_err()
+            && !has_other_address
+        {
+            while self.get_addresses().is_empty() && self.finish_lookup().await.is_some() {}
         }
         self.get_addresses()
+    }
+
+    /// Starts a lookup of each name that has none in progress.
+    fn start_lookups(&mut self) {
+        for (index, (host, _)) in self.hosts.iter().enumerate() {
+            if host.parse_literal().is_none() && self.pending_indexes.insert(index) {
+                let name = host.0.clone();
+                (self.lookups)
+                    .spawn(async move { (index, lookup_host(name).await.map(Vec::from_iter)) });
+            }
+        }
+    }
+
+    /// Stores the result of the next lookup that ends. Returns `None` if there is none.
+    async fn finish_lookup(&mut self) -> Option<()> {
+        let (index, result) = self.lookups.join_next().await?.ok()?;
+        self.pending_indexes.remove(&index);
+        let (host, addresses) = &mut self.hosts[index];
+        match result {
+            Ok(found) => *addresses = found,
+            Err(error) => tracing::warn!(%host, %error, "cannot resolve a gateway name"),
+        }
+        Some(())
     }
 
     /// Repeats the lookups every interval until they change, and returns the new addresses. Once
@@ -218,16 +269,21 @@ impl Resolver {
             true => self.interval.min(MAX_RETRY_DELAY),
             false => self.interval,
         };
+        let (trigger, mut start) = (self.trigger.clone(), Instant::now());
+        let mut is_enabled = !is_resolved;
         loop {
-            let start = Instant::now();
-            if is_resolved {
-                self.trigger.0.notified().await;
-            }
-            tokio::time::sleep(delay.min(max_delay).saturating_sub(start.elapsed())).await;
-            delay = delay.saturating_mul(2);
-            let addresses = self.resolve().await;
-            if addresses != previous_addresses {
-                return addresses;
+            tokio::select! {
+                Some(()) = self.finish_lookup() => {
+                    let addresses = self.get_addresses();
+                    if addresses != previous_addresses {
+                        return addresses;
+                    }
+                }
+                () = trigger.0.notified(), if !is_enabled => is_enabled = true,
+                () = tokio::time::sleep(delay.min(max_delay).saturating_sub(start.elapsed())), if is_enabled => {
+                    (start, delay, is_enabled) = (Instant::now(), delay.saturating_mul(2), !is_resolved);
+                    self.start_lookups();
+                }
             }
         }
     }

@@ -13,7 +13,7 @@ pub use self::address_monitor::AddressMonitor;
 pub use self::socket_identity::compute_socket_identity;
 pub use crate::credential::{CREDENTIAL_TIMEOUT, CredentialWatcher};
 pub use crate::resolver::{LookupTrigger, Resolver};
-use crate::{EndpointConfig, StartError};
+use crate::{EndpointConfig, HostAddress, StartError};
 
 /// The inner sources of an outside endpoint that has none configured: the IPv4 dummy address
 /// (RFC 7600) and an address of the IPv6 discard prefix (RFC 6666). Gateways tell such endpoints
@@ -51,9 +51,12 @@ impl Underlay {
         let credential_watcher = CredentialWatcher::start(config, known_gateways).await?;
         let credential = credential_watcher.get_credential();
         let mut resolver = Resolver::new(&config.gateways, config.resolve_interval.0);
-        let seeds = resolver.resolve().await;
+        let has_other_address = !known_gateways.is_empty();
+        let seeds = resolver.resolve_at_start(has_other_address).await;
+        let are_gateways_fixed =
+            resolver.is_complete() && !config.gateways.iter().any(HostAddress::is_changeable);
         let gateways = seeds.iter().chain(&config.anycast).map(SocketAddr::ip);
-        let address = config.bind.unwrap_or_else(|| match resolver.is_complete() {
+        let address = config.bind.unwrap_or_else(|| match are_gateways_fixed {
             true => (choose_bind_ip(gateways), 0).into(),
             false => (choose_wildcard_ip(), 0).into(),
         });

@@ -2,11 +2,15 @@
 //!
 //! In TCP, the peer recovers from a lost last ACK by repeating its FIN. If the ACK was lost with the
 //! device's gateway or mapping, no FIN passes the NAT any more. So the device repeats the ACK, through
-//! any gateway, until the holder confirms or denies it.
+//! any gateway, until the holder confirms or denies it. A device without a NAT loses the FIN only if it
+//! moves, and reports its latest closes then.
 
-use pumice_wire::{Instant, SegmentHeader, TcpFlags};
+use pumice_wire::{Frame, Instant, SegmentHeader, TcpFlags};
 
 use super::Agent;
+use crate::former_sessions::UnconfirmedClose;
+use crate::host::LOCAL_HOST;
+use crate::link::Target;
 
 impl Agent {
     /// Handles the flow at `index`, whose FINs have just both been acknowledged.
@@ -15,6 +19,34 @@ impl Agent {
             self.confirm_close(now, index);
         } else if self.may_have_nat(index) {
             self.flows[index].expect_close_confirmation(now);
+        } else if let flow = &self.flows[index]
+            && flow.host_index == LOCAL_HOST
+            && flow.return_path.get_nonce().is_some()
+        {
+            self.former_sessions.insert_close(UnconfirmedClose {
+                time: now,
+                session_id: flow.session_id,
+                peer_id: flow.peer_id,
+                tuple: flow.tuple,
+            });
+        }
+    }
+
+    /// Tells `target` of the closes whose peers may still repeat their FINs to this device's old address.
+    pub(super) fn report_unconfirmed_closes(&mut self, now: Instant, target: Target) {
+        for close in &self.former_sessions.unconfirmed_closes {
+            if now - close.time < self.config.user_timeout
+                && !self.is_tag_in_use(&close.tuple)
+                && let Some(nonce_tag) = self.compute_nonce_tag(close.tuple)
+            {
+                let frame = Frame::TaggedDeny {
+                    session_id: close.session_id,
+                    peer_id: close.peer_id,
+                    nonce_tag,
+                    is_closed: true,
+                };
+                self.io.link.push_frame(target, &frame);
+            }
         }
     }
 

@@ -93,9 +93,13 @@ impl Agent {
         if let Some(registration) = &mut self.registration {
             registration.record_datagram(now, arrival.key);
         }
+        self.io.link.unanswered_flush_count = 0;
         let trust = self.authenticate_datagram(&datagram);
         for frame in datagram.iter_frames() {
             let result = match frame {
+                Ok(Frame::NatKeepalive { address_hash, .. }) if self.endpoint_id.is_inside() => {
+                    self.handle_anycast_reply(&arrival, address_hash)
+                }
                 Ok(frame) if trust == Trust::Full || !frame.requires_authentication() => {
                     self.handle_frame(&arrival, frame, deliver)
                 }
@@ -142,7 +146,11 @@ impl Agent {
         deliver: &mut Deliver<'_>,
     ) -> Result<(), DropReason> {
         match frame {
-            Frame::HeartbeatAck { body } => self.handle_heartbeat_ack(arrival, body),
+            Frame::HeartbeatAck { body } => {
+                self.handle_heartbeat_ack(arrival, body)?;
+                self.check_anycast_source(arrival, body);
+                Ok(())
+            }
             // A fenced process must not deny the sessions of its successor.
             _ if self.is_silenced() => Err(DropReason::Unexpected),
             Frame::Packet { packet } => self.handle_packet(arrival, packet, deliver),
@@ -400,15 +408,14 @@ impl Agent {
         nonce_tag: u32,
     ) -> Result<(), DropReason> {
         let tuple = segment.packet.tuple.reverse();
-        // The tag is half of the key of that flow's address proofs, and anyone can send `segment`.
-        let has_tag = |index| self.flows[index].is_opener && self.flows[index].is_active();
-        if self.flows.find_by_tuple(&tuple).is_some_and(has_tag) {
+        if self.is_tag_in_use(&tuple) {
             return Err(DropReason::Unexpected);
         }
         let frame = Frame::TaggedDeny {
             session_id: segment.session.session_id,
             peer_id: segment.session.endpoint_id,
             nonce_tag,
+            is_closed: false,
         };
         self.counters.denial_count += 1;
         self.io.link.push_frame(arrival.sender, &frame);

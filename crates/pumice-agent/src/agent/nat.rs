@@ -6,6 +6,9 @@
 //! way to reach the device. No flow probes before a reply, so an outage of any length starts no
 //! `user_timeout`.
 
+mod alias;
+mod anycast;
+
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -31,20 +34,43 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most holders that one keepalive names. A host with more probes its flows instead.
 const MAX_HOLDER_COUNT: usize = 256;
+/// More sends than ever precede an answer on a working path, except in a burst.
+const MIN_UNANSWERED_FLUSH_COUNT: u8 = 6;
 
 impl Agent {
     /// Sets the source of this host's datagrams, as its own routing table gives it. A host that is
-    /// seen at another address is behind a NAT. A change makes every flow migrate at once.
+    /// seen at another address is behind a NAT. A change makes a device's flows migrate at once.
     pub fn set_local_address(&mut self, now: Instant, address: SocketAddr) {
         let (hash, is_first) = (
             hash_underlay_address(address),
             self.local_address_hash.is_none(),
         );
-        if (self.local_address_hash.replace(hash)).is_some_and(|old_hash| old_hash != hash) {
+        let has_changed = (self.local_address_hash.replace(hash)).is_some_and(|old| old != hash);
+        if has_changed && !self.endpoint_id.is_inside() {
             self.handle_local_move(now, LOCAL_HOST);
         } else if is_first {
             self.start_nat_timer(now, LOCAL_HOST);
         }
+    }
+
+    /// Makes every flow migrate if it must, because the host's datagrams take another next hop.
+    pub fn handle_route_change(&mut self, now: Instant) {
+        self.handle_local_move(now, LOCAL_HOST);
+    }
+
+    /// Whether this is a device whose NAT may have a broken entry for its port: it keeps sending,
+    /// receives nothing, and can move all its flows to another port.
+    pub fn may_need_new_port(&self) -> bool {
+        self.io.link.unanswered_flush_count >= MIN_UNANSWERED_FLUSH_COUNT
+            && self.can_detect_nat()
+            && self.hosts[LOCAL_HOST as usize].nat.presence != NatPresence::Absent
+            && !self.has_accepted_flow
+            && self.listeners.is_empty()
+            && (0..self.flows.index_limit)
+                .filter_map(|index| self.flows.get(index))
+                .all(|flow| {
+                    !is_device_flow(flow, LOCAL_HOST) || flow.return_path.get_nonce().is_some()
+                })
     }
 
     /// False until the runtime has reported the host's own address, and always for an inside endpoint.
@@ -194,6 +220,10 @@ impl Agent {
             let token = DatagramToken(self.incarnation.0 ^ host_index);
             let holder_ids = self.encode_unchecked_holders(host_index);
             self.io.link.push_nat_keepalive(target, token, &holder_ids);
+            // These share the fate of the keepalive, which is repeated until it has a reply.
+            if self.hosts[host_index as usize].nat.presence == NatPresence::Moved {
+                self.report_unconfirmed_closes(now, target);
+            }
             // The trace tells a load generator which device's address the keepalive has.
             if host_index != LOCAL_HOST {
                 (self.io.link).add_trace(self.flows[first_flow_index].token, false);

@@ -129,6 +129,12 @@ impl Agent {
         })
     }
 
+    /// Whether the tag for `tuple` must stay secret, as half of the key of a live flow's address proofs.
+    pub(super) fn is_tag_in_use(&self, tuple: &Tuple) -> bool {
+        (self.flows.find_by_tuple(tuple))
+            .is_some_and(|index| self.flows[index].is_opener && self.flows[index].is_active())
+    }
+
     pub(super) fn find_opening_flow(&self, nonce: Nonce) -> Result<u32, DropReason> {
         self.flows
             .find_by_session(SessionId(nonce.0))

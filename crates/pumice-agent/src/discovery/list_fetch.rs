@@ -71,6 +71,10 @@ impl ListFetch {
         self.known_version = None;
     }
 
+    pub fn is_known_version(&self, version: u64) -> bool {
+        self.known_version == Some(version)
+    }
+
     /// Records the length of a fetched list, and returns whether it has just become one.
     pub fn record_gateway_count(&mut self, gateway_count: usize) -> bool {
         let was_alone = std::mem::replace(&mut self.is_source_alone, gateway_count == 1);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 use std::time::Duration;
 
-use pumice_testbed::wait_until;
+use pumice_testbed::{Process, wait_until};
 use pumice_tun::TunInstance;
 use rustix::process::Signal;
 
@@ -84,4 +84,62 @@ fn outside_agent_looks_up_its_seeds_only_after_its_gateways_fail() {
     wait_until("the agent knows the gateway's new address", || {
         (instance.fetch_status().unwrap().gateways).contains(&new_seed)
     });
+}
+
+/// Starts an outside agent with `gateways`, whose only name server is 127.0.0.1 of its own namespace.
+fn start_agent_with_hosts(network: &Network, gateways: &str, hosts: &str) -> Process {
+    let config = format!("gateways = [{gateways}]\nresolve_interval = '{RESOLVE_INTERVAL:?}'\n");
+    let mut script = String::new();
+    for (name, text) in [
+        ("hosts", hosts),
+        ("nsswitch.conf", "hosts: files dns\n"),
+        (
+            "resolv.conf",
+            "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n",
+        ),
+    ] {
+        std::fs::write(network.get_path(name), text).unwrap();
+        script += &format!("mount --bind {name} /etc/{name} && ");
+    }
+    std::fs::write(network.get_path("client.toml"), config).unwrap();
+    script += &format!(
+        "exec {PROGRAM} agent --config client.toml --route 192.0.2.0/24 --state-file client0.state"
+    );
+    network.client.spawn(
+        Command::new("unshare")
+            .args(["--mount", "sh", "-c", &script])
+            .current_dir(&network.directory)
+            .env_remove("PUMICE_LOG"),
+    )
+}
+
+#[test]
+fn silent_name_server_does_not_delay_the_start() {
+    let Some(network) = Network::start(&["unshare", "mount"]) else {
+        return;
+    };
+    let _name_server = network
+        .client
+        .call(|| std::net::UdpSocket::bind("127.0.0.1:53").unwrap());
+    let seed = network.cluster.get_data_addresses()[0];
+    let gateways = format!("'silent.test:7400', 'gateways.test:{}'", seed.port());
+    let hosts = format!("{} gateways.test\n", seed.ip());
+    start_agent_with_hosts(&network, &gateways, &hosts).wait_for_output("the agent is ready");
+}
+
+#[test]
+fn name_may_change_from_loopback_to_another_host() {
+    let Some(network) = Network::start(&["unshare", "mount"]) else {
+        return;
+    };
+    let seed = network.cluster.get_data_addresses()[0];
+    let gateways = format!("'gateways.test:{}'", seed.port());
+    let mut agent = start_agent_with_hosts(&network, &gateways, "127.0.0.1 gateways.test\n");
+    agent.wait_for_output("the agent has started");
+    std::fs::write(
+        network.get_path("hosts"),
+        format!("{} gateways.test\n", seed.ip()),
+    )
+    .unwrap();
+    agent.wait_for_output("the agent is ready");
 }

@@ -146,6 +146,7 @@ impl<'a> Turn<'a> {
         session_id: SessionId,
         peer_id: EndpointId,
         nonce_tag: u32,
+        is_closed: bool,
     ) -> Result<(), DropReason> {
         let denier = input.get_locator()?;
         if !peer_id.is_inside() {
@@ -159,7 +160,11 @@ impl<'a> Turn<'a> {
             session_id,
             holder_id: peer_id,
             denier,
-            cause: ResetCause::Denied,
+            cause: if is_closed {
+                ResetCause::Closed
+            } else {
+                ResetCause::Denied
+            },
             nonce_tag: Some(nonce_tag),
         };
         self.start_recovery(purpose, &input.source, None)
@@ -290,8 +295,7 @@ impl<'a> Turn<'a> {
                 ..
             } => {
                 if let Answer::Record(record) = answer
-                    && (nonce_tag.is_none_or(|tag| tag == record.nonce.get_tag())
-                        || record.session.acceptor == denier)
+                    && let Some(denier) = verify_denier(record, denier, cause, nonce_tag)
                 {
                     self.reset_peer(session_id, denier, cause);
                 }
@@ -401,6 +405,24 @@ impl<'a> Turn<'a> {
         if self.state.recoveries.get_mut(id).is_some_and(update) {
             self.advance_recovery(id);
         }
+    }
+}
+
+/// The locator under which `record` would name `denier`, or `None` if `nonce_tag` shows another device.
+fn verify_denier(
+    record: &Record,
+    denier: Locator,
+    cause: ResetCause,
+    nonce_tag: Option<u32>,
+) -> Option<Locator> {
+    let session = &record.session;
+    match nonce_tag {
+        None => Some(denier),
+        Some(_) if session.acceptor == denier => Some(denier),
+        Some(tag) if tag != record.nonce.get_tag() || !session.is_device(Side::Opener) => None,
+        // A closed flow has not migrated with its device.
+        Some(_) if cause == ResetCause::Closed => Some(session.opener),
+        Some(_) => Some(denier),
     }
 }
 

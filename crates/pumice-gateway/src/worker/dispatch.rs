@@ -153,7 +153,8 @@ impl<'a> Turn<'a> {
                 session_id,
                 peer_id,
                 nonce_tag,
-            } => self.handle_tagged_deny(input, session_id, peer_id, nonce_tag),
+                is_closed,
+            } => self.handle_tagged_deny(input, session_id, peer_id, nonce_tag, is_closed),
             Frame::Reseal { backup } => self.handle_reseal(input, backup),
             Frame::AddressProof {
                 claim,

@@ -1,9 +1,8 @@
 //! Translates and forwards the packets of cached sessions.
 
-use std::net::SocketAddr;
-
 use pumice_wire::{
-    AddressCounter, Instant, Packet, Route, SessionOption, TcpFlags, Tuple, translate_packet,
+    AddressCounter, Instant, Packet, Route, SessionFlags, SessionOption, TcpFlags, Tuple,
+    translate_packet,
 };
 
 use super::Turn;
@@ -92,7 +91,7 @@ impl<'a> Turn<'a> {
     ) -> Result<(), DropReason> {
         let (bytes, flags) = (packet.as_bytes(), packet.get_flags());
         if let Some((session, sender)) = cached {
-            match self.find_translation(&session, sender, source.address) {
+            match self.find_translation(&session, sender, source) {
                 Ok(translation) => {
                     self.forward_packet(&translation, bytes);
                     if let Some(kind) = FlowEventKind::from_flags(flags, sender)
@@ -146,7 +145,7 @@ impl<'a> Turn<'a> {
         &self,
         session: &Session,
         sender: Side,
-        source: SocketAddr,
+        source: &Source,
     ) -> Result<Translation<'a>, TranslationError> {
         let locator = session.get_locator(sender);
         let expected_source = match locator {
@@ -157,12 +156,16 @@ impl<'a> Turn<'a> {
             } => {
                 (self.snapshot.find_sender(self.now, endpoint_id))
                     .filter(|endpoint| endpoint.get_incarnation() == incarnation)
-                    .filter(|endpoint| endpoint.address == source || endpoint.is_leased(self.now))
+                    .filter(|endpoint| {
+                        endpoint.address == source.address || endpoint.is_leased(self.now)
+                    })
                     .ok_or(TranslationError::UnknownSender)?
                     .address
             }
         };
-        if source != expected_source {
+        // A device's NAT admits answers only from the kind of address that it sends to.
+        let has_other_path = (source.flags ^ session.flags).contains(SessionFlags::ANYCAST);
+        if source.address != expected_source || has_other_path && session.is_device(sender) {
             return Err(TranslationError::WrongSource);
         }
         let receiver = sender.get_opposite();

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pumice_wire::{AddressClaim, Backup, Frame, KeyId, MAX_BACKUP_LENGTH, SessionId};
+use pumice_wire::{AddressClaim, Backup, Frame, KeyId, MAX_BACKUP_LENGTH, SessionFlags, SessionId};
 
 use super::Turn;
 use super::input::{Input, Sender};
@@ -154,7 +154,17 @@ impl<'a> Turn<'a> {
             echoed_address.is_some() || self.is_source_allowed(&record.session, address)
         });
         match (record.zip(key_id), echoed_address) {
-            (Some((record, key_id)), _) => self.move_session(record, key_id, (claim, tag), address),
+            (Some((mut record, key_id)), _) => {
+                let flags = match echoed_address {
+                    Some(_) => self.find_challenged_flags(claim.session_id, address),
+                    None => Some(input.source.flags),
+                };
+                if let Some(flags) = flags {
+                    let is_anycast = flags.contains(SessionFlags::ANYCAST);
+                    record.session.flags.set(SessionFlags::ANYCAST, is_anycast);
+                }
+                self.move_session(record, key_id, (claim, tag), address)
+            }
             (None, Some(_)) => Err(DropReason::InvalidBackup),
             // A device keeps the copy of its handshake, so that may be under a retired key, if it is not damaged.
             (None, None) => {
@@ -168,6 +178,19 @@ impl<'a> Turn<'a> {
                 Ok(())
             }
         }
+    }
+
+    /// The flags of the segments of `session_id` from `address` that this worker holds.
+    fn find_challenged_flags(
+        &mut self,
+        session_id: SessionId,
+        address: SocketAddr,
+    ) -> Option<SessionFlags> {
+        let recoveries = &mut self.state.recoveries;
+        recoveries.find(session_id).into_iter().find_map(|id| {
+            let source = recoveries.get_mut(id)?.source;
+            (source.address == address).then_some(source.flags)
+        })
     }
 
     /// Whether the `allowed_sources` of the service of `session` include `address`. Its `access` applies

@@ -68,7 +68,7 @@ impl<'a> Turn<'a> {
             _ => {}
         }
         if let Some((session, sender)) = cached {
-            return match self.find_translation(&session, sender, recovery.source.address) {
+            return match self.find_translation(&session, sender, &recovery.source) {
                 Ok(translation) => self.release_packets(id, &key, &translation),
                 Err(TranslationError::WrongSource) if session.is_device(sender) => {
                     // No proof can move a record of another incarnation, so the holder's answer decides.

@@ -235,7 +235,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
         Frame::PlainRelay { packet },
         Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0, 0, 0, 0, 0] },
-        Frame::TaggedDeny { session_id, peer_id: endpoint_id, nonce_tag: nonce.get_tag() },
+        Frame::TaggedDeny { session_id, peer_id: endpoint_id, nonce_tag: nonce.get_tag(), is_closed: true },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -4,6 +4,7 @@
 mod conntrack;
 mod device;
 mod netlink;
+mod next_hop;
 mod policy_rules;
 mod queue;
 mod settings;
@@ -14,6 +15,7 @@ pub use device::{
     Device, HostAddress, RoutingMonitor, find_routed_prefix, get_namespace_cookie,
     list_host_addresses,
 };
+pub use next_hop::NextHops;
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
 pub use settings::DeviceSettings;
 pub use socket_diagnostics::{SocketDiagnostics, SocketInfo, SocketState};

@@ -56,6 +56,8 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>>(
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
     let (lane, packet, option) =
         parse_datagram(datagram, is_inner_ipv4).ok_or(Outcome::NotOnePacket)?;
+    let is_to_anycast =
+        DatagramFlags::from_bits_retain(datagram[1]).contains(DatagramFlags::ANYCAST);
     let tcp_flags = packet.get_flags();
     if tcp_flags.intersects(TcpFlags::SYN | TcpFlags::RST) {
         return Err(Outcome::ControlFlag);
@@ -90,14 +92,17 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>>(
     if !underlay.has_source(&find_address(&value, sender_index, now_nanos)?) {
         return Err(Outcome::FlowMiss);
     }
+    // The worker migrates a device that has started or stopped using the anycast address.
+    let is_device_routed = flow.header.flags.contains(SessionFlags::ANYCAST);
+    if sender_index == 0 && flow.header.is_outside(0) && is_to_anycast != is_device_routed {
+        return Err(Outcome::FlowMiss);
+    }
     let destination = find_address(&value, 1 - sender_index, now_nanos)?;
     let next_hop = maps::find_next_hop(&destination.ip)
         .filter(|hop| u32::from(underlay.get_ip_length()) <= hop.mtu.min(get_parameters().path_mtu))
         .ok_or(Outcome::NoNextHop)?;
     let mut new_header = maps::get_datagram_header(lane).ok_or(Outcome::NoLease)?;
-    let is_anycast = sender_index == 1
-        && flow.header.is_outside(0)
-        && flow.header.flags.contains(SessionFlags::ANYCAST);
+    let is_anycast = sender_index == 1 && flow.header.is_outside(0) && is_device_routed;
     new_header.flags.set(DatagramFlags::ANYCAST, is_anycast);
     let datagram = (underlay.get_payload(header_length)).ok_or(Outcome::NotOnePacket)?;
     let (header, frame) = (datagram.split_first_chunk_mut()).ok_or(Outcome::NotOnePacket)?;

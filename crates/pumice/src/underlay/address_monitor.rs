@@ -1,22 +1,31 @@
-//! Follows the host's own addresses and routes, for an outside endpoint.
+//! Follows the host's own addresses and routes.
 
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use pumice_agent::Agent;
-use pumice_io::tun::RoutingMonitor;
-use pumice_io::{ReadReadiness, SourceTable, UdpSocket};
+use pumice_io::tun::{NextHops, RoutingMonitor};
+use pumice_io::{ReadReadiness, SourceTable, UdpSocket, change_port};
 use pumice_wire::Instant;
 
 /// The least time between two checks, unless the kernel reports a change.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A device tries another port after this part of `user_timeout` without an answer, and again after
+/// each three such parts.
+const SILENCE_DIVISOR: u32 = 12;
 
 /// Looks up the host's source address, which needs no privilege.
 #[derive(Default)]
 pub struct AddressMonitor {
     next_check_time: Instant,
     is_check_deferred: bool,
+    next_hops: Option<NextHops>,
+    has_route_changed: bool,
+    /// The socket's port, once it has changed.
+    port: Option<u16>,
+    /// When to change the port, while nothing is received.
+    port_change_time: Option<Instant>,
     notifications: Option<(RoutingMonitor, ReadReadiness)>,
 }
 
@@ -60,8 +69,13 @@ impl AddressMonitor {
         agent: &Agent,
     ) -> Option<SocketAddr> {
         let config = agent.get_config();
+        // An inside endpoint needs only its source for the anycast address, and has a turn at each heartbeat.
         if config.credential.is_some() {
-            return None;
+            let anycast = agent
+                .get_anycast_address()
+                .filter(|_| self.next_check_time <= now)?;
+            self.next_check_time = now + CHECK_INTERVAL;
+            return socket.find_routed_source(anycast).ok();
         }
         self.is_check_deferred = now < self.next_check_time;
         if self.is_check_deferred {
@@ -78,11 +92,39 @@ impl AddressMonitor {
             server_ip.take_if(|_| !agent.has_accepted_flow());
             *is_locked = status.active_flow_count > status.handshake_count;
         }
+        self.check_port(now, socket, agent);
         // A name may have addresses of an IP version for which the host has no route.
-        (config.anycast.into_iter())
+        let (gateway, mut source) = (config.anycast.into_iter())
             .chain(config.seeds.iter().copied())
             .chain(agent.iter_gateways())
-            .find_map(|gateway| socket.find_routed_source(gateway).ok())
+            .find_map(|gateway| Some((gateway, socket.find_routed_source(gateway).ok()?)))?;
+        if let Ok(next_hops) = NextHops::find(gateway.ip().to_canonical()) {
+            self.has_route_changed |= self.next_hops.as_ref().is_some_and(|old| *old != next_hops);
+            self.next_hops = Some(next_hops);
+        }
+        source.set_port(self.port.unwrap_or(source.port()));
+        Some(source)
+    }
+
+    /// Returns whether [`Agent::handle_route_change`] is due. Another router may have a NAT.
+    pub fn take_route_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_route_changed)
+    }
+
+    /// Leaves a port whose NAT entry may be broken, since every retry would keep that entry alive.
+    fn check_port(&mut self, now: Instant, socket: &UdpSocket, agent: &Agent) {
+        if !agent.may_need_new_port() {
+            self.port_change_time = None;
+            return;
+        }
+        let delay = agent.get_config().user_timeout / SILENCE_DIVISOR;
+        if *self.port_change_time.get_or_insert(now + delay) <= now {
+            self.port_change_time = Some(now + 3 * delay);
+            match change_port(socket) {
+                Ok(port) => self.port = Some(port),
+                Err(error) => tracing::warn!(%error, "cannot change the UDP port"),
+            }
+        }
     }
 }
 

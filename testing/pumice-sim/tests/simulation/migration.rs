@@ -1,6 +1,7 @@
 //! Devices behind NATs, and devices whose address changes.
 
 mod access;
+mod anycast;
 mod denials;
 mod restarts;
 mod return_path;

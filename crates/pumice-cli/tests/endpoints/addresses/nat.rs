@@ -235,3 +235,41 @@ fn idle_device_moves_to_another_network() {
         network.assert_pushes(&mut pairs);
     }
 }
+
+#[test]
+fn idle_device_follows_a_route_through_another_router() {
+    for family in [Family::Ipv4, Family::Ipv6] {
+        let Some(mut network) = Network::start(family, |_, _| {}) else {
+            return;
+        };
+        let device = network.start_device(|_| {});
+        let (_backend, mut pairs) = network.open_pairs(&device);
+        network.assert_pushes(&mut pairs);
+        // The second router has a NAT, and the device keeps its source address.
+        let address = family.format_address(HOST_SUBNET, 9);
+        (network.router).run(&format!("ip address add {address} dev host nodad"));
+        network.set_nat(1, "", RANDOM_PORTS);
+        let next_hop = family.get_ip(HOST_SUBNET, 9);
+        (network.host.namespace).run(&format!("ip route replace default via {next_hop}"));
+        wait_until("every flow has migrated", || {
+            device.get_status().counters.migration_count >= pairs.len() as u64
+        });
+        network.assert_pushes(&mut pairs);
+    }
+}
+
+#[test]
+fn device_leaves_a_port_whose_nat_entry_is_broken() {
+    let Some(mut network) = Network::start(Family::Ipv4, |_, _| {}) else {
+        return;
+    };
+    network.set_nat(1, "", PORT_PRESERVING);
+    let device =
+        network.start_device(|config| config.user_timeout = Duration::from_secs(24).into());
+    let (_backend, mut streams) = network.open_echo_flows(&device);
+    let port = device.underlay_address().port();
+    network.router.run(&format!(
+        "nft table inet filter {{ chain outbound {{ type filter hook forward priority filter ; iifname host udp sport {port} drop ; }} ; }}",
+    ));
+    assert_echoes(&network.host.runtime, &mut streams);
+}

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use pumice_agent::{Agent, FlowId, Identity, NoticeKind, SavedFlow, SavedPhase};
-use pumice_sim::{Datagram, End};
+use pumice_agent::{Agent, AgentConfig, FlowId, Identity, NoticeKind, SavedFlow, SavedPhase};
+use pumice_sim::{ANYCAST, Datagram, End};
 use pumice_wire::{Backup, Instant, SegmentHeader, TcpFlags};
 
 use super::*;
@@ -22,7 +22,12 @@ struct Successor {
 
 impl Successor {
     /// Replaces the process of `end`, whose flow is idle. Its nonce is lost unless `keeps_nonce`.
-    fn start(cluster: &mut TestCluster, end: End, keeps_nonce: bool) -> Self {
+    fn start(
+        cluster: &mut TestCluster,
+        end: End,
+        keeps_nonce: bool,
+        configure: impl FnOnce(&mut AgentConfig),
+    ) -> Self {
         let (address, now) = (
             cluster.get_address(end.process),
             cluster.read_clock(end.process),
@@ -43,7 +48,9 @@ impl Successor {
             counter: old.get_counter().unwrap_or(0),
             start_time: now - std::time::Duration::from_micros(cluster.now()),
         };
-        let mut agent = Agent::resume(old.get_config().clone(), [7; 32], identity, now);
+        let mut config = old.get_config().clone();
+        configure(&mut config);
+        let mut agent = Agent::resume(config, [7; 32], identity, now);
         let saved = SavedFlow {
             tuple: info.tuple,
             session_id: info.session_id.unwrap(),
@@ -97,7 +104,11 @@ impl Successor {
                         transmit.destination,
                         transmit.bytes,
                     ));
-                    cluster.inject(LATENCY, sent[sent.len() - 1].clone());
+                    let mut datagram = sent[sent.len() - 1].clone();
+                    if datagram.destination == ANYCAST {
+                        datagram.destination = cluster.get_address(cluster.list_gateways()[0]);
+                    }
+                    cluster.inject(LATENCY, datagram);
                 }
             });
             cluster.run_for(LATENCY);
@@ -112,7 +123,7 @@ fn restarted_device_keeps_its_nat_mapping_open() {
     for (is_address_late, keeps_nonce) in [(true, true), (false, false)] {
         let (mut cluster, [_]) = create_cluster();
         let connection = open_inbound_flow(&mut cluster);
-        let mut device = Successor::start(&mut cluster, connection.opener, keeps_nonce);
+        let mut device = Successor::start(&mut cluster, connection.opener, keeps_nonce, |_| {});
         device.run_for(&mut cluster, Micros::from(is_address_late) * SECOND);
         // Gateways see another address than this one.
         let (now, private_address) = (device.read_clock(&cluster), ([192, 168, 0, 2], 7000));
@@ -135,7 +146,7 @@ fn restarted_backend_finds_the_only_gateway_that_passes_the_nat() {
         let (mut cluster, _) = create_cluster::<40>();
         let connection = open_translated_flows(&mut cluster, kind, 1)[0];
         cluster.run_for(40 * SECOND);
-        let mut backend = Successor::start(&mut cluster, connection.acceptor, false);
+        let mut backend = Successor::start(&mut cluster, connection.acceptor, false, |_| {});
         backend.run_for(&mut cluster, 2 * SECOND);
         backend.payload = b"push";
         backend.send_payload(&cluster);
@@ -147,5 +158,34 @@ fn restarted_backend_finds_the_only_gateway_that_passes_the_nat() {
                 .ends_with(b"push"),
             "{kind:?}"
         );
+    }
+}
+
+#[test]
+fn device_that_restarts_with_another_anycast_setting_is_answered_from_the_address_it_uses() {
+    for (was_routed, has_backup) in [(true, true), (false, true), (false, false)] {
+        let (mut cluster, [gateway]) = create_cluster();
+        Router::install(&mut cluster, gateway);
+        cluster.agent_config.anycast = was_routed.then_some(ANYCAST);
+        let connection = open_inbound_flow(&mut cluster);
+        if !has_backup {
+            cluster.update_flow(connection.opener, |stack, flow, _| {
+                stack.set_backup(flow, &[])
+            });
+        }
+        let anycast = (!was_routed).then_some(ANYCAST);
+        let mut device = Successor::start(&mut cluster, connection.opener, true, |config| {
+            config.anycast = anycast
+        });
+        device.run_for(&mut cluster, 2 * SECOND);
+        cluster.send(connection.acceptor, b"push");
+        cluster.run_for(ROUND_TRIP);
+        let is_push = |datagram: &&Datagram| {
+            datagram
+                .iter_packets()
+                .any(|packet| packet.payload == b"push")
+        };
+        let push = cluster.network.held.iter().find(is_push).unwrap();
+        assert_eq!(push.source, anycast.unwrap_or(cluster.get_address(gateway)));
     }
 }

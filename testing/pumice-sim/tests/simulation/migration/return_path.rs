@@ -1,8 +1,10 @@
 //! Changes of the path to a device that has nothing to send, or whose link is slow.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
+
+use pumice_sim::Datagram;
 
 use super::*;
 
@@ -130,6 +132,33 @@ fn anycast_backend_reaches_a_device_that_chooses_its_gateways() {
     }
 }
 
+/// Makes the device of `cluster.nats[0]` reach the gateway at `private` through `public`. Returns the
+/// function that runs the cluster with that translation.
+fn translate_gateway_address(
+    cluster: &mut TestCluster,
+    public: SocketAddr,
+    private: SocketAddr,
+) -> impl Fn(&mut TestCluster, Micros) + use<> {
+    let device_ip = cluster.nats[0].public_ip;
+    let translated = Rc::new(RefCell::new(Vec::new()));
+    let queue = Rc::clone(&translated);
+    cluster.network.add_rule(move |datagram| {
+        if datagram.source.ip() == device_ip && datagram.destination == public {
+            return FilterAction::Redirect(private);
+        } else if datagram.source != private || datagram.destination.ip() != device_ip {
+            return FilterAction::Pass;
+        }
+        (queue.borrow_mut()).push(Datagram::new(public, datagram.destination, &datagram.bytes));
+        FilterAction::Drop
+    });
+    move |cluster, duration| {
+        for _ in 0..duration / LATENCY {
+            cluster.run_for(LATENCY);
+            (translated.take().into_iter()).for_each(|datagram| cluster.inject(0, datagram));
+        }
+    }
+}
+
 #[test]
 fn push_arrives_after_another_gateway_has_taken_over_the_public_address() {
     // The device has had no keepalive reply of the old gateway at first.
@@ -144,27 +173,7 @@ fn push_arrives_after_another_gateway_has_taken_over_the_public_address() {
         cluster.kill(old_gateway);
         cluster.update_membership();
 
-        // A one-to-one NAT, which only the device's datagrams cross.
-        let public_ip = cluster.nats[0].public_ip;
-        let translated = Rc::new(Cell::new(Vec::new()));
-        let queue = Rc::clone(&translated);
-        cluster.network.add_rule(move |datagram| {
-            if datagram.source.ip() == public_ip && datagram.destination == addresses[0] {
-                return FilterAction::Redirect(addresses[1]);
-            } else if datagram.source != addresses[1] || datagram.destination.ip() != public_ip {
-                return FilterAction::Pass;
-            }
-            let mut datagram = datagram.clone();
-            datagram.source = addresses[0];
-            queue.set([queue.take(), vec![datagram]].concat());
-            FilterAction::Drop
-        });
-        let run_for = |cluster: &mut TestCluster, duration| {
-            for _ in 0..duration / LATENCY {
-                cluster.run_for(LATENCY);
-                (translated.take().into_iter()).for_each(|datagram| cluster.inject(0, datagram));
-            }
-        };
+        let run_for = translate_gateway_address(&mut cluster, addresses[0], addresses[1]);
         run_for(&mut cluster, MAX_PUSH_DELAY);
         cluster.send(connections[0].acceptor, b"push");
         run_for(&mut cluster, max_delay);
@@ -186,4 +195,58 @@ fn known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies() {
         delay < 2 * SECOND,
         "the push waits for the device's next keepalive"
     );
+}
+
+#[test]
+fn close_completes_although_the_last_ack_is_lost_as_the_device_moves() {
+    for offline_time in [SECOND / 10, 30 * SECOND] {
+        let (mut cluster, _) = create_cluster::<2>();
+        cluster.agent_config.socket_identity = 1;
+        let Connection { opener, acceptor } = open_untranslated_flow(&mut cluster);
+        cluster.shutdown(opener);
+        cluster.run_for(SECOND);
+        let address = cluster.get_address(opener.process);
+        (cluster.network).add_filter(FilterAction::Drop, move |sent| sent.source == address);
+        cluster.send(acceptor, b"response");
+        cluster.shutdown(acceptor);
+        cluster.wait_until(|cluster| cluster.get_flow(opener).is_closed);
+        cluster.run_for(offline_time);
+        move_device(&mut cluster, opener.process);
+        cluster.run_for(SECOND);
+        let log = cluster.get_flow(acceptor);
+        assert_eq!((log.is_closed, log.error), (true, None), "{offline_time}");
+    }
+}
+
+#[test]
+fn device_uses_a_seed_that_is_another_address_of_an_unreachable_gateway() {
+    let (mut cluster, gateways) = create_cluster::<40>();
+    let connections = open_translated_flows(&mut cluster, NatKind::FullCone, 5);
+    cluster.run_for(5 * SECOND);
+    // As with NAT64, no listed address is reachable any more, and DNS gives a translated one.
+    let (listed, alias) = (
+        cluster.get_address(gateways[0]),
+        cluster.create_address(6, 1),
+    );
+    let public_ip = cluster.nats[0].public_ip;
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source.ip() == public_ip && datagram.destination != alias
+            || datagram.destination.ip() == public_ip && datagram.source != listed
+    });
+    let run_for = translate_gateway_address(&mut cluster, alias, listed);
+    let device = connections[0].opener.process;
+    cluster.update_stack(device, |stack, now| stack.set_seeds(now, &[alias]));
+    (connections.iter()).for_each(|flow| cluster.send(flow.opener, b"request"));
+    run_for(&mut cluster, 10 * SECOND);
+    for flow in &connections {
+        assert!(
+            cluster
+                .get_flow(flow.acceptor)
+                .received
+                .ends_with(b"request")
+        );
+    }
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    run_for(&mut cluster, 2 * ROUND_TRIP);
+    assert!(cluster.find_acceptor(opener).is_some());
 }
