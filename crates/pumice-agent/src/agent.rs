@@ -16,6 +16,7 @@ mod plain_segments;
 mod prefetch;
 mod resends;
 mod restore;
+mod saved_cookies;
 mod steering;
 mod timers;
 mod turnover;
@@ -33,6 +34,7 @@ use rand_chacha::ChaCha8Rng;
 use slab::Slab;
 
 pub use self::restore::{Identity, SavedFlow, SavedPhase};
+pub use self::saved_cookies::CookieOffer;
 use crate::backup_store::KeyUsages;
 use crate::discovery::{Gateway, GatewayKey, GatewayList, Prober, TokenCodec, Turnover};
 use crate::failover::{DestinationDelays, ResendBudget};

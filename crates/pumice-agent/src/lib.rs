@@ -28,12 +28,15 @@ mod status;
 mod timer_queue;
 mod tombstones;
 
-pub use agent::{Agent, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedPhase};
+pub use agent::{
+    Agent, CookieOffer, Delivery, Identity, Notice, NoticeKind, SavedFlow, SavedPhase,
+};
 pub use config::AgentConfig;
 pub use error::{ConnectError, FlowError, ListenError};
 pub use flow::{Ending, FlowId, FlowInfo};
 pub use link::{Trace, Transmit};
 pub use listeners::Listener;
+pub use plain::MAX_COOKIE_AGE;
 pub use stack::{Event, EventKind, Stack};
 pub use statistics::{GatewayCounts, ServiceCounts, Statistics};
 pub use status::{AgentState, Counters, Status};

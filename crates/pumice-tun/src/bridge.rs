@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::connection::{Connection, Stage};
 use super::moderation::Moderator;
 use super::records::{FlowRecord, FlowTrailer};
+use super::saved_cookies::SavedCookies;
 use super::slot_conflicts::SavedSlot;
 use super::state_file::StateFile;
 
@@ -115,6 +116,7 @@ pub(super) struct Bridge {
     inner_addresses: Vec<IpAddr>,
     segment_limits: SegmentLimits,
     held_segments: accept::HeldSegments,
+    saved_cookies: SavedCookies,
     connections: Connections,
     /// The slots that share a tuple with another, until the sockets have shown which are live.
     pub conflicting_slots: Vec<SavedSlot>,
@@ -140,6 +142,7 @@ impl Bridge {
             state_file,
             counters: TunCounters::default(),
             inner_addresses,
+            saved_cookies: SavedCookies::default(),
             connections: Connections::default(),
             conflicting_slots: Vec::new(),
             checks: BTreeSet::new(),

@@ -19,6 +19,7 @@ mod host;
 mod moderation;
 mod queries;
 mod records;
+mod saved_cookies;
 mod setup;
 mod slot_conflicts;
 mod socket_checks;

@@ -3,8 +3,8 @@
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    EndpointId, Incarnation, Nonce, Origin, ParseError, SegmentHeader, SequenceNumber, SessionId,
-    TcpFlags, Timestamps, Tuple, wire_struct,
+    EndpointId, Incarnation, InnerAddress, Nonce, Origin, ParseError, PlainOffer, SegmentHeader,
+    SequenceNumber, SessionId, TcpFlags, Timestamps, Tuple, wire_struct,
 };
 use std::net::SocketAddr;
 
@@ -267,6 +267,21 @@ wire_struct! {
         /// Whether the handshake is known to be complete, in the kernel and at the peer.
         pub is_confirmed: bool,
         pub origin: Option<Origin>,
+    }
+}
+
+/// The most spent cookies in one slot.
+pub(super) const MAX_SAVED_COOKIES: usize = 48;
+
+wire_struct! {
+    /// A slot with a part of the state of SYN cookies, among those of the flows.
+    #[derive(Clone, Debug)]
+    pub(super) struct CookieRecord {
+        pub key: [u8; 16],
+        /// When the record is of no more use.
+        pub expiry_micros: u64,
+        pub offer: Option<(InnerAddress, PlainOffer)>,
+        pub spent_cookies: arrayvec::ArrayVec<SessionId, MAX_SAVED_COOKIES>,
     }
 }
 

@@ -14,10 +14,14 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use super::TunError;
-use super::records::{AccessRecord, ClusterRecord, FlowRecord, FlowTrailer, IdentityRecord};
+use super::records::{
+    AccessRecord, ClusterRecord, CookieRecord, FlowRecord, FlowTrailer, IdentityRecord,
+};
 
 const SLOT_LENGTH: usize = 512;
 const MAGIC: [u8; 4] = *b"PUMA";
+/// That of a [`CookieRecord`]. An earlier release takes such a slot for a damaged one, and frees it.
+const COOKIE_MAGIC: [u8; 4] = *b"PUMC";
 const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
 const CLUSTER_SLOT: u32 = 1;
@@ -37,6 +41,8 @@ pub(super) struct StateFile {
     path: PathBuf,
     slot_count: u32,
     free_slots: Vec<u32>,
+    /// Those that [`Self::read_flows`] has passed, with their slots.
+    cookie_records: Vec<(u32, CookieRecord)>,
 }
 
 impl StateFile {
@@ -73,6 +79,7 @@ impl StateFile {
             path: target_path,
             slot_count: FIRST_FLOW_SLOT,
             free_slots: Vec::new(),
+            cookie_records: Vec::new(),
         })
     }
 
@@ -81,7 +88,7 @@ impl StateFile {
         let mut bytes = [0; SLOT_LENGTH];
         let read = |(file, _): (File, _)| file.read_exact_at(&mut bytes, get_offset(CLUSTER_SLOT));
         let opened = open_trusted_file(path, File::options().read(true).clone());
-        let cluster = (opened.and_then(read).ok()).and_then(|()| decode_slot(&mut bytes));
+        let cluster = (opened.and_then(read).ok()).and_then(|()| decode_slot(MAGIC, &mut bytes));
         cluster.map_or(Vec::new(), |cluster: ClusterRecord| {
             cluster.gateways.to_vec()
         })
@@ -113,11 +120,14 @@ impl StateFile {
         let (mut reader, mut bytes) = (BufReader::new(file), [0; SLOT_LENGTH]);
         let mut lost_count = 0;
         self.free_slots.clear();
+        self.cookie_records.clear();
         for slot in FIRST_FLOW_SLOT..self.slot_count {
             reader.read_exact(&mut bytes)?;
             if bytes == [0; SLOT_LENGTH] {
                 self.free_slots.push(slot);
-            } else if !decode_slot(&mut bytes)
+            } else if let Some(record) = decode_slot(COOKIE_MAGIC, &mut bytes) {
+                self.cookie_records.push((slot, record));
+            } else if !decode_slot(MAGIC, &mut bytes)
                 .filter(|((flow, _), _): &((FlowRecord, _), _)| flow.tuple.has_one_family())
                 .is_some_and(|((flow, backup), trailer)| restore(slot, flow, backup, trailer))
             {
@@ -150,13 +160,24 @@ impl StateFile {
         backup: Backup<'_>,
         trailer: FlowTrailer,
     ) -> io::Result<()> {
-        let slot = *slot.get_or_insert_with(|| {
-            self.free_slots.pop().unwrap_or_else(|| {
-                self.slot_count += 1;
-                self.slot_count - 1
-            })
-        });
+        let slot = *slot.get_or_insert_with(|| self.allocate_slot());
         self.write_record(slot, &((record, backup), trailer))
+    }
+
+    pub fn allocate_slot(&mut self) -> u32 {
+        self.free_slots.pop().unwrap_or_else(|| {
+            self.slot_count += 1;
+            self.slot_count - 1
+        })
+    }
+
+    /// The records that the last [`Self::read_flows`] has found, with their slots.
+    pub fn take_cookie_records(&mut self) -> Vec<(u32, CookieRecord)> {
+        std::mem::take(&mut self.cookie_records)
+    }
+
+    pub fn write_cookies(&self, slot: u32, record: &CookieRecord) -> io::Result<()> {
+        self.write_slot(COOKIE_MAGIC, slot, record)
     }
 
     pub fn clear_flow(&mut self, slot: u32) -> io::Result<()> {
@@ -172,13 +193,17 @@ impl StateFile {
     fn read_record<T: for<'a> Field<'a>>(&self, slot: u32) -> Option<T> {
         let mut bytes = [0; SLOT_LENGTH];
         self.file.read_exact_at(&mut bytes, get_offset(slot)).ok()?;
-        decode_slot(&mut bytes)
+        decode_slot(MAGIC, &mut bytes)
     }
 
     fn write_record<'a>(&self, slot: u32, record: &impl Field<'a>) -> io::Result<()> {
+        self.write_slot(MAGIC, slot, record)
+    }
+
+    fn write_slot<'a>(&self, magic: [u8; 4], slot: u32, record: &impl Field<'a>) -> io::Result<()> {
         let mut bytes = [0; SLOT_LENGTH];
         let output = &mut bytes.as_mut_slice();
-        (MAGIC, (VERSION, record.get_length() as u16)).write(output);
+        (magic, (VERSION, record.get_length() as u16)).write(output);
         record.write(output);
         let length = SLOT_LENGTH - output.len();
         crc32fast::hash(&bytes[..length]).write(&mut &mut bytes[length..]);
@@ -229,9 +254,9 @@ fn get_offset(slot: u32) -> u64 {
 }
 
 /// Clears the bytes after the body, so that the fields that it lacks are read as zeros.
-fn decode_slot<'a, T: Field<'a>>(bytes: &'a mut SlotBytes) -> Option<T> {
-    let input = &mut bytes.as_slice();
-    let (MAGIC, (VERSION, length)): (_, (_, u16)) = Field::read(input).ok()? else {
+fn decode_slot<'a, T: Field<'a>>(magic: [u8; 4], bytes: &'a mut SlotBytes) -> Option<T> {
+    let input = &mut bytes.strip_prefix(&magic)?;
+    let (VERSION, length): (_, u16) = Field::read(input).ok()? else {
         return None;
     };
     let body_start = SLOT_LENGTH - input.len();

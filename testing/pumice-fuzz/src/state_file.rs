@@ -13,6 +13,7 @@ const SLOT_LENGTH: usize = 512;
 /// The magic number, the version and the length of the body.
 const SLOT_HEADER_LENGTH: usize = 8;
 const FIRST_FLOW_SLOT: usize = 2;
+const COOKIE_MAGIC: &[u8] = b"PUMC";
 /// The bits of an input's first byte.
 const REPAIR_CHECKSUMS: u8 = 1;
 const RUN_AS_INSIDE: u8 = 2;
@@ -56,7 +57,10 @@ pub fn restore_flows(input: &[u8]) {
         }
     };
     let used_count = count_used_slots(&contents);
-    assert_eq!(first.restored_flows + first.lost_slots, used_count);
+    // A slot of SYN cookies counts as lost only if it is damaged.
+    let cookie_count = count_slots(&contents, |slot| slot.starts_with(COOKIE_MAGIC));
+    let expected_counts = used_count..=used_count + cookie_count;
+    assert!(expected_counts.contains(&(first.restored_flows + first.lost_slots)));
     assert_eq!(count_used_slots(&read_file()), first.restored_flows);
 
     let second = restore_without_device(path, config, &DELAYS_SECONDS.map(Duration::from_secs));
@@ -66,9 +70,16 @@ pub fn restore_flows(input: &[u8]) {
     assert_eq!(count_used_slots(&read_file()), 0);
 }
 
+/// Those of flows.
 fn count_used_slots(contents: &[u8]) -> u64 {
+    count_slots(contents, |slot| {
+        slot != [0; SLOT_LENGTH] && !slot.starts_with(COOKIE_MAGIC)
+    })
+}
+
+fn count_slots(contents: &[u8], is_counted: impl Fn(&[u8]) -> bool) -> u64 {
     let slots = contents.chunks_exact(SLOT_LENGTH).skip(FIRST_FLOW_SLOT);
-    slots.filter(|slot| **slot != [0; SLOT_LENGTH]).count() as u64
+    slots.filter(|slot| is_counted(slot)).count() as u64
 }
 
 fn repair_checksum(slot: &mut [u8]) {

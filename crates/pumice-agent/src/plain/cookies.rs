@@ -20,7 +20,7 @@ use pumice_wire::{
 
 const EPOCH_LENGTH: Duration = Duration::from_secs(60);
 /// A cookie is valid in its own epoch and the next.
-pub(super) const MAX_COOKIE_AGE: Duration = EPOCH_LENGTH.saturating_mul(2);
+pub const MAX_COOKIE_AGE: Duration = EPOCH_LENGTH.saturating_mul(2);
 /// The window scale of a cookie's SYN-ACK. The transport's windows are converted to it.
 pub(super) const COOKIE_WINDOW_SCALE: u8 = 7;
 /// The MSS of a client that announces less than the path allows (RFC 9293, 3.7.1).
@@ -54,16 +54,19 @@ pub(crate) enum CookieMatch {
 
 #[derive(Debug)]
 pub(crate) struct CookieJar {
-    key: MacKey,
+    pub key: MacKey,
+    /// Set whenever a cookie is issued.
+    pub has_issued_cookie: bool,
     /// For each service address, the highest offer that a valid cookie may stand for, and its expiry.
     /// Without an entry no cookie is accepted, so none can be guessed outside a flood.
-    offers: BTreeMap<InnerAddress, (PlainOffer, Instant)>,
+    pub offers: BTreeMap<InnerAddress, (PlainOffer, Instant)>,
 }
 
 impl CookieJar {
     pub fn new(key: MacKey) -> Self {
         Self {
             key,
+            has_issued_cookie: false,
             offers: BTreeMap::new(),
         }
     }
@@ -82,6 +85,7 @@ impl CookieJar {
         }
         self.offers
             .insert(tuple.destination, (offer, now + MAX_COOKIE_AGE));
+        self.has_issued_cookie = true;
         let scale_index = WINDOW_SCALES.partition_point(|&scale| scale <= syn.window_scale) - 1;
         let options = scale_index as u32
             + SACK_BIT * u32::from(syn.sack_permitted)

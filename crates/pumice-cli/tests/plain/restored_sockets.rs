@@ -1,17 +1,19 @@
 //! Plain flows whose restarted TUN agent needs more than their slots: reused tuples and silent sockets.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
+use std::time::Duration;
 
 use pumice_testbed::{TIMEOUT, retry_on_interrupt, set_timeouts, wait_until};
-use socket2::{Domain, SockRef, Socket, Type};
+use pumice_wire::{Packet, PacketBuilder, SegmentHeader, TcpFlags};
+use socket2::{Domain, Protocol, SockRef, Socket, Type};
 
 use crate::fixture::*;
-use crate::inbound::connect_from_port;
+use crate::inbound::{connect_from_port, flood_with_syns};
 use crate::outbound::add_tun_client;
 use crate::restarts::{add_first_backend, connect_pair};
-use crate::streams::{defer_accept, exchange_messages};
+use crate::streams::{assert_reset, defer_accept, exchange_messages};
 
 const PORTS: Range<u16> = 5000..5020;
 const SLOT_LENGTH: usize = 512;
@@ -173,11 +175,86 @@ fn restarted_agent_delivers_a_request_to_a_server_that_defers_accept() {
         count_answers() != answer_count
     });
     // The answer reaches the socket.
-    std::thread::sleep(std::time::Duration::from_millis(300));
+    std::thread::sleep(Duration::from_millis(300));
     client.write_all(b"request").unwrap();
     SockRef::from(&listener)
         .set_read_timeout(Some(TIMEOUT))
         .unwrap();
     let mut server = set_timeouts(retry_on_interrupt(|| listener.accept()).unwrap().0);
     server.read_exact(&mut [0; 7]).unwrap();
+}
+
+#[test]
+fn cookies_outlive_a_restart_and_stay_spent() {
+    let Some(site) = Site::start(&["nft", "ss"]) else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, false);
+    let listener = listen(&backend);
+    SockRef::from(&listener)
+        .set_read_timeout(Some(TIMEOUT))
+        .unwrap();
+    let accept = || retry_on_interrupt(|| listener.accept()).unwrap();
+    flood_with_syns(&site);
+    let open_raw_socket = || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::TCP));
+    let socket = site.peer.call(open_raw_socket).unwrap();
+    socket.set_header_included_v4(true).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+
+    // The first connection spends its cookie, and is gone before the restart.
+    let first_client = site.peer.call(|| TcpStream::connect(SERVICES[0])).unwrap();
+    let (mut buffer, destination) = ([0; 1500], first_client.peer_addr().unwrap());
+    let length = retry_on_interrupt(|| (&socket).read(&mut buffer)).unwrap();
+    let packet = Packet::parse(&buffer[..length]).unwrap();
+    let syn_ack = packet.parse_header().unwrap();
+    assert_eq!(syn_ack.window, 0, "a cookie's SYN-ACK has no window");
+    let final_ack = SegmentHeader {
+        sequence: syn_ack.acknowledgment,
+        acknowledgment: syn_ack.sequence + 1,
+        flags: TcpFlags::ACK,
+        window: 1000,
+        ..SegmentHeader::default()
+    };
+    let final_ack = PacketBuilder::for_plain_header(packet.tuple.reverse(), &final_ack).to_vec();
+    let first_server = set_timeouts(accept().0);
+    exchange_messages(
+        &set_timeouts(first_client.try_clone().unwrap()),
+        &first_server,
+    );
+    SockRef::from(&first_client)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    let first_port = first_client.local_addr().unwrap().port();
+    drop(first_client);
+    assert_reset(&first_server);
+
+    // The second one's final ACK is lost, and the peer's TCP resets nothing that a replay draws.
+    for command in [
+        "add table ip loss",
+        "add chain ip loss output { type filter hook output priority 0 ; }",
+        "add rule ip loss output tcp flags ack drop",
+    ] {
+        site.peer.run(&format!("nft {command}"));
+    }
+    let client = set_timeouts(site.peer.call(|| TcpStream::connect(SERVICES[0])).unwrap());
+    wait_until("the first flow's slot is free", || {
+        let (slots, port) = (read_slots(&site), first_port.to_be_bytes());
+        let address = [&[10, 9, 1, 2][..], &port].concat();
+        !slots.windows(address.len()).any(|bytes| bytes == address)
+    });
+    site.restart_endpoint(&mut backend);
+    site.peer.run("nft flush chain ip loss output");
+    site.peer
+        .run("nft add rule ip loss output tcp flags rst drop");
+    (&client).write_all(b"x").unwrap();
+    let (mut server, address) = accept();
+    assert_eq!(address, client.local_addr().unwrap());
+    server.read_exact(&mut [0]).unwrap();
+    for _ in 0..10 {
+        socket.send_to(&final_ack, &destination.into()).unwrap();
+        exchange_messages(&client, &server);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -226,7 +226,10 @@ impl Bridge {
                 let syn_ack = handshake.build_syn_ack();
                 connection.stage = Stage::Accepting;
                 match self.write_flow(id) {
-                    true => self.agent.send_segment(now, id, &syn_ack, [&[], &[]]),
+                    true => {
+                        self.agent.send_segment(now, id, &syn_ack, [&[], &[]]);
+                        self.save_spent_cookie(now, id);
+                    }
                     false => self.reject_connection(now, id, RejectReason::Overloaded, output),
                 }
             }
@@ -305,6 +308,20 @@ impl Bridge {
             _ => self.establish_connection(now, id, header, payload, output),
         }
         true
+    }
+
+    /// Records the cookie that has opened the flow `id`, if one has.
+    fn save_spent_cookie(&mut self, now: Instant, id: FlowId) {
+        if let Some(cookie) = self.agent.get_spent_cookie(id)
+            && let Err(error) = (self.saved_cookies).save_spent_cookie(
+                now,
+                &mut self.state_file,
+                self.agent.get_cookie_key(),
+                cookie,
+            )
+        {
+            self.count_state_file_error(&error);
+        }
     }
 
     /// Repeats the step of the handshake that the kernel has not answered.

@@ -40,6 +40,10 @@ fn advance_backoff(connection: &mut Connection) -> Duration {
 
 impl Bridge {
     pub fn handle_notices(&mut self, now: Instant, output: &mut Coalescer) {
+        if let Err(error) = (self.saved_cookies).save_offers(&mut self.state_file, &mut self.agent)
+        {
+            self.count_state_file_error(&error);
+        }
         while let Some(notice) = self.agent.poll_notice() {
             let id = notice.flow;
             let Some(connection) = self.connections.get_mut(id) else {

@@ -14,6 +14,7 @@ use crate::added_timestamps::AddedTimestamps;
 use crate::backoff::Backoff;
 use crate::connection::{Connection, Stage};
 use crate::records::{FlowRecord, FlowTrailer, Handshake};
+use crate::saved_cookies::SavedCookies;
 use crate::slot_conflicts::{SavedSlot, resolve_conflicts};
 
 /// Adds the flow of `slot`, unless one of its tuples or its session id is taken.
@@ -76,6 +77,8 @@ impl Bridge {
             true
         })?;
         drop(tuples);
+        self.saved_cookies =
+            SavedCookies::restore(now, &mut self.state_file, &mut self.agent, lost_count > 0)?;
         let mut restored_ids = Vec::new();
         lost_count += self
             .state_file
