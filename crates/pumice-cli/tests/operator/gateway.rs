@@ -186,7 +186,11 @@ fn cluster_follows_a_restart_a_drain_and_a_kill() {
     assert!(!draining.admin_path.exists());
     observer.wait_for_members(2);
     drop(seed);
-    observer.wait_for_members(1);
+    // With no peer and no endpoint, it cannot tell the seed's death from its own isolation.
+    observer.wait_for_status(|status| {
+        let states = status.members.iter().map(|member| member.state);
+        states.eq([GatewayState::Starting])
+    });
 }
 
 #[test]
