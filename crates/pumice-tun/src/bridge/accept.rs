@@ -42,7 +42,18 @@ pub(super) struct HeldSegments {
 }
 
 impl HeldSegments {
-    fn push(&mut self, id: FlowId, segment: Segment) {
+    /// Adds `segment`, unless it is a copy. All then have the latest timestamp. An echo of an older one would
+    /// make the peer take its retransmissions for needless, and wait a round trip as long as the delay.
+    fn push(&mut self, id: FlowId, mut segment: Segment) {
+        if let Some(new) = &mut segment.0.timestamps {
+            let held = self.by_flow.get_mut(&id).into_iter().flatten();
+            for old in held.filter_map(|(header, _)| header.timestamps.as_mut()) {
+                match new.value.wrapping_sub(old.value).cast_signed() > 0 {
+                    true => old.value = new.value,
+                    false => new.value = old.value,
+                }
+            }
+        }
         let total_bytes = self.total_bytes + get_memory_size(&segment);
         let is_copy = |(header, payload): &Segment| {
             (header.sequence, header.flags, header.window, payload.len())
@@ -392,6 +403,9 @@ impl Bridge {
         let mut payload = &[][..];
         if let Some((header, data)) = data_index.map(|index| &self.held_segments.get(id)[index]) {
             (ack.flags, ack.urgent_pointer, payload) = (header.flags, header.urgent_pointer, data);
+            if let (Some(own), Some(held)) = (&mut ack.timestamps, header.timestamps) {
+                own.value = held.value;
+            }
         }
         if let Some(connection) = self.connections.get_mut(id) {
             connection.deliver_segment(&ack, payload, output);
