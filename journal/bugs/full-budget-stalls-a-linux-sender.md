@@ -13,6 +13,6 @@ With a congestion window of one segment, the later window update lets it send no
 | Acknowledge one withheld byte | Linux needs the whole segment acknowledged to send again. |
 | Keep the segment outside the budget | It would break the documented bound on memory. |
 
-So the stall remains when not even one segment fits, which takes about `max_buffer_bytes` / 16 KiB stalled flows.
+So the stall remains when not even one segment fits, which takes about `max_buffer_bytes` / 16 KiB stalled flows (`known_issue_spent_budget_keeps_no_truncated_segment`).
 
 **Test.** `segment_that_found_the_buffer_full_is_stored_at_the_next_read`.

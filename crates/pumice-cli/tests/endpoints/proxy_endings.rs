@@ -195,12 +195,8 @@ fn late_final_ack_reconnects_to_a_server_that_has_closed_its_idle_socket() {
     delay_final_ack(|_, _, _| None);
 }
 
-#[test]
-fn unanswered_handshakes_keep_at_most_32_connections_to_the_server() {
-    let (mut fixture, server) = (Fixture::start(1), Server::bind());
-    let _serve = fixture.spawn_serve(server.address, "");
-    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
-    let _first = server.open_connection(proxy);
+/// Sends 50 SYNs whose SYN-ACKs get no answer, and returns their connections at `server`.
+fn start_unanswered_handshakes(fixture: &Fixture, server: &Server) -> Vec<TcpStream> {
     let gateway = fixture.cluster.get_data_addresses()[0];
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let send_syn = |port: u16| {
@@ -212,7 +208,16 @@ fn unanswered_handshakes_keep_at_most_32_connections_to_the_server() {
         socket.send_to(&datagram, gateway).unwrap();
         server.accept()
     };
-    let mut sockets: Vec<_> = (1..=50).map(send_syn).collect();
+    (1..=50).map(send_syn).collect()
+}
+
+#[test]
+fn unanswered_handshakes_keep_at_most_32_connections_to_the_server() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let _first = server.open_connection(proxy);
+    let mut sockets = start_unanswered_handshakes(&fixture, &server);
     wait_until("the proxy has reset the excess connections", || {
         sockets.retain(|socket| socket.take_error().unwrap().is_none());
         sockets.len() <= 32
@@ -229,4 +234,22 @@ fn message_of_a_server_that_resets_before_the_proxy_header_is_delivered() {
     let mut stream = run(&runtime, opening).unwrap().unwrap();
     let expected = (b"busy".to_vec(), Err(std::io::ErrorKind::ConnectionReset));
     assert_eq!(run(&runtime, read_all(&mut stream)), expected);
+}
+
+#[test]
+#[should_panic(expected = "the established stream needs no listener")]
+fn known_issue_late_final_ack_behind_32_later_ones_needs_a_listener() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let _serve = fixture.spawn_serve(server.address, "");
+    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &server);
+    let mut sockets = start_unanswered_handshakes(&fixture, &server);
+    drop(server);
+    wait_until("the proxy has reset the excess connections", || {
+        sockets.retain(|socket| socket.take_error().unwrap().is_none());
+        sockets.len() <= 32
+    });
+    let mut stream = run(&runtime, opening).unwrap().unwrap();
+    let _ = accepted.write_all(&[7]);
+    let result = run(&runtime, stream.read_u8());
+    assert!(result.is_ok(), "the established stream needs no listener");
 }

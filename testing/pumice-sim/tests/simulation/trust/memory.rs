@@ -96,10 +96,9 @@ fn unread_data_in_either_direction_stays_within_the_budget_and_is_delivered_late
     }
 }
 
-/// Linux would repeat that segment only after a timeout of up to 120 s.
-#[test]
-fn segment_that_found_the_buffer_full_is_stored_at_the_next_read() {
-    let (mut cluster, flow, _) = open_many_flows(1 << 20);
+/// Fills a buffer of `capacity` bytes. Linux would repeat the next segment only after up to 120 s.
+fn check_truncated_segment(max_buffer_bytes: usize, capacity: usize) {
+    let (mut cluster, flow, _) = open_many_flows(max_buffer_bytes);
     let start_length = cluster.get_flow(flow.acceptor).received.len();
     cluster.set_reading(flow.acceptor, false);
     let bytes: Vec<u8> = (0..300_000).map(|index| (index % 251) as u8).collect();
@@ -110,11 +109,21 @@ fn segment_that_found_the_buffer_full_is_stored_at_the_next_read() {
     cluster.set_reading(flow.acceptor, true);
     cluster.run_for(SECOND);
     let received = &cluster.get_flow(flow.acceptor).received[start_length..];
-    // The buffer's capacity is 64 KiB.
-    let expected = (64 << 10) + 1..66 << 10;
-    assert!(expected.contains(&received.len()), "{}", received.len());
+    assert!((capacity..capacity + 2048).contains(&received.len()));
+    assert!(received.len() > capacity, "the next segment is stored");
     assert!(bytes.starts_with(received));
     assert_eq!(get_buffer_bytes(&cluster, flow.acceptor.process), 0);
+}
+
+#[test]
+fn segment_that_found_the_buffer_full_is_stored_at_the_next_read() {
+    check_truncated_segment(1 << 20, 64 << 10);
+}
+
+#[test]
+#[should_panic(expected = "the next segment is stored")]
+fn known_issue_spent_budget_keeps_no_truncated_segment() {
+    check_truncated_segment(0, MIN_BUFFER_BYTES);
 }
 
 #[test]
