@@ -17,6 +17,7 @@ mod incidents;
 mod library;
 mod monitoring;
 mod operations;
+mod paused_gateway;
 mod proxy;
 mod proxy_endings;
 mod receive_offload;

@@ -107,8 +107,6 @@ pub(super) fn handle_plain_packet(worker: &mut Worker, packet: &[u8]) {
 pub(super) struct PlainQueue {
     queue: TunQueue,
     buffer: Box<[u8]>,
-    /// Expires in a pause, after which nothing of the interrupted turn leaves the process.
-    send_deadline: SendDeadline,
 }
 
 impl PlainQueue {
@@ -116,17 +114,11 @@ impl PlainQueue {
         Ok(Self {
             queue: TunQueue::open_without_offloads(device)?,
             buffer: vec![0; u16::MAX.into()].into(),
-            send_deadline: SendDeadline::new(MAX_PAUSE),
         })
     }
 
     pub fn get_deadline(&self) -> Instant {
         read_clock() + MAX_TURN_INTERVAL
-    }
-
-    /// Returns whether the worker has been paused since the last call. All queued input is then stale.
-    pub fn begin_turn(&mut self) -> io::Result<bool> {
-        self.send_deadline.renew()
     }
 
     /// Returns whether more packets may be queued.

@@ -14,7 +14,7 @@ use pumice_wire::Instant;
 
 use super::event_loop::EventLoop;
 use super::moderation::Moderator;
-use super::plain_device::{PlainQueue, handle_plain_packet};
+use super::plain_device::{MAX_PAUSE, PlainQueue, handle_plain_packet};
 use super::socket_io::{SocketCounters, SocketIo};
 use super::xdp::{ProgramRecoveries, ReceiveRing};
 use super::{DATA_BUFFER_BYTES, RawPaths};
@@ -69,6 +69,9 @@ pub(crate) struct WorkerLoop {
     /// The XDP program's rings, in the order of [`CLASSES`].
     rings: Option<[ReceiveRing; CLASSES.len()]>,
     recoveries: Option<ProgramRecoveries>,
+    /// Expires in a pause, after which nothing of the interrupted turn leaves the process. Its receivers'
+    /// leases may have ended.
+    send_deadline: SendDeadline,
     moderator: Moderator,
     busy_poll: BusyPoll,
 }
@@ -118,6 +121,7 @@ impl WorkerLoop {
             io: SocketIo::new(raw_paths.sender),
             rings: raw_paths.rings,
             recoveries: raw_paths.recoveries,
+            send_deadline: SendDeadline::new(MAX_PAUSE),
             moderator: Moderator::new(config.max_batch_delay.0),
             busy_poll: BusyPoll::new(config.busy_poll.0),
         }
@@ -178,12 +182,9 @@ impl WorkerLoop {
         Ok(readable)
     }
 
-    /// After a pause, discards the queued input of established flows. A plain peer without timestamps
-    /// could take such a segment for a current one, and so could its inside end.
-    fn discard_stale_input(&mut self) -> io::Result<()> {
-        let Some(queue) = &mut self.plain_queue else {
-            return Ok(());
-        };
+    /// Renews the deadline. After a pause, a gateway with plain peers discards the queued input of established
+    /// flows, since either end of a plain flow without timestamps could take it for current.
+    fn begin_turn(&mut self) -> io::Result<()> {
         if SendDeadline::is_expired() {
             // Cancels the frames that other workers have left in a shared transmit queue.
             let now = read_clock();
@@ -194,9 +195,10 @@ impl WorkerLoop {
                 drop,
             );
         }
-        if !queue.begin_turn()? {
+        let was_paused = self.send_deadline.renew()?;
+        let Some(queue) = self.plain_queue.as_mut().filter(|_| was_paused) else {
             return Ok(());
-        }
+        };
         queue.discard_packets()?;
         (self.rings.iter_mut().flatten()).for_each(ReceiveRing::discard_records);
         let sockets = self.sockets.get_service_order();
@@ -284,7 +286,7 @@ fn handle_batch(
 impl EventLoop for WorkerLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let readable = self.wait_for_input(waker)?;
-        self.discard_stale_input()?;
+        self.begin_turn()?;
         let turn_start = read_clock();
         let mut has_input = self.receive_input(turn_start, &readable)?;
         if let Some(queue) = &mut self.plain_queue {
