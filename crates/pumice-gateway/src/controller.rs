@@ -157,10 +157,11 @@ impl Controller {
                 .map(|timeout| Census::new(now, timeout)),
             egress_conflicts: EgressConflicts::default(),
             plain_snapshot: Arc::default(),
-            holder_cache: HolderCache::new(
+            holder_cache: HolderCache::try_new(
                 config.holder_timeout.map_or(0, |_| config.cache_capacity),
                 seed_hasher.hash(&u64::MAX),
-            ),
+            )
+            .ok_or(SettingsError::HolderTableTooLarge(config.cache_capacity))?,
             is_snapshot_stale: false,
             published_flags: DatagramFlags::empty(),
             state,
@@ -348,6 +349,7 @@ impl Controller {
         {
             self.update_unserved_services(now);
             self.report_census_change(now);
+            self.publish_connection_counts(now);
             self.publisher.publish(Snapshot {
                 directory: self.registry.directory.clone(),
                 balancers: Arc::clone(&self.registry.pools.balancers),

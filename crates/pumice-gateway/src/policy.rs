@@ -82,7 +82,8 @@ impl Policy {
             fingerprint: secret.get_fingerprint(),
             peer_key: MacKey(secret.derive_key("pumice v1 peer")),
         }));
-        let source_hasher = secret.derive_hasher("pumice v2 source");
+        // Acceptors count a source by this hash, so it outlasts a rotation.
+        let source_hasher = (settings.keys.hash_secret).derive_hasher("pumice v2 source");
         Ok(Self {
             priority_tokens: [&secrets[0], &secrets[secrets.len() - 1]]
                 .map(|accepted| accepted.secret.derive_priority_token()),

@@ -140,6 +140,12 @@ pub enum SettingsError {
         "service address {0} cannot get another name while endpoint {1} may hold its plain flows; set `access = \"inside\"` and wait for the service's connections to end, or remove the address first, which breaks them"
     )]
     RenamedService(InnerAddress, EndpointId),
+    #[error(
+        "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or remove the route first if those flows have ended"
+    )]
+    ChangedRoute(IpNet),
+    #[error("cannot allocate 13 bytes for each of {0} flows, as `[plain]` needs at the start")]
+    HolderTableTooLarge(usize),
     #[error("no gateway counts outbound connections; use `connections_per_source`")]
     OutboundConnectionLimit,
     #[error(transparent)]

@@ -164,9 +164,9 @@ fn replace_settings(
     (controller.check_keys_in_use(read_clock(), &settings.keys))
         .map_err(|error| create_key_error(format!("{error}; only a restart drops a key in use")))?;
     (controller.replace_settings(read_clock(), settings)).map_err(|error| match error {
-        SettingsError::Egress(_) | SettingsError::RenamedService(..) => {
-            convert_settings_error(path, error)
-        }
+        SettingsError::Egress(_)
+        | SettingsError::ChangedRoute(_)
+        | SettingsError::RenamedService(..) => convert_settings_error(path, error),
         _ => create_key_error(error.to_string()),
     })
 }

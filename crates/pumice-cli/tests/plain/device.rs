@@ -1,6 +1,9 @@
 //! Changes to the host under a running gateway's TUN device.
 
-use pumice_testbed::wait_until;
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use pumice_testbed::{expect_failure, wait_until};
 
 use crate::fixture::*;
 
@@ -40,4 +43,40 @@ fn gateway_restores_the_routes_of_its_device_and_is_unready_without_forwarding()
             output.contains(expected_text) && output.contains("503") == (value == "0")
         });
     }
+}
+
+/// The device's route covers every port of a service's IP address, so it captures the gateway's own output.
+#[test]
+fn known_issue_new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
+    let Some(site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let host = site.add_inside_host(
+        2,
+        &format!("agent --state-file 2.state --route {}", PEER_IPS[0]),
+    );
+    let server = format!("{}:{SERVER_PORT}", PEER_IPS[0]);
+    let mut stream = EchoConnection::open(&host.namespace, &server)
+        .unwrap()
+        .stream;
+    let service = format!(
+        "services = [{{ name = 'web', address = '{}:443' }},",
+        PEER_IPS[0]
+    );
+    assert!((0..2).all(|index| site.reload_gateway(index, "services = [", &service).0));
+    stream
+        .set_read_timeout(Some(Duration::from_secs(3)))
+        .unwrap();
+    expect_failure("the egress flow has stalled", || {
+        // The XDP program follows a new route with a delay.
+        for _ in 0..100 {
+            stream.write_all(b"?").unwrap();
+            assert!(
+                stream.read_exact(&mut [0]).is_ok(),
+                "the egress flow has stalled"
+            );
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
 }

@@ -1,10 +1,13 @@
-//! Reloads that give a service or egress address to other endpoints.
+//! Reloads that give a service, egress or routed address to other endpoints.
 //!
 //! A gateway cannot tell an established plain flow from a new one, so it checks every segment against
 //! the current settings. A reload that would fail the segments of such a flow is refused.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::time::Duration;
 
+use ipnet::IpNet;
 use pumice_wire::{InnerAddress, Instant, ServiceId};
 
 use super::Controller;
@@ -34,6 +37,7 @@ impl Controller {
         policy: &Policy,
     ) -> Result<(), SettingsError> {
         check_egress_change(&self.policy.settings, &policy.settings)?;
+        check_route_change(&self.policy.settings, &policy.settings)?;
         let holder_timeout = self.config.holder_timeout.unwrap_or_default();
         for (address, service_id) in self.iter_renamed_services(&policy.settings) {
             if let Some(entry) = self.registry.entries.values().find(|entry| {
@@ -92,6 +96,36 @@ impl Controller {
             self.holder_cache.remove_holders(&holder_ids);
         }
     }
+}
+
+/// Only an acceptor knows which tuples are in use, and flows stay at theirs. So a routed address gets
+/// another one only with a pool that shares no source with the previous pool.
+fn check_route_change(old: &Settings, new: &Settings) -> Result<(), SettingsError> {
+    let (old_ports, new_ports) = (&old.public_ports, &new.public_ports);
+    if old_ports.start().max(new_ports.start()) > old_ports.end().min(new_ports.end()) {
+        return Ok(());
+    }
+    let old_addresses = BTreeSet::from_iter(&old.public_addresses);
+    let shared_addresses = (new.public_addresses.iter()).filter(|ip| old_addresses.contains(ip));
+    let shared_versions = BTreeSet::from_iter(shared_addresses.map(|ip| ip.is_ipv4()));
+    let tables = [old, new].map(|settings| {
+        BTreeMap::from_iter(
+            (settings.routes.iter()).map(|route| (route.prefix.trunc(), route.underlay)),
+        )
+    });
+    let is_changed = |&prefix: &IpNet| {
+        let [old_via, new_via] = tables.each_ref().map(|table| {
+            successors(Some(prefix), IpNet::supernet).find_map(|prefix| table.get(&prefix))
+        });
+        shared_versions.contains(&prefix.addr().is_ipv4())
+            && old_via.zip(new_via).is_some_and(|(old, new)| old != new)
+    };
+    (tables
+        .iter()
+        .flat_map(BTreeMap::keys)
+        .copied()
+        .find(is_changed))
+    .map_or(Ok(()), |prefix| Err(SettingsError::ChangedRoute(prefix)))
 }
 
 /// A threshold outlasts its flows, and a count includes the flows of agents, so both are needed. A

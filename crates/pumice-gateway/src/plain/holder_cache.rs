@@ -29,11 +29,14 @@ pub struct HolderCache {
 }
 
 impl HolderCache {
-    /// A table on the heap with at least `capacity` entries. `seed` is secret.
-    pub fn new(capacity: usize, seed: u64) -> Self {
+    /// A table on the heap with at least `capacity` entries. It is `None` if the memory is refused. `seed`
+    /// is secret.
+    pub fn try_new(capacity: usize, seed: u64) -> Option<Self> {
         let bucket_count = capacity.max(1).div_ceil(HOLDER_BUCKET_LENGTH);
-        let buckets = Vec::from_iter((0..bucket_count).map(|_| Bucket::default()));
-        Self::from_slots(Arc::new(buckets), seed)
+        let mut buckets = Vec::new();
+        buckets.try_reserve_exact(bucket_count).ok()?;
+        buckets.resize_with(bucket_count, Bucket::default);
+        Some(Self::from_slots(Arc::new(buckets), seed))
     }
 
     /// A table in `slots`, which another reader may share.

@@ -128,12 +128,8 @@ impl<'a> Turn<'a> {
                 };
                 self.handle_reject(input, rejection, backup, packet)
             }
-            Frame::Plain { token, packet } => {
-                self.forward_to_peer(input.source.address, token, packet)
-            }
-            Frame::PlainReturn { token, packet } => {
-                self.handle_plain_return(input.source.address, token, packet)
-            }
+            Frame::Plain { token, packet } => self.forward_to_peer(input, token, packet),
+            Frame::PlainReturn { token, packet } => self.handle_plain_return(input, token, packet),
             Frame::PlainRelay { packet } => self.handle_plain_relay(input, packet),
             Frame::PlainReject {
                 reason,

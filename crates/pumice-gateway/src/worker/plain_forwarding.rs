@@ -1,6 +1,6 @@
 //! Forwards the packets of plain TCP peers. Toward a peer that takes no state at all.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use pumice_wire::{
     AddressCounter, EndpointId, Frame, IcmpError, InnerAddress, Instant, LinkToken, Packet,
@@ -186,8 +186,15 @@ impl<'a> Turn<'a> {
         if let Some(service) = self.snapshot.policy.find_service(tuple.destination) {
             return Ok(self.find_cached_holder(tuple, service.service_id));
         }
-        (self.snapshot.policy.find_egress_rule(tuple.destination.ip))
+        let rule = (self.snapshot.policy.find_egress_rule(tuple.destination.ip))
             .ok_or(DropReason::UnknownDestination)?;
+        // The rule may name another host than the one that holds the flow. A new gateway has not yet
+        // compared it with its peers' rules.
+        if self.now < self.snapshot.first_lease_end
+            || self.snapshot.plain.conflicts.contains(self.now, rule)
+        {
+            return Ok(self.state.plain.holders.find_holder(tuple));
+        }
         Ok(self
             .find_port_owner(tuple.destination)
             .map(Endpoint::get_id))
@@ -205,6 +212,12 @@ impl<'a> Turn<'a> {
             (self.snapshot.directory.get(id))
                 .is_none_or(|holder| holder.credential.claims.services.contains(&service_id))
         })
+    }
+
+    /// Whether a peer gateway has another rule for the public address `ip`.
+    pub(super) fn has_egress_conflict(&self, ip: IpAddr) -> bool {
+        (self.snapshot.policy.find_egress_rule(ip))
+            .is_some_and(|rule| self.snapshot.plain.conflicts.contains(self.now, rule))
     }
 
     pub(super) fn find_port_owner(&self, address: InnerAddress) -> Option<&'a Endpoint> {
@@ -240,12 +253,12 @@ impl<'a> Turn<'a> {
     /// Handles a packet that its likely holder does not claim.
     pub(super) fn handle_plain_return(
         &mut self,
-        source: SocketAddr,
+        input: &mut Input<'a>,
         token: LinkToken,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let packet = Packet::parse(bytes)?;
-        if let Err(reason) = self.authorize_sender(source, token, &packet.tuple.reverse()) {
+        if let Err(reason) = self.authorize_sender(input, token, &packet.tuple.reverse()) {
             // The XDP program follows an entry without knowing credentials. The packet is not trusted,
             // so the peer's retransmission starts the lookup.
             if reason == DropReason::ForbiddenSource {
@@ -268,12 +281,12 @@ impl<'a> Turn<'a> {
     #[inline]
     pub(super) fn forward_to_peer(
         &mut self,
-        source: SocketAddr,
+        input: &mut Input<'a>,
         token: LinkToken,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let packet = Packet::parse(bytes)?;
-        let (endpoint, side) = self.authorize_sender(source, token, &packet.tuple)?;
+        let (endpoint, side) = self.authorize_sender(input, token, &packet.tuple)?;
         let flags = packet.get_flags();
         let holders = &mut self.state.plain.holders;
         // Workers need no entry to forward an outbound flow, but the XDP program knows no rules.
@@ -320,17 +333,21 @@ impl<'a> Turn<'a> {
     }
 
     /// The endpoint that `token` names and its side of the flow, if it may send packets with `tuple`.
+    /// A peer gateway gets the frame if it may know the endpoint, or has another egress rule.
     #[inline]
     fn authorize_sender(
         &self,
-        source: SocketAddr,
+        input: &mut Input<'a>,
         token: LinkToken,
         tuple: &Tuple,
     ) -> Result<(&'a Endpoint, Side), DropReason> {
-        let policy = &self.snapshot.policy;
-        let endpoint = (self.snapshot.find_sender(self.now, token.endpoint_id))
+        let (policy, source) = (&self.snapshot.policy, input.source.address);
+        let Some(endpoint) = (self.snapshot.find_sender(self.now, token.endpoint_id))
             .filter(|endpoint| endpoint.link_token == token && endpoint.address == source)
-            .ok_or(DropReason::Unauthenticated)?;
+        else {
+            input.needs_relay = true;
+            return Err(DropReason::Unauthenticated);
+        };
         let claims = &endpoint.credential.claims;
         let side = match policy.find_service(tuple.source) {
             _ if self.state.config.holder_timeout.is_none() => None,
@@ -344,6 +361,7 @@ impl<'a> Turn<'a> {
                 .filter(|&owner| claims.get_address_for(owner) == Some(owner))
                 .map(|_| Side::Opener),
         };
+        input.needs_relay |= side.is_none() && self.has_egress_conflict(tuple.source.ip);
         Ok((endpoint, side.ok_or(DropReason::ForbiddenSource)?))
     }
 

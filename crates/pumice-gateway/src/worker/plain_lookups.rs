@@ -159,8 +159,9 @@ impl<'a> Turn<'a> {
 
     /// Ends a round in which no candidate has claimed the segment.
     fn finish_round(&mut self, id: u64) {
+        let has_conflict = self.has_lookup_conflict(id);
         if let Some(lookup) = self.state.plain.lookups.get_mut(id)
-            && self.snapshot.plain.holders.has_disagreeing_peer
+            && (has_conflict || self.snapshot.plain.holders.has_disagreeing_peer)
             && std::mem::take(&mut lookup.is_relayable)
         {
             let (source, packet) = (lookup.segment.tuple.source, lookup.packet.clone());
@@ -169,6 +170,12 @@ impl<'a> Turn<'a> {
         let evidence = self.evaluate_evidence(id);
         let step = self.state.plain.lookups.finish_round(id, evidence);
         self.take_step(id, step);
+    }
+
+    fn has_lookup_conflict(&mut self, id: u64) -> bool {
+        (self.state.plain.lookups.get_mut(id))
+            .map(|lookup| lookup.segment.tuple.destination.ip)
+            .is_some_and(|ip| self.has_egress_conflict(ip))
     }
 
     /// Queries up to `count` more candidates, and ends the round if no answer is then outstanding.
@@ -257,6 +264,7 @@ impl<'a> Turn<'a> {
     /// flow. That is ruled out only by the sequence numbers of a connection whose holder has ended.
     fn evaluate_evidence(&mut self, id: u64) -> Evidence {
         let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
+        let has_conflict = self.has_lookup_conflict(id);
         let state = &mut self.state.plain;
         // Evidence counts only after every answer. An RST or an ICMP error never draws an RST.
         let Some(lookup) = state.lookups.get_mut(id).filter(|lookup| {
@@ -267,8 +275,6 @@ impl<'a> Turn<'a> {
             return Evidence::Unavailable;
         };
         let destination = lookup.segment.tuple.destination;
-        let has_conflict = (snapshot.policy.find_egress_rule(destination.ip))
-            .is_some_and(|rule| snapshot.plain.conflicts.contains(self.now, rule));
         let has_silent_backend = (snapshot.policy.find_service(destination))
             .is_some_and(|service| index.silent_services.contains(&service.service_id));
         let has_holder_ended = (state.holders.identify_sender(&lookup.segment))

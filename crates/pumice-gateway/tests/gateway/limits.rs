@@ -453,3 +453,18 @@ fn backend_that_answers_no_syn_gets_one_window_and_the_rest_are_refused_after_fo
         .collect();
     assert_eq!(output.get_frames(&device), expected);
 }
+
+#[test]
+fn holder_table_that_cannot_be_allocated_is_an_error() {
+    use pumice_gateway::{Controller, GatewayConfig, SettingsError};
+    let config = GatewayConfig {
+        cache_capacity: 1 << 56,
+        holder_timeout: Some(SECOND),
+        ..GatewayConfig::new(get_underlay(10), get_underlay(11))
+    };
+    let result = Controller::new(config, create_settings(), [0; 32], Instant::ZERO);
+    assert_eq!(
+        result.err(),
+        Some(SettingsError::HolderTableTooLarge(1 << 56))
+    );
+}

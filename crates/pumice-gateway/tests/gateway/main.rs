@@ -15,5 +15,6 @@ mod outcomes;
 mod peers;
 mod plain_refusals;
 mod rotation;
+mod route_changes;
 mod segment_sizes;
 mod service_limits;

@@ -73,7 +73,9 @@ fn oversized_segment_of_a_plain_peer_is_split() {
 
 #[test]
 fn syn_ack_of_a_plain_server_is_limited_to_the_path_mtu_of_the_gateway() {
-    let (mut gateway, client) = create_plain_gateway();
+    let (mut gateway, mut client) = create_plain_gateway();
+    gateway.advance(SECOND * 4);
+    gateway.register(&mut client);
     let inner_ip = client.credential.as_ref().unwrap().claims.ipv4.unwrap();
     gateway.replace_settings(|settings| {
         settings.egress_rules = vec![EgressRule {

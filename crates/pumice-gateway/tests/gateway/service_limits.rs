@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use pumice_gateway::Limits;
+use pumice_gateway::{Limits, Secret, Settings, StandbySecret};
 use pumice_wire::*;
 
 use crate::fixture::*;
@@ -84,4 +84,40 @@ fn outbound_rate_is_limited_for_each_host() {
         });
         assert!(refusals.eq(5..=20));
     }
+}
+
+#[test]
+fn connection_limit_holds_straight_after_a_registration_and_a_reload() {
+    let mut gateway = Gateway::new(10, |_| {});
+    gateway.replace_settings(|settings| {
+        settings.services[0].limits.connections = NonZeroU32::new(100)
+    });
+    gateway.register(&mut Peer {
+        flow_count: 100,
+        ..Peer::create_inside(1)
+    });
+    assert_eq!(count_offers(&mut gateway, "127.0.0.2:1"), 0);
+    gateway.replace_settings(|_| {});
+    assert_eq!(count_offers(&mut gateway, "127.0.0.2:1"), 0);
+}
+
+#[test]
+fn source_keeps_its_quota_in_a_rotation_of_the_cluster_secret() {
+    let (mut gateway, backend) = Gateway::with_backend(|_| {});
+    gateway.replace_settings(|settings| {
+        settings.services[0].limits.connections_per_source = NonZeroU32::new(10)
+    });
+    let get_quota = |gateway: &mut Gateway, port| {
+        let output = gateway.send_open(&Peer::create_device(), port, SERVICE);
+        match output.get_only_frame(&backend) {
+            Frame::Syn { quota, .. } => quota.unwrap(),
+            frame => panic!("{frame:?}"),
+        }
+    };
+    let old_quota = get_quota(&mut gateway, 5000);
+    gateway.replace_settings(|Settings { keys, .. }| {
+        let previous = std::mem::replace(&mut keys.cluster_secret, Secret([5; 32]));
+        keys.standby_secret = Some(StandbySecret::Previous(previous));
+    });
+    assert_eq!(get_quota(&mut gateway, 5001), old_quota);
 }

@@ -124,7 +124,8 @@ pub(crate) fn convert_settings_error(path: &Path, error: SettingsError) -> Confi
         SettingsError::DuplicateService(_) | SettingsError::RenamedService(..) => "services",
         SettingsError::OutboundConnectionLimit => "outbound_limits.connections",
         SettingsError::Egress(_) => "egress",
-        SettingsError::DuplicateRoute(_) => "routes",
+        SettingsError::DuplicateRoute(_) | SettingsError::ChangedRoute(_) => "routes",
+        SettingsError::HolderTableTooLarge(_) => "cache.capacity",
         SettingsError::DuplicatePublicAddress(_) | SettingsError::MissingPublicAddress(_) => {
             "public.addresses"
         }

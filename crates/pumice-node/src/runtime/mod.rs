@@ -30,7 +30,7 @@ pub(crate) use socket_io::SocketCounters;
 pub(crate) use worker_loop::WorkerLoop;
 
 use crate::NodeError;
-use crate::config::NodeConfig;
+use crate::config::{NodeConfig, convert_settings_error};
 use crate::flow_log::{FlowLogWriter, Retention};
 use crate::reports::TrafficTotals;
 
@@ -98,7 +98,7 @@ impl Node {
         let gateway_config = config.build_gateway_config(data_address, control_address);
         let now = read_clock();
         let mut controller = Controller::new(gateway_config, settings, rand::random(), now)
-            .map_err(|error| ConfigError::for_file(config_path, error))?;
+            .map_err(|error| convert_settings_error(config_path, error))?;
         tracing::info!(%data_address, %control_address, worker_count = config.workers, "gateway starting");
 
         let mut worker_states: Vec<_> = (0..config.workers as u8)

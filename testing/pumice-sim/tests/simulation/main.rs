@@ -15,6 +15,7 @@ mod overload;
 mod plain_failure_cases;
 mod plain_final_ack;
 mod plain_reassignment;
+mod plain_relays;
 mod plain_resets;
 mod plain_services;
 mod plain_site;
