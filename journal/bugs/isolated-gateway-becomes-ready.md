@@ -18,3 +18,4 @@ stall rose from 87 s to 103 s. A heartbeat that echoes a new nonce now shows a w
 - A gateway that keeps one endpoint and no peer [stays ready](last-gateway-withdraws.md). Withdrawing whenever endpoints hear more gateways would remove both of two gateways that have lost only each other.
 
 Tests: `gateways_without_the_inside_network_stay_starting_and_refuse_nothing`, `gateway_that_restarts_without_the_inside_network_stays_starting` and `gateway_without_the_inside_network_resets_no_plain_flow`.
+`known_issue_gateway_that_keeps_one_endpoint_and_no_peer_withdraws` shows what remains.

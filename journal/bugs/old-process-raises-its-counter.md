@@ -23,3 +23,4 @@ In the second, B ran first and has died, and A started with a clock that is a da
 and for a process that was replaced within its first lease. The simulator still hides the old process in those cases, and no longer in any other.
 
 Tests: the module `superseded_process`.
+`known_issue_old_process_resets_no_flow_of_a_successor_whose_clock_is_ahead` shows what remains.

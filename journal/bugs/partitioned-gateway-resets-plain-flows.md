@@ -10,3 +10,4 @@ because the unheard gateway may die without ever reporting its endpoints. Sendin
 **Limit.** If the partition also hides the peers from every endpoint of this gateway, it receives exactly what it would receive if they had died.
 
 Test: `gateway_without_its_peers_resets_no_plain_flow_of_a_backend_that_only_they_know`.
+`known_issue_gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_flow` shows what remains.

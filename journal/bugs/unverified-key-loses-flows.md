@@ -20,3 +20,4 @@ and resealed every flow under its key. A reload now counts only if the gateway h
 The simulator gave a gateway a wrong file only while a ready peer could answer. That now applies only to another cluster's file: without it, an outside server in seed 311012419 joined that cluster, whose gateway was its first ready seed.
 
 Tests: `gateway_that_returns_between_the_reloads_of_a_retirement_seals_with_the_new_key`, `reload_keeps_a_key_with_which_a_peer_has_just_sealed` and `flows_of_a_gateway_that_starts_first_with_a_wrong_key_outlive_it`.
+`known_issue_flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_it` shows what remains.

@@ -249,3 +249,45 @@ fn backend_returns_to_a_gateway_that_it_lost_before_its_seed_died() {
     heal_partition(&mut cluster, rules);
     assert!(exchange_all(&mut cluster, &[flow]) < 10 * SECOND);
 }
+
+#[test]
+#[should_panic(expected = "routers keep using the gateway")]
+fn known_issue_gateway_that_keeps_one_endpoint_and_no_peer_withdraws() {
+    let mut cluster = TestCluster::new();
+    let [isolated, peer] = cluster.add_gateways();
+    let [_, lost @ ..] = [1, 2, 3, 4, 5].map(|endpoint_id| cluster.add_backend(endpoint_id));
+    cluster.wait_until_ready();
+    partition_cluster(&mut cluster, &[isolated], &[&lost[..], &[peer]].concat());
+    cluster.run_for(60 * SECOND);
+    let state = get_state(&cluster, isolated);
+    assert_eq!(
+        state,
+        GatewayState::Starting,
+        "routers keep using the gateway"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the live flow was reset")]
+fn known_issue_gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_flow() {
+    let mut site = Site::new();
+    let ([isolated, peer], client) = (site.gateways, site.cluster.add_client(1));
+    site.cluster.run_for(70 * SECOND);
+    partition_cluster(&mut site.cluster, &[isolated, client], &[peer]);
+    site.cluster.run_for(10 * SECOND);
+    site.cluster.agent_config.seeds = vec![site.cluster.get_address(peer)];
+    site.cluster.add_backend(2);
+    site.cluster.run_for(5 * SECOND);
+    site.route_through(1);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND);
+    assert!(site.cluster.get_flow(opener).session_id.is_some());
+    site.route_through(0);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(20 * SECOND);
+    assert_eq!(
+        site.cluster.get_flow(opener).error,
+        None,
+        "the live flow was reset"
+    );
+}

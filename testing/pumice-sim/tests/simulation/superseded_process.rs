@@ -278,3 +278,20 @@ fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_
         split.assert_convergence();
     }
 }
+
+#[test]
+#[should_panic(expected = "the successor's flow was reset")]
+fn known_issue_old_process_resets_no_flow_of_a_successor_whose_clock_is_ahead() {
+    let mut split = SplitIdentity::new(true, 86_400_000);
+    let (cluster, opener) = (&mut split.cluster, split.new_flows[0].opener);
+    let new_gateway = cluster.find_gateway(opener).unwrap();
+    remove_rules(cluster, &split.device_cuts);
+    cut_pairs(cluster, &[(split.new_device, new_gateway)]);
+    cluster.send(opener, b"request");
+    cluster.run_for(10 * SECOND);
+    assert_eq!(
+        cluster.get_flow(opener).error,
+        None,
+        "the successor's flow was reset"
+    );
+}

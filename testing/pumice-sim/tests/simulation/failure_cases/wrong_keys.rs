@@ -480,3 +480,23 @@ fn endpoints_that_learned_a_wrong_key_do_not_keep_the_cluster_unready() {
         cluster.connect(device, SERVICE);
     }
 }
+
+#[test]
+#[should_panic(expected = "the flow was lost with its key")]
+fn known_issue_flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_it() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[10], 1);
+    let [stale] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    set_keys(&mut cluster, &[20], 2);
+    cluster.add_gateways::<2>();
+    cluster.run_for(10 * SECOND);
+    cluster.kill(stale);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(20 * SECOND);
+    let received = &cluster.get_flow(flow.acceptor).received;
+    assert!(
+        received.ends_with(b"request"),
+        "the flow was lost with its key"
+    );
+}
