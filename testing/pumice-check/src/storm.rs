@@ -24,6 +24,7 @@ const MAX_RELATIVE_COST_ERROR: f64 = 0.1;
 pub(crate) const ADMISSION_BOUND: Micros = SECOND;
 
 /// The figures of the burst that took longest, from its scheduled start to its last response.
+/// Bursts that overlap count as one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StormReport {
     /// The flows of the burst, or 0 if the run has none.
@@ -109,16 +110,48 @@ impl Schedule {
     }
 }
 
+/// Bursts that overlap in time, so that their costs cannot be told apart.
+struct Storm {
+    first_event_index: usize,
+    span: Span,
+    flow_count: u64,
+    max_lateness: Micros,
+}
+
+fn list_storms(schedule: &Schedule, summary: &Summary) -> Vec<Storm> {
+    let mut storms = Vec::<Storm>::new();
+    // The events are in the order of their times.
+    for (&index, burst) in &summary.bursts {
+        let Some(event) = schedule.events().get(index as usize) else {
+            continue;
+        };
+        match storms.last_mut().filter(|storm| event.at < storm.span.end) {
+            Some(storm) => {
+                storm.span.end = storm.span.end.max(burst.finished_at);
+                storm.flow_count += burst.flow_count;
+                storm.max_lateness = storm.max_lateness.max(burst.max_lateness);
+            }
+            None => storms.push(Storm {
+                first_event_index: index as usize,
+                span: event.at..burst.finished_at.max(event.at),
+                flow_count: burst.flow_count,
+                max_lateness: burst.max_lateness,
+            }),
+        }
+    }
+    storms
+}
+
 /// Computes the figures from the merged `summary`.
 pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> StormReport {
-    let storms = summary.bursts.iter().filter_map(|(&index, burst)| {
-        let start = schedule.events().get(index as usize)?.at;
-        Some((index as usize, burst, start..burst.finished_at.max(start)))
-    });
-    let Some((index, burst, span)) = storms.max_by_key(|(.., span)| span.end - span.start) else {
+    let storms = list_storms(schedule, summary).into_iter();
+    let Some(storm) = storms.max_by_key(|storm| storm.span.end - storm.span.start) else {
         return StormReport::default();
     };
-    let baseline = schedule.get_baseline_span(index);
+    let (span, baseline) = (
+        storm.span,
+        schedule.get_baseline_span(storm.first_event_index),
+    );
     let last_sample_time = summary.samples.last_key_value().map_or(0, |(&at, _)| at);
     let sampled_end = (schedule.get_next_sample_time(span.end)).min(last_sample_time);
     let sampled_span = span.start..sampled_end.max(span.start);
@@ -134,7 +167,7 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
         let background = baseline_total * length / baseline_length.max(1.0);
         let excess = total - background;
         (background * unadmitted_fraction <= excess * MAX_RELATIVE_COST_ERROR)
-            .then(|| excess / burst.flow_count as f64)
+            .then(|| excess / storm.flow_count as f64)
     };
     let faults = FaultIndex::new(&summary.log);
     let sum_survivors = |sample: &Sample| {
@@ -157,10 +190,10 @@ pub(crate) fn build_storm_report(schedule: &Schedule, summary: &Summary) -> Stor
     };
     let bystander_end = (span.end.min(span.start + BASELINE_LENGTH)).next_multiple_of(BIN_WIDTH);
     StormReport {
-        flows: burst.flow_count,
+        flows: storm.flow_count,
         gateway_cpu_us_per_flow: compute_excess(&sum_survivors),
         packets_per_flow: compute_excess(&|sample| sample.sent_packets),
-        generator_lateness_ms: to_millis(burst.max_lateness),
+        generator_lateness_ms: to_millis(storm.max_lateness),
         admission_recovery_ms: to_millis(admitted_from.saturating_sub(span.end)),
         bystander_before_ms: compute_bystander_p999(
             span.start.saturating_sub(BASELINE_LENGTH),

@@ -119,9 +119,13 @@ fn class_names_stay_text_in_the_terminal_and_in_html() {
 /// A storm of one flow at 5 s, which costs 4 packets and 15 µs of the survivor. In addition, each counter
 /// rises by `get_background_rate(sample_time)` a microsecond.
 fn create_storm_run(get_background_rate: impl Fn(Micros) -> u64) -> Run {
+    create_storm_run_with("", get_background_rate)
+}
+
+fn create_storm_run_with(later_events: &str, get_background_rate: impl Fn(Micros) -> u64) -> Run {
     let events = "[[events]]\nat = '5s'\naction = 'kill'\ntargets = ['gateway:0']\n\
         [[events]]\nat = '5s'\naction = 'burst'\nflows = 'device'\ncount = 1";
-    let mut run = Run::from_scenario(&format!("{SCENARIO}{events}"));
+    let mut run = Run::from_scenario(&format!("{SCENARIO}{events}{later_events}"));
     let stall = run.add_stall(30 * MILLISECOND);
     (stall.kind, stall.first_sent_at) = (ExchangeKind::Burst(1), Some(5007 * MILLISECOND));
     let schedule = Schedule::new(run.0.log.scenario.clone()).unwrap();
@@ -201,4 +205,14 @@ fn storm_figures_subtract_the_rates_before_the_fault_and_count_only_survivors() 
         bystander_during_ms: 45.0,
     };
     assert_eq!(run.check_alone().storm, expected);
+}
+
+#[test]
+fn overlapping_bursts_share_the_cost_of_one_storm() {
+    let burst = "\n[[events]]\nat = '5s'\naction = 'burst'\nflows = 'device'\ncount = 1";
+    let mut run = create_storm_run_with(burst, |_| 0);
+    let stall = run.add_stall(30 * MILLISECOND);
+    (stall.kind, stall.first_sent_at) = (ExchangeKind::Burst(2), Some(5007 * MILLISECOND));
+    let storm = run.check_alone().storm;
+    assert_eq!((storm.flows, storm.packets_per_flow), (2, Some(2.0)));
 }
