@@ -12,7 +12,7 @@ use super::Turn;
 use super::input::{Input, Sender};
 use crate::record::{Record, Side};
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId};
-use crate::{DropReason, Event, Locator, Session};
+use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
 /// Above the round trip of a geostationary link. A later proof still counts, and the device resends.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -231,6 +231,7 @@ impl<'a> Turn<'a> {
         let backup =
             (policy.sealer.seal(key_id, &record, &mut buffer)).ok_or(DropReason::UnknownKey)?;
         self.send_frame(&holder_route, &Frame::Repair { backup });
+        (self.state.flow_events).push(FlowEventKind::Migrated, &record.session);
         self.count_event(Event::SessionMigrated);
         Ok(())
     }

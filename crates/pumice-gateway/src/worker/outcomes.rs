@@ -11,10 +11,10 @@ use pumice_wire::{
 use super::Turn;
 use super::forwarding::{Translation, TranslationError, get_usage};
 use crate::directory::Endpoint;
-use crate::record::PacketKey;
+use crate::record::{PacketKey, Side};
 use crate::recovery::{Generation, HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy};
 use crate::session_cache::Usage;
-use crate::{DropReason, Event, Locator};
+use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
 impl<'a> Turn<'a> {
     /// Takes the next step of a recovery, which then has ended or has a timer. It runs when the
@@ -69,7 +69,7 @@ impl<'a> Turn<'a> {
         }
         if let Some((session, sender)) = cached {
             return match self.find_translation(&session, sender, &recovery.source) {
-                Ok(translation) => self.release_packets(id, &key, &translation),
+                Ok(translation) => self.release_packets(id, &key, (&session, sender), &translation),
                 Err(TranslationError::WrongSource) if session.is_device(sender) => {
                     // No proof can move a record of another incarnation, so the holder's answer decides.
                     match cached_receiver.is_some_and(|receiver| self.is_stale(receiver)) {
@@ -244,12 +244,22 @@ impl<'a> Turn<'a> {
         Some(recovery)
     }
 
-    fn release_packets(&mut self, id: RecoveryId, key: &PacketKey, translation: &Translation<'_>) {
+    fn release_packets(
+        &mut self,
+        id: RecoveryId,
+        key: &PacketKey,
+        (session, sender): (&Session, Side),
+        translation: &Translation<'_>,
+    ) {
         let recovery = self.finish_recovery(id, 0, |turn, _, bytes| {
             turn.forward_packet(translation, bytes);
-            if Packet::parse(bytes)
-                .is_ok_and(|packet| get_usage(packet.get_flags()) == Usage::Closing)
-            {
+            let Ok(flags) = Packet::parse(bytes).map(|packet| packet.get_flags()) else {
+                return;
+            };
+            if let Some(kind) = FlowEventKind::from_flags(flags, sender) {
+                turn.state.flow_events.push(kind, session);
+            }
+            if get_usage(flags) == Usage::Closing {
                 turn.touch_session(key, Usage::Closing);
             }
         });
