@@ -61,7 +61,7 @@ fn main() -> ExitCode {
         .inspect(|error| closed_stdout::handle_error(error));
     finish_logging(log_guard, arguments.log_format, error);
     result.unwrap_or_else(|error| {
-        if error.chain().any(|cause| cause.is::<ConfigError>()) {
+        if error.chain().any(is_bad_input) {
             ExitCode::from(EXIT_BAD_INPUT)
         } else if is_credential_lost(&error) {
             ExitCode::from(EXIT_CREDENTIAL_LOST)
@@ -69,6 +69,37 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     })
+}
+
+/// Arguments that parse, and can never work.
+#[derive(Debug)]
+struct ArgumentError(String);
+
+impl ArgumentError {
+    fn from_cause(cause: impl ToString) -> Self {
+        Self(cause.to_string())
+    }
+}
+
+impl std::fmt::Display for ArgumentError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::error::Error for ArgumentError {}
+
+fn is_bad_input(cause: &(dyn std::error::Error + 'static)) -> bool {
+    cause.is::<ConfigError>()
+        || cause.is::<ArgumentError>()
+        || matches!(
+            cause.downcast_ref(),
+            Some(StartError::InvalidSetting { .. })
+        )
+        || matches!(
+            cause.downcast_ref(),
+            Some(TunError::Start(StartError::InvalidSetting { .. }))
+        )
 }
 
 fn is_credential_lost(error: &anyhow::Error) -> bool {

@@ -13,7 +13,12 @@ pub const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// Reads the UTF-8 file at `path` and deserializes it. A byte-order mark and CRLF are accepted.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    parse_toml(&read_text(open_file(path)?, path)?, path)
+    parse_toml(&load_text(path)?, path)
+}
+
+/// Reads the UTF-8 file at `path`.
+pub fn load_text(path: &Path) -> Result<String, ConfigError> {
+    read_text(open_file(path)?, path)
 }
 
 /// Deserializes `text`. `path` only names the source in errors.

@@ -59,6 +59,19 @@ impl Limiter {
 
     /// Whether a SYN is within the limits. One that its source's rate refuses takes nothing from the others.
     pub fn try_admit(&self, now: Instant, source: Client) -> bool {
+        self.check_limits(source, |bucket, rate| bucket.try_acquire(now, rate))
+    }
+
+    /// Whether [`Self::try_admit`] would succeed. It takes no token.
+    pub fn would_admit(&self, now: Instant, source: Client) -> bool {
+        self.check_limits(source, |bucket, rate| bucket.has_token(now, rate))
+    }
+
+    fn check_limits(
+        &self,
+        source: Client,
+        check_bucket: impl Fn(&TokenBucket, u32) -> bool,
+    ) -> bool {
         let Limits {
             connections,
             rate,
@@ -67,10 +80,10 @@ impl Limiter {
         } = self.limits;
         connections.is_none_or(|limit| self.connection_count.load(Relaxed) < limit.get().into())
             && rate_per_source.is_none_or(|rate| {
-                self.source_buckets[self.hash_source(source) as usize % SOURCE_BUCKET_COUNT]
-                    .try_acquire(now, rate.get())
+                let index = self.hash_source(source) as usize % SOURCE_BUCKET_COUNT;
+                check_bucket(&self.source_buckets[index], rate.get())
             })
-            && rate.is_none_or(|rate| self.bucket.try_acquire(now, rate.get()))
+            && rate.is_none_or(|rate| check_bucket(&self.bucket, rate.get()))
     }
 
     /// What the acceptor must enforce for `source`.

@@ -17,16 +17,24 @@ pub(crate) struct TokenBucket {
 impl TokenBucket {
     /// Takes one token if there is one. `rate_per_second` is above 0.
     pub fn try_acquire(&self, now: Instant, rate_per_second: u32) -> bool {
-        let now_nanos = now.as_micros().saturating_mul(1000);
-        let take_token = |full_at_nanos: u64| {
-            let deficit_nanos =
-                full_at_nanos.saturating_sub(now_nanos) + BURST_NANOS / u64::from(rate_per_second);
-            (deficit_nanos <= BURST_NANOS).then(|| now_nanos.saturating_add(deficit_nanos))
-        };
+        let take_token = |full_at_nanos| add_deficit(full_at_nanos, now, rate_per_second);
         self.full_at_nanos
             .fetch_update(Relaxed, Relaxed, take_token)
             .is_ok()
     }
+
+    /// Whether [`Self::try_acquire`] would succeed.
+    pub fn has_token(&self, now: Instant, rate_per_second: u32) -> bool {
+        add_deficit(self.full_at_nanos.load(Relaxed), now, rate_per_second).is_some()
+    }
+}
+
+/// When a bucket is full again after one more token is taken, if it has one.
+fn add_deficit(full_at_nanos: u64, now: Instant, rate_per_second: u32) -> Option<u64> {
+    let now_nanos = now.as_micros().saturating_mul(1000);
+    let deficit_nanos =
+        full_at_nanos.saturating_sub(now_nanos) + BURST_NANOS / u64::from(rate_per_second);
+    (deficit_nanos <= BURST_NANOS).then(|| now_nanos.saturating_add(deficit_nanos))
 }
 
 #[cfg(test)]

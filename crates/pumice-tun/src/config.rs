@@ -136,7 +136,8 @@ impl TunConfig {
             if route.prefix_len() > 0
                 && let Some(gateway) = gateways.find(|gateway| route.contains(&gateway.ip()))
             {
-                return fail(format!("route {route} contains the gateway {gateway}"));
+                let cause = format!("route {route} contains the gateway {gateway}");
+                return Err(TunError::AddressConflict(cause));
             } else if find_source(addresses, route).is_none() {
                 return fail(format!(
                     "route {route}: the credential has no address of that IP version"

@@ -15,6 +15,9 @@ pub enum TunError {
     /// A setting of the agent is invalid.
     #[error("{0}")]
     InvalidSetting(String),
+    /// A route or an inner address conflicts with an address that the host or a gateway has now.
+    #[error("{0}")]
+    AddressConflict(String),
     /// Another process has locked the state file.
     #[error("another agent is running with the state file {}", .0.display())]
     StateFileLocked(PathBuf),

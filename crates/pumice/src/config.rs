@@ -91,7 +91,18 @@ impl Default for EndpointConfig {
 impl EndpointConfig {
     /// Reads and validates the file at `path`, and resolves the credential's path.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        Self::load_with_gateways(path, Vec::new())
+    }
+
+    /// Like [`Self::load`], but `gateways` replace those of the file, unless they are empty.
+    pub fn load_with_gateways(
+        path: &Path,
+        gateways: Vec<HostAddress>,
+    ) -> Result<Self, ConfigError> {
         let mut config: Self = load_toml(path)?;
+        if !gateways.is_empty() {
+            config.gateways = gateways;
+        }
         if let Some((key, cause)) = config.find_invalid_key() {
             return Err(ConfigError::for_key(path, key, cause));
         }

@@ -166,6 +166,8 @@ pub struct CredentialWatcher {
     credential: Option<Credential>,
     /// The contents of the file that were handled last.
     known_file: Option<CredentialKind>,
+    /// The error of the latest read, so that each is logged once.
+    file_error: Option<pumice_config::ConfigError>,
     list_gateways: Box<dyn Fn() -> Vec<SocketAddr> + Send + Sync>,
 }
 
@@ -175,7 +177,7 @@ impl CredentialWatcher {
         config: &EndpointConfig,
         known_gateways: &[SocketAddr],
     ) -> Result<Self, StartError> {
-        let known_file = read_file(config);
+        let known_file = read_file(config)?;
         let load = |config: &EndpointConfig| config.load_credential(CREDENTIAL_TIMEOUT);
         let credential = match known_file {
             Some(CredentialKind::Group(_)) => {
@@ -187,6 +189,7 @@ impl CredentialWatcher {
             config: config.clone(),
             credential: credential?,
             known_file,
+            file_error: None,
             list_gateways: Box::new(Vec::new),
         })
     }
@@ -214,6 +217,12 @@ impl CredentialWatcher {
             // A hung file system must not block the endpoint's thread.
             let config = self.config.clone();
             let file = tokio::task::spawn_blocking(move || read_file(&config)).await;
+            let file = file.unwrap_or(Ok(None));
+            let error = file.as_ref().err().cloned();
+            if let Some(error) = error.as_ref().filter(|_| error != self.file_error) {
+                tracing::warn!(%error, "cannot read the credential file; the former keys stay in use");
+            }
+            self.file_error = error;
             let Some(file) =
                 (file.ok().flatten()).filter(|new| Some(new) != self.known_file.as_ref())
             else {
@@ -245,12 +254,11 @@ impl CredentialWatcher {
     }
 }
 
-fn read_file(config: &EndpointConfig) -> Option<CredentialKind> {
-    Some(
-        CredentialFile::load(config.credential.as_ref()?)
-            .ok()?
-            .credential,
-    )
+fn read_file(
+    config: &EndpointConfig,
+) -> Result<Option<CredentialKind>, pumice_config::ConfigError> {
+    let file = config.credential.as_deref().map(CredentialFile::load);
+    Ok(file.transpose()?.map(|file| file.credential))
 }
 
 /// Runs `function` on a thread of its own. A runtime's shutdown would wait for `spawn_blocking`.

@@ -5,7 +5,6 @@ use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use pumice_config::ConfigDuration;
 use pumice_node::config::Prefix;
 use pumice_tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
@@ -14,6 +13,7 @@ use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
 use super::endpoint_runtime::{run_with_stop_count, wait_for_signals};
 use super::offer_arguments::OfferArguments;
+use crate::ArgumentError;
 
 #[derive(clap::Args)]
 #[command(
@@ -171,9 +171,11 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
     let addresses = config.get_inner_addresses()?;
     let services = (arguments.services.into_iter()).map(|(name, port)| (Some(name), port));
     for (service, port) in services.chain(arguments.ports.iter().map(|port| (None, *port))) {
-        let ip = addresses
-            .first()
-            .context("--service needs --credential, and --accept needs --inner-address")?;
+        let ip = addresses.first().ok_or_else(|| {
+            ArgumentError::from_cause(
+                "--service needs --credential, and --accept needs --inner-address",
+            )
+        })?;
         let server = SocketAddr::new(*ip, port.get()).into();
         config.listeners.push(TunListener {
             port: port.get(),

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use pumice::EndpointConfig;
 use pumice_check::Scenario;
 use pumice_config::{ConfigError, CredentialFile};
-use pumice_gateway::ClusterKeyReports;
+use pumice_gateway::{ClusterKeyReports, Secret};
 use pumice_node::admin::ClusterStatus;
 use pumice_node::config::{AdminAddress, NodeConfig, SharedSettings};
 use pumice_node::keys::load_keys;
@@ -109,13 +109,17 @@ fn compare_with_cluster(path: &Path, address: Option<AdminAddress>) -> anyhow::R
     let reports: ClusterKeyReports = client.fetch_json("/keys")?;
     let keys = load_keys(&config.key_file)?;
     for report in &reports.reports {
-        if !report
-            .keys
-            .iter()
-            .copied()
-            .eq(keys.iter_fingerprints().rev().take(MAX_REPORTED_KEYS))
+        let (address, newest_keys) = (report.data_address, keys.iter_fingerprints().rev());
+        if !(report.keys.iter().copied()).eq(newest_keys.take(MAX_REPORTED_KEYS)) {
+            lines.push(format!("key_file: {address} has other keys"));
+        }
+        if !(report.secrets.iter().copied()).eq(keys.iter_secrets().map(Secret::get_fingerprint)) {
+            lines.push(format!("key_file: {address} has other cluster secrets"));
+        }
+        if (cluster.find_summary(address))
+            .is_some_and(|summary| summary.sealing_key_id != keys.sealing_key_id.0)
         {
-            lines.push(format!("key_file: {} has other keys", report.data_address));
+            lines.push(format!("key_file: {address} has another sealing_key_id"));
         }
     }
     for entry in cluster.iter_differing_gateways() {

@@ -1,5 +1,6 @@
 //! `pumice connect`.
 
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::ExitCode;
 
@@ -11,6 +12,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
 use super::endpoint_runtime::{run_proxy, wait_for_signals};
+use crate::ArgumentError;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 4096;
@@ -54,7 +56,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .metrics
             .start_proxy_server(&proxy.endpoint)
             .await?;
-        Ok(proxy.run(wait_for_signals(stop_count, 1)).await?)
+        (proxy.run(wait_for_signals(stop_count, 1)).await).map_err(|error| match error.kind() {
+            // The credential has no address with the IP version of `--to`.
+            ErrorKind::AddrNotAvailable => ArgumentError::from_cause(error).into(),
+            _ => error.into(),
+        })
     })
 }
 

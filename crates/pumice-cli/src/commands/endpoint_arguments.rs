@@ -29,15 +29,13 @@ pub struct EndpointArguments {
 
 impl EndpointArguments {
     pub fn load_config(self) -> anyhow::Result<EndpointConfig> {
-        let file_config = self
-            .config
-            .as_deref()
-            .map(EndpointConfig::load)
-            .transpose()?;
-        let mut config = file_config.unwrap_or_default();
-        if !self.gateways.is_empty() {
-            config.gateways = self.gateways;
-        }
+        let mut config = match &self.config {
+            Some(path) => EndpointConfig::load_with_gateways(path, self.gateways)?,
+            None => EndpointConfig {
+                gateways: self.gateways,
+                ..EndpointConfig::default()
+            },
+        };
         config.credential = self.credential.or(config.credential);
         config.bind = self.bind.or(config.bind);
         config

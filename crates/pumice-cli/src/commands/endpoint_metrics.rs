@@ -8,6 +8,8 @@ use pumice_gateway::{get_refusal_label, get_reset_label};
 use pumice_node::admin::{AdminServer, AdminToken, Scrape};
 use pumice_node::config::AdminAddress;
 
+use crate::ArgumentError;
+
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Metrics")]
 pub struct MetricsArguments {
@@ -32,7 +34,9 @@ impl MetricsArguments {
         anyhow::ensure!(
             token.is_some()
                 || !matches!(address, AdminAddress::Tcp(address) if !address.ip().is_loopback()),
-            "--metrics: {address} is not a loopback address, so it needs --metrics-token-file"
+            ArgumentError(format!(
+                "--metrics: {address} is not a loopback address, so it needs --metrics-token-file"
+            ))
         );
         let server =
             AdminServer::serve_metrics(address, token, move || build_scrape(read_status()));

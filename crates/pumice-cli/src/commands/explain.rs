@@ -7,7 +7,10 @@ use std::process::ExitCode;
 use pumice_node::admin::{ExplainQuery, Outcome, PortOwner};
 
 use super::admin_arguments::AdminArguments;
+use crate::ArgumentError;
 use crate::table::escape_controls;
+
+const BAD_REQUEST: u16 = 400;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -30,9 +33,12 @@ pub struct Arguments {
     /// The opener's identifier, if it is an inside endpoint
     #[arg(long, value_name = "ID")]
     endpoint: Option<u32>,
-    /// The IP address that an outside opener's datagrams come from, for source affinity
+    /// The IP address that an outside opener's datagrams come from, for source affinity and allowed_sources
     #[arg(long, value_name = "IP", conflicts_with = "endpoint")]
     underlay: Option<IpAddr>,
+    /// The opener is a TCP client without an agent
+    #[arg(long, conflicts_with_all = ["public", "endpoint", "underlay"])]
+    plain: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -51,8 +57,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         destination,
         endpoint: arguments.endpoint,
         underlay: arguments.underlay,
+        plain: arguments.plain,
     };
-    let explanation = arguments.admin.create_client()?.fetch_explanation(&query)?;
+    let explanation = match arguments.admin.create_client()?.fetch_explanation(&query) {
+        // Status 1 would read as a refusal of the connection.
+        Err(error) if error.get_status_code() == Some(BAD_REQUEST) => {
+            return Err(ArgumentError::from_cause(anyhow::Error::new(error).root_cause()).into());
+        }
+        result => result?,
+    };
     let (verdict, exit_code) = match &explanation.outcome {
         Outcome::Forward { acceptor, address } => (
             format!("forwarded to {address} ({acceptor})"),

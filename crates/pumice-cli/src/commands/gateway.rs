@@ -17,6 +17,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    // Each worker has up to a dozen descriptors, and systemd's soft limit is 1,024.
+    pumice_io::raise_open_file_limit()?;
     pumice_node::run_gateway(&arguments.config)?;
     Ok(ExitCode::SUCCESS)
 }

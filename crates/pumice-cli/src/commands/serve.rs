@@ -1,5 +1,6 @@
 //! `pumice serve`.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::process::ExitCode;
 
@@ -12,6 +13,7 @@ use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
 use super::endpoint_runtime::{run_proxy, wait_for_signals};
 use super::offer_arguments::OfferArguments;
+use crate::ArgumentError;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -74,7 +76,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 let (name, observed) = (arguments.service.unwrap_or_default(), endpoint.clone());
                 let is_unknown = move |name: &str| observed.is_service_unknown(name);
                 tokio::spawn(warn_of_unknown_service(name.clone(), is_unknown));
-                endpoint.listen_service(&name, 0)?
+                endpoint
+                    .listen_service(&name, 0)
+                    .map_err(|error| match error.kind() {
+                        ErrorKind::PermissionDenied => ArgumentError::from_cause(error).into(),
+                        _ => anyhow::Error::new(error),
+                    })?
             }
         };
         let proxy = ServeProxy {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use console::Term;
 use pumice_config::ConfigDuration;
-use pumice_node::admin::{AdminClient, ClusterStatus, EndpointEntry, GatewayEntry, ProblemKind};
+use pumice_node::admin::{AdminClient, ClusterStatus, EndpointEntry, GatewayEntry};
 
 use super::admin_arguments::AdminArguments;
 use crate::table::{escape_controls, format_list, write_table};
@@ -17,7 +17,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-The exit status is 1 if gateways have different settings or conflicting keys, or if
+The exit status is 1 if gateways have different settings or key files, or if
 --wait-for-agreement times out.
 
 Examples:
@@ -48,12 +48,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             Some(ConfigDuration(timeout)) => wait_for_agreement(&client, timeout)?,
             None => {
                 let cluster = fetch_cluster(&client)?;
-                let has_conflict = cluster.problems.iter().any(|problem| {
-                    matches!(
-                        problem.kind,
-                        ProblemKind::SettingsDiffer | ProblemKind::WrongKeyFile
-                    )
-                });
+                let has_conflict = cluster.has_conflict();
                 (cluster, !has_conflict)
             }
         };

@@ -2,8 +2,10 @@
 
 use std::process::Output;
 
+use pumice_config::ExistingFile;
+use pumice_gateway::{ClusterKeys, StandbySecret};
 use pumice_node::config::ServiceConfig;
-use pumice_node::keys::{generate_keys, save_keys};
+use pumice_node::keys::{add_sealing_key, generate_keys, generate_secret, load_keys, save_keys};
 use pumice_testbed::wait_until;
 
 use crate::fixture::*;
@@ -76,13 +78,85 @@ fn config_check_finds_another_key_file() {
     let path = fixture.cluster.get_config_path(0);
     let config = fixture.cluster.get_gateway_config_mut(0);
     config.key_file = path.with_file_name("other-keys.toml");
-    save_keys(
-        &config.key_file,
-        &generate_keys(),
-        pumice_config::ExistingFile::Refuse,
-    )
-    .unwrap();
+    save_keys(&config.key_file, &generate_keys(), ExistingFile::Refuse).unwrap();
     config.save(&path).unwrap();
     let (code, text) = get_result(run_command(&fixture, 0, "config check --cluster"));
     assert!(code == 1 && text.contains("has other keys"), "{text}");
+}
+
+#[test]
+fn every_difference_of_key_files_is_reported() {
+    let mut fixture = Fixture::start(2);
+    let key_path = fixture
+        .cluster
+        .get_config_path(0)
+        .with_file_name("keys.toml");
+    let initial_keys = load_keys(&key_path).unwrap();
+    let mut install_keys = |all_keys: [&ClusterKeys; 2], expected_code| {
+        for (index, keys) in all_keys.into_iter().enumerate() {
+            let path = fixture.cluster.get_config_path(index);
+            let config = fixture.cluster.get_gateway_config_mut(index);
+            config.key_file = path.with_extension("keys");
+            save_keys(&config.key_file, keys, ExistingFile::Replace).unwrap();
+            config.save(&path).unwrap();
+            assert_eq!(get_result(run_command(&fixture, index, "reload")).0, 0);
+        }
+        for arguments in [
+            "status",
+            "config check --cluster",
+            "status --wait-for-agreement 0s",
+        ] {
+            wait_until(arguments, || {
+                let (code, text) = get_result(run_command(&fixture, 0, arguments));
+                code == expected_code && (code == 0 || text.contains("key_file"))
+            });
+        }
+    };
+    let [first_keys, mut second_keys] = [(); 2].map(|()| {
+        let mut keys = initial_keys.clone();
+        add_sealing_key(&mut keys).unwrap();
+        keys
+    });
+    install_keys([&first_keys, &second_keys], 1);
+    install_keys([&first_keys, &first_keys], 0);
+    second_keys = first_keys.clone();
+    second_keys.standby_secret = Some(StandbySecret::Next(generate_secret()));
+    install_keys([&first_keys, &second_keys], 1);
+    install_keys([&second_keys, &second_keys], 0);
+    let mut activated_keys = second_keys.clone();
+    activated_keys.sealing_key_id = *activated_keys.sealing_keys.keys().next_back().unwrap();
+    install_keys([&second_keys, &activated_keys], 1);
+}
+
+#[test]
+fn reload_reaches_the_gateway_despite_an_invalid_file() {
+    let fixture = Fixture::start(1);
+    let path = fixture.cluster.get_config_path(0);
+    let text = std::fs::read_to_string(&path).unwrap();
+    for (count, line) in [(1, "revoked_endpoint = [2]"), (2, "revoked_endpoints = [2")] {
+        std::fs::write(&path, format!("{line}\n{text}")).unwrap();
+        assert_eq!(get_result(run_command(&fixture, 0, "reload")).0, 2);
+        let status = fixture.cluster.gateways()[0].fetch_status().unwrap();
+        assert_eq!(status.counters["config.reload_failures"], count);
+    }
+}
+
+#[test]
+fn reload_with_another_file_says_that_it_was_not_applied() {
+    let fixture = Fixture::start(1);
+    let mut config = fixture.cluster.gateways()[0].config.clone();
+    config.revoked_endpoints.push(2);
+    let path = fixture
+        .cluster
+        .get_config_path(0)
+        .with_file_name("new.toml");
+    config.save(&path).unwrap();
+    let mut command = std::process::Command::new(PROGRAM);
+    let output = command
+        .args(["reload", "--config"])
+        .arg(path)
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("revoked_endpoints"));
 }

@@ -331,6 +331,13 @@ fn gateway_that_cannot_write_opens_no_flow_and_keeps_old_ones() {
     }));
     wait_for_metric(&setup.fixture, 0, "pumice_flow_log_blocked_workers", 2.0);
     wait_for_log(&setup.fixture, 0, "cannot write the flow log");
+    wait_for_value("the problem in the status", || {
+        let problems = crate::fixture::fetch_cluster(&setup.fixture).problems;
+        (problems
+            .iter()
+            .any(|problem| problem.kind.to_string() == "flow_log_blocked"))
+        .then_some(())
+    });
     run(&setup.runtime, old_stream.write_u8(0)).unwrap();
     run(&setup.runtime, old_stream.read_u8()).unwrap();
     assert_eq!(setup.observations.lock().unwrap().len(), 1);

@@ -424,3 +424,55 @@ fn explain_and_status_follow_source_affinity_and_drained_backends() {
         assert!(text.contains(&format!("({acceptor})")), "{text}");
     }
 }
+
+#[test]
+fn explain_applies_limits_and_allowed_sources() {
+    let mut fixture = Fixture::start_with(1, |config| {
+        let service = &mut config.services[0];
+        service.limits.connections = std::num::NonZeroU32::new(3);
+        service.allowed_sources = Some(vec!["127.0.0.0/8".to_owned().try_into().unwrap()]);
+    });
+    let (runtime, credential) = (create_runtime(), fixture.issue_credential());
+    let _backend = start_echo_backend(&runtime, fixture.create_config(Some(&credential)));
+    let explain = |options: &str| {
+        let arguments = format!("explain --from 198.51.100.7:9 --to {SERVICE_ADDRESS}{options}");
+        run_command(&fixture, 0, &arguments)
+    };
+    wait_for_value("an admission", || {
+        explain(" --underlay 127.0.0.1")
+            .status
+            .success()
+            .then_some(())
+    });
+    let client = start_endpoint(&runtime, fixture.create_config(None));
+    let _streams = open_streams(&runtime, &client, SERVICE_ADDRESS, 3);
+    let expected_text = pumice::RefuseReason::LimitReached.to_string();
+    wait_for_value("a refusal", || {
+        let output = explain(" --underlay 127.0.0.1");
+        String::from_utf8_lossy(&output.stdout)
+            .contains(&expected_text)
+            .then_some(())
+    });
+    let output = explain("");
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("underlay"));
+}
+
+#[test]
+fn flows_of_a_dead_backend_leave_the_totals() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let _sockets = server.open_connection(proxy);
+    let wait_for_totals = |expected_count| {
+        for series in [
+            r#"pumice_service_flows{service="web"}"#,
+            "pumice_endpoint_flows",
+        ] {
+            wait_for_metric(&fixture, 0, series, expected_count);
+        }
+    };
+    wait_for_totals(1.0);
+    serve.kill();
+    wait_for_totals(0.0);
+}

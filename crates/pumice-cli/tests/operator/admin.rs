@@ -192,3 +192,31 @@ fn clients_that_never_read_do_not_block_a_probe() {
     probe.read_to_string(&mut response).unwrap();
     assert!(response.ends_with("live\n"), "{response}");
 }
+
+#[test]
+fn reload_with_a_replaced_token_names_sighup() {
+    let directory = create_cluster_directory();
+    let path = directory.path();
+    write_secret_file(&path.join("token"), TOKEN, ExistingFile::Refuse).unwrap();
+    let config = format!("{LOOPBACK_CONFIG}admin_token_file = 'token'");
+    let (_gateway, address) = start_gateway(path, &config);
+    write_secret_file(&path.join("token"), &TOKEN.repeat(2), ExistingFile::Replace).unwrap();
+    expect_exit(
+        path,
+        &format!("reload --admin {address} --token-file token"),
+        1,
+        "SIGHUP",
+    );
+}
+
+#[test]
+fn gateway_raises_its_limit_of_open_files() {
+    let directory = create_cluster_directory();
+    let config = format!("{LOOPBACK_CONFIG}workers = 16");
+    std::fs::write(directory.path().join("gateway.toml"), config).unwrap();
+    let script = "ulimit -S -n 32 && exec \"$0\" gateway --config gateway.toml";
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_pumice")]);
+    Process::spawn(command.current_dir(&directory).env("PUMICE_LOG", "info"))
+        .wait_for_output("admin API listening");
+}

@@ -137,3 +137,41 @@ fn flow_log_values_that_would_lose_records_are_refused() {
     }
     check("{directory = ''}".into(), 2, "flow_log.directory");
 }
+
+#[test]
+fn endpoint_arguments_that_can_never_work_exit_with_2() {
+    let directory = create_cluster_directory();
+    let path = directory.path();
+    let issue = "credential issue --id 1 --address 10.0.0.1 --service web --output a.toml";
+    expect_exit(path, issue, 0, "endpoint 1");
+    fs::write(path.join("endpoint.toml"), "credential = 'a.toml'").unwrap();
+    let silent_gateway = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (serve, inside) = ("serve --to 127.0.0.1:1 --service", "--credential a.toml");
+    for (arguments, expected_text) in [
+        (format!("{serve} wbe {inside}"), "wbe"),
+        (format!("{serve} web"), "no credential"),
+        // `--gateway` completes the file.
+        (format!("{serve} wbe --config endpoint.toml"), "wbe"),
+        (
+            format!("{serve} web {inside} --metrics 0.0.0.0:0"),
+            "--metrics-token-file",
+        ),
+        (
+            format!("connect --listen 0 --to [2001:db8::1]:80 {inside}"),
+            "no inner address",
+        ),
+        ("agent --service web=80".into(), "needs --credential"),
+        (
+            "agent --route 192.0.2.1 --inner-address 10.9.0.1 --inner-address 10.9.0.2".into(),
+            "inner_addresses",
+        ),
+    ] {
+        let gateway = silent_gateway.local_addr().unwrap();
+        expect_exit(
+            path,
+            &format!("{arguments} --gateway {gateway}"),
+            2,
+            expected_text,
+        );
+    }
+}

@@ -27,7 +27,17 @@ const MAX_LOAD_FACTOR: f64 = 4.0;
 /// The time constant of the load factor. With a shorter one, old flow counts make it oscillate.
 const SMOOTHING_PERIOD_COUNT: u32 = 4;
 
+/// Whether `drained_ids` name an endpoint or its group.
+pub(super) fn is_drained(
+    drained_ids: &BTreeSet<EndpointId>,
+    endpoint_id: EndpointId,
+    group_id: Option<EndpointId>,
+) -> bool {
+    drained_ids.contains(&endpoint_id) || group_id.is_some_and(|id| drained_ids.contains(&id))
+}
+
 struct Member {
+    group_id: Option<EndpointId>,
     offer: ServiceOffer,
     /// When slow start began, in microseconds on this gateway's clock. It may precede the clock.
     ramp_start_micros: i128,
@@ -57,16 +67,17 @@ impl Pool {
         let ramp_micros = balancing.slow_start.as_micros() as i128;
         let mut backends = Vec::with_capacity(self.members.len());
         self.is_ramping = false;
-        self.has_healthy_member = (self.members.iter())
-            .any(|(id, member)| member.offer.is_healthy && !drained_ids.contains(id));
+        self.has_healthy_member = (self.members.iter()).any(|(id, member)| {
+            member.offer.is_healthy && !is_drained(drained_ids, *id, member.group_id)
+        });
         // When every health check fails, the checks or a shared dependency are the likelier cause.
         let is_failing_open = !balancing.fails_closed && !self.has_healthy_member;
         for (&endpoint_id, member) in &mut self.members {
             if member.is_excluded {
                 member.ramp_start_micros = now_micros;
             }
-            member.is_excluded =
-                drained_ids.contains(&endpoint_id) || !(member.offer.is_healthy || is_failing_open);
+            member.is_excluded = is_drained(drained_ids, endpoint_id, member.group_id)
+                || !(member.offer.is_healthy || is_failing_open);
             if member.is_excluded {
                 continue;
             }
@@ -121,18 +132,19 @@ impl BackendPools {
     pub fn insert(
         &mut self,
         key: BalancerKey,
-        endpoint_id: EndpointId,
+        (endpoint_id, group_id): (EndpointId, Option<EndpointId>),
         offer: ServiceOffer,
         ramp_start_micros: i128,
     ) {
         let members = &mut self.pools.entry(key).or_default().members;
         let member = members.entry(endpoint_id).or_insert(Member {
+            group_id,
             offer,
             ramp_start_micros,
             load_factor: 1.0,
             is_excluded: false,
         });
-        member.offer = offer;
+        (member.group_id, member.offer) = (group_id, offer);
         self.changed_keys.insert(key);
     }
 

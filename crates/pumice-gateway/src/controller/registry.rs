@@ -115,6 +115,7 @@ impl Entry {
 
     pub fn get_status(&self, now: Instant) -> EndpointStatus {
         EndpointStatus {
+            is_drained: false,
             endpoint_id: self.endpoint.get_id(),
             incarnation: self.endpoint.get_incarnation(),
             counter: self.endpoint.counter,
@@ -151,6 +152,10 @@ impl Entry {
         let old = &self.endpoint;
         let credential = old.credential.clone();
         Endpoint::new(credential, old.get_incarnation(), old.counter, old.address)
+    }
+
+    pub fn get_group_id(&self) -> Option<EndpointId> {
+        (self.endpoint.credential.member).map(|member| member.group_id)
     }
 
     pub fn has_offers(&self) -> bool {
@@ -383,7 +388,12 @@ impl Registry {
         entry.offers = offers.collect();
         for (key, offer) in entry.iter_keyed_offers() {
             old_keys.retain(|&old_key| old_key != key);
-            (self.pools).insert(key, endpoint_id, offer, ramp_start_micros);
+            (self.pools).insert(
+                key,
+                (endpoint_id, entry.get_group_id()),
+                offer,
+                ramp_start_micros,
+            );
         }
         for key in old_keys {
             self.pools.remove(key, endpoint_id);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pumice_wire::{Claims, EndpointId, GatewayState, Incarnation, Instant, KeyUsage, ServiceOffer};
 
 use super::Controller;
+use super::backend_pools::is_drained;
 
 /// The current state of a [`Controller`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +55,8 @@ pub struct EndpointStatus {
     pub claims: Claims,
     /// Whether that address is served.
     pub state: EndpointState,
+    /// Whether `drained_endpoints` names it or its group.
+    pub is_drained: bool,
     /// The flows in its latest heartbeat.
     pub flow_count: u32,
     /// The offers in its latest heartbeat, with their figures.
@@ -106,7 +109,9 @@ impl Controller {
     pub fn iter_endpoints(&self, now: Instant) -> impl Iterator<Item = EndpointStatus> {
         self.registry.entries.values().map(move |entry| {
             let mut status = entry.get_status(now);
-            if (self.policy.settings.drained_endpoints).contains(&status.endpoint_id) {
+            let drained_ids = &self.policy.settings.drained_endpoints;
+            status.is_drained = is_drained(drained_ids, status.endpoint_id, entry.get_group_id());
+            if status.is_drained {
                 status.offers.clear();
             }
             status

@@ -4,8 +4,10 @@ use std::net::{IpAddr, SocketAddr};
 
 use pumice_wire::{EndpointId, InnerAddress, Instant, RefuseReason, Tuple};
 
-use super::Worker;
 use super::placement::Failure;
+use super::{Turn, Worker};
+use crate::limits::Client;
+use crate::plain::is_routable;
 use crate::{CachedFlow, FlowEvent, FlowLogMode, Locator, OfferCounts, ScanCursor};
 
 /// What a gateway would do with a SYN.
@@ -21,9 +23,28 @@ pub enum Prediction {
     Redirected,
 }
 
+impl From<Failure> for Prediction {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(reason) => Self::Refused(reason),
+            Failure::Unreachable => Self::Redirected,
+        }
+    }
+}
+
+impl Turn<'_> {
+    /// Like `check_limits`, but takes nothing from a rate.
+    fn predict_limits(&self, tuple: Tuple, opener: Locator) -> Result<(), Failure> {
+        let limiter = self.snapshot.policy.get_limiter(tuple.destination);
+        (limiter.would_admit(self.now, Client::new(opener, tuple.source.ip)))
+            .then_some(())
+            .ok_or(Failure::Refused(RefuseReason::LimitReached))
+    }
+}
+
 impl Worker {
     /// What this worker would now do with a first SYN that has `tuple`, from `opener_id`.
-    /// Only source affinity uses `underlay_ip`, an outside opener's underlay IP address.
+    /// Source affinity, `allowed_sources` and limits use `underlay_ip`, an outside opener's underlay IP address.
     pub fn predict_placement(
         &mut self,
         now: Instant,
@@ -44,6 +65,9 @@ impl Worker {
         {
             _ if endpoint.is_none() => {}
             Ok(Some(block)) => {
+                if let Err(failure) = turn.predict_limits(tuple, opener) {
+                    return failure.into();
+                }
                 return Prediction::Granted(block.ip, *block.ports.start(), *block.ports.end());
             }
             Err(Failure::Refused(reason)) => return Prediction::Refused(reason),
@@ -51,10 +75,32 @@ impl Worker {
         }
         match (turn.check_admission(endpoint, tuple, opener_id))
             .and_then(|()| turn.place_flow(tuple, opener, 0, None))
+            .and_then(|placement| turn.predict_limits(tuple, opener).map(|()| placement))
         {
             Ok(placement) => Prediction::Offered(placement.locator, placement.address),
-            Err(Failure::Refused(reason)) => Prediction::Refused(reason),
-            Err(Failure::Unreachable) => Prediction::Redirected,
+            Err(failure) => failure.into(),
+        }
+    }
+
+    /// Like [`Self::predict_placement`], for a client without an agent.
+    pub fn predict_plain_placement(&mut self, now: Instant, tuple: Tuple) -> Prediction {
+        let mut turn = self.start_turn(now);
+        let Some(service) = turn.snapshot.policy.find_service(tuple.destination) else {
+            return Prediction::Refused(RefuseReason::NoRoute);
+        };
+        if !is_routable(tuple.source.ip) || !service.allows_opener(false, tuple.source.ip) {
+            return Prediction::Refused(RefuseReason::AccessDenied);
+        }
+        match turn.admit_first_plain_syn(&tuple, Turn::predict_limits) {
+            Ok((backend, offer)) => {
+                let ip = (backend.credential.claims).get_address_for(tuple.destination.ip);
+                let address = InnerAddress {
+                    ip: ip.unwrap_or(tuple.destination.ip),
+                    port: offer.port,
+                };
+                Prediction::Offered(backend.get_locator(), address)
+            }
+            Err(failure) => failure.into(),
         }
     }
 

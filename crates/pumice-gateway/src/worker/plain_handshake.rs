@@ -106,32 +106,41 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
+    /// Admits and places a SYN that no backend has rejected.
+    pub(super) fn admit_first_plain_syn(
+        &mut self,
+        tuple: &Tuple,
+        check_limits: impl FnOnce(&Self, Tuple, Locator) -> Result<(), Failure>,
+    ) -> Result<(&'a Endpoint, PlainOffer), Failure> {
+        self.check_admission(None, *tuple, EndpointId::OUTSIDE)?;
+        if self.state.plain.lookups.is_overloaded(self.now) {
+            return Err(Failure::Refused(RefuseReason::Overloaded));
+        }
+        check_limits(self, *tuple, Locator::Outside(tuple.source.into()))?;
+        let service = self.snapshot.policy.find_service(tuple.destination);
+        let key = service.map(|service| BalancerKey {
+            service_id: service.service_id,
+            is_ipv4: tuple.source.ip.is_ipv4(),
+        });
+        if key.is_some_and(|key| self.snapshot.remote_services.contains(&key)) {
+            return Err(Failure::Unreachable);
+        }
+        let is_directory_complete = self.snapshot.is_directory_complete(self.now);
+        self.place_plain_flow(tuple, None).ok_or_else(|| {
+            match key.is_some_and(|key| self.has_other_backend(&key, tuple.source.ip)) {
+                false if is_directory_complete => Failure::Refused(RefuseReason::NoBackend),
+                _ => Failure::Unreachable,
+            }
+        })
+    }
+
     fn admit_plain_syn(
         &mut self,
         tuple: &Tuple,
         rejection: Option<Rejection>,
     ) -> Result<(&'a Endpoint, PlainOffer), Failure> {
         let Some((rejecter_id, reason, attempt)) = rejection else {
-            self.check_admission(None, *tuple, EndpointId::OUTSIDE)?;
-            if self.state.plain.lookups.is_overloaded(self.now) {
-                return Err(Failure::Refused(RefuseReason::Overloaded));
-            }
-            self.check_limits(*tuple, Locator::Outside(tuple.source.into()))?;
-            let service = self.snapshot.policy.find_service(tuple.destination);
-            let key = service.map(|service| BalancerKey {
-                service_id: service.service_id,
-                is_ipv4: tuple.source.ip.is_ipv4(),
-            });
-            if key.is_some_and(|key| self.snapshot.remote_services.contains(&key)) {
-                return Err(Failure::Unreachable);
-            }
-            let is_directory_complete = self.snapshot.is_directory_complete(self.now);
-            return self.place_plain_flow(tuple, None).ok_or_else(|| {
-                match key.is_some_and(|key| self.has_other_backend(&key, tuple.source.ip)) {
-                    false if is_directory_complete => Failure::Refused(RefuseReason::NoBackend),
-                    _ => Failure::Unreachable,
-                }
-            });
+            return self.admit_first_plain_syn(tuple, Self::check_limits);
         };
         if reason == RejectReason::NotListening {
             (self.state.statistics)

@@ -215,3 +215,17 @@ fn restarted_gateway_resets_the_flows_of_a_revoked_groups_host_that_it_hears() {
 fn known_issue_restarted_gateway_resets_the_flows_of_a_revoked_groups_host_that_has_exited() {
     assert_reset_after_revocation_by_restart(false);
 }
+
+#[test]
+fn drained_group_gets_no_new_flows() {
+    let mut gateway = Gateway::new(10, |_| {});
+    let mut host = enroll_host(&mut gateway, &create_group(), [10, 1, 0, 5])
+        .unwrap()
+        .unwrap();
+    gateway.register(&mut host);
+    for (drained_ids, expected_count) in [(vec![], 1), (vec![GROUP_ID], 0)] {
+        gateway.replace_settings(|settings| settings.drained_endpoints.extend(drained_ids));
+        let output = gateway.send_open(&Peer::create_device(), 1, SERVICE);
+        assert_eq!(output.get_frames(&host).len(), expected_count);
+    }
+}

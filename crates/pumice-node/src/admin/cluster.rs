@@ -28,14 +28,17 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             controller.get_info().data_address,
             controller.get_gateways().to_vec(),
             control.reports.clone(),
+            controller.get_key_reports(read_clock()).reports,
+            controller.get_settings().keys.sealing_key_id,
             Vec::from_iter(controller.iter_endpoints(read_clock())),
         )
     });
-    let (reporter, gateways, mut reports, endpoints) = copies.await?;
-    // After a reload, this gateway's latest summary still has the old hash.
+    let (reporter, gateways, mut reports, key_reports, sealing_key_id, endpoints) = copies.await?;
+    // After a reload, this gateway's latest summary still has the old hash and key.
     let config = node.get_config();
     let settings = SharedSettings::new(&config);
     if let Some((_, summary)) = reports.summaries.get_mut(&reporter) {
+        summary.sealing_key_id = sealing_key_id.0;
         summary.settings_hash = settings.compute_hash();
         (reports.settings).insert(summary.settings_hash.clone(), Arc::new(settings));
     }
@@ -48,7 +51,6 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         }
     };
     let mut services = HashMap::new();
-    let drained_ids = BTreeSet::from_iter(&config.drained_endpoints);
     for service in &config.services {
         let entry =
             (services.entry(ServiceId::from_name(&service.name))).or_insert_with(|| ServiceEntry {
@@ -60,13 +62,9 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
             });
         entry.addresses.push(service.address);
     }
-    let endpoints = (endpoints.iter().map(|endpoint| {
-        describe_endpoint(
-            endpoint,
-            drained_ids.contains(&endpoint.endpoint_id.0),
-            &mut services,
-        )
-    }))
+    let endpoints = (endpoints
+        .iter()
+        .map(|endpoint| describe_endpoint(endpoint, &mut services)))
     .collect();
     let mut services = Vec::from_iter(services.into_values());
     services.sort_by(|left, right| left.name.cmp(&right.name));
@@ -77,17 +75,16 @@ pub(super) async fn collect_cluster(node: &Node) -> Result<ClusterStatus, Reques
         endpoints,
         problems: Vec::new(),
     };
-    cluster.problems = find_problems(&cluster, &reports);
+    cluster.problems = find_problems(&cluster, &reports, &key_reports);
     Ok(cluster)
 }
 
 /// Also counts `endpoint` in those of `services` that it may serve.
 fn describe_endpoint(
     endpoint: &EndpointStatus,
-    is_drained: bool,
     services: &mut HashMap<ServiceId, ServiceEntry>,
 ) -> EndpointEntry {
-    let claims = &endpoint.claims;
+    let (claims, is_drained) = (&endpoint.claims, endpoint.is_drained);
     let is_usable = endpoint.state == EndpointState::Leased && !is_drained;
     let (mut weights, mut unhealthy_services) = (BTreeMap::new(), BTreeSet::new());
     for service_id in &claims.services {
@@ -110,7 +107,7 @@ fn describe_endpoint(
     for offer in &endpoint.reported_offers {
         match services.get_mut(&offer.service_id) {
             Some(service) => {
-                service.flow_count += u64::from(offer.flow_count);
+                service.flow_count += u64::from(offer.flow_count) * u64::from(is_leased);
                 let is_backend = is_leased && claims.services.contains(&offer.service_id);
                 if let Some(times) = offer.response_times.filter(|_| is_backend) {
                     response_millis.insert(service.name.clone(), times.to_millis());

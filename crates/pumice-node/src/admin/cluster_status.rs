@@ -46,7 +46,7 @@ pub struct ServiceEntry {
     pub active_backend_count: usize,
     /// The other endpoints that may serve it and have not departed: unhealthy, draining or silent.
     pub inactive_backend_count: usize,
-    /// The flows of this service that all those endpoints hold.
+    /// The flows of this service that the endpoints in lease hold.
     pub flow_count: u64,
 }
 
@@ -59,7 +59,7 @@ pub struct EndpointEntry {
     pub incarnation: String,
     /// `leased`, `lapsed` or `departed`.
     pub state: String,
-    /// Whether `drained_endpoints` names it.
+    /// Whether `drained_endpoints` names it or its group.
     pub is_drained: bool,
     /// Its UDP address.
     pub underlay: SocketAddr,
@@ -81,6 +81,13 @@ pub struct EndpointEntry {
     pub backup_counts: BTreeMap<u16, u32>,
 }
 
+impl EndpointEntry {
+    /// Its `flow_count` while it is in lease, and otherwise 0, since it may be dead.
+    pub(super) fn get_live_flow_count(&self) -> u32 {
+        self.flow_count * u32::from(self.state == "leased")
+    }
+}
+
 impl GatewayEntry {
     /// Whether it has missed two of its reports, which come once a second.
     pub fn is_silent(&self) -> bool {
@@ -92,24 +99,38 @@ impl ClusterStatus {
     /// Whether every member has recently reported the same shared settings and keys.
     pub fn has_agreement(&self) -> bool {
         let own_summary = self.get_reporter_summary();
-        self.gateways.iter().all(|entry| {
-            own_summary
-                .zip(entry.summary.as_ref())
-                .is_some_and(|(own, other)| {
-                    !entry.is_silent()
-                        && own.settings_hash == other.settings_hash
-                        && (own.sealing_key_id, &own.key_ids)
-                            == (other.sealing_key_id, &other.key_ids)
-                        && (other.problems.iter())
-                            .all(|problem| problem.kind != ProblemKind::WrongKeyFile)
-                })
-        })
+        !self.has_conflict()
+            && self.gateways.iter().all(|entry| {
+                own_summary
+                    .zip(entry.summary.as_ref())
+                    .is_some_and(|(own, other)| {
+                        !entry.is_silent()
+                            && own.settings_hash == other.settings_hash
+                            && (own.sealing_key_id, &own.key_ids)
+                                == (other.sealing_key_id, &other.key_ids)
+                    })
+            })
     }
 
     /// The figures of the gateway that answered.
     pub fn get_reporter_summary(&self) -> Option<&GatewaySummary> {
-        let is_reporter = |entry: &&GatewayEntry| entry.info.data_address == self.reporter;
-        self.gateways.iter().find(is_reporter)?.summary.as_ref()
+        self.find_summary(self.reporter)
+    }
+
+    /// The figures of the gateway with `data_address`.
+    pub fn find_summary(&self, data_address: SocketAddr) -> Option<&GatewaySummary> {
+        let is_match = |entry: &&GatewayEntry| entry.info.data_address == data_address;
+        self.gateways.iter().find(is_match)?.summary.as_ref()
+    }
+
+    /// Whether gateways have different shared settings or key files.
+    pub fn has_conflict(&self) -> bool {
+        (self.problems.iter()).any(|problem| {
+            matches!(
+                problem.kind,
+                ProblemKind::SettingsDiffer | ProblemKind::WrongKeyFile
+            )
+        })
     }
 
     /// The gateways whose shared settings differ from those of the one that answered.

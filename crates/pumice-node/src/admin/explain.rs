@@ -30,8 +30,12 @@ pub struct ExplainQuery {
     pub destination: SocketAddr,
     /// The opener's identifier, if it is an inside endpoint.
     pub endpoint: Option<u32>,
-    /// The IP address that an outside opener's datagrams come from. Source affinity depends on it.
+    /// The IP address that an outside opener's datagrams come from. Source affinity and
+    /// `allowed_sources` depend on it.
     pub underlay: Option<IpAddr>,
+    /// Whether the opener is a TCP client without an agent. Earlier versions refuse the parameter.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plain: bool,
 }
 
 /// The body of `/explain`.
@@ -86,28 +90,44 @@ pub(super) async fn get_explanation(
     let opener_id = EndpointId(query.endpoint.unwrap_or(0));
     let (cluster, config) = (collect_cluster(&node).await?, node.get_config());
     let algorithm = find_algorithm(query.destination, &config);
-    if algorithm == Some(Algorithm::SourceAffinity)
-        && !opener_id.is_inside()
-        && query.underlay.is_none()
-    {
-        let message = "the service has source affinity; expected `underlay` or `endpoint`";
+    let service = (config.services.iter()).find(|service| service.address == query.destination);
+    let needs_underlay = !opener_id.is_inside() && !query.plain && query.underlay.is_none();
+    let error_message = if query.plain && (opener_id.is_inside() || query.underlay.is_some()) {
+        Some("expected `plain` without `underlay` and `endpoint`")
+    } else if query.plain && config.plain.is_none() {
+        Some("the gateway has no `[plain]` table, so it serves no plain client")
+    } else if needs_underlay && algorithm == Some(Algorithm::SourceAffinity) {
+        Some("the service has source affinity; expected `underlay`, `endpoint` or `plain`")
+    } else if needs_underlay && service.is_some_and(|service| service.allowed_sources.is_some()) {
+        Some("the service has `allowed_sources`; expected `underlay`, `endpoint` or `plain`")
+    } else {
+        None
+    };
+    if let Some(message) = error_message {
         return Err(ApiError::new(StatusCode::BAD_REQUEST, message));
     }
     let underlay_ip = query.underlay.unwrap_or(query.source.ip());
     let prediction = node.workers[0]
-        .call(move |state| {
-            state
-                .worker
-                .predict_placement(read_clock(), tuple, opener_id, underlay_ip)
+        .call(move |state| match query.plain {
+            true => state.worker.predict_plain_placement(read_clock(), tuple),
+            false => (state.worker).predict_placement(read_clock(), tuple, opener_id, underlay_ip),
         })
         .await?;
     let mut reasons = vec![
         describe_opener(&query, opener_id, &cluster),
         describe_destination(&query, opener_id, &cluster, &config),
     ];
+    if needs_underlay && config.plain.is_some() {
+        reasons.push(
+            "A client without an agent is placed by another hash; ask with `plain` for that."
+                .into(),
+        );
+    }
+    let limits = service.map_or(config.outbound_limits, |service| service.limits);
     // Only the acceptor knows its tuples, so the evidence is what recent connections have met.
     let exhaustion = (cluster.problems.iter()).find(|problem| {
         problem.kind == ProblemKind::PortsExhausted
+            && !query.plain
             && problem.subject == query.destination.to_string()
     });
     let outcome = match prediction {
@@ -124,10 +144,15 @@ pub(super) async fn get_explanation(
                 locator.get_endpoint_id(),
                 &cluster,
             ));
-            reasons.push(format!(
+            reasons.extend(limits.connections_per_source.map(|limit| {
+                format!(
+                    "The acceptor rejects the SYN if it has {limit} connections of this source."
+                )
+            }));
+            reasons.extend((!query.plain).then(|| format!(
                 "The public source is one of {} with this IP version, drawn with the SYN's random nonce. The acceptor names another if it is in use.",
                 config.public.count_tuples(query.source.ip()),
-            ));
+            )));
             if cluster.find_service(query.destination).is_none() {
                 reasons
                     .push("The outbound flows of one host share their public IP address.".into());
@@ -206,6 +231,9 @@ fn describe_opener(query: &ExplainQuery, id: EndpointId, cluster: &ClusterStatus
             query.source.ip()
         ),
         None if id.is_inside() => format!("Endpoint {id} is not in this gateway's directory."),
+        None if query.plain => {
+            "The opener is a plain TCP client, which may connect only to services.".into()
+        }
         None => "The opener is an outside endpoint, which may connect only to services.".into(),
     }
 }

@@ -141,7 +141,7 @@ impl Scrape {
         let flow_counts = cluster
             .endpoints
             .iter()
-            .map(|entry| u64::from(entry.flow_count));
+            .map(|entry| u64::from(entry.get_live_flow_count()));
         self.add_gauge("endpoint_flows", [], flow_counts.sum::<u64>() as f64);
         let Some(own) = cluster.get_reporter_summary() else {
             return;

@@ -1,16 +1,22 @@
 //! Combines the gateways' reports into the cluster's list of problems.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use pumice_wire::EndpointId;
+use pumice_wire::{EndpointId, KeyReport};
 
 use super::cluster_status::{ClusterStatus, GatewayEntry};
 use crate::config::SharedSettings;
 use crate::reports::{Problem, ProblemKind, ReportStore};
 
 /// Sorted by severity, with one entry for each kind and subject.
-pub(super) fn find_problems(cluster: &ClusterStatus, reports: &ReportStore) -> Vec<Problem> {
+pub(super) fn find_problems(
+    cluster: &ClusterStatus,
+    reports: &ReportStore,
+    key_reports: &[KeyReport],
+) -> Vec<Problem> {
     let mut problems = find_differing_settings(cluster, reports);
+    problems.extend(find_differing_key_files(cluster, key_reports));
     for entry in &cluster.gateways {
         if entry.is_silent() {
             let detail = format!("it has sent no report for {:.0} s", entry.summary_age_s);
@@ -103,4 +109,50 @@ fn find_differing_settings(cluster: &ClusterStatus, reports: &ReportStore) -> Ve
             }
         });
     keys.chain(unknown).collect()
+}
+
+fn find_differing_key_files(cluster: &ClusterStatus, key_reports: &[KeyReport]) -> Option<Problem> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for report in key_reports {
+        // A key report has the key that the cluster has agreed on, and a summary that of the file.
+        let Some(summary) = cluster.find_summary(report.data_address) else {
+            continue;
+        };
+        let is_named = |problem: &Problem| {
+            problem.kind == ProblemKind::WrongKeyFile
+                && problem.subject == report.data_address.to_string()
+        };
+        if summary.problems.iter().any(is_named) {
+            continue;
+        }
+        let keys = (report.keys.iter().rev()).map(|key| (key.key_id, key.fingerprint));
+        let key_file = (
+            Vec::from_iter(keys),
+            summary.sealing_key_id,
+            &report.secrets,
+        );
+        (groups.entry(key_file).or_default()).push(report.data_address.to_string());
+    }
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_by_key(|(_, addresses)| addresses.len());
+    let descriptions = groups
+        .iter()
+        .map(|((keys, sealing_key_id, secrets), addresses)| {
+            let keys =
+                (keys.iter()).map(|(id, fingerprint)| format!("{id}:{:04x}", fingerprint >> 48));
+            let secrets = secrets
+                .iter()
+                .map(|fingerprint| format!("{:04x}", fingerprint >> 48));
+            format!(
+                "keys [{}], sealing key {sealing_key_id} and secrets [{}] at {}",
+                Vec::from_iter(keys).join(" "),
+                Vec::from_iter(secrets).join(" "),
+                addresses.join(", ")
+            )
+        });
+    let detail = Vec::from_iter(descriptions).join("; ");
+    (groups.len() > 1).then(|| Problem {
+        sides: groups.into_iter().map(|(_, addresses)| addresses).collect(),
+        ..Problem::new(ProblemKind::SettingsDiffer, "key_file", detail)
+    })
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use pumice_config::{
     ConfigDuration, ConfigError, ConfigSize, PortRange, deserialize_option_ignoring_case,
-    load_toml, resolve_path,
+    load_text, load_toml, parse_toml, resolve_path,
 };
 use pumice_gateway::{Access, Algorithm, Limits};
 use serde::{Deserialize, Serialize};
@@ -272,8 +272,26 @@ impl PublicPoolConfig {
 impl NodeConfig {
     /// Reads and validates the file at `path`, and resolves the paths in it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut config: Self = load_toml(path)?;
+        let config: Self = load_toml(path)?;
         config.validate(path)?;
+        Ok(Self::resolve_paths(config, path))
+    }
+
+    /// The defaults with the `admin` and `admin_token_file` of a file that [`Self::load`] refuses.
+    pub fn load_admin_keys(path: &Path) -> Result<Self, ConfigError> {
+        let (text, mut config) = (load_text(path)?, Self::default());
+        // Each line is parsed alone, since another one may have a syntax error.
+        for line_config in text
+            .lines()
+            .filter_map(|line| parse_toml::<Self>(line, path).ok())
+        {
+            config.admin = config.admin.or(line_config.admin);
+            config.admin_token_file = config.admin_token_file.or(line_config.admin_token_file);
+        }
+        Ok(Self::resolve_paths(config, path))
+    }
+
+    fn resolve_paths(mut config: Self, path: &Path) -> Self {
         config.key_file = resolve_path(path, &config.key_file);
         if let Some(flow_log) = &mut config.flow_log {
             flow_log.directory = resolve_path(path, &flow_log.directory);
@@ -284,7 +302,7 @@ impl NodeConfig {
         if let Some(AdminAddress::Unix(socket_path)) = &mut config.admin {
             *socket_path = resolve_path(path, socket_path);
         }
-        Ok(config)
+        config
     }
 
     /// Reads `admin_token_file`, if there is one.

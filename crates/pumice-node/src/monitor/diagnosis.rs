@@ -77,6 +77,7 @@ impl Diagnosis {
         (self
             .find_loss(status)
             .into_iter()
+            .chain(find_blocked_log(status))
             .chain(exhausted)
             .chain(closed))
         .chain(find_slow_backends(&self.list_latencies()))
@@ -101,6 +102,13 @@ impl Diagnosis {
             Problem::new(ProblemKind::PacketLoss, status.data_address, detail)
         })
     }
+}
+
+fn find_blocked_log(status: &Status) -> Option<Problem> {
+    (status.get_gauge("flow_log.blocked_workers") > 0).then(|| {
+        let detail = "it cannot write its flow log, so it opens no flow";
+        Problem::new(ProblemKind::FlowLogBlocked, status.data_address, detail)
+    })
 }
 
 fn find_closed_port(id: EndpointId, counts: &BackendCounts) -> Option<Problem> {

@@ -48,6 +48,8 @@ pub enum ProblemKind {
     NoBackend,
     /// A member has stopped reporting.
     SilentGateway,
+    /// A gateway cannot write its flow log, and so opens no flow.
+    FlowLogBlocked,
     /// Datagrams to a gateway are lost.
     PacketLoss,
     /// A destination uses every public address and port.

@@ -250,3 +250,28 @@ fn syn_ack_echoes_the_timestamp_of_a_repeated_syn() {
     }));
     assert_eq!(timestamps.last().unwrap().echo, timestamps[0].value);
 }
+
+#[test]
+fn prediction_names_the_backend_of_a_plain_client() {
+    let (mut site, backends) = create_site(Balancing::default());
+    let cluster = &mut site.cluster;
+    let mut expected_counts = [0; 2];
+    for _ in 0..20 {
+        let opener = cluster.start_connect(site.peer, 0, SERVICE);
+        cluster.run_for(SECOND / 10);
+        let (tuple, mut prediction) = (cluster.get_flow(opener).tuple.unwrap(), None);
+        cluster.update_gateway(site.gateways[0], |gateway, now| {
+            prediction = Some(gateway.workers[0].predict_plain_placement(now, tuple));
+        });
+        let Some(pumice_gateway::Prediction::Offered(locator, _)) = prediction else {
+            panic!("{prediction:?}");
+        };
+        let is_predicted = |&backend: &ProcessId| {
+            cluster.get_endpoint(backend).unwrap().claims.endpoint_id == locator.get_endpoint_id()
+        };
+        expected_counts[backends.iter().position(is_predicted).unwrap()] += 1;
+        let flow_counts =
+            backends.map(|backend| cluster.get_endpoint(backend).unwrap().flows.len());
+        assert_eq!(flow_counts, expected_counts);
+    }
+}

@@ -65,3 +65,14 @@ fn signal_stops_a_host_that_is_enrolling() {
     assert_eq!(serve.wait_for_exit().code(), Some(0));
     assert!(start_time.elapsed() < pumice::underlay::CREDENTIAL_TIMEOUT * 5 / 6);
 }
+
+#[test]
+fn unusable_credential_file_is_logged() {
+    let mut site = Site::start(|_| {});
+    let path = site.fixture.issue_credential();
+    let serve = spawn_serve(site.fixture.cluster.get_data_addresses()[0], &path);
+    serve.wait_for_line("the endpoint is ready");
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+    std::fs::set_permissions(&path, permissions).unwrap();
+    serve.wait_for_line("mode 0644");
+}

@@ -43,9 +43,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
             "Inside endpoints that shed new connections because of a standing queue."
         }
         "drops" => "Datagrams, frames and packets that the gateway dropped.",
-        "endpoint_flows" => {
-            "Flows that all inside endpoints of the cluster report, idle ones included."
-        }
+        "endpoint_flows" => "Flows that the inside endpoints in lease report, idle ones included.",
         "events" => "Steps of forwarding, handshakes, recoveries and the directory.",
         "flow_log_blocked_workers" => {
             "Workers that cannot write the flow log, and so open no flow."
@@ -77,7 +75,7 @@ pub(super) fn find_help(name: &str) -> &'static str {
             "Backends that take new flows (active), and those that are unhealthy, draining or silent."
         }
         "service_received_bytes" => {
-            "TCP payload that the backends of a service report having received."
+            "TCP payload that the backends of a service report while in lease having received."
         }
         "service_sent_bytes" => "TCP payload that the backends of a service report having sent.",
         "differing_setting" => {

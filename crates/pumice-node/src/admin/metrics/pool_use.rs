@@ -27,7 +27,7 @@ impl Scrape {
         self.add_gauge("pool_tuples", [("family", "ipv4".into())], ipv4_size as f64);
         self.add_gauge("pool_tuples", [("family", "ipv6".into())], ipv6_size as f64);
         let backends = (cluster.endpoints.iter())
-            .filter(|entry| !entry.weights.is_empty() && entry.flow_count > 0);
+            .filter(|entry| !entry.weights.is_empty() && entry.get_live_flow_count() > 0);
         let mut ratios = Vec::from_iter(backends.filter_map(|entry| {
             let sizes = (entry.inner_addresses.iter())
                 .map(|ip| if ip.is_ipv4() { ipv4_size } else { ipv6_size });
