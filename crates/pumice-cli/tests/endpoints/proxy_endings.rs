@@ -7,7 +7,7 @@ use std::time::Duration;
 use pumice::Stream;
 use pumice_io::{Signal, get_send_queue_length};
 use pumice_testbed::scripted::{create_device_header, encode_open};
-use pumice_testbed::{wait_for_value, wait_until};
+use pumice_testbed::{Process, wait_for_value, wait_until};
 use pumice_wire::Tuple;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
@@ -130,6 +130,7 @@ fn closed_connection_leaves_its_data_to_the_kernel_at_the_drain_timeout() {
 /// runtime next runs.
 fn start_late_handshake(
     fixture: &Fixture,
+    serve: &mut Process,
     server: &Server,
 ) -> (Runtime, JoinHandle<std::io::Result<Stream>>, TcpStream) {
     let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -137,29 +138,27 @@ fn start_late_handshake(
     let client = start_endpoint(&runtime, fixture.create_config(None));
     run(&runtime, connect_service(&client, SERVICE_ADDRESS)).reset();
     drop(server.accept());
+    // No SYN-ACK can arrive while the runtime sends the SYN.
+    serve.send_signal(Signal::STOP);
     let opening = runtime.spawn(async move { client.connect(SERVICE_ADDRESS).await });
-    let accepted = wait_for_value("a connection at the server", || {
-        let accepted = server.try_accept();
-        if accepted.is_none() {
-            run(&runtime, tokio::task::yield_now());
+    run(&runtime, async {
+        for _ in 0..10 {
+            tokio::task::yield_now().await;
         }
-        accepted
     });
+    serve.send_signal(Signal::CONT);
+    let accepted = server.accept();
     (runtime, opening, accepted)
 }
 
 /// Opens a stream whose final ACK is late. `interlude` runs first, once the server has accepted, and
 /// returns the server's socket if that is still open. Then checks that the server can answer.
 fn delay_final_ack(
-    interlude: impl FnOnce(
-        &mut pumice_testbed::Process,
-        &mut Option<Server>,
-        TcpStream,
-    ) -> Option<TcpStream>,
+    interlude: impl FnOnce(&mut Process, &mut Option<Server>, TcpStream) -> Option<TcpStream>,
 ) {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());
     let mut serve = fixture.spawn_serve(server.address, "--drain-timeout 5m");
-    let (runtime, opening, accepted) = start_late_handshake(&fixture, &server);
+    let (runtime, opening, accepted) = start_late_handshake(&fixture, &mut serve, &server);
     let mut server = Some(server);
     let accepted = interlude(&mut serve, &mut server, accepted);
     std::thread::sleep(LONG_PAUSE);
@@ -227,8 +226,8 @@ fn unanswered_handshakes_keep_at_most_32_connections_to_the_server() {
 #[test]
 fn message_of_a_server_that_resets_before_the_proxy_header_is_delivered() {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());
-    let _serve = fixture.spawn_serve(server.address, "--proxy-protocol");
-    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &server);
+    let mut serve = fixture.spawn_serve(server.address, "--proxy-protocol");
+    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &mut serve, &server);
     accepted.write_all(b"busy").unwrap();
     reset_socket(accepted);
     let mut stream = run(&runtime, opening).unwrap().unwrap();
@@ -240,8 +239,8 @@ fn message_of_a_server_that_resets_before_the_proxy_header_is_delivered() {
 #[should_panic(expected = "the established stream needs no listener")]
 fn known_issue_late_final_ack_behind_32_later_ones_needs_a_listener() {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());
-    let _serve = fixture.spawn_serve(server.address, "");
-    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &server);
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &mut serve, &server);
     let mut sockets = start_unanswered_handshakes(&fixture, &server);
     drop(server);
     wait_until("the proxy has reset the excess connections", || {
