@@ -152,6 +152,8 @@ pub(super) struct Connection {
     /// The byte that was last repeated to prompt an ACK.
     repeated_byte: Option<SequenceNumber>,
     pub has_ack_timer: bool,
+    /// Whether the kernel's socket was sent a reset in TIME_WAIT.
+    is_time_wait_reset: bool,
     unacknowledged_segment: Option<UnacknowledgedSegment>,
 }
 
@@ -187,6 +189,7 @@ impl Connection {
             is_kernel_silent: false,
             repeated_byte: None,
             has_ack_timer: false,
+            is_time_wait_reset: false,
             unacknowledged_segment: None,
         }
     }
@@ -498,6 +501,22 @@ impl Connection {
             SequenceNumber(0),
             TcpFlags::RST,
         )
+    }
+
+    /// Resets a socket in TIME_WAIT, and returns whether it did. It does so only once, because with
+    /// `tcp_rfc1337` each reset restarts the socket's timer instead.
+    pub fn try_end_time_wait(&mut self, output: &mut Coalescer) -> bool {
+        let Some(own) = self.position.filter(|_| !self.is_time_wait_reset) else {
+            return false;
+        };
+        self.is_time_wait_reset = true;
+        let reset = build_header(
+            own.receive_next,
+            own.send_next,
+            TcpFlags::RST | TcpFlags::ACK,
+        );
+        self.write_to_kernel(&reset, &[], output);
+        true
     }
 
     /// Resets the kernel's socket. Linux accepts only the exact sequence number, so a probe follows

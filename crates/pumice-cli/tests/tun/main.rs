@@ -19,3 +19,4 @@ mod routing;
 mod slow_uplink;
 mod stale_segments;
 mod streams;
+mod time_wait;

@@ -229,3 +229,35 @@ fn socket_bound_to_the_device_outlives_its_deletion() {
     assert_eq!(device.ok().flatten().as_deref(), Some(&b"client0"[..]));
     exchange_messages(&client, &server);
 }
+
+#[test]
+fn route_leaves_out_a_gateway_that_is_learned_later() {
+    let Some(mut network) = Network::start(&[]) else {
+        return;
+    };
+    network.gateways.run("ip address add 10.8.0.2/32 dev eth0");
+    network.router.run("ip route add 10.8.0.2 via 10.9.3.2");
+    let mut agents = [
+        network.start_client_agent("--route 10.8.0.0/24"),
+        network.start_backend_agent(""),
+    ];
+    let (client, server) = network.open_pair(&network.listen(), SERVICE_IPV4);
+    let gateway_ip = "10.8.0.2".parse().unwrap();
+    (network
+        .gateways
+        .call(|| network.cluster.add_gateway_at(gateway_ip)))
+    .unwrap();
+    for agent in &agents {
+        agent.wait_for_gateways(&network.cluster.get_data_addresses());
+    }
+    for index in 0..2 {
+        network.cluster.kill_gateway(index).unwrap();
+    }
+    exchange_messages(&client, &server);
+    agents[0].restart(&network.client);
+    exchange_messages(&client, &server);
+    for ip in ["10.8.0.1", "10.8.0.3", "10.8.0.200"] {
+        let route = network.client.run(&format!("ip route get {ip}"));
+        assert!(route.contains("dev client0"), "{route}");
+    }
+}

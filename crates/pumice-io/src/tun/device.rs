@@ -135,10 +135,31 @@ impl Device {
                 && route.attributes.iter().any(is_former_source)
                 && (is_in_table(route, table)
                     || is_in_table(route, MAIN_TABLE)
-                        && get_destination(route)
-                            .is_some_and(|prefix| settings.routes.contains(&prefix)))
+                        && get_destination(route).is_some_and(|prefix| {
+                            settings
+                                .routes
+                                .iter()
+                                .any(|route| route.prefix_len() > 0 && route.contains(&prefix))
+                        }))
         };
         for route in filter_routes(&mut self.netlink, is_stale)? {
+            self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the main table's routes to the device that satisfy `predicate`, with their policy rules.
+    /// It reads all of the host's routes.
+    pub fn delete_routes(&mut self, predicate: impl Fn(IpNet) -> bool) -> io::Result<()> {
+        let output_device = RouteAttribute::Oif(self.get_index());
+        let routes = filter_routes(&mut self.netlink, |route| {
+            route.attributes.contains(&output_device)
+                && is_in_table(route, MAIN_TABLE)
+                && get_destination(route).is_some_and(&predicate)
+        })?;
+        let prefixes = Vec::from_iter(routes.iter().filter_map(get_destination));
+        delete_rules(&mut self.netlink, None, &prefixes)?;
+        for route in routes {
             self.netlink.apply_change(DelRoute(route), 0, libc::ESRCH)?;
         }
         Ok(())
@@ -190,7 +211,7 @@ impl Device {
     /// Deletes the device with its addresses, routes and policy rules.
     pub fn delete(mut self) -> io::Result<()> {
         let (table, routes) = (self.get_table(), self.list_routes()?);
-        delete_rules(&mut self.netlink, table, &routes)?;
+        delete_rules(&mut self.netlink, Some(table), &routes)?;
         self.netlink
             .apply_change(DelLink(self.build_link()), 0, libc::ENODEV)
             .map(drop)

@@ -331,13 +331,12 @@ pub(super) fn update_rules(
 /// Deletes the rules that [`update_rules`] has added for `table` and `routes`.
 pub(super) fn delete_rules(
     netlink: &mut Netlink<RouteNetlinkMessage>,
-    table: u32,
+    table: Option<u32>,
     routes: &[IpNet],
 ) -> io::Result<()> {
     let rules = list_rules(netlink)?;
     let own_rules = rules.iter().filter(|(rule, _)| {
-        rule.table == table
-            || rule.is_default_route_rule(&rules, table)
+        table.is_some_and(|table| rule.table == table || rule.is_default_route_rule(&rules, table))
             || rule
                 .get_routed_prefix()
                 .is_some_and(|prefix| routes.contains(&prefix))

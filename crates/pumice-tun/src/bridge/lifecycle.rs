@@ -18,6 +18,8 @@ const MAX_DOUBLING_COUNT: u8 = 6;
 /// A tracking entry can outlive its socket by days, so it holds a failed flow for only this many checks.
 const MAX_TRANSLATED_RESET_COUNT: u8 = 12;
 
+/// The checks, within 0.7 s, during which TIME_WAIT always answers a retransmitted FIN.
+const MIN_TIME_WAIT_CHECK_COUNT: u8 = 3;
 /// The interval between attempts to replace a flow's slot.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -169,7 +171,8 @@ impl Bridge {
             }
             _ => Instant::MAX,
         };
-        let interval = match connection.stage {
+        let stage = connection.stage;
+        let interval = match stage {
             // The connection has changed since the lookup, and has another check.
             _ if connection.check_time != Instant::MAX => return,
             Stage::Completing | Stage::Replaying => return self.retry_handshake(now, id, output),
@@ -206,6 +209,19 @@ impl Bridge {
             Stage::Unconfirmed | Stage::Established => {
                 connection.pending_reset = None;
                 OPEN_CHECK_INTERVAL
+            }
+            // Once the pool is busy enough for a conflict, a tuple must not be held for 60 s. The
+            // session id keeps old segments from the next socket, and a tombstone answers a late FIN.
+            Stage::Closed
+                if state == SocketState::TimeWait
+                    && connection.check_count >= MIN_TIME_WAIT_CHECK_COUNT
+                    && !connection.handshake.is_opener
+                    && self.agent.get_status().counters.conflict_count > 0
+                    && (self.agent.get_flow_info(id))
+                        .is_some_and(|info| info.plain_tuple.is_none())
+                    && connection.try_end_time_wait(output) =>
+            {
+                FIRST_RETRY_INTERVAL
             }
             Stage::Closed | Stage::Failed => {
                 connection.request_sequences(state, output);
