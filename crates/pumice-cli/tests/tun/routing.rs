@@ -120,6 +120,13 @@ fn default_route_leaves_another_tunnel_its_prefixes() {
             !host.run(&format!("ip {version} rule")).contains("32765")
         });
     }
+    // A third tunnel's table precedes the main table, although no rule needs to move.
+    host.run("ip route add 198.18.0.0/24 via 10.9.1.1");
+    host.run("ip route add 198.18.0.0/16 via 10.9.1.3 table 53");
+    host.run("ip rule add priority 5280 lookup 53");
+    wait_until("the third table has precedence", || {
+        (host.run("ip route get 198.18.0.1 ipproto tcp")).contains("via 10.9.1.3")
+    });
     for ip in ["10.9.2.2", "fd09:2::2"] {
         let (client, server) = open_direct_pair(host, &network.backend, ip);
         exchange_messages(&client, &server);

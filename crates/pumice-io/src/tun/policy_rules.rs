@@ -305,14 +305,20 @@ pub(super) fn update_rules(
                 build_default_route_rules(address_rule, ip.is_ipv4(), lookups);
             expected_rules.extend(default_route_rules);
         }
+        let mut has_added_lookup = false;
         for expected in &expected_rules {
-            if rules.iter().all(|(rule, _)| rule != expected) {
-                netlink.apply_change(
-                    NewRule(expected.build_message(family)),
-                    NLM_F_CREATE,
-                    libc::EEXIST,
-                )?;
+            let is_missing = rules.iter().all(|(rule, _)| rule != expected);
+            let is_lookup =
+                expected.default_route_step == Some(DefaultRouteStep::UseSpecificRoutes);
+            // A new rule is the last of its priority, so the later lookups are added again.
+            if is_missing || is_lookup && has_added_lookup {
+                let message = expected.build_message(family);
+                netlink.apply_change(NewRule(message.clone()), NLM_F_CREATE, libc::EEXIST)?;
+                if !is_missing {
+                    netlink.apply_change(DelRule(message), 0, libc::ENOENT)?;
+                }
                 added_count += 1;
+                has_added_lookup |= is_lookup;
             }
         }
         let obsolete_rules = rules.iter().filter(|(rule, _)| {
