@@ -120,6 +120,7 @@ pub struct Agent {
     incarnation: Incarnation,
     /// Present once the agent is fenced, revoked or departed.
     final_state: Option<AgentState>,
+    reset_wait: Option<cluster::ResetWait>,
     rng: ChaCha8Rng,
     /// The latest challenge's nonce, which masks sequence numbers and nonces. A VM that is restored or
     /// cloned repeats `rng`, and so would accept a replay of its original's flows.
@@ -223,6 +224,7 @@ impl Agent {
             endpoint_id: signer.map_or(EndpointId::OUTSIDE, |signer| signer.endpoint_id),
             incarnation,
             final_state: None,
+            reset_wait: None,
             counters: Counters::default(),
             statistics: Statistics::default(),
             flows: FlowTable::new(rng.random()),

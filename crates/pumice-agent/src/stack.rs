@@ -239,11 +239,28 @@ impl Stack {
     /// Says goodbye, and resets every flow but the closed ones that have delivered everything. Keep
     /// driving the stack for about 100 ms afterwards.
     pub fn leave(&mut self, now: Instant) {
+        self.forget_delivered_orphans();
+        self.agent.leave(now);
+        self.handle_notices(now);
+    }
+
+    /// Resets the flows that [`Self::leave`] would, but repeats the resets and says no goodbye yet.
+    pub fn reset_flows(&mut self, now: Instant) {
+        self.forget_delivered_orphans();
+        self.agent.reset_flows(now);
+        self.handle_notices(now);
+        self.sockets.send_segments(now, &mut self.agent);
+    }
+
+    /// See [`Agent::poll_reset_deadline`].
+    pub fn poll_reset_deadline(&mut self, now: Instant) -> Option<Instant> {
+        self.agent.poll_reset_deadline(now)
+    }
+
+    fn forget_delivered_orphans(&mut self) {
         for id in self.sockets.list_delivered_orphans() {
             self.forget(id);
         }
-        self.agent.leave(now);
-        self.handle_notices(now);
     }
 
     /// See [`Agent::get_status`].

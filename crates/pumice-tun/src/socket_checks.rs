@@ -14,15 +14,23 @@ const BATCH_LENGTH: usize = 256;
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest wait for the kernel's sockets to take their resets before the device is deleted.
 const RESET_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time for the peers' resets and the goodbye, with its repetitions.
+/// Time for the goodbye, with its repetitions.
 const DEPARTURE_DURATION: Duration = Duration::from_millis(300);
 
-/// Resets every flow and says goodbye. It blocks until the kernel's sockets are gone.
+/// Resets every flow, and says goodbye once the peers have confirmed that. It blocks until the kernel's
+/// sockets are gone.
 pub(super) fn leave_cluster(
     path: &DataPath,
     diagnostics: &mut SocketDiagnostics,
 ) -> Result<(), TunError> {
-    let (mut output, start_time) = (Output::default(), read_clock());
+    let mut output = Output::default();
+    path.update_bridge(&mut output, |bridge, now, _| bridge.agent.reset_flows(now));
+    let poll_deadline = || path.bridge.lock().agent.poll_reset_deadline(read_clock());
+    while poll_deadline().is_some() {
+        std::thread::sleep(TICK_INTERVAL);
+        check_sockets(path, diagnostics, &mut output)?;
+    }
+    let start_time = read_clock();
     path.update_bridge(&mut output, |bridge, now, _| bridge.agent.leave(now));
     while read_clock() < start_time + DEPARTURE_DURATION
         || read_clock() < start_time + RESET_TIMEOUT && path.bridge.lock().has_pending_resets()

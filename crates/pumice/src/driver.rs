@@ -32,7 +32,7 @@ const MAX_BURST_TURN_COUNT: usize = 64;
 const MAX_BURST_BYTES: usize = 256 << 10;
 /// A closed flow lingers for 1 s, to answer a peer that has missed the last ACK.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(1100);
-/// How long the resets and the goodbye are repeated.
+/// How long the goodbye is repeated.
 const GOODBYE_DURATION: Duration = Duration::from_millis(100);
 /// Keeps the timer finite while the stack has no deadline.
 const MAX_SLEEP: Duration = Duration::from_secs(24 * 3600);
@@ -42,6 +42,7 @@ const MAX_SLEEP: Duration = Duration::from_secs(24 * 3600);
 enum ClosePhase {
     Open,
     Lingering { deadline: Instant },
+    Resetting,
     Leaving { deadline: Instant },
 }
 
@@ -279,6 +280,13 @@ impl Driver {
                     return Some(deadline);
                 }
                 ClosePhase::Lingering { .. } => {
+                    state.stack.reset_flows(now);
+                    ClosePhase::Resetting
+                }
+                ClosePhase::Resetting => {
+                    if let Some(deadline) = state.stack.poll_reset_deadline(now) {
+                        return Some(deadline);
+                    }
                     state.stack.leave(now);
                     ClosePhase::Leaving {
                         deadline: now + GOODBYE_DURATION,

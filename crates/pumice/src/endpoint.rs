@@ -205,7 +205,8 @@ impl Endpoint {
     }
 
     /// Stops all listeners, waits up to `timeout` for the connections to finish closing, resets
-    /// the rest, and says goodbye to the gateways.
+    /// the rest, and says goodbye to the gateways. A peer that does not confirm its reset delays the goodbye
+    /// by 3 s plus the cluster's horizon.
     ///
     /// Fails if written data was lost by this timeout, or by a failure that no call on its stream has
     /// returned. Data that the program has discarded by resetting its stream does not count.

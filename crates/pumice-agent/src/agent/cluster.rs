@@ -11,11 +11,22 @@ use pumice_wire::{
 
 use super::input::DropReason;
 use super::{Agent, Arrival};
+use crate::flow::Flow;
 use crate::host::LOCAL_HOST;
-use crate::{AgentState, FlowId};
+use crate::{AgentState, FlowError, FlowId};
 
 /// Lets the resets of a leaving endpoint's flows pass before its goodbye stops their recovery.
 const GOODBYE_DELAY: Duration = Duration::from_millis(30);
+/// The longest wait for peers to confirm those resets is this plus the horizon. Some may be offline.
+const RESET_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The wait between [`Agent::reset_flows`] and [`Agent::leave`].
+#[derive(Debug)]
+pub(super) struct ResetWait {
+    deadline: Instant,
+    /// No flow with a lower index awaits a confirmation.
+    next_index: u32,
+}
 
 impl Agent {
     /// Reports the result of a listener's health check. Gateways pick an unhealthy backend only
@@ -46,9 +57,39 @@ impl Agent {
         (self.registration.as_ref()).is_some_and(|state| state.is_service_unknown(service))
     }
 
-    /// Fails every active flow and says goodbye. The transport sends its resets before this call.
-    pub fn leave(&mut self, now: Instant) {
+    /// Fails every active flow and takes no new one, but stays registered. The resets that the transport
+    /// then sends are repeated, and their sessions can be recovered, until [`Self::leave`].
+    pub fn reset_flows(&mut self, now: Instant) {
         if self.final_state.is_some() {
+            return;
+        }
+        let horizon = self.hosts[LOCAL_HOST as usize].get_horizon();
+        self.reset_wait = Some(ResetWait {
+            deadline: now + RESET_CONFIRMATION_TIMEOUT + horizon,
+            next_index: 0,
+        });
+        self.final_state = Some(AgentState::Departed);
+        for id in Vec::from_iter(self.flows.iter_ids()) {
+            let is_peer_connected = self.flows[id.index].is_peer_connected;
+            self.fail_flow(id.index, FlowError::Aborted);
+            self.flows[id.index].is_peer_connected = is_peer_connected;
+        }
+    }
+
+    /// While a peer may lack its reset from [`Self::reset_flows`]: the latest time for [`Self::leave`].
+    /// Call it only once the transport has sent those resets.
+    pub fn poll_reset_deadline(&mut self, now: Instant) -> Option<Instant> {
+        let is_silenced = self.is_silenced();
+        let wait = (self.reset_wait.as_mut()).filter(|wait| now < wait.deadline && !is_silenced)?;
+        wait.next_index = (wait.next_index..self.flows.index_limit)
+            .find(|&index| self.flows.get(index).is_some_and(Flow::can_resend))?;
+        Some(wait.deadline)
+    }
+
+    /// Fails every active flow and says goodbye. A reset that the transport then sends is not repeated.
+    pub fn leave(&mut self, now: Instant) {
+        let was_resetting = self.reset_wait.take().is_some() && !self.is_silenced();
+        if self.final_state.is_some() && !was_resetting {
             return;
         }
         let delay = if self.flows.len() > 0 {

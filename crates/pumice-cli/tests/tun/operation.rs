@@ -72,6 +72,30 @@ fn stop_drains_then_resets_and_removes_everything() {
 }
 
 #[test]
+fn stop_repeats_the_resets_that_a_dead_gateway_has_lost() {
+    for index in 0..2 {
+        let Some(mut network) = Network::start(&[]) else {
+            return;
+        };
+        let mut agents = [
+            network.start_client_agent("--drain-timeout 1ms"),
+            network.start_backend_agent("--drain-timeout 1ms"),
+        ];
+        let listener = network.listen();
+        let pairs = [(); 24].map(|()| network.open_pair(&listener, SERVICE_IPV4));
+        for (client, server) in &pairs {
+            exchange_messages(client, server);
+        }
+        network.cluster.kill_gateway(0).unwrap();
+        agents[index].stop();
+        for (client, server) in &pairs {
+            assert_reset(client);
+            assert_reset(server);
+        }
+    }
+}
+
+#[test]
 fn cleanup_resets_both_ends_of_each_connection() {
     for index in 0..2 {
         let Some(network) = Network::start(&[]) else {

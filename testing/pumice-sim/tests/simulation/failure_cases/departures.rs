@@ -1,8 +1,10 @@
 //! The idle flows of a departed backend are reset wherever a gateway has had the evidence.
 
 use pumice_agent::FlowError;
-use pumice_sim::{SECOND, TestCluster};
-use pumice_wire::ResetCause;
+use pumice_gateway::Secret;
+use pumice_sim::{Datagram, End, SECOND, SERVICE, TestCluster};
+use pumice_wire::codec::Field;
+use pumice_wire::{Frame, Heartbeat, KeyId, ResetCause};
 
 use crate::fixtures::*;
 
@@ -53,4 +55,101 @@ fn idle_flow_of_a_departed_backend_is_reset_within_two_seconds() {
         );
         assert!(cluster.now() - start < 2 * SECOND, "{steps:?}");
     }
+}
+
+#[test]
+fn leaving_endpoint_resets_distant_uncached_flows_past_a_dead_gateway() {
+    for is_device_offline in [false, true] {
+        let mut cluster = TestCluster::new();
+        cluster.network.latency = SECOND / 40;
+        let [dead_gateway, gateway] = cluster.add_gateways();
+        let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+        cluster.wait_until_ready();
+        let flows = open_flows(&mut cluster, device, SERVICE, 200);
+        exchange_all(&mut cluster, &flows);
+        cluster.run_for(SECOND);
+        clear_caches(&mut cluster, gateway);
+        cluster.kill(dead_gateway);
+        if is_device_offline {
+            cluster.kill(device);
+        }
+
+        let start = cluster.now();
+        cluster.update_stack(backend, |stack, now| stack.reset_flows(now));
+        while (cluster.update_stack(backend, |stack, now| stack.poll_reset_deadline(now))).is_some()
+        {
+            assert!(cluster.now() - start < if is_device_offline { 4 } else { 2 } * SECOND);
+            cluster.run_for(SECOND / 100);
+        }
+        cluster.update_stack(backend, |stack, now| stack.leave(now));
+        for flow in flows.iter().filter(|_| !is_device_offline) {
+            assert!(cluster.get_flow(flow.opener).error.is_some());
+        }
+        cluster.run_for(SECOND / 10);
+        let is_goodbye = |_: &Datagram, frame: &Frame<'_>| match *frame {
+            Frame::Heartbeat { mut body } => Heartbeat::read(&mut body).unwrap().is_goodbye,
+            _ => false,
+        };
+        assert!(count_frames(&cluster, is_goodbye) > 0);
+    }
+}
+
+/// Sends on the flow of `opener`, whose backend has departed, and expects its reset within 2 s.
+#[track_caller]
+fn assert_prompt_reset(cluster: &mut TestCluster, opener: End) {
+    cluster.send(opener, b"after a long silence");
+    cluster.run_for(2 * SECOND);
+    let expected = FlowError::Reset(ResetCause::PeerDeparted);
+    assert_eq!(
+        cluster.get_flow(opener).error,
+        Some(expected),
+        "no reset after 2 s"
+    );
+}
+
+#[test]
+#[should_panic(expected = "no reset after 2 s")]
+fn known_issue_flow_with_a_retired_key_is_reset_after_its_backends_goodbye() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster
+        .settings
+        .keys
+        .sealing_keys
+        .insert(KeyId(2), Secret([2; 32]));
+    cluster.settings.keys.sealing_key_id = KeyId(2);
+    for oldest_key_id in [KeyId(1), KeyId(2)] {
+        (cluster.settings.keys.sealing_keys).retain(|&id, _| id >= oldest_key_id);
+        let settings = cluster.settings.clone();
+        cluster.update_gateway(gateway, |gateway, now| {
+            gateway.controller.replace_settings(now, settings).unwrap()
+        });
+        cluster.run_for(10 * SECOND);
+    }
+    let cut = cluster.cut_link(gateway, flow.opener.process);
+    cluster.update_stack(flow.acceptor.process, |stack, now| stack.leave(now));
+    cluster.run_for(SECOND);
+    cluster.kill(flow.acceptor.process);
+    cluster.network.remove_rule(cut);
+    clear_caches(&mut cluster, gateway);
+    assert_prompt_reset(&mut cluster, flow.opener);
+}
+
+#[test]
+#[should_panic(expected = "no reset after 2 s")]
+fn known_issue_flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts() {
+    let mut cluster = TestCluster::new();
+    let gateways: [_; 2] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    let address = cluster.get_address(flow.acceptor.process);
+    cluster.kill(flow.acceptor.process);
+    cluster.run_for(5 * SECOND);
+    for gateway in gateways {
+        cluster.restart_gateway(gateway);
+        cluster.wait_until_ready();
+    }
+    cluster.add_backend_at(2, address);
+    cluster.wait_until_ready();
+    assert_prompt_reset(&mut cluster, flow.opener);
 }
