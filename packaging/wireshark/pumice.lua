@@ -354,6 +354,7 @@ local frames = {
     [52] = { "PlainGrant", { read_nonce, read_ip, read_port, read_port } },
     [53] = { "Census", {
         define_hex("process_id", 8), define_hex("digest", 8), define_integer("warm_up_millis", 4),
+        define_rest("partial_hashes", "bytes"),
     } },
     [54] = { "EgressRule", { read_ip, define_integer("public_prefix_length", 1), define_hex("rule_fingerprint", 8) } },
     [55] = { "PlainRelay", { read_packet } },

@@ -372,7 +372,8 @@ frames! {
     /// Gateway to inside opener: the server is plain, so connect from one of these ports.
     PlainGrant = 52 { nonce: Nonce, public_ip: core::net::IpAddr, port_range: (u16, u16) }
     /// Between control addresses: a hash of the sender's endpoints, and when it will trust that list.
-    Census = 53 { process_id: u64, digest: u64, warm_up_millis: u32 }
+    /// `partial_hashes` are the terms of `digest` for the endpoints that not every gateway has in lease.
+    Census = 53 { process_id: u64, digest: u64, warm_up_millis: u32, partial_hashes: &'a [u8] }
     /// Between control addresses: the public prefix and a hash of one of the sender's egress rules.
     EgressRule = 54 { public_ip: core::net::IpAddr, prefix_length: u8, fingerprint: u64 }
     /// Between data addresses: a plain peer's packet, whose holder the sender cannot reach.

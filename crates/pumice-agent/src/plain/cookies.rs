@@ -81,7 +81,11 @@ impl CookieJar {
         segment_limit: u16,
     ) -> SegmentHeader {
         if let Some(earlier) = self.find_offer(now, tuple) {
-            offer.threshold.max_draw = offer.threshold.max_draw.max(earlier.threshold.max_draw);
+            // A cookie does not say which kind of hash placed it, and a draw of one kind bounds no other.
+            offer.threshold.max_draw = match earlier.threshold.kind == offer.threshold.kind {
+                true => offer.threshold.max_draw.max(earlier.threshold.max_draw),
+                false => u32::MAX,
+            };
         }
         self.offers
             .insert(tuple.destination, (offer, now + MAX_COOKIE_AGE));

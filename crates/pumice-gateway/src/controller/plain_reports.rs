@@ -8,6 +8,7 @@ use pumice_wire::codec::{Field, encode};
 use pumice_wire::{Frame, Instant};
 
 use super::Controller;
+use super::peers::Peers;
 use super::registry::Registry;
 use crate::plain::{CensusMember, PlainSnapshot};
 
@@ -20,7 +21,7 @@ impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
         let is_partitioned = self.is_partitioned(now);
         if let Some(census) = &mut self.census {
-            let members = iter_members(&self.registry);
+            let members = iter_members(&self.registry, &self.peers);
             self.plain_snapshot = Arc::new(PlainSnapshot {
                 holders: census.build_index(
                     now,
@@ -38,7 +39,10 @@ impl Controller {
     /// Reports a changed list before workers can use it, so that no peer resets the flows of an
     /// endpoint that only this gateway has heard, even if this gateway dies at once.
     pub(super) fn report_census_change(&mut self, now: Instant) {
-        let (period, members) = (self.config.heartbeat_period, iter_members(&self.registry));
+        let (period, members) = (
+            self.config.heartbeat_period,
+            iter_members(&self.registry, &self.peers),
+        );
         if (self.census.as_mut()).is_some_and(|census| census.update_digest(now, period, members)) {
             self.send_plain_reports(now);
         }
@@ -49,6 +53,8 @@ impl Controller {
             return;
         };
         let process_id = self.get_process_id();
+        let partial_hashes =
+            Vec::from_iter(census.iter_partial_hashes().flat_map(|hash| encode(&hash)));
         let mut frames = vec![Frame::Census {
             process_id,
             digest: census.get_digest(),
@@ -57,9 +63,10 @@ impl Controller {
                 .as_millis()
                 .try_into()
                 .unwrap_or(u32::MAX),
+            partial_hashes: &partial_hashes,
         }];
         let bounds = Vec::from_iter(
-            (census.iter_silent_bounds(now, iter_members(&self.registry)))
+            (census.iter_silent_bounds(now, iter_members(&self.registry, &self.peers)))
                 .flat_map(|bound| encode(&bound)),
         );
         frames.extend(
@@ -92,11 +99,14 @@ impl Controller {
                     process_id,
                     digest,
                     warm_up_millis,
+                    mut partial_hashes,
                 },
                 Some(census),
             ) => {
                 let warm_up_time = Duration::from_millis(warm_up_millis.into());
-                census.handle_report(now, period, process_id, digest, warm_up_time);
+                let hashes =
+                    Vec::from_iter(std::iter::from_fn(|| u64::read(&mut partial_hashes).ok()));
+                census.handle_report(now, period, process_id, (digest, &hashes), warm_up_time);
             }
             (
                 &Frame::SilentBackends {
@@ -129,16 +139,21 @@ impl Controller {
     }
 }
 
-fn iter_members(registry: &Registry) -> impl Iterator<Item = CensusMember<'_>> {
+fn iter_members<'a>(
+    registry: &'a Registry,
+    peers: &Peers,
+) -> impl Iterator<Item = CensusMember<'a>> + use<'a> {
+    let gateway_count = 1 + peers.iter().count();
     let entries = registry
         .entries
         .values()
         .filter(|entry| !entry.endpoint.is_departed);
-    entries.map(|entry| CensusMember {
+    entries.map(move |entry| CensusMember {
         endpoint_id: entry.endpoint.get_id(),
         incarnation: entry.endpoint.get_incarnation(),
         services: &entry.endpoint.credential.claims.services,
         lease_end: entry.endpoint.lease_end.load(),
+        lacks_gateway: usize::from(entry.report.answering_gateway_count) < gateway_count,
         reported_at: entry.report.proven_at,
         thresholds: &entry.report.thresholds,
         accepted_draws: &entry.endpoint.accepted_draws,

@@ -2,6 +2,7 @@
 //!
 //! That needs a complete list of the endpoints. Gateways compare digests of their lists, and one
 //! that has just started must first listen for `holder_timeout`, or agree with a peer that has.
+//! A list is also complete where a peer's differs only by lacking endpoints or leases.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,9 @@ use super::{AcceptedDraws, HolderIndex};
 /// A peer, or this gateway's own timer, that is absent for this many periods is out of contact.
 pub(crate) const CONTACT_PERIOD_COUNT: u32 = 3;
 
+/// A report with this many hashes fits the smallest datagram. More partial endpoints are not listed.
+const MAX_PARTIAL_COUNT: usize = 120;
+
 /// The highest draws of a backend's flows, of the kinds `Tuple` and `Source`.
 type DrawBound = (u32, u32);
 
@@ -22,6 +26,8 @@ pub(crate) struct CensusMember<'a> {
     pub incarnation: Incarnation,
     pub services: &'a [ServiceId],
     pub lease_end: Instant,
+    /// Whether it has last reported answers from fewer gateways than the cluster has.
+    pub lacks_gateway: bool,
     /// `thresholds` were computed after this time.
     pub reported_at: Instant,
     pub thresholds: &'a [Threshold],
@@ -29,6 +35,12 @@ pub(crate) struct CensusMember<'a> {
 }
 
 impl CensusMember<'_> {
+    /// Its term in a digest.
+    fn compute_hash(&self, is_leased: bool) -> u64 {
+        let identity = u64::from(self.endpoint_id.0) << 32 | u64::from(self.incarnation.0);
+        mix_bits(mix_bits(identity) ^ u64::from(is_leased))
+    }
+
     /// Covers each flow that this gateway has heard of or has seen accepted.
     fn compute_own_bound(&self) -> DrawBound {
         let mut draws = self
@@ -50,7 +62,7 @@ struct PeerAgreement {
     unmatched_digest: Option<u64>,
     /// When the peer will be warm.
     warm_at: Instant,
-    /// This gateway has had the list that the peer had at some time after this one.
+    /// This gateway has had every endpoint and lease that the peer had at some time after this one.
     agreed_at: Instant,
     /// The peer's own bound for each silent backend, which it computed after the given time.
     silent_bounds: BTreeMap<EndpointId, (DrawBound, Instant)>,
@@ -65,6 +77,9 @@ pub(crate) struct Census {
     contact_complete_at: Instant,
     /// A hash of the possible holders and of which of them are in lease, in any order.
     digest: u64,
+    /// The endpoints that some gateway does not have in lease: the term of each in `digest`, and its term
+    /// without a lease.
+    partial_hashes: Vec<(u64, u64)>,
     /// By a random identifier of each process, so that a restart does not end a disagreement.
     peers: BTreeMap<u64, PeerAgreement>,
 }
@@ -77,12 +92,35 @@ impl Census {
             updated_at: now,
             contact_complete_at: now + holder_timeout,
             digest: 0,
+            partial_hashes: Vec::new(),
             peers: BTreeMap::new(),
         }
     }
 
     pub fn get_digest(&self) -> u64 {
         self.digest
+    }
+
+    /// The terms of the digest for the endpoints that some gateway does not have in lease, while a peer
+    /// disagrees.
+    pub fn iter_partial_hashes(&self) -> impl Iterator<Item = u64> {
+        let is_needed = self.partial_hashes.len() <= MAX_PARTIAL_COUNT
+            && (self.peers.values()).any(|peer| peer.unmatched_digest.is_some());
+        (self.partial_hashes.iter().map(|&(hash, _)| hash)).filter(move |_| is_needed)
+    }
+
+    /// Whether this gateway has every endpoint and every lease of a list with `digest` and `partial_hashes`.
+    ///
+    /// A lease that only the peer has must remain a disagreement: this gateway would otherwise take that
+    /// endpoint for gone after `holder_timeout`.
+    fn is_superset(&self, digest: u64, partial_hashes: &[u64]) -> bool {
+        let own_hashes = self.partial_hashes.iter().map(|&(hash, _)| hash);
+        let is_known = |hash: &u64| {
+            (self.partial_hashes.iter()).any(|(own, silent)| hash == own || hash == silent)
+        };
+        own_hashes.fold(self.digest, u64::wrapping_sub)
+            == (partial_hashes.iter().copied()).fold(digest, u64::wrapping_sub)
+            && partial_hashes.iter().all(is_known)
     }
 
     /// Call it whenever `members` change. Returns whether the digest has.
@@ -92,14 +130,16 @@ impl Census {
         period: Duration,
         members: impl Iterator<Item = CensusMember<'a>>,
     ) -> bool {
-        let hashes = members
-            .filter(|member| self.is_possible_holder(now, member))
-            .map(|member| {
-                let identity =
-                    u64::from(member.endpoint_id.0) << 32 | u64::from(member.incarnation.0);
-                mix_bits(mix_bits(identity) ^ u64::from(now < member.lease_end))
-            });
-        let digest = hashes.fold(0, u64::wrapping_add);
+        let (mut digest, mut partial_hashes) = (0_u64, Vec::new());
+        for member in members.filter(|member| self.is_possible_holder(now, member)) {
+            let is_leased = now < member.lease_end;
+            let hash = member.compute_hash(is_leased);
+            digest = digest.wrapping_add(hash);
+            if !is_leased || member.lacks_gateway {
+                partial_hashes.push((hash, member.compute_hash(false)));
+            }
+        }
+        self.partial_hashes = partial_hashes;
         let is_changed = std::mem::replace(&mut self.digest, digest) != digest;
         self.match_digests(period);
         is_changed
@@ -121,12 +161,16 @@ impl Census {
         now: Instant,
         period: Duration,
         process_id: u64,
-        digest: u64,
+        (digest, partial_hashes): (u64, &[u64]),
         warm_up_time: Duration,
     ) {
+        let is_superset = self.is_superset(digest, partial_hashes);
         let peer = self.peers.entry(process_id).or_default();
         (peer.heard_at, peer.warm_at) = (now, now + warm_up_time);
         peer.unmatched_digest = Some(digest);
+        if is_superset {
+            peer.agreed_at = subtract_delay(now, period);
+        }
         self.match_digests(period);
     }
 
@@ -246,7 +290,9 @@ impl Census {
                 }
                 continue;
             } else {
-                index.silent_services.extend(member.services);
+                for &service_id in member.services {
+                    index.limit_service(service_id, member.reported_at);
+                }
             }
             for &threshold in member.thresholds {
                 index.insert(member.endpoint_id, threshold);

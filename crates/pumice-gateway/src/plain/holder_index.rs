@@ -4,7 +4,7 @@
 //! exceeds. So the holder is among the backends whose draw is within their threshold, however
 //! weights and membership have changed since the flow opened.
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use pumice_wire::{EndpointId, FlowHashKind, Instant, ServiceId, Threshold, compute_draw};
 
 /// The hashes of one flow, indexed by [`FlowHashKind`].
@@ -24,9 +24,9 @@ pub(crate) struct HolderIndex {
     /// The index covers every flow that existed at this time at an endpoint that some gateway in
     /// contact has heard.
     pub complete_at: Instant,
-    /// The services of the endpoints that have no lease, and whose flows since their last reports
-    /// have no known bound.
-    pub silent_services: HashSet<ServiceId>,
+    /// An earlier time for each service of an endpoint that has no lease, and whose flows since its last
+    /// report have no known bound.
+    service_complete_at: HashMap<ServiceId, Instant>,
     /// Whether gateways in contact have listened for `holder_timeout`, so that an endpoint that none
     /// has heard counts as gone.
     pub is_warm: bool,
@@ -45,6 +45,18 @@ impl HolderIndex {
                 max_draw: threshold.max_draw,
                 kind: threshold.kind,
             });
+    }
+
+    /// Records that the index may lack a flow of `service_id` that was opened after `time`.
+    pub fn limit_service(&mut self, service_id: ServiceId, time: Instant) {
+        let complete_at = self.service_complete_at.entry(service_id).or_insert(time);
+        *complete_at = time.min(*complete_at);
+    }
+
+    /// Whether the index covers every flow that existed at `time`. Outbound flows have no `service_id`.
+    pub fn is_complete(&self, service_id: Option<ServiceId>, time: Instant) -> bool {
+        let limit = service_id.and_then(|id| self.service_complete_at.get(&id));
+        time <= self.complete_at && limit.is_none_or(|&limit| time <= limit)
     }
 
     /// The candidates with their draws. The one with the lowest draw is the most likely holder.

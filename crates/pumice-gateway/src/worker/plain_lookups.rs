@@ -260,8 +260,8 @@ impl<'a> Turn<'a> {
         ids
     }
 
-    /// An endpoint that is silent with no known bound, or that a cold gateway has not heard, may hold any
-    /// flow. That is ruled out only by the sequence numbers of a connection whose holder has ended.
+    /// An endpoint that a cold gateway has not heard, or whose thresholds are older than the segment, may hold
+    /// any flow. That is ruled out only by the sequence numbers of a connection whose holder has ended.
     fn evaluate_evidence(&mut self, id: u64) -> Evidence {
         let (snapshot, index) = (self.snapshot, &self.snapshot.plain.holders);
         let has_conflict = self.has_lookup_conflict(id);
@@ -275,17 +275,17 @@ impl<'a> Turn<'a> {
             return Evidence::Unavailable;
         };
         let destination = lookup.segment.tuple.destination;
-        let has_silent_backend = (snapshot.policy.find_service(destination))
-            .is_some_and(|service| index.silent_services.contains(&service.service_id));
+        let service_id =
+            (snapshot.policy.find_service(destination)).map(|service| service.service_id);
         let has_holder_ended = (state.holders.identify_sender(&lookup.segment))
             .is_some_and(|(id, incarnation)| snapshot.directory.has_ended(id, incarnation));
         if has_conflict || snapshot.state == GatewayState::Starting {
             Evidence::Unavailable
         } else if has_holder_ended {
             Evidence::Conclusive
-        } else if !index.is_warm || has_silent_backend {
+        } else if !index.is_warm {
             Evidence::Unavailable
-        } else if lookup.arrived_at <= index.complete_at {
+        } else if index.is_complete(service_id, lookup.arrived_at) {
             Evidence::Complete
         } else {
             Evidence::Pending

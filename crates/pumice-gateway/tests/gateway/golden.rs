@@ -231,7 +231,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlainReturn { token: link_token, packet },
         Frame::PlainError { error: IcmpError { tuple, sequence: 1, mtu: Some(1400) } },
         Frame::PlainGrant { nonce, public_ip: tuple.source.ip, port_range: (1024, 2047) },
-        Frame::Census { process_id: 9, digest: token, warm_up_millis: 120_000 },
+        Frame::Census { process_id: 9, digest: token, warm_up_millis: 120_000, partial_hashes: &[] },
         Frame::EgressRule { public_ip: tuple.source.ip, prefix_length: 28, fingerprint: hash_tuple(1, &tuple) },
         Frame::PlainRelay { packet },
         Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0, 0, 0, 0, 0] },

@@ -1,5 +1,7 @@
 //! The faults of `failure_cases`, with a plain client and with a plain server.
 
+mod cluster_changes;
+
 use std::collections::HashSet;
 use std::time::Duration;
 

@@ -1,0 +1,133 @@
+//! What gateways conclude about a plain flow that they have not carried, while the cluster changes.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+
+use pumice_agent::FlowError;
+use pumice_gateway::{Algorithm, Balancing};
+use pumice_sim::{End, FilterAction, ProcessId, SECOND, SERVICE};
+use pumice_wire::{Packet, TcpFlags};
+use pumice_workload::unwrap_plain_packets;
+
+use crate::fixtures::clear_caches;
+use crate::plain_site::Site;
+
+fn set_algorithm(site: &mut Site, algorithm: Algorithm) {
+    let settings = &mut site.cluster.settings;
+    let balancing = Balancing {
+        algorithm,
+        ..Balancing::default()
+    };
+    (settings.balancing).insert(settings.services[0].service_id, balancing);
+    for gateway in site.gateways {
+        let settings = site.cluster.settings.clone();
+        site.cluster.update_gateway(gateway, |gateway, now| {
+            gateway.controller.replace_settings(now, settings).unwrap()
+        });
+    }
+    site.cluster.run_for(SECOND / 10);
+}
+
+/// Opens `count` flows to a backend that then restarts. No gateway remembers them.
+fn open_lost_flows(site: &mut Site, count: usize) -> Vec<End> {
+    let backend = site.cluster.add_backend(1);
+    site.cluster.wait_until_ready();
+    let ends =
+        Vec::from_iter((0..count).map(|_| site.cluster.start_connect(site.peer, 0, SERVICE)));
+    site.cluster.run_for(SECOND);
+    let address = site.cluster.get_address(backend);
+    site.cluster.kill(backend);
+    site.cluster.add_backend_at(1, address);
+    clear_caches(&mut site.cluster, site.gateways[0]);
+    ends
+}
+
+fn count_resets(site: &Site, ends: &[End]) -> usize {
+    let is_reset = |end: &&End| site.cluster.get_flow(**end).error == Some(FlowError::ResetByPeer);
+    ends.iter().filter(is_reset).count()
+}
+
+#[test]
+fn cookie_flow_survives_a_change_of_algorithm_before_its_final_ack() {
+    // Each peer has other draws. A flow's new draw exceeds that of another flow about half of the time.
+    for peer_number in 1..=8 {
+        let mut site = Site::with_config(|cluster| cluster.agent_config.max_unvalidated_count = 0);
+        let peer = site.cluster.add_plain_peer(peer_number);
+        let backend = site.cluster.add_backend(1);
+        site.cluster.wait_until_ready();
+        set_algorithm(&mut site, Algorithm::SourceAffinity);
+        let source = site.cluster.get_address(peer);
+        let rule = (site.cluster.network).add_filter(FilterAction::Hold, move |datagram| {
+            let is_syn =
+                |bytes: Cow<[u8]>| Packet::parse(&bytes).unwrap().get_flags() == TcpFlags::SYN;
+            datagram.source == source && !unwrap_plain_packets(&datagram.bytes).any(is_syn)
+        });
+        let opener = site.cluster.start_connect(peer, 0, SERVICE);
+        site.cluster.run_for(SECOND / 10);
+        set_algorithm(&mut site, Algorithm::ConsistentHash);
+        let other_opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+        site.cluster.run_for(SECOND / 10);
+        (site.cluster).update_flow(other_opener, |stack, flow, now| stack.abort(now, flow));
+        site.cluster.network.remove_rule(rule);
+        site.cluster.release_held();
+        site.cluster.run_for(SECOND);
+        let acceptor = End {
+            process: backend,
+            index: 1,
+        };
+        site.cluster.exchange(opener, acceptor);
+
+        // With new backends the holder is rarely the one that a SYN would now reach.
+        (2..10).for_each(|id| _ = site.cluster.add_backend(id));
+        site.cluster.run_for(130 * SECOND);
+        clear_caches(&mut site.cluster, site.gateways[1]);
+        site.route_through(1);
+        site.cluster.exchange(opener, acceptor);
+    }
+}
+
+#[test]
+fn lost_flows_are_reset_while_other_backends_crash_every_second() {
+    let mut site = Site::with_config(|cluster| cluster.network.is_recording = false);
+    site.cluster.add_gateways::<8>();
+    let ends = open_lost_flows(&mut site, 20);
+    let mut backends: VecDeque<(u32, ProcessId)> = (2..40)
+        .map(|id| (id, site.cluster.add_backend(id)))
+        .collect();
+    site.cluster.run_for(70 * SECOND);
+    let mut crashed_backends = VecDeque::new();
+    for second in 0..25 {
+        let (id, backend) = backends.pop_front().unwrap();
+        crashed_backends.push_back((id, site.cluster.get_address(backend)));
+        site.cluster.kill(backend);
+        if second >= 5 {
+            let (id, address) = crashed_backends.pop_front().unwrap();
+            site.cluster.add_backend_at(id, address);
+        }
+        for &end in ends.iter().filter(|_| second == 10) {
+            site.cluster.send(end, b"request");
+        }
+        site.cluster.run_for(SECOND);
+    }
+    assert_eq!(count_resets(&site, &ends), ends.len());
+}
+
+#[test]
+fn lost_flows_are_reset_while_endpoints_cannot_reach_one_gateway() {
+    // The third gateway first has the endpoints as silent, and later not at all.
+    for cut_duration in [10 * SECOND, 100 * SECOND] {
+        let mut site = Site::new();
+        let [third] = site.cluster.add_gateways();
+        let ends = open_lost_flows(&mut site, 5);
+        let endpoints = [site.cluster.add_client(2), site.cluster.add_backend(3)];
+        (4..10).for_each(|id| _ = site.cluster.add_client(id));
+        site.cluster.run_for(70 * SECOND);
+        for endpoint in endpoints {
+            site.cluster.cut_link(endpoint, third);
+        }
+        site.cluster.run_for(cut_duration);
+        (ends.iter()).for_each(|&end| site.cluster.send(end, b"request"));
+        site.cluster.run_for(5 * SECOND);
+        assert_eq!(count_resets(&site, &ends), ends.len(), "{cut_duration}");
+    }
+}
