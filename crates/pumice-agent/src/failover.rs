@@ -8,6 +8,7 @@ mod gateway_table;
 mod queue_delay;
 mod resend_budget;
 mod resend_timer;
+mod return_route;
 mod search;
 
 pub(crate) use connect_limiter::ConnectLimiter;
@@ -19,6 +20,7 @@ pub(crate) use resend_budget::ResendBudget;
 pub(crate) use resend_timer::{
     BackoffInput, MIN_RESEND_INTERVAL, PathState, ResendTimer, TimeoutAction, WaitReason,
 };
+pub(crate) use return_route::ReturnRoute;
 pub(crate) use search::{Search, Silence};
 
 #[cfg(test)]

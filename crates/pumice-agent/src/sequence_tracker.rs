@@ -5,7 +5,7 @@ use std::time::Duration;
 use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
 
 /// Duplicates that arrive less than this apart are one burst.
-const DUPLICATE_BURST_GAP: Duration = Duration::from_millis(35);
+pub(crate) const DUPLICATE_BURST_GAP: Duration = Duration::from_millis(35);
 /// A duplicate after a longer silence is a new keepalive, and no sign that the last answer was lost.
 const MAX_RESEND_GAP: Duration = Duration::from_secs(25);
 /// No TCP sets PSH on an empty segment.

@@ -68,7 +68,7 @@ impl Agent {
             return self.flows[index].resend_timer.defer(now, input);
         }
         if should_move {
-            self.move_flow(index);
+            self.move_after_loss(now, index);
         }
         self.resend_segment(now, index);
     }
@@ -137,6 +137,14 @@ impl Agent {
                 self.schedule_flow(id.index);
             }
         }
+    }
+
+    /// Moves the flow at `index`, whose peer has not received what it sent.
+    pub(super) fn move_after_loss(&mut self, now: Instant, index: u32) {
+        if let Some(plain) = self.plain.get_mut(index) {
+            (plain.return_route).record_loss(now, self.flows[index].gateway);
+        }
+        self.move_flow(index);
     }
 
     pub(super) fn move_flow(&mut self, index: u32) {

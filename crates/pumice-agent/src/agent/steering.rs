@@ -7,10 +7,12 @@ use crate::discovery::GatewayKey;
 use crate::failover::{Evidence, WaitReason};
 use crate::flow::Phase;
 use crate::link::Target;
-use crate::sequence_tracker::Observation;
+use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
 
 /// A queue causes fewer consecutive duplicates than this.
 const MIN_LOST_ANSWER_COUNT: u8 = 6;
+/// A plain flow's move costs no recovery, and its peer doubles the interval between duplicates.
+const MIN_PLAIN_LOST_ANSWER_COUNT: u8 = 2;
 
 impl Agent {
     /// Chooses the worker for the next segment of the flow at `index`.
@@ -179,6 +181,7 @@ impl Agent {
             false => Evidence::None,
         };
         self.record_gateway_heard(arrival, index, evidence);
+        let is_arrival_avoided = self.update_return_route(arrival, index, observation);
         let flow = &mut self.flows[index];
         if observation.has_progress {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);
@@ -190,7 +193,7 @@ impl Agent {
             if was_late {
                 // The last resend may have gone to a dead gateway while this one held an earlier copy.
                 let gateways = &self.hosts[host_index as usize].gateways;
-                if gateways.is_usable(arrival.key) {
+                if gateways.is_usable(arrival.key) && !is_arrival_avoided {
                     flow.gateway = arrival.key;
                 }
                 flow.gateway_epoch = gateways.epoch;
@@ -216,9 +219,43 @@ impl Agent {
             && arrival.now - timer.wait_start < self.config.user_timeout / 2;
         let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let is_unchanged = flow.gateway == arrival.key && is_ready && !observation.is_duplicate;
-        if !is_unchanged && self.config.anycast.is_none() {
+        if !is_unchanged && self.config.anycast.is_none() && !is_arrival_avoided {
             self.select_reply_gateway(arrival, index, observation, is_ready);
         }
+    }
+
+    /// Moves a plain flow whose ACKs are lost. Returns whether the flow at `index` is a plain one that
+    /// keeps its gateway, because the one of `arrival` has recently lost its segments.
+    #[inline]
+    fn update_return_route(
+        &mut self,
+        arrival: &Arrival,
+        index: u32,
+        observation: Observation,
+    ) -> bool {
+        let Some(plain) = (self.plain.get_mut(index)).filter(|_| self.config.anycast.is_none())
+        else {
+            return false;
+        };
+        plain.return_route.record_arrival(arrival.key);
+        let flow = &self.flows[index];
+        // The resend timer moves a flow that awaits an answer itself.
+        if observation.has_content
+            && observation.is_duplicate
+            && observation.idle_time >= DUPLICATE_BURST_GAP
+            && flow.sequences.duplicate_count >= MIN_PLAIN_LOST_ANSWER_COUNT
+            && flow.resend_timer.timeout_count == 0
+            && (flow.gateway == arrival.key || plain.return_route.is_arrival_avoided(arrival.now))
+        {
+            self.move_after_loss(arrival.now, index);
+        }
+        let flow = &self.flows[index];
+        (self.plain.get(index))
+            .is_some_and(|plain| plain.return_route.is_arrival_avoided(arrival.now))
+            && flow.gateway != arrival.key
+            && self.hosts[flow.host_index as usize]
+                .gateways
+                .is_usable(flow.gateway)
     }
 
     fn select_reply_gateway(

@@ -10,6 +10,7 @@ use pumice_wire::{
 
 use super::claim_window::ClaimWindow;
 use super::cookies::COOKIE_WINDOW_SCALE;
+use crate::failover::ReturnRoute;
 
 /// The version in the envelope of a [`PlainRecord`]. No gateway seals a backup with it.
 const RECORD_VERSION: u8 = 0x81;
@@ -95,6 +96,7 @@ pub(crate) struct PlainFlow {
     pub final_ack_sequence: Option<SequenceNumber>,
     /// Lowered by ICMP errors.
     pub path_mtu: u16,
+    pub return_route: ReturnRoute,
     last_window: u16,
     last_timestamps: Option<Timestamps>,
 }
@@ -107,6 +109,7 @@ impl PlainFlow {
             handshake: None,
             final_ack_sequence: None,
             path_mtu: u16::MAX,
+            return_route: ReturnRoute::UNKNOWN,
             last_window: 0,
             last_timestamps: None,
         }

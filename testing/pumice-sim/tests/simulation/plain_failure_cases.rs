@@ -1,6 +1,7 @@
 //! The faults of `failure_cases`, with a plain client and with a plain server.
 
 mod cluster_changes;
+mod return_path;
 
 use std::collections::HashSet;
 use std::time::Duration;
