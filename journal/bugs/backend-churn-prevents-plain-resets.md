@@ -10,4 +10,6 @@ An earlier segment is judged at once, and a later one waits for the peers' bound
 
 **Cost.** While a backend has no bound, an unclaimed segment of its services waits for up to 10 s, within the existing limit of 16,384 such lookups.
 
+**Still slow.** In the tester's case, where five of nine backends are down at any time, one flow of 20 took 16 s. Probably its lookups had asked a backend that had just crashed, which ends them without an RST.
+
 **Test.** `lost_flows_are_reset_while_other_backends_crash_every_second`: 7 of 20 before, 20 of 20 after.
