@@ -275,11 +275,14 @@ fn connect_under_overload_is_delayed_and_not_refused() {
             socket.peer_addr().is_ok()
         });
     };
-    // One handshake that is 3 s slower than the fastest limits those in flight to 16.
-    let slow_socket = start_connect();
-    std::thread::sleep(Duration::from_secs(4));
-    is_blocked.store(false, Relaxed);
-    finish_connect(&slow_socket);
+    // Three handshakes in a row that are 1.5 s slower than the fastest limit those in flight to 16.
+    for _ in 0..3 {
+        is_blocked.store(true, Relaxed);
+        let slow_socket = start_connect();
+        std::thread::sleep(Duration::from_millis(2500));
+        is_blocked.store(false, Relaxed);
+        finish_connect(&slow_socket);
+    }
 
     is_blocked.store(true, Relaxed);
     let sockets = [(); 24].map(|()| start_connect());
