@@ -10,6 +10,6 @@ Falling silent until the entry expires would delay the end of every ordinary out
 
 **Cost.** After an outage of over 10 s, such a device's flows each need a migration.
 
-**Limit.** The kernel does not release a port that was named at `bind`, as a restarted TUN agent names its saved one.
+The kernel does not release a port that was named at `bind`. So a restarted TUN agent takes its saved one through `IP_LOCAL_PORT_RANGE`, which needs Linux 6.3.
 
-**Test.** `device_leaves_a_port_whose_nat_entry_is_broken`.
+**Tests.** `device_leaves_a_port_whose_nat_entry_is_broken` and `only_a_port_that_was_bound_as_changeable_changes`.

@@ -55,6 +55,10 @@ impl ServicePolicy {
         }
     }
 
+    pub fn has_allowed_sources(&self) -> bool {
+        self.allowed_sources.is_some()
+    }
+
     /// Whether an opener may connect. `source_ip` is that of a [`Client`](crate::limits::Client).
     pub fn allows_opener(&self, is_inside: bool, source_ip: IpAddr) -> bool {
         (is_inside || self.access == Access::Public)

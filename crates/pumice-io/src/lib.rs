@@ -51,7 +51,7 @@ pub use clock::read_clock;
 pub use frame_injector::{FrameBuffer, FrameInjector};
 pub use packet_socket::{Fanout, PacketSocket, attach_redirect};
 pub use poll::{Poller, Waker, wait_readable};
-pub use port_change::change_port;
+pub use port_change::{bind_changeable_port, change_port};
 pub use port_reservation::PortReservation;
 pub use process::{
     ResourceUsage, Signal, get_resource_usage, kill_on_parent_exit, raise_open_file_limit,

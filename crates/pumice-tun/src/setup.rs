@@ -62,14 +62,14 @@ pub(super) async fn open_underlay(
         };
         let deadline = read_clock() + PREDECESSOR_TIMEOUT;
         while read_clock() < deadline {
-            match Underlay::open_with_gateways(&saved_config, saved_gateways).await {
+            match Underlay::open_with_gateways(&saved_config, saved_gateways, true).await {
                 Err(StartError::Bind { .. }) => tokio::time::sleep(PREDECESSOR_TIMEOUT / 10).await,
                 result => return result,
             }
         }
         tracing::warn!(%address, "cannot bind the saved UDP address; using another port");
     }
-    Underlay::open_with_gateways(config, saved_gateways).await
+    Underlay::open_with_gateways(config, saved_gateways, false).await
 }
 
 /// The address under which the agent knows the listener on `port`.

@@ -20,6 +20,8 @@ bitflags::bitflags! {
         const UNBUNDLED = 0x01;
         /// The outside opener sends to the anycast address, and gets its packets from there.
         const ANYCAST = 0x04;
+        /// The service had `allowed_sources` when the outside opener connected.
+        const RESTRICTED = 0x08;
     }
 }
 

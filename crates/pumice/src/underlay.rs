@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::SystemTime;
 
 use pumice_agent::AgentConfig;
-use pumice_io::{SocketOptions, SourceTable, UdpSocket};
+use pumice_io::{SocketOptions, SourceTable, UdpSocket, bind_changeable_port};
 
 pub use self::address_monitor::AddressMonitor;
 pub use self::socket_identity::compute_socket_identity;
@@ -37,13 +37,15 @@ pub struct Underlay {
 impl Underlay {
     /// Validates `config`, loads its credential, resolves its gateways and binds the socket.
     pub async fn open(config: &EndpointConfig) -> Result<Self, StartError> {
-        Self::open_with_gateways(config, &[]).await
+        Self::open_with_gateways(config, &[], false).await
     }
 
     /// Like [`open`](Self::open), but a group's host also asks `known_gateways` for its credential.
+    /// If `is_port_changeable`, the port of `config.bind` is a predecessor's, which a device may leave.
     pub async fn open_with_gateways(
         config: &EndpointConfig,
         known_gateways: &[SocketAddr],
+        is_port_changeable: bool,
     ) -> Result<Self, StartError> {
         if let Some((key, cause)) = config.find_invalid_key() {
             return Err(StartError::InvalidSetting { key, cause });
@@ -64,7 +66,12 @@ impl Underlay {
             enable_gro: true,
             ..SocketOptions::default()
         };
-        let socket = UdpSocket::bind(address, options)
+        let bind = if is_port_changeable {
+            bind_changeable_port
+        } else {
+            UdpSocket::bind
+        };
+        let socket = bind(address, options)
             .and_then(|mut socket| {
                 socket.set_source_table(SourceTable::new(credential.is_some()))?;
                 Ok(socket)

@@ -90,6 +90,8 @@ impl<'a> Turn<'a> {
                 }
                 self.check_limits(packet.tuple, opener)?;
                 let public_address = self.pick_public_address(packet.tuple, nonce)?;
+                let service = self.snapshot.policy.find_service(packet.tuple.destination);
+                let is_restricted = service.is_some_and(|service| service.has_allowed_sources());
                 let session = Session {
                     session_id: SessionId::default(),
                     opener_tuple: packet.tuple,
@@ -102,6 +104,7 @@ impl<'a> Turn<'a> {
                     address_counter: AddressCounter::INITIAL,
                     flags: match is_inside {
                         true => SessionFlags::empty(),
+                        false if is_restricted => input.source.flags | SessionFlags::RESTRICTED,
                         false => input.source.flags,
                     },
                 };

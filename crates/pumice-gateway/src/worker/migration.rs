@@ -196,11 +196,15 @@ impl<'a> Turn<'a> {
     /// Whether the `allowed_sources` of the service of `session` include `address`. Its `access` applies
     /// only to new flows, so the check is that of an inside opener.
     fn is_source_allowed(&self, session: &Session, address: SocketAddr) -> bool {
-        (self
+        match self
             .snapshot
             .policy
-            .find_service(session.opener_tuple.destination))
-        .is_none_or(|service| service.allows_opener(true, address.ip()))
+            .find_service(session.opener_tuple.destination)
+        {
+            Some(service) => service.allows_opener(true, address.ip()),
+            // The prefixes have gone with the service.
+            None => !session.flags.contains(SessionFlags::RESTRICTED),
+        }
     }
 
     /// Sends the holder the backup of `record` at `address`, if `tag` proves `claim`.

@@ -52,3 +52,25 @@ fn flow_from_an_excluded_source_migrates_only_to_its_current_ip_address() {
             > 0
     );
 }
+
+#[test]
+fn flow_of_a_removed_service_migrates_to_another_ip_address_only_if_any_was_allowed() {
+    for is_restricted in [true, false] {
+        let (mut cluster, [gateway]) = create_cluster();
+        if is_restricted {
+            reload_service(&mut cluster, gateway, |service| {
+                service.allowed_sources = Some(vec!["10.7.0.1/32".parse().unwrap()])
+            });
+        }
+        let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+        reload_service(&mut cluster, gateway, |service| service.address.port += 1);
+        cluster.nats[0].clear_mappings();
+        measure_exchange(&mut cluster, connection);
+
+        cluster.nats[0].public_ip = [10, 7, 0, 2].into();
+        cluster.send(connection.opener, b"moved");
+        cluster.run_for(5 * SECOND);
+        let has_arrived = (cluster.get_flow(connection.acceptor).received).ends_with(b"moved");
+        assert_eq!(has_arrived, !is_restricted);
+    }
+}
