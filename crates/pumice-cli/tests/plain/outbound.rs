@@ -1,7 +1,7 @@
 //! Inside hosts that connect to a plain server.
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
 use pumice_testbed::{set_timeouts, wait_until};
@@ -206,19 +206,33 @@ fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
 
 #[test]
 fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
-    let Some(site) = Site::start(&[]) else {
+    let Some(mut site) = Site::start(&[]) else {
         return;
     };
-    start_echo_server(&site.peer, 0);
+    site.kill_gateway(1);
+    let listener = site.peer.call(|| TcpListener::bind(SERVERS[0])).unwrap();
     let host = add_tun_client(&site, 2);
-    let connections = [EchoConnection::open(&host.namespace, SERVERS[0]).unwrap()];
-    assert_echoes(&connections);
+    let mut client = host
+        .namespace
+        .call(|| TcpStream::connect(SERVERS[0]))
+        .unwrap();
+    let mut server = set_timeouts(listener.accept().unwrap().0);
+    wait_until("the flow has taken the XDP program", || {
+        client.write_all(b"!").unwrap();
+        server.read_exact(&mut [0]).unwrap();
+        !HAS_XDP || site.sum_counter("xdp.forwarded") > 10
+    });
     let rule = r#"{ inner = "10.0.0.2", public = "198.51.100.9" },"#;
-    assert!((0..2).all(|index| site.reload_gateway(index, rule, "").0));
-    // With a remaining holder entry, the XDP program would forward every retransmission itself.
-    (&connections[0].stream).write_all(b"?").unwrap();
+    assert!(site.reload_gateway(0, rule, "").0);
+    client.write_all(b"?").unwrap();
+    server.set_nonblocking(true).unwrap();
     wait_until("a worker refuses the segment", || {
-        site.sum_counter("drop.forbidden_source") > 0
+        let is_refused = site.sum_counter("drop.forbidden_source") > 0;
+        assert!(
+            server.peek(&mut [0]).is_err(),
+            "the server has received the segment"
+        );
+        is_refused
     });
 }
 
