@@ -9,6 +9,8 @@ are in no report yet. A threshold alone lasts 2 minutes beyond the last flow, an
 
 **Not taken.** Former names in memory would be lost at a restart, and would let the former backends get the new service's segments.
 
-**Cost.** Such a reload takes 1.25 s longer, and is impossible under plain load. A connection that opens in that time on an otherwise idle service can still stall, unless `access = "inside"` was set first. A restart with the new name is not checked.
+**Cost.** Such a reload takes 1.25 s longer, and is impossible under plain load. A connection that opens in that time on an otherwise idle service can still stall, unless `access = "inside"` was set first.
 
-Test: `address_passes_to_another_service_only_after_its_flows_have_ended`.
+**Open.** A restart with the new name is not checked, and that gateway stalls the plain flows that reach it. Gateways would have to compare their service names, as they do their egress rules.
+
+Tests: `address_passes_to_another_service_only_after_its_flows_have_ended`, and `known_issue_gateway_that_restarts_with_another_service_name_keeps_plain_flows`, which is expected to fail.
