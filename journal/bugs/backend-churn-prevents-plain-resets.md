@@ -10,6 +10,7 @@ An earlier segment is judged at once, and a later one waits for the peers' bound
 
 **Cost.** While a backend has no bound, an unclaimed segment of its services waits for up to 10 s, within the existing limit of 16,384 such lookups.
 
-**Still slow.** In the tester's case, where five of nine backends are down at any time, one flow of 20 took 16 s. Probably its lookups had asked a backend that had just crashed, which ends them without an RST.
+**A second cause.** With only that, one flow of 20 still took 16 s. A lookup also asks the backend that would get the tuple's SYN, and timed out if that one had just crashed.
+Now it lists its candidates again once those that owe an answer have lost their leases. A silent one whose bound covers the flow still prevents the RST.
 
-**Test.** `lost_flows_are_reset_while_other_backends_crash_every_second`: 7 of 20 before, 20 of 20 after.
+**Tests.** `lost_flows_are_reset_while_other_backends_crash_every_second` had 7 of 20 resets before, and `lookup_outlasts_the_crash_of_a_backend_that_is_no_candidate` had 11. Both have 20.

@@ -13,3 +13,4 @@ Subtracting one's own terms from the difference of the digests needs no field, b
 **Cost.** A trailing field of 8 bytes for each partial endpoint, sent only during a disagreement. Resets still wait if there are more than 120, if an older gateway is the one that lacks a lease, or if every gateway lacks some endpoint.
 
 **Test.** `lost_flows_are_reset_while_endpoints_cannot_reach_one_gateway`. Its first version passed without the fix, because the segment was relayed to the gateway that had carried the flow.
+`gateway_that_loses_a_backend_for_longer_than_holder_timeout_resets_none_of_its_flows` covers the gateway with the shorter list.

@@ -149,6 +149,12 @@ impl Lookup {
         self.remaining_ids = Some(candidate_ids);
     }
 
+    /// Forgets the round's queries and candidates, so that all are listed and asked again.
+    pub fn restart_round(&mut self) {
+        self.pending_ids.clear();
+        (self.first_id, self.remaining_ids) = (None, None);
+    }
+
     /// Records an answer other than [`Claim::Held`]. Each makes room for two more queries, so the
     /// candidate of rank `n` is reached in log2(`n`) round trips with fewer than 2`n` queries.
     pub fn handle_denial(&mut self, endpoint_id: EndpointId, claim: Claim) -> Step {

@@ -129,6 +129,15 @@ impl<'a> Turn<'a> {
         match (step, lookups.get_mut(id)) {
             (Step::Wait, _) | (_, None) => {}
             (Step::Widen(count), _) => self.widen_lookup(id, count),
+            // Nobody is left to answer. A new list shows whether those endpoints may hold the flow.
+            (Step::Retry, Some(lookup))
+                if !lookup.pending_ids.is_empty()
+                    && (lookup.pending_ids.iter())
+                        .all(|&id| directory.get_leased(self.now, id).is_none()) =>
+            {
+                lookup.restart_round();
+                self.widen_lookup(id, 2);
+            }
             (Step::Retry, _) => {
                 let (now, (retry_ids, further_count)) =
                     (self.now, lookups.select_retries(self.now, id));

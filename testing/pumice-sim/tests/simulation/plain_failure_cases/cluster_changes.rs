@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use pumice_agent::FlowError;
-use pumice_gateway::{Algorithm, Balancing};
+use pumice_gateway::{Algorithm, Balancing, Event};
 use pumice_sim::{End, FilterAction, ProcessId, SECOND, SERVICE};
 use pumice_wire::{Packet, TcpFlags};
 use pumice_workload::unwrap_plain_packets;
@@ -130,4 +130,44 @@ fn lost_flows_are_reset_while_endpoints_cannot_reach_one_gateway() {
         site.cluster.run_for(5 * SECOND);
         assert_eq!(count_resets(&site, &ends), ends.len(), "{cut_duration}");
     }
+}
+
+#[test]
+fn lookup_outlasts_the_crash_of_a_backend_that_is_no_candidate() {
+    let mut site = Site::new();
+    let ends = open_lost_flows(&mut site, 20);
+    let other_backend = site.cluster.add_backend(2);
+    site.cluster.run_for(70 * SECOND);
+    site.cluster.kill(other_backend);
+    site.cluster.run_for(SECOND / 10);
+    (ends.iter()).for_each(|&end| site.cluster.send(end, b"request"));
+    site.cluster.run_for(SECOND / 100);
+    // No retransmission starts another lookup.
+    site.cluster.cut_link(site.peer, site.gateways[0]);
+    site.cluster.run_for(7 * SECOND);
+    assert_eq!(count_resets(&site, &ends), ends.len());
+}
+
+#[test]
+fn gateway_that_loses_a_backend_for_longer_than_holder_timeout_resets_none_of_its_flows() {
+    let mut site = Site::new();
+    site.cluster.add_gateways::<1>();
+    let backend = site.cluster.add_backend(1);
+    (2..8).for_each(|id| _ = site.cluster.add_client(id));
+    site.cluster.run_for(70 * SECOND);
+    site.route_through(1);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND);
+    let acceptor = End {
+        process: backend,
+        index: 0,
+    };
+    site.cluster.cut_link(backend, site.gateways[0]);
+    site.route_through(0);
+    for _ in 0..300 {
+        site.cluster.exchange(opener, acceptor);
+        site.cluster.run_for(SECOND / 4);
+    }
+    let reset_count = (site.cluster.sum_counters()).get_event(Event::UnclaimedSegmentReset);
+    assert_eq!(reset_count, 0);
 }
