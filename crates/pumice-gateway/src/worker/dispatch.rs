@@ -57,6 +57,8 @@ impl<'a> Turn<'a> {
             };
             if let Err(reason) = result {
                 self.state.counters.count_drop(reason);
+                // A peer can log the flow, and an anycast sender cannot choose that peer itself.
+                input.needs_relay |= reason == DropReason::FlowLogBlocked;
             }
             // An anonymous source may be spoofed, so none of its frames may be answered twice.
             if input.needs_relay && datagram.trailer.is_none() {

@@ -8,6 +8,7 @@ mod congestion;
 mod devices;
 mod failure_cases;
 mod fixtures;
+mod flow_events;
 mod harness;
 mod idle_devices;
 mod migration;

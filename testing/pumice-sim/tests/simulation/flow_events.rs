@@ -1,0 +1,93 @@
+//! What gateways report for the flow log, and what they do while it is blocked.
+
+use pumice_gateway::{FlowEvent, FlowEventKind, FlowLogMode, Locator};
+use pumice_sim::{End, NatKind, ProcessId, SECOND, SERVICE, TestCluster};
+
+use crate::fixtures::Router;
+use crate::migration::{create_cluster, open_translated_flows};
+use crate::plain_site::Site;
+
+fn set_log_mode(cluster: &mut TestCluster, gateway: ProcessId, mode: FlowLogMode) {
+    cluster.update_gateway(gateway, |gateway, _| {
+        (gateway.workers.iter_mut()).for_each(|worker| worker.set_flow_log_mode(mode));
+    });
+}
+
+fn take_events(
+    cluster: &mut TestCluster,
+    gateway: ProcessId,
+    kind: FlowEventKind,
+) -> Vec<FlowEvent> {
+    let mut events = Vec::new();
+    cluster.update_gateway(gateway, |gateway, _| {
+        events.extend((gateway.workers.iter_mut()).flat_map(|worker| worker.drain_flow_events()));
+    });
+    events.retain(|event| event.kind == kind);
+    events
+}
+
+#[test]
+fn fin_that_waits_for_a_recovery_is_reported() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    let connection = cluster.connect(device, SERVICE);
+    // The flow leaves the cache.
+    cluster.run_for(600 * SECOND);
+    set_log_mode(&mut cluster, gateway, FlowLogMode::Enabled);
+    cluster.close(connection);
+    assert!(!take_events(&mut cluster, gateway, FlowEventKind::OpenerFinished).is_empty());
+}
+
+#[test]
+fn migration_is_reported_with_the_new_address() {
+    let (mut cluster, [gateway]) = create_cluster();
+    set_log_mode(&mut cluster, gateway, FlowLogMode::Enabled);
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    let old_opener = take_events(&mut cluster, gateway, FlowEventKind::Opened)[0]
+        .session
+        .opener;
+    cluster.nats[0].clear_mappings();
+    cluster.exchange(connection.opener, connection.acceptor);
+    let events = take_events(&mut cluster, gateway, FlowEventKind::Migrated);
+    let new_opener = events.last().map(|event| event.session.opener);
+    assert!(matches!(new_opener, Some(Locator::Outside(_))) && new_opener != Some(old_opener));
+}
+
+#[test]
+fn anycast_backend_behind_a_blocked_log_gets_new_flows() {
+    let mut cluster = TestCluster::new();
+    let [blocked, working] = cluster.add_gateways();
+    Router::install(&mut cluster, blocked);
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    set_log_mode(&mut cluster, blocked, FlowLogMode::Blocked);
+    set_log_mode(&mut cluster, working, FlowLogMode::Enabled);
+    let connection = cluster.connect(device, SERVICE);
+    cluster.exchange(connection.opener, connection.acceptor);
+    assert!(!take_events(&mut cluster, working, FlowEventKind::Opened).is_empty());
+}
+
+#[test]
+fn plain_client_behind_a_blocked_log_connects() {
+    let mut site = Site::new();
+    let ([blocked, working], cluster) = (site.gateways, &mut site.cluster);
+    cluster.agent_config.anycast = Some(pumice_sim::ANYCAST);
+    let backend = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    set_log_mode(cluster, blocked, FlowLogMode::Blocked);
+    set_log_mode(cluster, working, FlowLogMode::Enabled);
+    let opener = cluster.start_connect(site.peer, 0, SERVICE);
+    cluster.run_for(SECOND);
+    cluster.exchange(
+        opener,
+        End {
+            process: backend,
+            index: 0,
+        },
+    );
+    assert!(!take_events(cluster, working, FlowEventKind::Opened).is_empty());
+}
