@@ -16,6 +16,8 @@
 The obvious rule for the stale flow, that it never displaces an opened one, is wrong too: the same records arise when the later flow is live and its opening was on a destroyed disk.
 `holder_follows_from_starts_and_ends_in_any_order` expected `held` in that case, and now expects `possibly held`.
 
+`open_flow_is_always_listed_and_no_other_is_held` checks 20,000 random histories with lost records, clock offsets and stale senders against the truth. It showed that the first version of this fix still omitted an open flow in one case and named a closed one in another, both by ordering two records without the tolerance.
+
 A migration is a `recovered` record with a further field, because earlier readers count an unknown event as damage. In their logs, a move that no later record shows cannot be known.
 
 **Cost:** one record for each migration, the dependency `flate2`, and a query keeps the records of its public address and port in memory.

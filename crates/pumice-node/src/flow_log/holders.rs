@@ -195,22 +195,20 @@ impl Query {
         }
         let Some(opened_at) = opened_at else {
             // Another flow held the tuple then, or between then and a time at which this one did.
+            let own_proof_time = last_proof_time.map(|time| subtract_time(time, self.tolerance));
             let is_excluded = rivals.into_iter().any(|other| {
-                let (first, last) = (other.get_first_proof_time(), other.get_last_proof_time());
-                last > Some(latest)
-                    && first.is_some_and(|first| {
-                        first < earliest.max(last_proof_time.unwrap_or(earliest))
-                    })
+                let proof_times = other
+                    .get_first_proof_time()
+                    .zip(other.get_last_proof_time());
+                proof_times.is_some_and(|(first, last)| {
+                    last > latest && (first < earliest || Some(first.max(latest)) < own_proof_time)
+                })
             });
             return (!is_excluded).then_some(Relation::PossiblyHeld);
         };
         let may_have_replaced = |other: &FlowHistory| match other.get_time(FlowEventKind::Opened) {
             Some(start) if start >= opened_at => start <= time,
-            Some(start) => {
-                !is_same_host(other)
-                    && add_time(start, self.tolerance) >= opened_at
-                    && other.get_close_time().is_none()
-            }
+            Some(start) => !is_same_host(other) && add_time(start, self.tolerance) >= opened_at,
             None => other.records[0].time > known_since,
         };
         // A flow that opened before `deleted_until` may have no record left.
@@ -326,4 +324,126 @@ fn add_time(time: Timestamp, duration: Duration) -> Timestamp {
 
 fn subtract_time(time: Timestamp, duration: Duration) -> Timestamp {
     time.checked_sub(duration).unwrap_or(Timestamp::MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use pumice_config::FormatVersion;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const TOLERANCE_MILLIS: i64 = 1000;
+
+    fn create_record(millis: i64, event: FlowEventKind, endpoint_id: u32) -> Record {
+        let address = SocketAddr::from(([192, 0, 2, 1], 80));
+        Record {
+            version: FormatVersion,
+            time: Timestamp::from_millisecond(millis).unwrap(),
+            event,
+            migrated: false,
+            flow: FlowDescription {
+                session: endpoint_id.to_string(),
+                source: address,
+                destination: address,
+                public_source: address,
+                public_destination: address,
+                opener: FlowEnd::EndpointId(endpoint_id),
+                acceptor: FlowEnd::Underlay(address),
+            },
+        }
+    }
+
+    /// Successive flows of one tuple, each with its life in milliseconds, and their records. Clocks
+    /// differ within the tolerance, records are lost, and openers send on flows that have ended.
+    fn generate_history(random: &mut impl Rng) -> (Vec<Range<i64>>, Vec<Record>) {
+        use FlowEventKind::*;
+        let (mut lives, mut records, mut end) = (Vec::new(), Vec::new(), 0);
+        for endpoint_id in 0..4 {
+            let mut draw_duration = || [10, 700, 20_000][random.random_range(0..3)];
+            let start = end + draw_duration();
+            end = start + draw_duration();
+            let mut events = vec![
+                (start, Opened),
+                (random.random_range(start..end), Recovered),
+            ];
+            let stale_time = end + random.random_range(0..40_000);
+            events.extend(match random.random_range(0..5) {
+                0 => vec![(end, Reset)],
+                1 => vec![
+                    (random.random_range(start..end), AcceptorFinished),
+                    (end, OpenerFinished),
+                ],
+                2 => vec![(stale_time, Recovered), (stale_time, OpenerFinished)],
+                3 => vec![(stale_time, Reset)],
+                _ => Vec::new(),
+            });
+            // A flow without any record is beyond every query.
+            let kept_index = random.random_range(0..events.len());
+            for (index, (millis, event)) in events.into_iter().enumerate() {
+                let offset = random.random_range(1 - TOLERANCE_MILLIS / 2..TOLERANCE_MILLIS / 2);
+                if index == kept_index || random.random_bool(0.8) {
+                    records.push(create_record(millis + offset, event, endpoint_id));
+                }
+            }
+            lives.push(start..end);
+        }
+        records.sort_by_key(|record| record.time);
+        (lives, records)
+    }
+
+    #[test]
+    fn open_flow_is_always_listed_and_no_other_is_held() {
+        let mut held_count = 0;
+        for seed in 0..20_000 {
+            let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+            let (lives, records) = generate_history(&mut random);
+            for (endpoint_id, life) in (0..).zip(&lives) {
+                let millis = random.random_range(life.clone());
+                let query = Query {
+                    time: Timestamp::from_millisecond(millis).unwrap(),
+                    destination: None,
+                    tolerance: Duration::from_millis(TOLERANCE_MILLIS as u64),
+                    deleted_until: None,
+                };
+                let holders = query.find_holders(&records);
+                let is_true =
+                    |holder: &Holder| holder.flow.opener == FlowEnd::EndpointId(endpoint_id);
+                let describe = || {
+                    let records = records.iter().map(|record| {
+                        (
+                            record.time.as_millisecond(),
+                            record.event,
+                            &record.flow.session,
+                        )
+                    });
+                    let holders = holders
+                        .iter()
+                        .map(|holder| (holder.relation, &holder.flow.session));
+                    format!(
+                        "seed {seed} at {millis} of {lives:?}: {:?} from {:?}",
+                        Vec::from_iter(holders),
+                        Vec::from_iter(records)
+                    )
+                };
+                let relation =
+                    (holders.iter().find(|holder| is_true(holder))).map(|holder| holder.relation);
+                assert!(
+                    matches!(relation, Some(Relation::Held | Relation::PossiblyHeld)),
+                    "{}",
+                    describe()
+                );
+                held_count += u32::from(relation == Some(Relation::Held));
+                // `held` refers to the gateways' clocks, so it is exact only that far from a flow's ends.
+                if (life.start + TOLERANCE_MILLIS..life.end - TOLERANCE_MILLIS).contains(&millis) {
+                    let is_wrong =
+                        |holder: &Holder| holder.relation == Relation::Held && !is_true(holder);
+                    assert!(!holders.iter().any(is_wrong), "{}", describe());
+                }
+            }
+        }
+        assert!(held_count > 10_000, "{held_count}");
+    }
 }
