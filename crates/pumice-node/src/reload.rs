@@ -8,7 +8,7 @@ use pumice_gateway::{Controller, Settings, SettingsError};
 use pumice_io::read_clock;
 use pumice_wire::KeyId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
 use crate::config::{NodeConfig, convert_settings_error};
 use crate::runtime::{ControlLoop, Node, RequestError, list_plain_prefixes};
@@ -35,29 +35,52 @@ pub(crate) enum ReloadError {
     Thread(#[from] RequestError),
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),
+    #[error("the reload's task has ended without a result")]
+    Aborted,
+}
+
+type SharedResult = Result<ReloadOutcome, Arc<ReloadError>>;
+
+/// At most one reload runs, and one waits. Every request that arrives meanwhile shares the latter.
+#[derive(Default)]
+pub(crate) struct ReloadQueue {
+    /// Keeps a slow reload from overwriting a later one.
+    running: Mutex<()>,
+    waiting: parking_lot::Mutex<Option<watch::Receiver<Option<SharedResult>>>>,
 }
 
 /// Reads the gateway's files again, and applies all of their reloadable values or none.
-pub(crate) async fn reload_files(node: Arc<Node>) -> Result<ReloadOutcome, ReloadError> {
-    /// Keeps a slow reload from overwriting a later one.
-    static RELOAD_LOCK: Mutex<()> = Mutex::const_new(());
-    // As a task, it completes even if the admin client disconnects.
-    let task = tokio::spawn(async move {
-        let _guard = RELOAD_LOCK.lock().await;
-        let result = apply_files(&node).await;
-        log_result(&result);
-        let has_failed = result.is_err();
-        let count_reload = move |control: &mut ControlLoop| {
-            let counts = &mut control.reload_counts;
-            counts.success_count += u64::from(!has_failed);
-            counts.failure_count += u64::from(has_failed);
-            counts.has_last_failed = has_failed;
-        };
-        // This runs after the turn that publishes the settings, so workers have them on return.
-        node.control.call(count_reload).await?;
-        result
-    });
-    task.await?
+pub(crate) async fn reload_files(node: Arc<Node>) -> SharedResult {
+    let spawn_reload = || {
+        let ((sender, receiver), node) = (watch::channel(None), node.clone());
+        // As a task, it completes even if the admin client disconnects.
+        tokio::spawn(async move {
+            let _guard = node.reloads.running.lock().await;
+            // This reload may miss the edit of a later request.
+            *node.reloads.waiting.lock() = None;
+            sender.send_replace(Some(run_reload(&node).await.map_err(Arc::new)));
+        });
+        receiver
+    };
+    let mut receiver = (node.reloads.waiting.lock().get_or_insert_with(spawn_reload)).clone();
+    let result = receiver.wait_for(Option::is_some).await;
+    (result.ok().and_then(|result| result.clone()))
+        .unwrap_or_else(|| Err(ReloadError::Aborted.into()))
+}
+
+async fn run_reload(node: &Node) -> Result<ReloadOutcome, ReloadError> {
+    let result = apply_files(node).await;
+    log_result(&result);
+    let has_failed = result.is_err();
+    let count_reload = move |control: &mut ControlLoop| {
+        let counts = &mut control.reload_counts;
+        counts.success_count += u64::from(!has_failed);
+        counts.failure_count += u64::from(has_failed);
+        counts.has_last_failed = has_failed;
+    };
+    // This runs after the turn that publishes the settings, so workers have them on return.
+    node.control.call(count_reload).await?;
+    result
 }
 
 fn log_result(result: &Result<ReloadOutcome, ReloadError>) {

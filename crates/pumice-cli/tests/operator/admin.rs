@@ -194,6 +194,42 @@ fn clients_that_never_read_do_not_block_a_probe() {
 }
 
 #[test]
+fn waiting_reloads_share_one() {
+    let directory = create_cluster_directory();
+    let (_gateway, address) = start_gateway(directory.path(), LOOPBACK_CONFIG);
+    // A reload blocks on this pipe until the test writes to it.
+    let path = directory.path().join("gateway.toml");
+    std::fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let request_reload = || {
+        let mut stream = connect(address);
+        stream.write_all(b"POST /reload HTTP/1.0\r\n\r\n").unwrap();
+        stream
+    };
+    let mut streams = vec![request_reload()];
+    let mut pipe = std::fs::File::options().write(true).open(&path).unwrap();
+    streams.extend((0..50).map(|_| request_reload()));
+    // The server has read those requests when it has answered a later one.
+    assert_eq!(
+        fetch_status_code(address, "/status", "Host: localhost"),
+        200
+    );
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(&path, LOOPBACK_CONFIG).unwrap();
+    pipe.write_all(LOOPBACK_CONFIG.as_bytes()).unwrap();
+    drop(pipe);
+    for mut stream in streams {
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        assert!(response.contains(" 200 "), "{response}");
+    }
+    let admin = pumice_node::config::AdminAddress::Tcp(address);
+    let status = pumice_node::admin::fetch_status(&admin, TIMEOUT).unwrap();
+    let reload_count = status.counters["config.reloads"];
+    assert!((2..10).contains(&reload_count), "{reload_count} reloads");
+}
+
+#[test]
 fn reload_with_a_replaced_token_names_sighup() {
     let directory = create_cluster_directory();
     let path = directory.path();

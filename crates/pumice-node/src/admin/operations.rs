@@ -16,7 +16,7 @@ pub(super) async fn post_reload(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<ReloadOutcome>, ApiError> {
     reload_files(node).await.map(Json).map_err(|error| {
-        let status = match error {
+        let status = match *error {
             ReloadError::File(_) => StatusCode::UNPROCESSABLE_ENTITY,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -32,6 +32,7 @@ pub(crate) use worker_loop::WorkerLoop;
 use crate::NodeError;
 use crate::config::{NodeConfig, convert_settings_error};
 use crate::flow_log::{FlowLogWriter, Retention};
+use crate::reload::ReloadQueue;
 use crate::reports::TrafficTotals;
 
 /// For each data socket. It queues about 160,000 small datagrams: a worker's share of a storm.
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     /// The configuration in force.
     pub(crate) config: watch::Sender<Arc<NodeConfig>>,
     pub(crate) traffic: Mutex<TrafficTotals>,
+    pub(crate) reloads: ReloadQueue,
 }
 
 impl Node {
@@ -171,6 +173,7 @@ impl Node {
             config_path: config_path.to_owned(),
             start_time: now,
             traffic: Mutex::default(),
+            reloads: ReloadQueue::default(),
             config: watch::Sender::new(Arc::new(config.clone())),
         })
     }
