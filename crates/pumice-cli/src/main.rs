@@ -98,7 +98,7 @@ fn is_bad_input(cause: &(dyn std::error::Error + 'static)) -> bool {
         )
         || matches!(
             cause.downcast_ref(),
-            Some(TunError::Start(StartError::InvalidSetting { .. }))
+            Some(TunError::InvalidSetting(_) | TunError::Start(StartError::InvalidSetting { .. }))
         )
 }
 

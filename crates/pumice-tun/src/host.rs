@@ -217,14 +217,14 @@ pub(super) fn check_conflicts(
         } else {
             continue;
         };
-        return Err(TunError::InvalidSetting(cause));
+        return Err(TunError::AddressConflict(cause));
     }
     // A restart must continue its flows, so it restores a replaced route as a repair would.
     if own_device.is_none()
         && let Some(route) =
             find_routed_prefix(routes).map_err(TunError::describe("list the host's routes"))?
     {
-        return Err(TunError::InvalidSetting(format!(
+        return Err(TunError::AddressConflict(format!(
             "route {route} would replace this host's own route for that prefix, and cut off its \
              connections; delete that route, or route only the addresses that the cluster serves"
         )));

@@ -162,6 +162,10 @@ fn endpoint_arguments_that_can_never_work_exit_with_2() {
         ),
         ("agent --service web=80".into(), "needs --credential"),
         (
+            "agent --route 192.0.2.1 --device this-name-is-too-long".into(),
+            "1 to 15",
+        ),
+        (
             "agent --route 192.0.2.1 --inner-address 10.9.0.1 --inner-address 10.9.0.2".into(),
             "inner_addresses",
         ),

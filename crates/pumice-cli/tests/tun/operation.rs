@@ -168,7 +168,17 @@ fn running_agent_and_foreign_device_are_left_alone() {
         let mut process = network
             .client
             .start(&format!("{PROGRAM} agent {arguments}"));
-        assert_eq!(process.wait_for_exit().code(), Some(1), "{arguments}");
+        // The other conflicts may end without a change of the arguments.
+        let expected_code = if expected == "needs a credential" {
+            2
+        } else {
+            1
+        };
+        assert_eq!(
+            process.wait_for_exit().code(),
+            Some(expected_code),
+            "{arguments}"
+        );
         assert!(process.read_output().contains(expected), "{arguments}");
     }
     assert_eq!(describe_routing(&network.client), routing);
