@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use pumice_agent::FlowError;
 use pumice_gateway::{Algorithm, Balancing, Event};
 use pumice_sim::{End, FilterAction, ProcessId, SECOND, SERVICE};
-use pumice_wire::{Packet, TcpFlags};
+use pumice_wire::{Frame, Packet, TcpFlags};
 use pumice_workload::unwrap_plain_packets;
 
 use crate::fixtures::clear_caches;
@@ -170,4 +170,31 @@ fn gateway_that_loses_a_backend_for_longer_than_holder_timeout_resets_none_of_it
     }
     let reset_count = (site.cluster.sum_counters()).get_event(Event::UnclaimedSegmentReset);
     assert_eq!(reset_count, 0);
+}
+
+#[test]
+fn silent_backend_keeps_a_flow_that_only_a_dead_gateway_knew() {
+    let mut site = Site::new();
+    let backend = site.cluster.add_backend(1);
+    // Without other endpoints the survivor would be isolated, and so reset nothing anyway.
+    (2..8).for_each(|id| _ = site.cluster.add_client(id));
+    site.cluster.run_for(70 * SECOND);
+    let address = site.cluster.get_address(backend);
+    let rule = (site.cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == address
+            && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Heartbeat { .. }))
+    });
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(10 * SECOND);
+    site.cluster.kill(site.gateways[0]);
+    site.cluster.update_membership();
+    site.route_through(1);
+    site.cluster.run_for(10 * SECOND);
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(20 * SECOND);
+    assert_eq!(site.cluster.get_flow(opener).error, None);
+    site.cluster.network.remove_rule(rule);
+    site.cluster.run_for(30 * SECOND);
+    let flows = &site.cluster.get_endpoint(backend).unwrap().flows;
+    assert_eq!(flows[0].received, b"request");
 }
