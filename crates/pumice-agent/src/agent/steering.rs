@@ -206,6 +206,8 @@ impl Agent {
             (flow.resend_timer).handle_redundant_ack(arrival.now, self.config.user_timeout);
         } else if observation.is_duplicate && !observation.has_content {
             flow.resend_timer.leave_slow_path(arrival.now);
+        } else if observation.has_gap {
+            flow.resend_timer.handle_gap();
         }
         let flow = &mut self.flows[index];
         let timer = &mut flow.resend_timer;

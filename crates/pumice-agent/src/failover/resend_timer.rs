@@ -86,6 +86,17 @@ pub(crate) struct BackoffInput {
     pub jitter: f32,
 }
 
+bitflags::bitflags! {
+    /// The samples in a flow's round-trip estimate.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    struct Samples: u8 {
+        const FIRST = 1;
+        const SECOND = 2;
+        /// The last one followed a resend, which may still be queued.
+        const LAST_AMBIGUOUS = 4;
+    }
+}
+
 /// The timer of one flow's current wait for an answer, and the flow's round-trip estimate.
 #[derive(Debug, Default)]
 pub(crate) struct ResendTimer {
@@ -102,8 +113,7 @@ pub(crate) struct ResendTimer {
     pub reason: WaitReason,
     /// Whether the next answer measures one round trip (Karn's rule).
     pub is_sample_valid: bool,
-    /// The samples in `round_trip_micros`, up to 255.
-    sample_count: u8,
+    samples: Samples,
 }
 
 impl ResendTimer {
@@ -113,7 +123,7 @@ impl ResendTimer {
         *self = Self {
             wait_start: now,
             round_trip_micros: self.round_trip_micros,
-            sample_count: self.sample_count,
+            samples: self.samples,
             ..Self::default()
         };
         self.set_deadline(now + self.get_base_timeout());
@@ -288,7 +298,9 @@ impl ResendTimer {
     pub fn handle_redundant_ack(&mut self, now: Instant, user_timeout: Duration) {
         let silence = now - self.wait_start;
         let timeout = (BACKOFF_FACTOR * silence).min(user_timeout / MIN_SLOW_RESEND_COUNT);
-        if timeout > RECOVERY_BOUND && (self.is_path_slow() || silence >= RECOVERY_BOUND) {
+        // The ACK of a needless resend follows that of its original, which was therefore late.
+        let is_proven = self.samples.contains(Samples::LAST_AMBIGUOUS) && silence >= RECOVERY_BOUND;
+        if timeout > RECOVERY_BOUND && (self.is_path_slow() || is_proven) {
             let micros = u32::try_from(timeout.as_micros()).unwrap_or(u32::MAX);
             self.round_trip_micros = self.round_trip_micros.max(micros);
             let interval = timeout.min(user_timeout.saturating_sub(silence) / 2);
@@ -296,9 +308,16 @@ impl ResendTimer {
         }
     }
 
+    /// Takes an ACK that reports a gap. An ACK without SACK blocks that follows it may be the repetition
+    /// of the peer's agent.
+    pub fn handle_gap(&mut self) {
+        self.samples.remove(Samples::LAST_AMBIGUOUS);
+    }
+
     /// Takes a probe of the peer, which may mean that this end's segments are lost. The ACK that the peer
     /// repeats before its probe was then no answer to a resend.
     pub fn leave_slow_path(&mut self, now: Instant) {
+        self.samples.remove(Samples::LAST_AMBIGUOUS);
         if self.is_path_slow() && self.timeout_count > 0 {
             self.round_trip_micros = MAX_EARLY_SILENCE.as_micros() as u32;
             self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
@@ -339,23 +358,29 @@ impl ResendTimer {
         let is_ambiguous = self.timeout_count > 0 && self.reason != WaitReason::Queued;
         if self.is_path_slow() {
             self.lower_slow_estimate(now - self.wait_start);
+            self.samples
+                .set(Samples::LAST_AMBIGUOUS, !self.is_sample_valid);
         } else if self.is_sample_valid || is_ambiguous {
             let estimate = self.round_trip_micros;
             let sample = (now - self.wait_start)
                 .min(RECOVERY_BOUND)
                 .as_micros()
                 .max(1) as u32;
-            self.round_trip_micros = match self.sample_count {
+            self.round_trip_micros = match self.samples {
                 // An idle flow keeps the result of its handshake and first exchange, so one late answer
                 // must not decide it.
-                0 => sample.min(MIN_RESEND_INTERVAL.as_micros() as u32 / 2),
-                1 => sample.min(estimate),
+                samples if !samples.contains(Samples::FIRST) => {
+                    sample.min(MIN_RESEND_INTERVAL.as_micros() as u32 / 2)
+                }
+                samples if !samples.contains(Samples::SECOND) => sample.min(estimate),
                 // Without this growth, a path whose delay has risen would never give a valid sample again.
                 _ if is_ambiguous => sample.min(2 * estimate + TIMEOUT_MARGIN.as_micros() as u32),
                 _ if sample > estimate => estimate.midpoint(sample),
                 _ => (estimate - (estimate - sample) / 4).min(2 * sample),
             };
-            self.sample_count = self.sample_count.saturating_add(1);
+            (self.samples).set(Samples::SECOND, self.samples.contains(Samples::FIRST));
+            self.samples.insert(Samples::FIRST);
+            self.samples.set(Samples::LAST_AMBIGUOUS, is_ambiguous);
         }
         self.restart(now);
     }
@@ -540,6 +565,17 @@ mod tests {
         let samples = [20, 30_000, 30_000, 30_000, 30_000, 20];
         let timeouts = samples.map(|millis| add_sample(&mut timer, millis));
         assert_eq!(timeouts, [65, 147, 312, 642, 1000, 95]);
+    }
+
+    #[test]
+    fn repeated_ack_makes_the_path_slow_only_after_a_late_answer() {
+        for (last_answer_millis, is_slow) in [(20, false), (5000, true)] {
+            let mut timer = create_timer();
+            add_sample(&mut timer, last_answer_millis);
+            timer.restart(Instant::ZERO);
+            timer.handle_redundant_ack(to_instant(3000), USER_TIMEOUT);
+            assert_eq!(timer.is_path_slow(), is_slow);
+        }
     }
 
     #[test]
