@@ -45,6 +45,37 @@ fn gateway_restores_the_routes_of_its_device_and_is_unready_without_forwarding()
     }
 }
 
+#[test]
+fn gateway_takes_a_route_from_another_gateway_of_its_host_only_after_that_one_has_ended() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    site.kill_gateway(1);
+    let config = (std::fs::read_to_string(site.get_path("0.toml")).unwrap())
+        .replace(":7400", ":7410")
+        .replace("0.sock", "second.sock")
+        .replace("[\"eth0\"]", "[]")
+        .replace("[plain]", "[plain]\ndevice = 'pumice-second'");
+    std::fs::write(site.get_path("second.toml"), config).unwrap();
+    let host = &site.gateway_hosts[0];
+    let has_routes = |device: &str| {
+        (["192.0.2.1", "2001:db8:2::1"].iter())
+            .all(|ip| host.run(&format!("ip route get {ip}")).contains(device))
+    };
+    let second = site.start_program(host, &format!("{PROGRAM} gateway --config second.toml"));
+    wait_until("the second gateway has the routes", || {
+        has_routes("pumice-second")
+    });
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(100));
+        assert!(has_routes("pumice-second"), "the routes have moved back");
+    }
+    drop(second);
+    wait_until("the first gateway has the routes", || {
+        has_routes("pumice-plain")
+    });
+}
+
 /// The device's route covers every port of a service's IP address, so it captures the gateway's own output.
 #[test]
 fn known_issue_new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {

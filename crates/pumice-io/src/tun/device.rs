@@ -1,5 +1,6 @@
 //! A network device's addresses and routes (`rtnetlink(7)`).
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
@@ -10,7 +11,7 @@ use netlink_packet_route::RouteNetlinkMessage::{
     self, DelLink, DelRoute, GetAddress, GetLink, GetRoute, NewAddress, NewLink, NewQdisc, NewRoute,
 };
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
-use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteProtocol, RouteScope,
     RouteType,
@@ -201,11 +202,33 @@ impl Device {
         Ok(())
     }
 
-    /// Whether the device is up and has a route for each of `prefixes`.
+    /// Whether the device is up, and each of `prefixes` is routed to it or to the device of another
+    /// running gateway. Two gateways of one host would otherwise displace each other for ever.
     pub fn has_transit_routes(&mut self, prefixes: &[IpNet]) -> io::Result<bool> {
-        let routes = std::collections::BTreeSet::from_iter(self.list_routes()?);
+        let routes = filter_routes(&mut self.netlink, |route| {
+            route.header.protocol == RouteProtocol::Static
+                && !resembles_agent_route(route)
+                && is_in_table(route, MAIN_TABLE)
+        })?;
+        // A starting gateway's device is up before it has routes, so the links are read second.
+        let mut devices = vec![RouteAttribute::Oif(self.get_index())];
+        let request = GetLink(LinkMessage::default());
+        (self.netlink).send_requests([request], NLM_F_DUMP, |reply| {
+            if let Ok(NewLink(link)) = reply
+                && link.header.link_layer_type == LinkLayerType::None
+                && link.header.flags.contains(LinkFlags::LowerUp)
+                && (link.attributes).contains(&LinkAttribute::TxQueueLen(QUEUE_LENGTH))
+            {
+                devices.push(RouteAttribute::Oif(link.header.index));
+            }
+        })?;
+        let routed = BTreeSet::from_iter(
+            (routes.iter())
+                .filter(|route| (devices.iter()).any(|device| route.attributes.contains(device)))
+                .filter_map(get_destination),
+        );
         Ok(self.link.header.flags.contains(LinkFlags::Up)
-            && prefixes.iter().all(|prefix| routes.contains(prefix)))
+            && prefixes.iter().all(|prefix| routed.contains(prefix)))
     }
 
     /// Deletes the device with its addresses, routes and policy rules.
