@@ -11,6 +11,6 @@ Each refresh marks the stale neighbours with `NTF_USE`.
 
 Two of the new tests first passed without the fix, within their 90 s. The kernel had probably collected the unused neighbour entry; with a permanent one they fail.
 
-**Cost.** Workers forward to such prefixes. Every neighbour on the program's interfaces is now probed about twice a minute while it answers.
+**Cost.** Workers forward to such prefixes. Every neighbour on the program's interfaces is now probed about twice a minute while it answers, [up to a limit](xdp-keeps-idle-neighbours.md).
 
 Tests: the last four of `xdp/links.rs`, and `routes_and_neighbours_resolve_as_in_the_kernel` for tied metrics.

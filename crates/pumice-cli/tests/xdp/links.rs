@@ -188,3 +188,29 @@ fn stale_neighbour_is_verified_without_a_datagram_of_the_sockets() {
         !(gateway.run("ip neighbour show 10.1.2.9")).contains("02:00:00:00:00:99")
     });
 }
+
+/// An entry that is verified again and again is never collected, so the kernel's table would fill.
+#[test]
+fn idle_hosts_of_a_large_neighbour_table_are_not_verified() {
+    let Some(fixture) = Fixture::start(Options::default(), |_| {}) else {
+        return;
+    };
+    let gateway = &fixture.gateway_namespace;
+    gateway.set_sysctl("net/ipv4/neigh/outside/gc_stale_time", "3600");
+    let add_neighbour = |number: u8, state: &str| {
+        let entry = format!("10.1.2.{number} dev outside lladdr 02:00:00:00:00:99 nud {state}");
+        gateway.run(&format!("ip neighbour add {entry}"));
+    };
+    let is_stale =
+        |number: u8| (gateway.run(&format!("ip neighbour show 10.1.2.{number}"))).contains("STALE");
+    (20..150).for_each(|number| add_neighbour(number, "permanent"));
+    let (host_number, router_number) = (8, 9);
+    add_neighbour(host_number, "stale");
+    add_neighbour(router_number, "stale");
+    gateway.run(&format!(
+        "ip route add 10.1.7.0/24 via 10.1.2.{router_number}"
+    ));
+    wait_until("the router is verified", || !is_stale(router_number));
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(is_stale(host_number), "an idle host has been verified");
+}

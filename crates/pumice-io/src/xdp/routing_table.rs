@@ -1,6 +1,6 @@
 //! Reads the kernel's links, neighbours and routes over netlink.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
@@ -21,6 +21,8 @@ use netlink_sys::Socket;
 
 /// The kernel fills at most this much of a buffer with one part of a dump.
 const DUMP_BUFFER_BYTES: usize = 32 << 10;
+/// The default of `gc_thresh1`, below which the kernel collects no neighbour entry.
+const MAX_SMALL_TABLE_LENGTH: usize = 128;
 
 pub(super) type MacAddress = [u8; 6];
 
@@ -82,7 +84,20 @@ impl RoutingTable {
                 _ => {}
             })?;
         }
+        if table.neighbours.len() > MAX_SMALL_TABLE_LENGTH {
+            table.remove_stale_hosts();
+        }
         Ok(table)
+    }
+
+    /// Leaves the stale neighbours that are not routers to the kernel, which verifies those in use and
+    /// collects the others. It cannot collect one that [`Self::verify_stale_neighbours`] keeps fresh.
+    fn remove_stale_hosts(&mut self) {
+        let paths = self.routes.iter().flat_map(|route| &route.paths);
+        let routers: HashSet<_> = (paths.filter_map(|&(index, ip)| Some((index, ip?)))).collect();
+        for key in (self.stale_neighbours).extract_if(.., |key| !routers.contains(key)) {
+            self.neighbours.remove(&key);
+        }
     }
 
     /// Makes the kernel verify the stale neighbours on the program's interfaces. It does not see the
