@@ -141,7 +141,7 @@ pub enum SettingsError {
     )]
     RenamedService(InnerAddress, EndpointId),
     #[error(
-        "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or remove the route first if those flows have ended"
+        "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or, if those flows have ended, first reload without any route that covers them"
     )]
     ChangedRoute(IpNet),
     #[error("cannot allocate 13 bytes for each of {0} flows, as `[plain]` needs at the start")]
