@@ -146,8 +146,8 @@ impl Stream {
     }
 
     /// Whether dropping the stream resets it, so that a cancelled task cannot leave the peer with
-    /// a truncated stream that looks complete. Dropping an [`OwnedWriteHalf`] before its shutdown
-    /// then resets it too.
+    /// a truncated stream that looks complete. A split stream is dropped with its last half, and
+    /// its [`OwnedWriteHalf`] sends a FIN only by `shutdown`.
     pub fn set_reset_on_drop(&mut self, is_reset_on_drop: bool) {
         self.is_reset_on_drop = is_reset_on_drop;
     }
@@ -230,7 +230,7 @@ impl Stream {
             let state = self.shared.state.lock();
             state.stack.is_shut_down(state.flows[self.index].id)
         };
-        !is_shut_down && (self.is_reset_on_drop || is_runtime_shutting_down())
+        !is_shut_down && is_runtime_shutting_down()
     }
 
     /// Resets the connection while a half still refers to the stream.

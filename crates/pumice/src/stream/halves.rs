@@ -22,8 +22,9 @@ pub struct WriteHalf<'a>(&'a Stream);
 /// The reading half from [`Stream::into_split`].
 pub type OwnedReadHalf = ReadHalf<Arc<Stream>>;
 
-/// The writing half from [`Stream::into_split`]. Dropping it shuts down the sending direction,
-/// or resets the connection after [`Stream::set_reset_on_drop`].
+/// The writing half from [`Stream::into_split`]. Dropping it shuts down the sending direction.
+/// After [`Stream::set_reset_on_drop`] it sends nothing instead, since the written data may be
+/// truncated: reading continues, and dropping the other half resets the connection.
 #[derive(Debug)]
 pub struct OwnedWriteHalf {
     stream: Arc<Stream>,
@@ -44,7 +45,7 @@ impl Stream {
     /// Separates the two directions, for use in different tasks.
     pub fn into_split(self) -> (OwnedReadHalf, OwnedWriteHalf) {
         let writer = OwnedWriteHalf {
-            is_shutdown_on_drop: true,
+            is_shutdown_on_drop: !self.is_reset_on_drop,
             stream: Arc::new(self),
         };
         (ReadHalf(writer.stream.clone()), writer)
