@@ -10,7 +10,7 @@
 | Keep them while gateways do not answer | A backend cannot see an outage on the client's side. |
 | **Keep those of validated openers, and the latest 32 others** | Chosen. The rest connect again at their ACK, as before. |
 
-A drain now waits for answered handshakes. A server may close a connection that stays idle through an outage, so `serve` also connects again if the server has closed without sending anything.
+A drain now waits for answered handshakes. A server may close a connection that stays idle through an outage, so `serve` also connects again if the server has closed it. The kept connection caused [two further bugs](unused-connection-harms-the-server.md).
 
 **Cost.** Forged SYNs can hold 32 connections to the server, and one can make a drain last until its timeout.
 With more than 32 overdue handshakes of unvalidated openers, the oldest still fail if the server stops listening before their ACKs arrive (`known_issue_late_final_ack_behind_32_later_ones_needs_a_listener`).

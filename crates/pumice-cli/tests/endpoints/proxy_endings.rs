@@ -194,6 +194,41 @@ fn late_final_ack_reconnects_to_a_server_that_has_closed_its_idle_socket() {
     delay_final_ack(|_, _, _| None);
 }
 
+#[test]
+fn late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &mut serve, &server);
+    std::thread::sleep(LONG_PAUSE);
+    accepted.write_all(b"408").unwrap();
+    drop(accepted);
+    let stream = run(&runtime, opening).unwrap().unwrap();
+    assert_reconnected(&runtime, &server, stream);
+}
+
+/// The next connection at `server` must be that of `stream`.
+fn assert_reconnected(runtime: &Runtime, server: &Server, mut stream: Stream) {
+    let mut accepted = wait_for_value("another connection at the server", || {
+        run(runtime, tokio::task::yield_now());
+        server.try_accept()
+    });
+    accepted.write_all(&[7]).unwrap();
+    assert_eq!(run(runtime, stream.read_u8()).unwrap(), 7);
+}
+
+#[test]
+fn late_final_ack_gets_the_message_of_a_server_that_closed_at_once() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &mut serve, &server);
+    accepted.write_all(b"job").unwrap();
+    drop(accepted);
+    std::thread::sleep(LONG_PAUSE);
+    let mut stream = run(&runtime, opening).unwrap().unwrap();
+    let expected = (b"job".to_vec(), Ok(()));
+    assert_eq!(run(&runtime, read_all(&mut stream)), expected);
+}
+
 /// Sends 50 SYNs whose SYN-ACKs get no answer, and returns their connections at `server`.
 fn start_unanswered_handshakes(fixture: &Fixture, server: &Server) -> Vec<TcpStream> {
     let gateway = fixture.cluster.get_data_addresses()[0];
@@ -221,6 +256,21 @@ fn unanswered_handshakes_keep_at_most_32_connections_to_the_server() {
         sockets.retain(|socket| socket.take_error().unwrap().is_none());
         sockets.len() <= 32
     });
+}
+
+/// A server with one worker reads that connection before it accepts the next.
+#[test]
+fn overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connection() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (runtime, opening, unused) = start_late_handshake(&fixture, &mut serve, &server);
+    let _later = (connect_tcp(proxy).unwrap(), server.accept());
+    wait_until("the proxy has reset the unused connection", || {
+        unused.take_error().unwrap().is_some()
+    });
+    let stream = run(&runtime, opening).unwrap().unwrap();
+    assert_reconnected(&runtime, &server, stream);
 }
 
 #[test]

@@ -122,6 +122,7 @@ async fn carry_connection(
         socket,
         stream.map_err(describe_error("connecting through the cluster"))?,
         Vec::new(),
+        || {},
     )
     .await
 }

@@ -62,10 +62,12 @@ pub(super) fn prepare_socket(socket: &TcpStream) -> Result<(), ConnectionError> 
 
 /// Sends `header` to `socket`, and then copies in both directions until both have ended. If one side
 /// fails, the other gets the bytes and the FIN that preceded the failure, and then a reset.
+/// Calls `record_response` when the first byte or the FIN is read from `socket`.
 pub(super) async fn relay_connection(
     mut socket: TcpStream,
     mut stream: Stream,
     header: Vec<u8>,
+    record_response: impl Fn(),
 ) -> Result<(), ConnectionError> {
     stream.set_reset_on_drop(true);
     let header_result = socket.write_all(&header).await;
@@ -75,6 +77,7 @@ pub(super) async fn relay_connection(
         stream,
         copied_length: AtomicUsize::new(0),
         read_length: AtomicU64::new(0),
+        record_response,
     };
     let result = match header_result {
         Ok(()) => relay.copy_both_directions().await,
@@ -100,16 +103,17 @@ pub(super) async fn wait_for_error(socket: &TcpStream) {
     let _ = socket.ready(Interest::ERROR).await;
 }
 
-struct Relay {
+struct Relay<F> {
     socket: TcpStream,
     stream: Stream,
     /// The bytes copied in either direction. It wraps.
     copied_length: AtomicUsize,
     /// The bytes read from `socket`.
     read_length: AtomicU64,
+    record_response: F,
 }
 
-impl Relay {
+impl<F: Fn()> Relay<F> {
     async fn copy_both_directions(&self) -> Result<(), Failure> {
         let incoming = async {
             self.copy_to_socket().await?;
@@ -246,7 +250,9 @@ impl Relay {
             || self.socket.poll_read_ready(context),
             || self.socket.try_read(buffer),
         ))?;
-        self.read_length.fetch_add(length as u64, Relaxed);
+        if self.read_length.fetch_add(length as u64, Relaxed) == 0 {
+            (self.record_response)();
+        }
         Poll::Ready(Ok(length))
     }
 

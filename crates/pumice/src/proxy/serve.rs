@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ use crate::{Endpoint, HostAddress, Listener, Stream};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A handshake is overdue if its final ACK takes longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Overdue handshakes release their connections to a server that takes longer to respond on a later one.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most connections to the server that overdue handshakes with a possibly forged source hold.
 const MAX_OVERDUE_COUNT: usize = 32;
 
@@ -50,7 +53,7 @@ impl ServeProxy {
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         self.listener.defer_handshakes();
         let mut connections = Connections::default();
-        let overdue = OverdueHandshakes::default();
+        let overdue = Arc::new(OverdueHandshakes::default());
         let mut shutdown = pin!(shutdown);
         self.offer.mark_changed();
         loop {
@@ -72,7 +75,7 @@ impl ServeProxy {
         &self,
         connections: &mut Connections,
         mut stream: Stream,
-        overdue: &OverdueHandshakes,
+        overdue: &Arc<OverdueHandshakes>,
     ) {
         stream.set_reset_on_drop(true);
         let client = stream.client_address();
@@ -88,16 +91,23 @@ impl ServeProxy {
     }
 }
 
-/// The overdue handshakes of unvalidated openers that keep their connection to the server, oldest first.
-#[derive(Clone, Default)]
-struct OverdueHandshakes(Arc<Mutex<VecDeque<oneshot::Sender<()>>>>);
+/// Decides which overdue handshakes keep their connection to the server.
+#[derive(Default)]
+struct OverdueHandshakes {
+    /// Those of unvalidated openers, oldest first.
+    unvalidated: Mutex<VecDeque<oneshot::Sender<()>>>,
+    /// The number of completed handshakes, which is also the index of the latest.
+    established_count: AtomicU64,
+    /// The highest index of a connection on which the server has responded.
+    responded_index: AtomicU64,
+}
 
 impl OverdueHandshakes {
     /// Adds a handshake, and returns once [`MAX_OVERDUE_COUNT`] later ones have displaced it.
     async fn wait_for_eviction(&self) {
         let (sender, receiver) = oneshot::channel();
         {
-            let mut senders = self.0.lock();
+            let mut senders = self.unvalidated.lock();
             senders.retain(|sender| !sender.is_closed());
             if senders.len() == MAX_OVERDUE_COUNT {
                 senders.pop_front();
@@ -106,61 +116,82 @@ impl OverdueHandshakes {
         }
         let _ = receiver.await;
     }
+
+    /// Returns once the server has responded for [`RESPONSE_TIMEOUT`] neither on a connection with an
+    /// index above `start_index` nor on any later one. Its workers may all be reading unused connections.
+    async fn wait_for_server_stall(&self, start_index: u64) {
+        loop {
+            let index = self.established_count.load(Relaxed);
+            tokio::time::sleep(RESPONSE_TIMEOUT).await;
+            if index > start_index.max(self.responded_index.load(Relaxed)) {
+                return;
+            }
+        }
+    }
 }
 
 async fn carry_connection(
     stream: Stream,
     server: HostAddress,
     proxy_protocol: Option<ProxySource>,
-    overdue: OverdueHandshakes,
+    overdue: Arc<OverdueHandshakes>,
 ) -> Result<(), ConnectionError> {
     let mut socket = connect_server(&server).await?;
+    let start_index = overdue.established_count.load(Relaxed);
     if let Ok(result) = timeout(HANDSHAKE_TIMEOUT, stream.admit()).await {
         result.map_err(describe_error("completing the handshake"))?;
     } else {
-        let completion = complete_overdue_handshake(&stream, socket, &server, overdue);
+        let completion =
+            complete_overdue_handshake(&stream, socket, &server, &overdue, start_index);
         let Some(current_socket) = Box::pin(completion).await? else {
             return Ok(());
         };
         socket = current_socket;
     }
+    let index = overdue.established_count.fetch_add(1, Relaxed) + 1;
+    let record_response = move || {
+        overdue.responded_index.fetch_max(index, Relaxed);
+    };
     let header = proxy_protocol.map_or(Vec::new(), |source| encode_proxy_header(&stream, source));
-    relay_connection(socket, stream, header).await
+    relay_connection(socket, stream, header, record_response).await
 }
 
 /// Waits for the final ACK of an opener that may be established. Returns the connection to `server`,
-/// which replaces `socket` if that has ended unused, or `None` if the handshake has failed.
+/// which replaces `socket` if the server has closed that as idle, or `None` if the handshake has failed.
+/// `start_index` is the `established_count` at which `socket` connected.
 async fn complete_overdue_handshake(
     stream: &Stream,
     socket: TcpStream,
     server: &HostAddress,
-    overdue: OverdueHandshakes,
+    overdue: &OverdueHandshakes,
+    start_index: u64,
 ) -> Result<Option<TcpStream>, ConnectionError> {
-    let socket = tokio::select! {
+    // What precedes a later close may be the message of an idle timeout, such as HTTP's 408.
+    let has_complete_response = has_server_closed(&socket).await
+        && get_receive_queue_length(&socket).is_ok_and(|length| length > 0);
+    let is_kept = tokio::select! {
         biased;
-        _ = stream.admit() => Some(socket),
-        () = overdue.wait_for_eviction(), if stream.is_handshake_unvalidated() => {
-            drop(socket);
-            None
-        }
+        _ = stream.admit() => true,
+        () = overdue.wait_for_eviction(), if stream.is_handshake_unvalidated() => false,
+        () = overdue.wait_for_server_stall(start_index), if !has_complete_response => false,
     };
+    let socket = is_kept.then_some(socket);
     if stream.admit().await.is_err() {
         return Ok(None);
     }
     Ok(Some(match socket {
         None => connect_server(server).await?,
-        Some(socket) if has_ended_unused(&socket).await => {
+        Some(socket) if !has_complete_response && has_server_closed(&socket).await => {
             connect_server(server).await.unwrap_or(socket)
         }
         Some(socket) => socket,
     }))
 }
 
-/// Whether the server has closed or reset `socket` without sending anything, as after an idle timeout.
-async fn has_ended_unused(socket: &TcpStream) -> bool {
+/// Whether the server has closed or reset `socket`.
+async fn has_server_closed(socket: &TcpStream) -> bool {
     let readiness = timeout(Duration::ZERO, socket.ready(Interest::READABLE)).await;
     matches!(readiness, Ok(Ok(readiness)) if readiness.is_read_closed())
-        && get_receive_queue_length(socket).is_ok_and(|length| length == 0)
 }
 
 async fn connect_server(server: &HostAddress) -> Result<TcpStream, ConnectionError> {
