@@ -6,17 +6,18 @@ The release resets an unused connection to the server after 2 s. That fix keeps 
 | trigger | release | with that fix | now |
 |---|---|---|---|
 | One client vanishes after its SYN, and the server has one worker. | The next client waits 2.0 s. | It has no response after 200 s. | It waits 4.0 s. |
+| The same with an HTTP health check, and no next client. | The server stays healthy. | It is still unhealthy after 30 s (measured with the first row fixed). | It is healthy again by then. |
 | The final ACK is 6 s late, and the server answers 3 s of silence with 408 and a close. | 200 | 408 | 200 |
 
-**Cause.** In the first case the worker reads the unused connection. In the second, `serve` connected again only if the server had closed without sending anything.
+**Cause.** In the first two cases the worker reads the unused connection. In the third, `serve` connected again only if the server had closed without sending anything.
 
-**Fix.** An overdue handshake releases its connection once the server has responded on no later connection for 2 to 4 s.
+**Fix.** An overdue handshake releases its connection once the server has responded on no later connection for 2 to 4 s, or is unhealthy and does not refuse a new connection.
 A connection that the server closes is replaced, whatever preceded the close, unless the server had responded and closed before the handshake was overdue.
 
 Reconnecting every 2 s was rejected: a server with one worker would stay slow for minutes, and one that accepts only once would lose its client.
 
-**Cost.** Two atomic operations for each connection. A server that is slow, or that never writes, also makes overdue handshakes release their connections, and they then need its listener again.
-A health check that waits behind the unused connection does not release it. One vanished client still makes a drain last until its timeout (31.1 s, against 3.1 s in the release).
+**Cost.** Two atomic operations for each connection. A server that is slow or unhealthy, or that never writes, also makes overdue handshakes release their connections, and they then need its listener again.
+A server with one worker is unhealthy until its checks pass again. One vanished client still makes a drain last until its timeout (31.1 s, against 3.1 s in the release).
 
-**Tests.** `overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connection` and `late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message`,
-and for what must not change, `late_final_ack_gets_the_message_of_a_server_that_closed_at_once`.
+**Tests.** `overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connection`, `overdue_handshake_releases_an_unhealthy_server_that_listens` and `late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message`,
+and for what must not change, `late_final_ack_gets_the_message_of_a_server_that_closed_at_once` and `late_final_ack_needs_no_listener_at_an_unhealthy_server`.

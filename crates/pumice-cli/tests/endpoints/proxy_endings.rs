@@ -273,6 +273,44 @@ fn overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connecti
     assert_reconnected(&runtime, &server, stream);
 }
 
+/// Makes the server unhealthy during a late handshake, after it has closed its listener unless
+/// `is_listening`. `check` gets the opener and the server's socket.
+fn fail_health_check(
+    is_listening: bool,
+    check: impl FnOnce(Runtime, JoinHandle<std::io::Result<Stream>>, TcpStream),
+) {
+    let (mut fixture, server, checked) = (Fixture::start(1), Server::bind(), Server::bind());
+    let options = format!(
+        "--health-check tcp --health-interval 500ms --health-timeout 1m --health-address {}",
+        checked.address
+    );
+    let mut serve = fixture.spawn_serve(server.address, &options);
+    let (runtime, opening, accepted) = start_late_handshake(&fixture, &mut serve, &server);
+    let _server = is_listening.then_some(server);
+    drop(checked);
+    serve.wait_for_line("the server is unhealthy");
+    check(runtime, opening, accepted);
+}
+
+#[test]
+fn overdue_handshake_releases_an_unhealthy_server_that_listens() {
+    fail_health_check(true, |_runtime, _opening, unused| {
+        wait_until("the proxy has reset the unused connection", || {
+            unused.take_error().unwrap().is_some()
+        });
+    });
+}
+
+#[test]
+fn late_final_ack_needs_no_listener_at_an_unhealthy_server() {
+    fail_health_check(false, |runtime, opening, mut accepted| {
+        std::thread::sleep(LONG_PAUSE);
+        let mut stream = run(&runtime, opening).unwrap().unwrap();
+        accepted.write_all(&[7]).unwrap();
+        assert_eq!(run(&runtime, stream.read_u8()).unwrap(), 7);
+    });
+}
+
 #[test]
 fn message_of_a_server_that_resets_before_the_proxy_header_is_delivered() {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());

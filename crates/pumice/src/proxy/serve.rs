@@ -53,7 +53,7 @@ impl ServeProxy {
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         self.listener.defer_handshakes();
         let mut connections = Connections::default();
-        let overdue = Arc::new(OverdueHandshakes::default());
+        let overdue = Arc::new(OverdueHandshakes::new(self.offer.clone()));
         let mut shutdown = pin!(shutdown);
         self.offer.mark_changed();
         loop {
@@ -92,7 +92,6 @@ impl ServeProxy {
 }
 
 /// Decides which overdue handshakes keep their connection to the server.
-#[derive(Default)]
 struct OverdueHandshakes {
     /// Those of unvalidated openers, oldest first.
     unvalidated: Mutex<VecDeque<oneshot::Sender<()>>>,
@@ -100,9 +99,33 @@ struct OverdueHandshakes {
     established_count: AtomicU64,
     /// The highest index of a connection on which the server has responded.
     responded_index: AtomicU64,
+    offer: watch::Receiver<Offer>,
 }
 
 impl OverdueHandshakes {
+    fn new(offer: watch::Receiver<Offer>) -> Self {
+        Self {
+            unvalidated: Mutex::default(),
+            established_count: AtomicU64::new(0),
+            responded_index: AtomicU64::new(0),
+            offer,
+        }
+    }
+
+    /// Returns once `server` is unhealthy although it listens. Its checks may wait behind unused connections.
+    async fn wait_for_failed_check(&self, server: &HostAddress) {
+        let mut offer = self.offer.clone();
+        let is_unhealthy = offer.wait_for(|offer| !offer.is_healthy).await.is_ok();
+        if is_unhealthy {
+            // A full accept queue causes a timeout.
+            let result = timeout(RESPONSE_TIMEOUT, connect_server(server)).await;
+            if !matches!(result, Ok(Err(_))) {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
     /// Adds a handshake, and returns once [`MAX_OVERDUE_COUNT`] later ones have displaced it.
     async fn wait_for_eviction(&self) {
         let (sender, receiver) = oneshot::channel();
@@ -174,6 +197,7 @@ async fn complete_overdue_handshake(
         _ = stream.admit() => true,
         () = overdue.wait_for_eviction(), if stream.is_handshake_unvalidated() => false,
         () = overdue.wait_for_server_stall(start_index), if !has_complete_response => false,
+        () = overdue.wait_for_failed_check(server), if !has_complete_response => false,
     };
     let socket = is_kept.then_some(socket);
     if stream.admit().await.is_err() {
