@@ -8,6 +8,7 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 | file | question |
 |---|---|
 | [origin](origin.md) | What comes from the ASRP drafts, and what is our own? |
+| [cost-of-corrections](cost-of-corrections.md) | What did the fixes after 0.3.0 cost in a storm? |
 | [wire-format](wire-format.md) | What goes in a datagram, when kernel traversals are the cost? |
 | [tuple-uniqueness](tuple-uniqueness.md) | How do public tuples stay unique without shared state? |
 | [steering](steering.md) | When does a flow leave its gateway? |
@@ -137,3 +138,153 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [Resends kept discarded data from ever being repeated](bugs/reneged-data-never-resent.md)
 - [Two denials doubled the queries in each round trip](bugs/denials-multiply-queries.md)
 - [A device denied its neighbour's flows](bugs/neighbour-denies-a-flow.md)
+- [Abandoned reloads queued without bound](bugs/abandoned-reloads-queue.md)
+- [A restricted service broke established flows at their next migration](bugs/access-reload-breaks-migrations.md)
+- [A backend with `anycast` could not reach devices that use seeds](bugs/anycast-backend-misses-steering-devices.md)
+- [A backend with `anycast` was registered and carried nothing](bugs/anycast-backend-sends-from-another-source.md)
+- [Path MTU errors about the anycast address reached another gateway](bugs/anycast-path-mtu-errors-reach-another-gateway.md)
+- [Crashes of other backends prevented the resets of lost plain flows](bugs/backend-churn-prevents-plain-resets.md)
+- [A backend's TIME-WAIT sockets filled the pool](bugs/backend-time-wait-filled-the-pool.md)
+- [Bad endpoint arguments exited with 1](bugs/bad-arguments-exit-with-1.md)
+- [The example router refused a recovered gateway for minutes](bugs/bird-router-refuses-recovered-gateway.md)
+- [One bit error reset a live flow with XDP](bugs/bit-error-resets-flow-with-xdp.md)
+- [A file that could not be read stopped every connection](bugs/blocked-file-stops-an-endpoint.md)
+- [A moved log directory, or one full disk under ECMP, blocked new connections](bugs/blocked-flow-log-blocks-the-cluster.md)
+- [A socket bound to the device broke when the device was restored](bugs/bound-socket-broke-with-restored-device.md)
+- [A busy runtime starved the library's endpoint](bugs/busy-runtime-starves-the-endpoint.md)
+- [A restart with `anycast` added or removed lost a device's flows](bugs/changed-anycast-setting-breaks-flows.md)
+- [A changed route gave two flows one public tuple](bugs/changed-route-shares-public-tuples.md)
+- [A clone fenced the original that had kept running](bugs/clone-wins-after-a-partition.md)
+- [`Endpoint::close` succeeded after written data was lost](bugs/close-succeeds-after-a-lost-write.md)
+- [`connect` dropped the request of a client that had closed in order](bugs/closed-request-dropped-by-connect.md)
+- [A lost plain flow gets no RST from a cold gateway](bugs/cold-gateway-resets-no-plain-flow.md)
+- [A connection reached the listener of another service](bugs/connection-reaches-another-service.md)
+- [A connection tracking zone ended flows through the host's NAT](bugs/conntrack-zone-ended-translated-flows.md)
+- [A cookie flow echoed one timestamp for ever](bugs/cookie-flow-echoed-stale-timestamp.md)
+- [An IPv6 flow that was accepted by SYN cookie resent only the tail of a segment](bugs/cookie-flow-resent-only-its-tail.md)
+- [A gateway's death broke a new flow to a server that uses SYN cookies](bugs/cookie-server-lacks-the-final-ack.md)
+- [A cookie's flow was reset after a change of algorithm](bugs/cookie-threshold-of-another-hash.md)
+- [A credential could be obtained only from a configured gateway](bugs/credential-needs-a-seed.md)
+- [`credential issue --force` replaced the key file](bugs/credential-replaces-the-key-file.md)
+- [Data without timestamps was dropped](bugs/data-without-timestamps-is-dropped.md)
+- [A dead gateway stayed a member for good](bugs/dead-gateway-stays-a-member.md)
+- [Dead neighbours filled a gateway's send buffer](bugs/dead-neighbours-fill-the-send-buffer.md)
+- [A default route failed netfilter's reverse-path filter](bugs/default-route-failed-netfilter-reverse-path.md)
+- [A default route took another tunnel's prefixes](bugs/default-route-took-other-tunnels-prefixes.md)
+- [A device behind a NAT sent no keepalives](bugs/device-stops-its-keepalives.md)
+- [A group in `drained_endpoints` still got connections](bugs/drained-group-gets-connections.md)
+- [A device behind a NAT leaked its duplicate handshakes](bugs/duplicate-handshakes-leak.md)
+- [An egress rule and the pool gave two flows one tuple](bugs/egress-rule-overlaps-the-pool.md)
+- [One destination's full port range made a host refuse all others](bugs/exhausted-destination-refuses-others.md)
+- [`explain` differed from what the gateway does](bugs/explain-differs-from-the-gateway.md)
+- [A key rotation reset the flows of an agent that could not write its state file](bugs/failed-rewrite-reset-established-flows.md)
+- [A stateful firewall dropped the agent's resets](bugs/firewall-drops-the-agents-resets.md)
+- [`flow-log` named the wrong host, or denied an open flow](bugs/flow-log-names-the-wrong-holder.md)
+- [A full accept queue timed out established clients](bugs/full-accept-queue-times-out-clients.md)
+- [A full buffer budget stalled a Linux sender after the reader had resumed](bugs/full-budget-stalls-a-linux-sender.md)
+- [A full disk stopped retention for good](bugs/full-disk-stops-retention.md)
+- [A gateway with many workers exceeded the soft limit of open files](bugs/gateway-exceeds-its-file-limit.md)
+- [A backend and a partitioned gateway forgot each other](bugs/gateway-stops-challenging.md)
+- [Two gateways of one host took each other's routes](bugs/gateways-of-one-host-displace-their-routes.md)
+- [Generic XDP took a batch of datagrams for one](bugs/generic-xdp-merges-datagrams.md)
+- [Forged SYNs filled the limits of real clients](bugs/half-open-flows-fill-limits.md)
+- [A backend lost the path to idle devices](bugs/holder-loses-the-path-to-a-device.md)
+- [A large cache aborted a gateway with plain peers](bugs/holder-table-aborts-the-start.md)
+- [A gateway with a hung worker stayed ready](bugs/hung-worker-stays-ready.md)
+- [An idle device lost a cluster that was replaced between two refreshes](bugs/idle-device-loses-replaced-cluster.md)
+- [Idle flows did not migrate after a change of path](bugs/idle-flows-miss-a-change-of-path.md)
+- [Idle clients blocked the agent's query socket](bugs/idle-query-clients-blocked-lookups.md)
+- [A revoked group's host could still send](bugs/invalid-credential-still-sends.md)
+- [An isolated gateway became ready again](bugs/isolated-gateway-becomes-ready.md)
+- [The agent's keepalives expired the host's tracking entry](bugs/keepalives-expire-tracking-entries.md)
+- [A kernel without timestamps accepted stale bytes](bugs/kernel-without-timestamps-accepts-stale-bytes.md)
+- [The last resets of an endpoint were lost at gateways without their sessions](bugs/last-resets-need-a-query.md)
+- [Above a 4.2 s round trip a device got no gateway list](bugs/long-round-trip-gets-no-list.md)
+- [A longer route throttled recovery to 25 flows a second](bugs/longer-route-throttles-recovery.md)
+- [One loopback DNS answer stranded an endpoint](bugs/loopback-answer-strands-an-endpoint.md)
+- [A backend that lost its address was fenced for good](bugs/lost-address-fences-a-live-backend.md)
+- [A last ACK that was lost at a move reset the backend's socket](bugs/lost-last-ack-at-a-move.md)
+- [Migration never completed on a slow link](bugs/migration-livelock-on-a-slow-link.md)
+- [`max_age = "1y 6M"` deleted logs six months early](bugs/months-read-as-minutes.md)
+- [A move to a network with NAT64 broke every flow](bugs/move-to-nat64-breaks-flows.md)
+- [Narrower egress destinations stalled flows](bugs/narrowed-destinations-stall-flows.md)
+- [One nearby connection made a host refuse distant ones](bugs/nearby-connection-limits-distant-ones.md)
+- [A new service captures the egress flows to its IP address](bugs/new-service-captures-egress-flows.md)
+- [An old process raised its counter above its successor's](bugs/old-process-raises-its-counter.md)
+- [One pause made a host refuse its own connections](bugs/one-pause-starts-the-connect-limit.md)
+- [New connections delay the recoveries of a burst](bugs/overload-delays-recoveries.md)
+- [Gateways dropped legal packets of plain peers](bugs/oversized-plain-segments-dropped.md)
+- [A gateway that missed a backend refused connections](bugs/partial-directory-refuses-connections.md)
+- [One endpoint that could not reach one gateway prevented every reset of a lost plain flow](bugs/partial-endpoint-prevents-plain-resets.md)
+- [A gateway without its peers reset the plain flows of a new backend](bugs/partitioned-gateway-resets-plain-flows.md)
+- [A paused gateway sent stale plain segments](bugs/paused-gateway-sends-stale-plain-segments.md)
+- [Restarted gateways used unhealthy backends, and broke source affinity](bugs/placement-by-a-filling-directory.md)
+- [A plain client on the only backend's host got no RST](bugs/plain-client-on-backend-host-hangs.md)
+- [A gateway without its plain routes stayed ready](bugs/plain-device-loses-its-routes.md)
+- [Plain flows stalled at a gateway that could receive but not send](bugs/plain-flow-follows-a-gateway-that-cannot-send.md)
+- [An anycast backend's plain segments were not relayed](bugs/plain-frames-are-not-relayed.md)
+- [An outbound plain flow ignored the gateway's path MTU](bugs/plain-server-mss-not-clamped.md)
+- [A gateway that missed a new cluster secret became ready](bugs/previous-secret-is-never-rejected.md)
+- [A proxy discarded bytes that it had acknowledged](bugs/proxy-discards-acknowledged-bytes.md)
+- [A dead gateway delays idle devices](bugs/push-waits-after-a-gateways-death.md)
+- [Rare fault schedules miss a bound of two seconds](bugs/rare-schedules-are-late.md)
+- [Flows to plain servers hung after a restart with another inner address](bugs/reissued-address-stalled-egress-flows.md)
+- [A reload or restart lifted the connection limit](bugs/reload-lifts-connection-limit.md)
+- [`pumice reload` missed the gateway, or reported a file that was not read](bugs/reload-misses-the-gateway.md)
+- [Removing a service lifted its `allowed_sources`](bugs/removed-service-lifts-allowed-sources.md)
+- [A replaced IPv6 route counted as repaired](bugs/replaced-route-was-not-restored.md)
+- [A replayed SYN with other options hung its flow](bugs/replayed-syn-gets-other-options.md)
+- [Resends filled a slow link until its flows timed out](bugs/resends-collapse-a-slow-link.md)
+- [Resends never found the few gateways that reached a backend](bugs/resends-miss-the-reachable-gateway.md)
+- [A restart reset the clients that had a SYN cookie](bugs/restart-forgets-syn-cookies.md)
+- [A restart reset connections that waited for the accept queue](bugs/restart-resets-unaccepted-connections.md)
+- [A restart stalled flows behind a zero window and at a deferring server](bugs/restart-stalls-silent-sockets.md)
+- [A gateway that restarted with another egress rule stalled flows](bugs/restart-with-another-egress-rule.md)
+- [Restarted gateways miss the takeover of a crashed backend's address (open)](bugs/restarted-gateways-miss-a-takeover.md)
+- [A restored plain flow claimed another backend's connection](bugs/restored-flow-claims-a-later-connection.md)
+- [A restored half-closed flow dropped all its new data](bugs/restored-flow-suppresses-new-data.md)
+- [After a restart, a socket's keepalives never failed over](bugs/restored-keepalives-never-fail-over.md)
+- [A restored snapshot ran a replayed request twice](bugs/restored-snapshot-accepts-a-replay.md)
+- [A resumed gateway sent to an address whose lease had ended](bugs/resumed-gateway-sends-after-the-lease.md)
+- [`key retire` missed an endpoint that only a dead gateway had heard](bugs/retire-misses-a-dead-peers-endpoint.md)
+- [A flow with a retired key learns late of its backend's departure (open)](bugs/retired-key-delays-a-reset.md)
+- [A device's retries kept a broken NAT entry alive](bugs/retries-keep-a-broken-nat-entry.md)
+- [A reused port left a stale slot, which displaced the live flow](bugs/reused-port-leaves-a-stale-slot.md)
+- [A device at a reused port reset another device's flows](bugs/reused-port-resets-flows.md)
+- [The peers of a revoked group got no reset from restarted gateways](bugs/revoked-group-resets-no-peer.md)
+- [A rotation of the cluster secret reset each source's quota](bugs/rotation-resets-source-quota.md)
+- [A `--route` captured a gateway that the agent learned later](bugs/route-captured-learned-gateway.md)
+- [A `--route` shadowed the host's static route](bugs/route-shadowed-static-route.md)
+- [Routes kept the inner address of an earlier start](bugs/routes-kept-former-inner-address.md)
+- [Moving the policy rules reset the host's own connections](bugs/rule-move-reset-host-connections.md)
+- [A runtime's shutdown ended truncated streams in order](bugs/runtime-shutdown-ends-streams-in-order.md)
+- [Key commands replaced a symbolic link](bugs/secret-replaces-a-symbolic-link.md)
+- [A seed's short list erased the gateways that worked](bugs/seed-erases-gateway-list.md)
+- [`serve` reset an established flow whose final ACK was late](bugs/serve-abandons-a-slow-handshake.md)
+- [`serve` connected to itself](bugs/serve-connects-to-itself.md)
+- [`serve` missed its server's second address, and a header of its health check](bugs/serve-misses-its-server.md)
+- [A reload with another service name broke plain flows](bugs/service-rename-breaks-plain-flows.md)
+- [Silent name servers delayed an agent's restart](bugs/silent-name-server-delays-the-start.md)
+- [A slow reader behind a proxy looked stalled](bugs/slow-reader-looks-stalled.md)
+- [Gateways refused connections to a backend whose server was 70 ms away](bugs/slow-server-draws-overload-refusals.md)
+- [A stale holder entry kept a tuple at a former backend](bugs/stale-holder-of-another-service.md)
+- [The agent trusted any state file](bugs/state-file-of-another-user.md)
+- [`status` counted the flows of a dead backend](bugs/status-counts-flows-of-the-dead.md)
+- [`status` and `config check --cluster` missed differing key files](bugs/status-misses-differing-key-files.md)
+- [A stopping TUN agent lost its last resets](bugs/stopping-agent-loses-its-resets.md)
+- [The lab divided a storm's cost by too few flows](bugs/storm-cost-of-overlapping-bursts.md)
+- [All survivors withdrew when most backends died](bugs/survivors-withdraw-together.md)
+- [A SYN that the kernel dropped leaked its handshake](bugs/unanswered-syn-leaks-its-handshake.md)
+- [One unreadable file stopped retention](bugs/unreadable-file-stops-retention.md)
+- [An unusable renewed credential was ignored silently](bugs/unusable-credential-is-not-logged.md)
+- [The connection that `serve` keeps for a late handshake blocked or misled its server](bugs/unused-connection-harms-the-server.md)
+- [A gateway with an old key file opened flows that were then lost](bugs/unverified-key-loses-flows.md)
+- [A socket that vanished left its peer waiting](bugs/vanished-socket-resets-no-peer.md)
+- [A widened port range stayed exhausted](bugs/widened-port-range-stays-exhausted.md)
+- [A window update ended an idle flow, and a restart lost one](bugs/window-update-ends-an-idle-flow.md)
+- [A dropped write half sent nothing, and `try_read` lost a wake-up](bugs/write-half-ends-nothing.md)
+- [A dropped write half reset a connection that was still being read](bugs/write-half-resets-a-reader.md)
+- [Endpoints exited with the wrong status, or late](bugs/wrong-exit-statuses-of-endpoints.md)
+- [An XDP gateway kept every idle neighbour in the kernel's table](bugs/xdp-keeps-idle-neighbours.md)
+- [The XDP program's routes differed from the kernel's](bugs/xdp-routes-differ-from-the-kernel.md)
+- [A device's second idle flow lost its NAT mapping](bugs/younger-idle-flow-loses-its-mapping.md)

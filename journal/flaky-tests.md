@@ -53,9 +53,10 @@ Three tests failed once each at `4939075`, beside builds, fuzzers and the simula
 
 At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once beside a release build and the simulator: a connection was refused as overloaded. The test allows no refusal, and is unchanged.
 
-## Two of those, traced
+## Those two again
 
-- **`drained_backend_keeps_its_flows_and_gets_no_new_ones`** most likely met [a fault of the product](bugs/one-pause-starts-the-connect-limit.md): the test opens 400 flows at once, and one stall of 3 s gives the same refusal on the virtual clock.
+- **`drained_backend_keeps_its_flows_and_gets_no_new_ones`** is not explained yet. The first guess led to [a real fault](bugs/one-pause-starts-the-connect-limit.md), but was wrong: the test has two handshakes in flight, and that limit is at least 16. It failed again at `732fc14`, at a load average of about 50, with both openers refused.
+  That leaves a SYN that waits 4 s at a gateway, perhaps in the pause of a window below one. It did not repeat in about 200 runs: beside busy loops, 24 at a time, or with the endpoints stopped for up to a second.
 - **`trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames`** counted the stalls of the whole run. On one core beside 25 busy loops, 4 of 9 runs had 10 to 21 more before the fault, when only first exchanges run: a late answer moves a flow, which counts as a stall.
   The test now requires exactly 101 from the burst on, and that the total agrees with the timeline. One of those 9 runs still failed, with 82, on its 28th of a core.
 
