@@ -94,6 +94,10 @@ bitflags::bitflags! {
         const SECOND = 2;
         /// The last one followed a resend, which may still be queued.
         const LAST_AMBIGUOUS = 4;
+        /// A timeout of a slow path has expired in this wait, and no redundant ACK has followed it.
+        const SLOW_TIMEOUT = 8;
+        /// The same of the previous wait.
+        const LAST_SLOW_TIMEOUT = 16;
     }
 }
 
@@ -123,7 +127,7 @@ impl ResendTimer {
         *self = Self {
             wait_start: now,
             round_trip_micros: self.round_trip_micros,
-            samples: self.samples,
+            samples: self.samples - Samples::SLOW_TIMEOUT,
             ..Self::default()
         };
         self.set_deadline(now + self.get_base_timeout());
@@ -232,6 +236,7 @@ impl ResendTimer {
             false => limit(backoff),
         };
         self.timeout_count = self.timeout_count.checked_add(1).unwrap_or(128);
+        self.samples.set(Samples::SLOW_TIMEOUT, self.is_path_slow());
         self.wait(now, WaitReason::Answer, interval, input);
     }
 
@@ -296,6 +301,8 @@ impl ResendTimer {
     /// works, and is *slow*: its queue holds the awaited content for longer than that. Further resends would
     /// only lengthen the queue, so each timeout becomes twice the silence.
     pub fn handle_redundant_ack(&mut self, now: Instant, user_timeout: Duration) {
+        self.samples
+            .remove(Samples::SLOW_TIMEOUT | Samples::LAST_SLOW_TIMEOUT);
         let silence = now - self.wait_start;
         let timeout = (BACKOFF_FACTOR * silence).min(user_timeout / MIN_SLOW_RESEND_COUNT);
         // The ACK of a needless resend follows that of its original, which was therefore late.
@@ -356,7 +363,19 @@ impl ResendTimer {
     #[inline]
     pub fn handle_answer(&mut self, now: Instant) {
         let is_ambiguous = self.timeout_count > 0 && self.reason != WaitReason::Queued;
-        if self.is_path_slow() {
+        let has_two_timeouts = self
+            .samples
+            .contains(Samples::SLOW_TIMEOUT | Samples::LAST_SLOW_TIMEOUT);
+        (self.samples).set(
+            Samples::LAST_SLOW_TIMEOUT,
+            self.samples.contains(Samples::SLOW_TIMEOUT),
+        );
+        if self.is_path_slow() && has_two_timeouts {
+            // Both resends were needed, so the rest of the flight may be lost too, with no SACK to show it.
+            // On a slow path each of its segments would take another timeout.
+            self.round_trip_micros = MAX_EARLY_SILENCE.as_micros() as u32;
+            self.samples.insert(Samples::LAST_AMBIGUOUS);
+        } else if self.is_path_slow() {
             self.lower_slow_estimate(now - self.wait_start);
             self.samples
                 .set(Samples::LAST_AMBIGUOUS, !self.is_sample_valid);
@@ -575,6 +594,25 @@ mod tests {
             timer.restart(Instant::ZERO);
             timer.handle_redundant_ack(to_instant(3000), USER_TIMEOUT);
             assert_eq!(timer.is_path_slow(), is_slow);
+        }
+    }
+
+    #[test]
+    fn second_consecutive_answer_to_a_resend_ends_a_slow_path() {
+        for has_redundant_ack in [false, true] {
+            let mut timer = create_timer();
+            add_sample(&mut timer, 5000);
+            timer.restart(Instant::ZERO);
+            timer.handle_redundant_ack(to_instant(3000), USER_TIMEOUT);
+            let is_slow = [(); 2].map(|()| {
+                let now = to_instant(run_next_timeout(&mut timer, 1000, 0.0) + 20);
+                if has_redundant_ack {
+                    timer.handle_redundant_ack(now, USER_TIMEOUT);
+                }
+                timer.handle_answer(now);
+                timer.is_path_slow()
+            });
+            assert_eq!(is_slow, [true, has_redundant_ack]);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Transfers over a slow link with a deep queue, on which no answer is timely and none is lost.
 
-use pumice_sim::{Micros, SECOND, SERVICE, TestCluster};
+use pumice_sim::{FilterAction, Micros, SECOND, SERVICE, TestCluster};
 
 use crate::fixtures::{exchange_all, get_full_size_horizon, open_flows, open_inbound_flow};
 
@@ -121,4 +121,31 @@ fn known_issue_first_resends_of_many_flows_lengthen_a_slow_queue_beyond_user_tim
         is_full_size: false,
     };
     assert!(transfer.measure_slowdown() < 10.0);
+}
+
+#[test]
+#[should_panic(expected = "the lost flight waited")]
+fn known_issue_flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again() {
+    for slow_seconds in [20, 30, 40, 50] {
+        let mut cluster = TestCluster::new();
+        cluster.network.is_recording = false;
+        cluster.add_gateways::<2>();
+        let flow = open_inbound_flow(&mut cluster);
+        let ip = cluster.get_address(flow.opener.process).ip();
+        (cluster.network).limit_byte_rate(ip, 1000, QUEUE_BYTE_COUNT * 1000);
+        let expected_length = cluster.get_flow(flow.acceptor).received.len() + 200_000;
+        cluster.send(flow.opener, &[7; 200_000]);
+        cluster.run_for(slow_seconds * SECOND);
+        let rule = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.source.ip() == ip && datagram.bytes.len() > 1000
+        });
+        cluster.run_for(45 * SECOND);
+        cluster.network.remove_rule(rule);
+        cluster.network.limit_byte_rate(ip, 0, 0);
+        let wait = cluster.wait_until(|cluster| {
+            cluster.get_flow(flow.acceptor).received.len() == expected_length
+        });
+        // On any other path, resends are at most a twelfth of `user_timeout` apart.
+        assert!(wait < 12 * SECOND, "the lost flight waited {wait} µs");
+    }
 }
