@@ -23,6 +23,8 @@ const COUNT_HISTORY_LENGTH: usize = LEASE_CHECKS_PER_PERIOD as usize + 2;
 pub(super) struct Visibility {
     /// For each lapsed endpoint, the time after which no peer's report counts it if it is dead. Sorted.
     lapse_deadlines: Vec<Instant>,
+    /// The highest `answering_gateway_count` in a lapsed endpoint's last report, or `u8::MAX` if one omits it.
+    lapsed_answering_count: u8,
     /// The endpoints in lease, and those that have not departed. The latest pass comes first.
     endpoint_counts: [(u32, u32); COUNT_HISTORY_LENGTH],
     /// Until then, a gateway that has heard nothing may be the first of its cluster to start.
@@ -96,6 +98,7 @@ impl Controller {
         let visibility = &mut self.visibility;
         let (mut late_backends, mut answering_count) = (BTreeSet::new(), 0);
         visibility.lapse_deadlines.clear();
+        visibility.lapsed_answering_count = 0;
         for entry in self.registry.entries.values() {
             let (endpoint, report) = (&entry.endpoint, &entry.report);
             match entry.get_state(now) {
@@ -105,6 +108,12 @@ impl Controller {
                 }
                 EndpointState::Lapsed => {
                     (visibility.lapse_deadlines).push(compute_lapse_deadline(entry));
+                    let count = match report.answering_gateway_count {
+                        0 => u8::MAX,
+                        count => count,
+                    };
+                    visibility.lapsed_answering_count =
+                        visibility.lapsed_answering_count.max(count);
                 }
             }
             if endpoint.overdue_at.load() <= now + interval
@@ -187,8 +196,11 @@ impl Controller {
             && now >= self.visibility.last_round_trip.1 + self.get_lease_duration()
             && match peer_count {
                 None => self.config.expects_peers || self.peers.has_had_members(),
+                // A peer that the endpoints had lost before they lapsed is no sign of a partition.
                 Some(0) => {
-                    !self.visibility.lapse_deadlines.is_empty() && self.peers.has_lost_member()
+                    usize::from(self.visibility.lapsed_answering_count)
+                        > 1 + self.peers.iter_reports().count()
+                        && self.peers.has_lost_member()
                 }
                 Some(_) => false,
             }

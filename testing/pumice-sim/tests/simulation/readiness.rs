@@ -3,7 +3,7 @@
 
 use std::iter::repeat;
 
-use pumice_sim::{ProcessId, RuleId, SECOND, SERVICE, TestCluster};
+use pumice_sim::{ANYCAST, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
 use pumice_wire::GatewayState;
 
 use crate::fixtures::{EVERY_TIMEOUT, exchange_all, open_flows};
@@ -290,4 +290,42 @@ fn known_issue_gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_f
         None,
         "the live flow was reset"
     );
+}
+
+/// Kills one of `N` gateways, and later the only backend. Its successor's only seed is the anycast address,
+/// which leads to a gateway once that is ready.
+fn check_backend_restart_through_anycast<const N: usize>() {
+    let mut cluster = TestCluster::new();
+    let gateways = cluster.add_gateways::<N>();
+    let backend = cluster.add_backend(1);
+    cluster.wait_until_ready();
+    cluster.kill(gateways[N - 1]);
+    cluster.update_membership();
+    cluster.run_for(8 * SECOND);
+    cluster.kill(backend);
+    cluster.run_for(8 * SECOND);
+    cluster.agent_config.seeds = vec![ANYCAST];
+    cluster.agent_config.anycast = Some(ANYCAST);
+    cluster.add_backend(1);
+    let is_announced = (0..600).any(|_| {
+        cluster.run_for(SECOND / 10);
+        get_state(&cluster, gateways[0]) == GatewayState::Ready
+    });
+    assert!(is_announced, "the backend has no route to its seed");
+    let redirect = FilterAction::Redirect(cluster.get_address(gateways[0]));
+    (cluster.network).add_filter(redirect, |datagram| datagram.destination == ANYCAST);
+    cluster.run_for(10 * SECOND);
+    let device = cluster.add_device();
+    open_flows(&mut cluster, device, SERVICE, 1);
+}
+
+#[test]
+fn gateways_that_lost_a_peer_before_their_last_backend_keep_their_route() {
+    check_backend_restart_through_anycast::<3>();
+}
+
+#[test]
+#[should_panic(expected = "the backend has no route to its seed")]
+fn known_issue_last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address() {
+    check_backend_restart_through_anycast::<2>();
 }
