@@ -1,6 +1,8 @@
 //! The healed phase that ends a run, and the verdict on it.
 
-use pumice_check::{Micros, NEVER, Outcome, Record, Role, SECOND, check_history, to_micros};
+use pumice_check::{
+    Micros, NEVER, Outcome, Record, Role, SECOND, Target, check_history, to_micros,
+};
 use pumice_gateway::{EndpointState, UnreadyCause};
 use pumice_wire::GatewayState;
 use pumice_workload::StrayDetector;
@@ -110,7 +112,7 @@ impl Run<'_> {
     }
 
     /// Every gateway must serve exactly the inside endpoints that run, and be ready if there are any.
-    /// If there are none, it cannot tell the death of a peer from its own isolation.
+    /// If there are none and a peer is gone, it cannot tell that peer's death from its own isolation.
     fn list_divergences(&self) -> Vec<String> {
         let mut expected: Vec<_> = (self.list_hosts().into_iter())
             .filter_map(|(id, host)| {
@@ -123,6 +125,8 @@ impl Run<'_> {
             })
             .collect();
         expected.sort_unstable();
+        let started_count = (self.instances.range(..Target::new(Role::Backend, 0))).count();
+        let is_peer_gone = self.iter_gateways().count() < started_count;
         let divergences = self.iter_gateways().filter_map(|(index, id, Gateway { controller, .. })| {
             let mut actual: Vec<_> = (controller.iter_endpoints(self.cluster.read_clock(id)))
                 .filter(|endpoint| endpoint.state == EndpointState::Leased)
@@ -131,6 +135,7 @@ impl Run<'_> {
             actual.sort_unstable();
             let state = controller.get_state();
             let is_idle = expected.is_empty()
+                && is_peer_gone
                 && controller.get_unready_cause() == Some(UnreadyCause::Isolated);
             (state != GatewayState::Ready && !is_idle || actual != expected).then(|| {
                 format!("divergence: gateway:{index} is {state:?} and serves {actual:?}, not {expected:?}")
