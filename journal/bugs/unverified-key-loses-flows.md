@@ -13,7 +13,7 @@ A gateway with configured peers is *unverified* until a peer has its sealing key
 It announces key 0 to endpoints. Otherwise they would echo its own key to it as a confirmation, and would ask for resealing without end.
 
 **Failed attempt.** At first any reload of changed keys ended that state, so that a gateway whose peers are gone for good can rotate. In seed 32242289 a wrong gateway thereby vouched for itself beside a right peer that was still starting,
-and resealed every flow under its key. A reload now counts only if the gateway hears no peer.
+and resealed every flow under its key. A reload now counts only if the gateway hears no peer, [and has finished its catch-up](early-reload-confirms-a-wrong-key.md).
 
 **Limits.** A gateway without `peers` is a cluster of one, and believes its file. So do two gateways with the same old file that start before any other.
 

@@ -384,9 +384,11 @@ impl Controller {
     /// Like [`Self::check_keys`], for changed keys. A gateway that was in conflict has no vote on them.
     pub(super) fn check_reloaded_keys(&mut self, now: Instant) {
         let was_confirmed = self.are_keys_confirmed();
-        // An operator who rotates the keys of a gateway without peers vouches for the file.
-        self.key_reports.is_unverified &=
-            self.get_key_conflict().is_some() || !self.key_reports.received.is_empty();
+        // An operator who rotates the keys of a gateway without peers vouches for the file. During the
+        // catch-up, the gateway may just not have heard its peers and endpoints yet.
+        self.key_reports.is_unverified &= self.get_key_conflict().is_some()
+            || self.catch_up.is_waiting()
+            || !self.key_reports.received.is_empty();
         (self.key_reports.arbiter).replace_keys(now, create_key_set(&self.policy.settings.keys));
         self.evaluate_keys(now, was_confirmed);
     }

@@ -255,6 +255,21 @@ fn flows_of_a_gateway_that_starts_first_with_a_wrong_key_outlive_it() {
 }
 
 #[test]
+fn reload_during_the_catch_up_confirms_no_key() {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.expects_peers = true;
+    set_keys(&mut cluster, &[10], 1);
+    let [wrong] = cluster.add_gateways();
+    set_keys(&mut cluster, &[10, 21], 2);
+    reload_gateway(&mut cluster, wrong);
+    let flow = open_inbound_flow(&mut cluster);
+    set_keys(&mut cluster, &[10, 20], 2);
+    cluster.kill(wrong);
+    cluster.restart_gateway(wrong);
+    exchange_all(&mut cluster, &[flow]);
+}
+
+#[test]
 fn uptime_permits_no_retirement_after_the_death_of_a_peer_that_knew_more_endpoints() {
     for is_backend_hidden in [false, true] {
         let mut cluster = TestCluster::new();
