@@ -4,8 +4,10 @@
 
 **Cause.** Units are read in any letter case, so `M` is minutes. The lower bound refused only a lone `"6M"`.
 
-**Fix.** Beside days or larger units, `max_age` refuses `m` unless it follows hours or, in lower case, days. The rule is not in `ConfigDuration`, whose own output, stored in key files, can be `1month 26m`. An empty `flow_log.directory`, which blocked every flow with `sync`, is refused too.
+**Fix.** Beside days or larger units, `max_age` reads `m` as months and warns, unless it follows hours or, in lower case, months, weeks or days. The longer reading loses no record. The rule is not in `ConfigDuration`, whose own output is stored in key files. An empty `flow_log.directory`, which blocked every flow with `sync`, is the directory of the configuration file.
 
-**Cost.** A file with such a value must be corrected before the upgrade.
+**Failed attempt.** Refusing both values [stopped upgraded gateways](stored-flow-log-settings-are-refused.md).
 
-**Test:** `flow_log_values_that_would_lose_records_are_refused`.
+**Cost.** Where minutes were meant, files stay longer until the value is corrected.
+
+**Tests:** `ambiguous_max_age_is_read_as_months_with_a_warning`, `empty_flow_log_directory_is_that_of_the_file`.

@@ -4,6 +4,6 @@
 
 **Cause.** `write_atomically` renamed over the path as given.
 
-**Fix.** It resolves a link first, so it needs write access to the target's directory. A dangling link is an error.
+**Fix.** It resolves a link first, so it needs write access to the target's directory. It creates the target of a dangling link.
 
 **Test:** `key_file_is_rewritten_through_its_symbolic_link`.

@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
 use crate::ConfigError;
-use crate::load::{open_file, parse_toml, read_text};
+use crate::load::{open_file, parse_toml, read_text, resolve_path};
 
 /// What [`write_secret_file`] does if its `path` exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,10 +50,22 @@ pub fn write_secret_file(
         .map_err(|error| ConfigError::for_file(path, format_args!("cannot write: {error}")))
 }
 
+/// The final target of the symbolic link `path`, even a missing one, or else `path` itself.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    match path.canonicalize() {
+        _ if !path.is_symlink() => Ok(path.to_owned()),
+        // A cycle gives another error, so the recursion ends.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            resolve_links(&resolve_path(path, &path.read_link()?))
+        }
+        result => result,
+    }
+}
+
 fn write_atomically(path: &Path, contents: &str, existing_file: ExistingFile) -> io::Result<()> {
     let path = &match existing_file {
-        ExistingFile::Replace if path.is_symlink() => path.canonicalize()?,
-        _ => path.to_owned(),
+        ExistingFile::Replace => resolve_links(path)?,
+        ExistingFile::Refuse => path.to_owned(),
     };
     if path.metadata().is_ok_and(|old| !old.is_file()) {
         return Err(io::Error::other("expected a regular file"));

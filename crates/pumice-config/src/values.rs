@@ -61,33 +61,36 @@ impl fmt::Display for ConfigDuration {
     }
 }
 
-/// For `#[serde(deserialize_with)]`: reads a duration that may be months long. It refuses a unit `m`,
-/// which is minutes, where its neighbours suggest months, as in `"1y 6M"`.
+/// For `#[serde(deserialize_with)]`: reads a duration that may be months long, and must never be too short.
+/// Where its neighbours suggest months, as in `"1y 6M"`, the unit `m` is months, and a warning says so.
 pub fn deserialize_long_duration<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<ConfigDuration, D::Error> {
     let text: String = deserializer.deserialize_any(TextVisitor(DURATION_SYNTAX, PhantomData))?;
     let duration = ConfigDuration::deserialize(text.as_str().into_deserializer())?;
-    let units = text.split(|character: char| !character.is_alphabetic());
-    let units = Vec::from_iter(units.filter(|unit| !unit.is_empty()));
-    let has_prefix = |unit: &str, prefix| unit.to_lowercase().starts_with(prefix);
-    let has_days = (units.iter()).any(|unit| {
-        ["y", "mo", "w", "d"]
-            .iter()
-            .any(|prefix| has_prefix(unit, *prefix))
-    });
-    let is_ambiguous = units.iter().enumerate().any(|(index, &unit)| {
-        let previous = index.checked_sub(1).map_or("", |index| units[index]);
-        unit.eq_ignore_ascii_case("m")
-            && !has_prefix(previous, "h")
-            && !(unit == "m" && has_prefix(previous, "d"))
-    });
-    if has_days && is_ambiguous {
-        return Err(de::Error::custom(format_args!(
-            "the unit `m` in {text:?} is ambiguous; write `months` or `min`"
-        )));
+    let characters = Vec::from_iter(text.chars());
+    let chunks = characters.chunk_by(|left, right| left.is_alphabetic() == right.is_alphabetic());
+    let tokens = Vec::from_iter(chunks.map(String::from_iter));
+    let has_prefix = |token: &str, prefixes: &[&str]| {
+        (prefixes.iter()).any(|prefix| token.to_lowercase().starts_with(prefix))
+    };
+    let has_days = (tokens.iter()).any(|token| has_prefix(token, &["y", "mo", "w", "d"]));
+    let explicit_text = String::from_iter(tokens.iter().enumerate().map(|(index, token)| {
+        // Numbers and units alternate.
+        let previous_unit = index.checked_sub(2).map_or("", |index| &tokens[index]);
+        let is_months = has_days
+            && token.eq_ignore_ascii_case("m")
+            && !has_prefix(previous_unit, &["h"])
+            && !(token == "m" && has_prefix(previous_unit, &["mo", "w", "d"]));
+        if is_months { "months" } else { token }
+    }));
+    if explicit_text == text {
+        return Ok(duration);
     }
-    Ok(duration)
+    tracing::warn!(
+        "the unit `m` in {text:?} is ambiguous, and is read as {explicit_text:?}; write `months` or `min`"
+    );
+    ConfigDuration::deserialize(explicit_text.into_deserializer())
 }
 
 /// A number of bytes, written with a unit in any letter case, such as `"10GiB"` or `"500 MB"`.

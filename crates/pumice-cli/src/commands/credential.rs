@@ -137,7 +137,8 @@ fn issue_file(mut arguments: IssueArguments) -> anyhow::Result<()> {
         credential,
         service_names: arguments.services,
     };
-    if is_key_file(&arguments.output)? {
+    // A service's name may contain the text that marks a key file.
+    if is_key_file(&arguments.output)? && CredentialFile::load(&arguments.output).is_err() {
         let cause = "--output is a key file, which a credential never replaces";
         return Err(ConfigError::for_file(&arguments.output, cause).into());
     }

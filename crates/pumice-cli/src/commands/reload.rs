@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use pumice_node::ReloadOutcome;
 use pumice_node::admin::AdminClient;
 use pumice_node::config::{NodeConfig, SharedSettings};
@@ -14,6 +14,7 @@ use crate::table::escape_controls;
 
 /// The gateway's answer to an invalid file.
 const UNPROCESSABLE_CONTENT: u16 = 422;
+const NOT_FOUND: u16 = 404;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -50,13 +51,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         )?,
     };
     if let Some((path, config)) = file {
-        let context = || {
-            format!(
-                "the gateway has reloaded the file that it was started with, and not {}",
-                path.display()
-            )
-        };
-        check_applied(&client, &config.with_context(context)?, &outcome).with_context(context)?;
+        let result = (config.map_err(anyhow::Error::new))
+            .and_then(|config| check_applied(&client, &config, &outcome));
+        // A `ConfigError` as the cause would give status 2, which says that nothing has changed.
+        if let Err(error) = result {
+            let path = path.display();
+            bail!(
+                "the gateway has reloaded the file that it was started with, and not {path}: {error:#}"
+            );
+        }
     }
     let mut output = std::io::stdout();
     write!(output, "Reloaded.")?;
@@ -83,7 +86,11 @@ fn check_applied(
     let mut keys = Vec::new();
     // A file may have only the address and the token of the admin API.
     if expected != SharedSettings::new(&NodeConfig::default()) {
-        let running: SharedSettings = client.fetch_json("/settings")?;
+        let running: SharedSettings = match client.fetch_json("/settings") {
+            // Version 0.1.0 reports no settings.
+            Err(error) if error.get_status_code() == Some(NOT_FOUND) => expected.clone(),
+            result => result?,
+        };
         let owners = [(String::new(), &expected), (String::new(), &running)];
         keys.extend(
             SharedSettings::describe_differences(&owners)

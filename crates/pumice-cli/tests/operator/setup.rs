@@ -5,9 +5,10 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 
 use pumice_config::{CredentialFile, CredentialKind};
 use pumice_gateway::issue_credential;
+use pumice_node::config::NodeConfig;
 use pumice_node::keys::load_keys;
 
-use crate::{create_cluster_directory, expect_exit};
+use crate::{build_command, create_cluster_directory, expect_exit};
 
 #[test]
 fn init_writes_a_valid_configuration_and_never_replaces_keys() {
@@ -117,25 +118,57 @@ fn key_file_is_rewritten_through_its_symbolic_link() {
 }
 
 #[test]
-fn flow_log_values_that_would_lose_records_are_refused() {
+fn ambiguous_max_age_is_read_as_months_with_a_warning() {
     let directory = create_cluster_directory();
-    let check = |table: String, expected_code, expected_text| {
-        fs::write(
-            directory.path().join("a.toml"),
-            format!("flow_log = {table}"),
-        )
-        .unwrap();
-        let command = "config check --config a.toml";
-        expect_exit(directory.path(), command, expected_code, expected_text);
-    };
-    let format_table = |max_age| format!("{{directory = 'a', max_age = '{max_age}'}}");
-    for max_age in ["1y 6M", "1Y6M", "1y 6m", "1w 3M", "6m 15d", "1d 6M"] {
-        check(format_table(max_age), 2, "`months` or `min`");
+    let path = directory.path().join("a.toml");
+    for (max_age, expected, is_ambiguous) in [
+        ("1y 6M", "1y 6months", true),
+        ("1Y6M", "1y 6months", true),
+        ("1y 6m", "1y 6months", true),
+        ("1w 3M", "3months 1w", true),
+        ("6m 15d", "6months 15d", true),
+        ("1d 6M", "6months 1d", true),
+        ("1y 6months", "1y 6months", false),
+        ("1y 6min", "1y 6min", false),
+        ("1d 30m", "1d 30min", false),
+        ("2w 30m", "2w 30min", false),
+        ("90D 12H 30M", "90d 12h 30min", false),
+        ("2880m", "2d", false),
+    ] {
+        let text = format!("flow_log = {{directory = 'a', max_age = '{max_age}'}}");
+        fs::write(&path, text).unwrap();
+        let flow_log = NodeConfig::load(&path).unwrap().flow_log.unwrap();
+        assert_eq!(flow_log.max_age, expected.parse().unwrap(), "{max_age}");
+        let mut command = build_command(directory.path(), "config check --config a.toml");
+        let output = command.env("PUMICE_LOG", "warn").output().unwrap();
+        let has_warning = String::from_utf8_lossy(&output.stderr).contains("`months` or `min`");
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(has_warning, is_ambiguous, "{output:?}");
     }
-    for max_age in ["1y 6months", "1y 6min", "1d 30m", "90D 12H 30M", "2880m"] {
-        check(format_table(max_age), 0, "is valid");
+}
+
+#[test]
+fn credential_is_not_mistaken_for_a_key_file() {
+    let directory = create_cluster_directory();
+    let issue = "credential issue --id 7 --address 10.0.0.7 --force --output a.toml";
+    for service in ["cluster_secret_store", "web"] {
+        let command = format!("{issue} --service {service}");
+        expect_exit(directory.path(), &command, 0, "endpoint 7");
     }
-    check("{directory = ''}".into(), 2, "flow_log.directory");
+}
+
+#[test]
+fn forced_credential_creates_the_target_of_a_dangling_link() {
+    let directory = create_cluster_directory();
+    let path = directory.path();
+    fs::create_dir(path.join("secrets")).unwrap();
+    symlink("secrets/link.toml", path.join("a.toml")).unwrap();
+    symlink("target.toml", path.join("secrets/link.toml")).unwrap();
+    symlink("cycle.toml", path.join("cycle.toml")).unwrap();
+    let issue = "credential issue --id 7 --address 10.0.0.7 --force --output";
+    expect_exit(path, &format!("{issue} a.toml"), 0, "endpoint 7");
+    CredentialFile::load(&path.join("secrets/target.toml")).unwrap();
+    expect_exit(path, &format!("{issue} cycle.toml"), 2, "cannot write");
 }
 
 #[test]

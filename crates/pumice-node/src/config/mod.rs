@@ -295,6 +295,10 @@ impl NodeConfig {
         config.key_file = resolve_path(path, &config.key_file);
         if let Some(flow_log) = &mut config.flow_log {
             flow_log.directory = resolve_path(path, &flow_log.directory);
+            // An empty path can be joined with a name, but neither listed nor synchronized.
+            if flow_log.directory.as_os_str().is_empty() {
+                flow_log.directory.push(".");
+            }
         }
         if let Some(token_path) = &mut config.admin_token_file {
             *token_path = resolve_path(path, token_path);

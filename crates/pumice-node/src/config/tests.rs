@@ -163,3 +163,15 @@ fn each_invalid_value_names_its_key_and_cause() {
         assert!(error.cause.contains(expected_cause), "{error}");
     }
 }
+
+#[test]
+fn empty_flow_log_directory_is_that_of_the_file() {
+    let config = NodeConfig {
+        flow_log: Some(FlowLogConfig::new("")),
+        ..NodeConfig::default()
+    };
+    let path = Path::new("gateway.toml");
+    config.validate(path).unwrap();
+    let flow_log = NodeConfig::resolve_paths(config, path).flow_log.unwrap();
+    assert_eq!(flow_log.directory, Path::new("."));
+}

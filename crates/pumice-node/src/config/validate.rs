@@ -71,12 +71,6 @@ impl NodeConfig {
             Duration::ZERO.into()..=MAX_TIMEOUT,
         )?;
         if let Some(flow_log) = &self.flow_log {
-            if flow_log.directory.as_os_str().is_empty() {
-                return refuse(
-                    "flow_log.directory",
-                    "expected a path, found an empty string",
-                );
-            }
             check_range("flow_log.max_age", flow_log.max_age, FLOW_LOG_AGE_RANGE)?;
             check_range("flow_log.max_size", flow_log.max_size, FLOW_LOG_SIZE_RANGE)?;
         }

@@ -26,8 +26,8 @@ pub struct TupleHistory {
     records: Vec<Record>,
     /// The files that were read.
     pub file_count: usize,
-    /// The entries of directories that were not read, because they have no log's name or are
-    /// subdirectories that cannot be listed.
+    /// The entries of directories that were not read, because they have no log's name, only
+    /// accompany a log, or are subdirectories that cannot be listed.
     pub skipped_paths: Vec<PathBuf>,
     /// The lines that name the address and do not parse, such as one that a kill cut short.
     pub damaged_line_count: usize,
@@ -72,6 +72,7 @@ impl TupleHistory {
                     // Retention has deleted it since the listing.
                     Err(error)
                         if error.kind() == io::ErrorKind::NotFound && !entry_path.is_symlink() => {}
+                    Err(_) if is_companion_file(&entry_path) => self.skipped_paths.push(entry_path),
                     result => result.map_err(|error| ConfigError::for_file(&entry_path, error))?,
                 }
             } else if parse_marker_name(&entry_path).is_none() {
@@ -90,11 +91,12 @@ impl TupleHistory {
 
     fn read_file(&mut self, path: &Path, public_source: SocketAddr) -> io::Result<()> {
         let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path)?);
-        self.file_count += 1;
         match reader.fill_buf()?.starts_with(&GZIP_MAGIC) {
             true => self.read_lines(BufReader::new(MultiGzDecoder::new(reader)), public_source),
             false => self.read_lines(reader, public_source),
-        }
+        }?;
+        self.file_count += 1;
+        Ok(())
     }
 
     fn read_lines(
@@ -105,7 +107,9 @@ impl TupleHistory {
         let start = reader.fill_buf()?;
         // A power loss can leave zeros in place of records.
         let first_byte = strip_byte_order_mark(start).trim_ascii_start().first();
-        if !matches!(first_byte, None | Some(b'{' | 0)) {
+        // A file that was split by size starts within a record.
+        let has_record = memchr::memmem::find(start, b"\n{\"version\":").is_some();
+        if !has_record && !matches!(first_byte, None | Some(b'{' | 0)) {
             return Err(io::Error::other(
                 "expected JSON lines in UTF-8, plain or in gzip; unpack any other format first",
             ));
@@ -148,6 +152,14 @@ impl TupleHistory {
         };
         query.find_holders(&self.records)
     }
+}
+
+/// Whether `path` is hidden, like an editor's lock, or adds a suffix to the name of a log that
+/// exists, like a checksum or an archive that is being written.
+fn is_companion_file(path: &Path) -> bool {
+    let original_path = path.with_extension("");
+    (path.file_name()).is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+        || has_log_extension(&original_path) && original_path.is_file()
 }
 
 /// A dual-stack server reports an IPv4 peer in the IPv4-mapped form.
@@ -418,5 +430,31 @@ mod tests {
         }
         fs::write(path.join("a.jsonl.3.xz"), b"\xfd7zXZ\0\0\x04").unwrap();
         assert_eq!(load_history().unwrap_err().path, path.join("a.jsonl.3.xz"));
+    }
+
+    #[test]
+    fn companion_files_and_a_partial_first_line_fail_no_query() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let lines = [10, 20].map(|second| format_line(second, "opened", second));
+        fs::write(path.join("a.jsonl"), &lines.join("\n")[50..]).unwrap();
+        let companions: [(_, &[u8]); 4] = [
+            (".a.jsonl.swp", b"b0VIM 9.0"),
+            ("a.jsonl.gz", b"\x1f\x8b\x08"),
+            ("a.jsonl.sha256", b"e3b0c442  a.jsonl\n"),
+            ("a.jsonl.xz", b"\xfd7zXZ\0\0\x04"),
+        ];
+        for (name, bytes) in companions {
+            fs::write(path.join(name), bytes).unwrap();
+        }
+        let mut history =
+            TupleHistory::load(&[path.into()], PUBLIC_SOURCE.parse().unwrap()).unwrap();
+        history.skipped_paths.sort();
+        let expected_paths = companions.map(|(name, _)| path.join(name));
+        assert_eq!(history.skipped_paths, expected_paths);
+        assert_eq!((history.file_count, history.damaged_line_count), (1, 1));
+        let time = Timestamp::from_second(25).unwrap();
+        let holders = history.find_holders(time, None, Duration::ZERO);
+        assert_eq!(holders[0].flow.opener, FlowEnd::EndpointId(20));
     }
 }

@@ -75,13 +75,13 @@ pub(super) fn find_help(name: &str) -> &'static str {
             "Backends that take new flows (active), and those that are unhealthy, draining or silent."
         }
         "service_received_bytes" => {
-            "TCP payload that the backends of a service report while in lease having received."
+            "TCP payload that the backends of a service report having received."
         }
         "service_sent_bytes" => "TCP payload that the backends of a service report having sent.",
         "differing_setting" => {
             "1 for each shared key that differs, with the gateways that have each value."
         }
-        "service_flows" => "Flows that the backends of a service report.",
+        "service_flows" => "Flows that the backends of a service report while in lease.",
         "uptime_seconds" => "Time since the start.",
         "workers" => "Forwarding threads.",
         "workers_congested" => {
