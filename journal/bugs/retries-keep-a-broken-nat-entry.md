@@ -4,7 +4,7 @@
 
 **Cause.** A device had one UDP port for life, and its resends refreshed each entry before it could expire.
 
-**Fix.** A device that may have a NAT takes another port when it has kept sending for a twelfth of `user_timeout` and received nothing, and again after each quarter. Its flows then migrate.
+**Fix.** A device that may have a NAT takes another port when it has kept sending for a twelfth of `user_timeout` and got no answer, and again after each quarter. Its flows then migrate.
 `connect` with `AF_UNSPEC` releases a port that the kernel chose, so the descriptor and its registrations stay.
 Falling silent until the entry expires would delay the end of every ordinary outage by 30 s.
 

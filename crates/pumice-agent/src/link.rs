@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    Backup, DatagramFlags, DatagramHeader, DatagramToken, Frame, LinkToken, MacKey, Outbox,
-    PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer, TcpFlags,
+    Backup, DatagramFlags, DatagramHeader, DatagramToken, Frame, Instant, LinkToken, MacKey,
+    Outbox, PACKET_FRAME_TYPE, PLAIN_FRAME_TYPE, PacketBuilder, Route, Signer, TcpFlags,
 };
 
 use crate::nat_keepalive::AnycastCheck;
@@ -60,6 +60,8 @@ pub(crate) struct Link {
     pub anycast_check: AnycastCheck,
     /// The flushes with output since the last valid datagram arrived, up to 255.
     pub unanswered_flush_count: u8,
+    /// The latest time at which any gateway, ready or not, is known to have been running.
+    pub heard_time: Instant,
     flags: DatagramFlags,
     /// From the latest answer to a heartbeat.
     pub priority_token: DatagramToken,
@@ -85,6 +87,7 @@ impl Link {
             anycast: config.anycast,
             anycast_check: AnycastCheck::new(config.anycast),
             unanswered_flush_count: 0,
+            heard_time: Instant::ZERO,
             flags,
             priority_token: DatagramToken::NONE,
             is_unbundled_requested: false,

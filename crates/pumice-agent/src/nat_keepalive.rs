@@ -51,6 +51,8 @@ pub(crate) struct NatKeepalive {
     attempt_count: u8,
     /// Whether the last keepalive had a reply.
     is_confirmed: bool,
+    /// Whether a keepalive has been brought forward since the latest move.
+    is_expedited: bool,
 }
 
 impl NatKeepalive {
@@ -65,6 +67,7 @@ impl NatKeepalive {
         address_hash: None,
         attempt_count: 0,
         is_confirmed: false,
+        is_expedited: false,
     };
 
     /// Makes a keepalive due, because the host has another address.
@@ -75,6 +78,19 @@ impl NatKeepalive {
             presence: NatPresence::Moved,
             ..Self::STOPPED
         };
+    }
+
+    /// Makes a keepalive due, once, if those after a move have backed off although a gateway is heard.
+    /// Idle flows migrate only after the reply. Returns whether `deadline` has changed.
+    #[inline]
+    pub fn try_expedite(&mut self, now: Instant) -> bool {
+        let is_due = self.presence == NatPresence::Moved
+            && self.attempt_count >= ATTEMPTS_BEFORE_MOVE
+            && !self.is_expedited;
+        if is_due {
+            (self.deadline, self.is_expedited) = (now, true);
+        }
+        is_due
     }
 
     /// Records the gateway and the address hash of a new flow, so that the first reply need not count as a change.

@@ -55,6 +55,19 @@ pub struct UdpSocket {
     spare_socket: Option<Mutex<Option<Socket>>>,
 }
 
+/// Creates an unbound socket for `address`. An IPv6 one serves IPv4 too, whatever `net.ipv6.bindv6only` is.
+fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::DGRAM.nonblocking(),
+        None,
+    )?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
 impl UdpSocket {
     /// Binds `address`. Port 0 picks a free port, and `[::]` serves both IP versions.
     pub fn bind(address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
@@ -66,14 +79,7 @@ impl UdpSocket {
         options: SocketOptions,
         configure: impl FnOnce(&Socket) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let socket = Socket::new(
-            Domain::for_address(address),
-            Type::DGRAM.nonblocking(),
-            None,
-        )?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
+        let socket = create_socket(address)?;
         let buffer_bytes = options.buffer_bytes.try_into().unwrap_or(libc::c_int::MAX);
         for (privileged_name, name) in [
             (libc::SO_RCVBUFFORCE, libc::SO_RCVBUF),
@@ -162,7 +168,10 @@ impl UdpSocket {
 
     /// The source that the routing table now gives a datagram to `destination`.
     pub fn find_routed_source(&self, destination: SocketAddr) -> io::Result<SocketAddr> {
-        let socket = std::net::UdpSocket::bind((self.local_address.ip(), 0))?;
+        let address = SocketAddr::new(self.local_address.ip(), 0);
+        let socket = create_socket(address)?;
+        socket.bind(&address.into())?;
+        let socket = std::net::UdpSocket::from(socket);
         socket.connect(destination)?;
         Ok((
             socket.local_addr()?.ip().to_canonical(),

@@ -59,9 +59,11 @@ impl Agent {
     }
 
     /// Whether this is a device whose NAT may have a broken entry for its port: it keeps sending,
-    /// receives nothing, and can move all its flows to another port.
+    /// gets no answer, and can move all its flows to another port.
     pub fn may_need_new_port(&self) -> bool {
-        self.io.link.unanswered_flush_count >= MIN_UNANSWERED_FLUSH_COUNT
+        // If only the outbound direction fails, peers' resends reset the count, but end no search.
+        (self.io.link.unanswered_flush_count >= MIN_UNANSWERED_FLUSH_COUNT
+            || self.hosts[LOCAL_HOST as usize].search.unanswered_since != Instant::MAX)
             && self.can_detect_nat()
             && self.hosts[LOCAL_HOST as usize].nat.presence != NatPresence::Absent
             && !self.has_accepted_flow
@@ -71,6 +73,12 @@ impl Agent {
                 .all(|flow| {
                     !is_device_flow(flow, LOCAL_HOST) || flow.return_path.get_nonce().is_some()
                 })
+    }
+
+    /// The latest time at which a gateway is known to have been running. A peer's resends do not
+    /// advance it, since they also arrive while this host's own datagrams are lost.
+    pub fn get_heard_time(&self) -> Instant {
+        self.io.link.heard_time
     }
 
     /// False until the runtime has reported the host's own address, and always for an inside endpoint.

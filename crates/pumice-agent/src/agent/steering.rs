@@ -130,6 +130,12 @@ impl Agent {
         host_index: u32,
         evidence: Evidence,
     ) {
+        if let Evidence::AliveSince(time) = evidence {
+            self.io.link.heard_time = time;
+        }
+        if (self.hosts[host_index as usize].nat).try_expedite(arrival.now) {
+            self.schedule_host(host_index);
+        }
         let (host, flags) = (&mut self.hosts[host_index as usize], arrival.header.flags);
         self.io.link.is_unbundled_requested = flags.contains(DatagramFlags::UNBUNDLED);
         host.horizon = Some(Horizon::from_flags(flags));

@@ -26,6 +26,8 @@ pub struct AddressMonitor {
     port: Option<u16>,
     /// When to change the port, while nothing is received.
     port_change_time: Option<Instant>,
+    /// [`Agent::get_heard_time`] at the previous check.
+    heard_time: Instant,
     notifications: Option<(RoutingMonitor, ReadReadiness)>,
 }
 
@@ -113,6 +115,11 @@ impl AddressMonitor {
 
     /// Leaves a port whose NAT entry may be broken, since every retry would keep that entry alive.
     fn check_port(&mut self, now: Instant, socket: &UdpSocket, agent: &Agent) {
+        // On a slow link, every check can fall between a burst and its answer.
+        let heard_time = agent.get_heard_time();
+        if std::mem::replace(&mut self.heard_time, heard_time) != heard_time {
+            self.port_change_time = None;
+        }
         if !agent.may_need_new_port() {
             self.port_change_time = None;
             return;
@@ -132,8 +139,32 @@ impl AddressMonitor {
 mod tests {
     use pumice_agent::AgentConfig;
     use pumice_io::SocketOptions;
+    use pumice_wire::{DEFAULT_PATH_MTU, Datagram, DatagramHeader, Frame, Outbox, Route};
 
     use super::*;
+
+    /// Gives `agent` the reply of `gateway` to the probe in `datagram`.
+    fn answer_probe(agent: &mut Agent, now: Instant, gateway: SocketAddr, datagram: &[u8]) {
+        let mut frames = Datagram::parse(datagram).unwrap().iter_frames();
+        let reply = frames.find_map(|frame| match frame {
+            Ok(Frame::Probe { token, .. }) => Some(Frame::ProbeReply {
+                token,
+                list_version: 1,
+            }),
+            _ => None,
+        });
+        let route = Route {
+            address: gateway,
+            header: DatagramHeader::default(),
+            is_bundled: false,
+            signer: None,
+        };
+        let mut outbox = Outbox::new(DEFAULT_PATH_MTU.into());
+        outbox.push_frame(&route, &reply.unwrap());
+        for datagram in outbox.finish() {
+            agent.handle_datagram(now, gateway, datagram.bytes, &mut |_| {});
+        }
+    }
 
     #[test]
     fn local_address_is_that_of_the_first_seed_with_a_route() {
@@ -147,5 +178,35 @@ mod tests {
         let agent = Agent::new(config, [0; 32], 0, Instant::ZERO);
         let address = AddressMonitor::default().poll_local_address(Instant::ZERO, &socket, &agent);
         assert_eq!(address, Some(socket.local_address()));
+    }
+
+    #[test]
+    fn port_changes_only_if_no_answer_arrives_between_the_checks() {
+        for is_answered in [true, false] {
+            let socket = UdpSocket::bind(([127, 0, 0, 1], 0).into(), SocketOptions::default());
+            let (socket, gateway) = (socket.unwrap(), SocketAddr::from(([127, 0, 0, 1], 7400)));
+            let config = AgentConfig {
+                assume_nat: true,
+                ..AgentConfig::default()
+            };
+            let mut agent = Agent::new(config, [0; 32], 0, Instant::ZERO);
+            let mut monitor = AddressMonitor::default();
+            for second in 1..=15 {
+                let (now, mut datagram) = (Instant::ZERO + second * CHECK_INTERVAL, Vec::new());
+                // Each check falls between a burst and its answer.
+                for _ in 0..10 {
+                    // A change of the seeds makes the agent probe them.
+                    agent.set_seeds(now, &[]);
+                    agent.set_seeds(now, &[gateway]);
+                    agent.flush(|transmits| datagram = transmits.next().unwrap().bytes.to_vec());
+                }
+                assert!(agent.may_need_new_port());
+                monitor.poll_local_address(now, &socket, &agent);
+                if is_answered {
+                    answer_probe(&mut agent, now, gateway, &datagram);
+                }
+            }
+            assert_eq!(monitor.port.is_none(), is_answered);
+        }
     }
 }

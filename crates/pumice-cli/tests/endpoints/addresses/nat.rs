@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use pumice::Stream;
-use pumice_testbed::wait_until;
+use pumice_io::{SocketOptions, UdpSocket};
+use pumice_testbed::{expect_failure, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
@@ -272,4 +273,50 @@ fn device_leaves_a_port_whose_nat_entry_is_broken() {
         "nft table inet filter {{ chain outbound {{ type filter hook forward priority filter ; iifname host udp sport {port} drop ; }} ; }}",
     ));
     assert_echoes(&network.host.runtime, &mut streams);
+}
+
+#[test]
+fn dual_stack_socket_finds_its_ipv4_source_although_sockets_default_to_ipv6_only() {
+    if !check_requirements(&[]) {
+        return;
+    }
+    let namespace = Namespace::create("host");
+    namespace.set_sysctl("net/ipv6/bindv6only", "1");
+    namespace.call(|| {
+        // A device whose `gateways` has a DNS name binds this address.
+        let socket = UdpSocket::bind("[::]:0".parse().unwrap(), SocketOptions::default()).unwrap();
+        let source = socket.find_routed_source(([127, 0, 0, 1], 7400).into());
+        let expected = SocketAddr::from(([127, 0, 0, 1], socket.local_address().port()));
+        assert_eq!(source.unwrap(), expected);
+    });
+}
+
+#[test]
+fn known_issue_rebooted_device_has_its_former_flows_reset_at_once() {
+    let Some(mut network) = Network::start(Family::Ipv4, |_, _| {}) else {
+        return;
+    };
+    let bind = Some("0.0.0.0:7500".parse().unwrap());
+    let device = network.start_device(|config| config.bind = bind);
+    let (_backend, mut pairs) = network.open_pairs(&device);
+    // Another network namespace changes the socket identity, as a reboot does.
+    network.router.run("ip link delete host");
+    let host = Site::create(&network.router, "rebooted", Family::Ipv4, HOST_SUBNET);
+    let mut config = network.fixture.create_config(None);
+    config.bind = bind;
+    let successor = host.start_endpoint(config);
+    let result = run(&network.host.runtime, async {
+        let backend_end = &mut pairs[0][1];
+        backend_end.write_u8(7).await.unwrap();
+        tokio::time::timeout(Duration::from_secs(3), backend_end.read_u8()).await
+    });
+    wait_until("the successor has received the segment", || {
+        successor.get_status().counters.denial_count > 0
+    });
+    expect_failure("the former flow was not reset", || {
+        assert!(
+            matches!(result, Ok(Err(_))),
+            "the former flow was not reset"
+        );
+    });
 }

@@ -79,6 +79,26 @@ fn device_that_moves_does_not_wait_for_its_dead_gateway() {
 }
 
 #[test]
+fn idle_flows_migrate_once_a_device_that_moved_in_an_outage_hears_a_gateway() {
+    let (mut cluster, _) = create_cluster::<3>();
+    let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 3);
+    let (device, public_ip) = (connections[0].opener.process, cluster.nats[0].public_ip);
+    let outage = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source.ip() == public_ip
+    });
+    // The runtime takes another port during such an outage.
+    let mut address = cluster.get_address(device);
+    address.set_port(address.port() + 1);
+    cluster.nats[0].clear_mappings();
+    cluster.update_stack(device, |stack, now| stack.set_local_address(now, address));
+    cluster.run_for(15 * SECOND);
+    cluster.network.remove_rule(outage);
+    exchange_all(&mut cluster, &connections[..1]);
+    let delay = measure_push(&mut cluster, &connections[1..]);
+    assert!(delay < SECOND, "{delay}");
+}
+
+#[test]
 fn migration_on_a_slow_link_completes_and_ends() {
     for round_trip in [16, 20, 30, 40].map(|tenths| tenths * SECOND / 10) {
         let (mut cluster, _) = create_cluster::<3>();

@@ -1,0 +1,16 @@
+# A rebooted device's former flows are reset late
+
+**Open.** **Found by** an independent model tester, who measured a cost of the [tagged denial](reused-port-resets-flows.md).
+
+**How it shows.** A device without a NAT, with a fixed `bind`, starts again in another network namespace, which is like a reboot. The backend sends on 5 former flows, and none is reset within 10 s. The previous release reset all at once.
+The same holds for any restart while the gateway, or the process that opened the flows, is of that release.
+
+**Cause.** The tag depends on the boot id and the namespace, so the gateway takes the device for another that has inherited the address.
+
+**Considered, not built.**
+- An untagged `Deny` from a device without a NAT. DHCP gives one device's address to another, whose denial then resets live flows. That is the worse bug.
+- A key from `/etc/machine-id` or from MAC addresses. Cloned images and containers share those, with the same effect, and the tag is half of the key of address proofs.
+
+A random secret in a file that outlasts a reboot would fix it for devices that have such a file.
+
+**Test.** `known_issue_rebooted_device_has_its_former_flows_reset_at_once`.
