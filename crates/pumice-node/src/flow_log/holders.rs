@@ -225,19 +225,23 @@ impl Query {
     /// One holder for each address that the opener may have had, the likeliest first.
     fn describe_flow(&self, history: &FlowHistory, mut relation: Relation) -> Vec<Holder> {
         // A gateway's cache may keep a former address. Without records of migrations, which
-        // earlier releases did not write, that cannot be told from a return to it.
-        let has_migrations = history.records.iter().any(|record| record.migrated);
+        // earlier releases did not write, that cannot be told from a return to it. Gateways of
+        // both kinds may have logged one flow.
+        let has_migrations = history
+            .records
+            .iter()
+            .any(|record| record.migrated == Some(true));
         let mut current = history.get_flow();
         let mut seen_openers = HashSet::from([current.opener]);
         let (mut likeliest, mut candidates) = (current, Vec::new());
         for pair in history.records.windows(2) {
             let (previous, record) = (pair[0], pair[1]);
             let is_new = seen_openers.insert(record.flow.opener);
-            if record.flow.opener == current.opener || has_migrations && !record.migrated && !is_new
-            {
+            let is_stale = has_migrations && record.migrated == Some(false) && !is_new;
+            if record.flow.opener == current.opener || is_stale {
                 continue;
             }
-            let moved_after = if record.migrated {
+            let moved_after = if record.migrated == Some(true) {
                 record.time
             } else {
                 previous.time
@@ -343,7 +347,7 @@ mod tests {
             version: FormatVersion,
             time: Timestamp::from_millisecond(millis).unwrap(),
             event,
-            migrated: false,
+            migrated: Some(false),
             flow: FlowDescription {
                 session: endpoint_id.to_string(),
                 source: address,

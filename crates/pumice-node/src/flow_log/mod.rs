@@ -29,8 +29,8 @@ struct Record {
     #[serde(with = "EventName")]
     event: FlowEventKind,
     /// Marks the `recovered` record of a migration. Earlier readers skip a field, but no event.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    migrated: bool,
+    /// It is absent in the records of earlier releases, which logged no migration.
+    migrated: Option<bool>,
     flow: FlowDescription,
 }
 

@@ -379,9 +379,16 @@ mod tests {
         let migration = format_device_line(20, "recovered", 3);
         lines.push(migration.replace(r#""flow""#, r#""migrated":true,"flow""#));
         // A gateway still has the former address in its cache.
-        lines.push(format_device_line(25, "recovered", 2));
+        let stale_line = format_device_line(25, "recovered", 2);
+        lines.push(stale_line.replace(r#""flow""#, r#""migrated":false,"flow""#));
         assert_eq!(describe_holders(&lines, 15), format!("Held {old}"));
         assert_eq!(describe_holders(&lines, 30), format!("Held {new}"));
+
+        // The device returns to its first address at a gateway of an earlier release.
+        lines.push(format_device_line(50, "recovered", 2));
+        let expected = format!("PossiblyHeld {new}, PossiblyHeld {old}");
+        assert_eq!(describe_holders(&lines, 45), expected);
+        assert_eq!(describe_holders(&lines, 55), format!("Held {old}"));
     }
 
     #[test]

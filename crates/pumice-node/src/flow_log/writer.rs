@@ -92,7 +92,7 @@ impl FlowLogWriter {
                 version: FormatVersion,
                 time: *time.get_or_insert_with(Timestamp::now),
                 event: event.kind,
-                migrated: event.kind == FlowEventKind::Migrated,
+                migrated: Some(event.kind == FlowEventKind::Migrated),
                 flow: (&event.session).into(),
             };
             serde_json::to_writer(&mut self.buffer, &record)
