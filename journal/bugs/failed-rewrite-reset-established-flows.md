@@ -6,6 +6,6 @@
 
 **Fix.** The flow continues with the backup in memory, and the write is repeated every 2 s.
 
-**Remaining.** The agent reports the old key as unused meanwhile. If it is killed before the write succeeds and the key is retired, the flow has only its peer's backup.
+The old key [stays in use](unsaved-backup-lost-its-key.md) meanwhile.
 
 **Test.** `flows_outlive_a_key_rotation_that_cannot_be_saved`.

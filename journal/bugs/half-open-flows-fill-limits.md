@@ -17,6 +17,6 @@
 | Limit unvalidated handshakes to half of `max_flows` | They would still take that half. |
 
 **Cost.** A lasting flood of plain SYNs holds up to eight times 1,024 handshakes, and makes agents answer a cookie too. A client that withholds its final ACKs can exceed `connections` by the pending handshakes, and reach twice `max_flows`.
-Under a lasting flood, the first client of a server that has just stopped is still reset.
+Under a lasting flood, the first client of a server that has just stopped is still reset: its cookie has established it with that backend before the server is asked. `known_issue_syn_flood_exposes_a_server_that_has_just_stopped` shows it.
 
 **Tests.** `forged_syns_take_none_of_a_limit_on_connections`, `overdue_plain_handshakes_force_no_cookies` and `refusing_server_is_asked_before_a_cookie_is_sent`.

@@ -13,8 +13,8 @@ the value counts bytes, and a segment with an echo over 2.5 GiB old is dropped a
 | A millisecond clock, compared with the last value seen | Not built. A restarted agent has seen no value, and the clock changes sign after 24.8 days. |
 | **The standard option, with a byte count as the clock** | Chosen. The peer sees an ordinary TCP, so nothing changes on the wire. |
 
-**Cost,** only on hosts with `tcp_timestamps=0`: 12 bytes and one SACK block of each segment, and one write to the state file for each 16 MiB. An accepting kernel learns its MSS before the bridge knows
-that it declines timestamps, so a write of exactly one full segment takes two datagrams. Flows that an earlier release opened stay without timestamps.
+**Cost,** only on hosts with `tcp_timestamps=0`: 12 bytes and one SACK block of each segment, and one write to the state file for each 16 MiB. An accepting kernel
+[gets each SYN twice](added-timestamps-split-segments.md). Flows that an earlier release opened stay without timestamps.
 
 **Tests.** `old_segment_is_discarded_after_a_wrap_on_hosts_without_timestamps` moves 3 GiB, restarts the agent and repeats an old segment. `flow_has_timestamps_if_one_host_uses_none` covers each role.
 The tester's case passed three times out of three.

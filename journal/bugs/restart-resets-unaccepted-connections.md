@@ -8,5 +8,6 @@
 My first version missed the answer that starts a replay of the SYN, and passed the tester's case all the same; I found that by reading it again.
 
 **Cost.** Two writes to the state file for each retry of a waiting connection. A kill between an attempt and its answer still resets that connection, if the kernel has no socket of any kind for it.
+The next process cannot tell that from a socket that took the data and was aborted, so a replay could run the request twice. `known_issue_kill_during_a_delivery_attempt_resets_a_waiting_connection` shows it.
 
 **Test.** `connections_that_wait_for_the_accept_queue_outlive_a_restart`.

@@ -70,18 +70,26 @@ impl KeyUsages {
     /// Replaces `stored` with `backup`, under `key_id`.
     pub fn store(&mut self, stored: &mut StoredBackup, backup: Backup<'_>, key_id: Option<KeyId>) {
         let key = key_id.map(|key_id| (key_id, read_key_check(backup)));
-        if let Some((old_key_id, _)) = std::mem::replace(&mut stored.key, key)
-            && let Some(count) = self.0.get_mut(&old_key_id)
-        {
-            *count -= 1;
-            if *count == 0 {
-                self.0.remove(&old_key_id);
-            }
+        if let Some((old_key_id, _)) = std::mem::replace(&mut stored.key, key) {
+            self.decrement_count(old_key_id);
         }
         if let Some(key_id) = key_id {
-            *self.0.entry(key_id).or_default() += 1;
+            self.increment_count(key_id);
         }
         stored.set_bytes(backup.0);
+    }
+
+    pub fn increment_count(&mut self, key_id: KeyId) {
+        *self.0.entry(key_id).or_default() += 1;
+    }
+
+    pub fn decrement_count(&mut self, key_id: KeyId) {
+        if let Some(count) = self.0.get_mut(&key_id) {
+            *count -= 1;
+            if *count == 0 {
+                self.0.remove(&key_id);
+            }
+        }
     }
 
     pub fn delete(&mut self, stored: &mut StoredBackup) {

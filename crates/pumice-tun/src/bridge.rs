@@ -114,6 +114,8 @@ pub(super) struct Bridge {
     /// Why the last repair of the device and its routing has failed.
     pub host_error: Option<String>,
     inner_addresses: Vec<IpAddr>,
+    /// `inner_addresses`, and those that earlier processes have left on the device.
+    pub device_addresses: Vec<IpAddr>,
     segment_limits: SegmentLimits,
     held_segments: accept::HeldSegments,
     saved_cookies: SavedCookies,
@@ -141,6 +143,7 @@ impl Bridge {
             held_segments: accept::HeldSegments::default(),
             state_file,
             counters: TunCounters::default(),
+            device_addresses: inner_addresses.clone(),
             inner_addresses,
             saved_cookies: SavedCookies::default(),
             connections: Connections::default(),
@@ -206,8 +209,12 @@ impl Bridge {
         };
         let backup = Backup(self.agent.get_backup(id));
         let result = (self.state_file).write_flow(&mut connection.slot, record, backup, trailer);
-        if let Err(error) = &result {
-            self.count_state_file_error(error);
+        match &result {
+            Ok(()) => {
+                connection.set_slot_stale(&mut self.agent, false);
+                connection.saved_key_id = self.agent.get_backup_key_id(id);
+            }
+            Err(error) => self.count_state_file_error(error),
         }
         result.is_ok()
     }

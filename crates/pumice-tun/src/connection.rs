@@ -1,10 +1,10 @@
 //! What the agent knows of one kernel connection. Sequence numbers are those that the peer sees.
 
-use pumice_agent::FlowId;
+use pumice_agent::{Agent, FlowId};
 use pumice_io::tun::{SocketInfo, SocketState};
 use pumice_wire::{
-    Instant, Origin, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags, Timestamps,
-    Tuple,
+    Instant, KeyId, Origin, SegmentHeader, SequenceNumber, TIMESTAMPS_OPTION_LENGTH, TcpFlags,
+    Timestamps, Tuple,
 };
 
 use super::added_timestamps::AddedTimestamps;
@@ -111,6 +111,8 @@ pub(super) struct Connection {
     pub slot: Option<u32>,
     /// Whether the slot has an earlier backup, because a write has failed.
     pub is_slot_stale: bool,
+    /// The key of the slot's backup. It is pinned while `is_slot_stale`, since a restart would need it.
+    pub saved_key_id: Option<KeyId>,
     /// The queue that the kernel last used for it. Writing there keeps the kernel's choice.
     pub queue_index: u8,
     /// When to ask whether the socket still exists, and how often that was asked in this stage.
@@ -167,6 +169,7 @@ impl Connection {
             origin: None,
             slot: None,
             is_slot_stale: false,
+            saved_key_id: None,
             queue_index: id.get_index() as u8,
             check_time: Instant::MAX,
             check_count: 0,
@@ -191,6 +194,16 @@ impl Connection {
             has_ack_timer: false,
             is_time_wait_reset: false,
             unacknowledged_segment: None,
+        }
+    }
+
+    /// Sets `is_slot_stale`, and pins or unpins `saved_key_id` in `agent`.
+    pub fn set_slot_stale(&mut self, agent: &mut Agent, is_stale: bool) {
+        let was_stale = std::mem::replace(&mut self.is_slot_stale, is_stale);
+        match (self.saved_key_id, was_stale, is_stale) {
+            (Some(key_id), false, true) => agent.pin_key(key_id),
+            (Some(key_id), true, false) => agent.unpin_key(key_id),
+            _ => {}
         }
     }
 
@@ -236,6 +249,16 @@ impl Connection {
             window: 0,
         });
         Some(send_unacknowledged)
+    }
+
+    /// Takes the kernel's answer to a repeated SYN, after the peer has been sent another SYN-ACK.
+    pub fn adopt_syn_ack(&mut self, header: &SegmentHeader) {
+        let handshake = &mut self.handshake;
+        handshake.sequence_offset = handshake.syn_ack.sequence.wrapping_sub(header.sequence.0);
+        handshake.syn_ack.timestamp = header.timestamps.map(|option| option.value);
+        // A changed setting or a SYN cookie can give the kernel other options than the peer has.
+        self.replayed_window_scale =
+            Some(header.window_scale).filter(|scale| *scale != handshake.syn_ack.window_scale);
     }
 
     /// Converts the timestamps and the window of the kernel's `header` to those agreed with the peer.
@@ -309,8 +332,8 @@ impl Connection {
             && self.handshake.syn_ack.timestamp.is_some();
         if let (Some(added), Some(peer)) = (&mut self.added_timestamps, header.timestamps) {
             let initial_value = self.handshake.get_own_syn().timestamp.unwrap_or_default();
-            let is_in_order =
-                (self.position).is_none_or(|own| !header.sequence.is_after(own.receive_next));
+            let is_in_order = !self.handshake.may_be_deferred_answer(header, payload)
+                && (self.position).is_none_or(|own| !header.sequence.is_after(own.receive_next));
             if !added.try_accept(peer, initial_value, is_in_order) {
                 return;
             }
@@ -346,20 +369,15 @@ impl Connection {
         if self.replayed_window_scale == Some(None) && !header.flags.contains(TcpFlags::SYN) {
             header.window = rescale_window(header.window, self.handshake.syn.window_scale, None);
         }
-        // A Linux server that defers the accept answers a probe with a later timestamp than that of its
-        // SYN-ACK, and rejects the request that echoes it.
-        if self.handshake.is_opener
-            && header.flags == TcpFlags::ACK
-            && payload.is_empty()
-            && header.acknowledgment == self.handshake.syn.get_end()
-            && header.sequence == self.handshake.syn_ack.get_end()
-        {
+        if self.handshake.may_be_deferred_answer(&header, payload) {
             header.timestamps = None;
         }
         if self.added_timestamps.is_some() {
             header.timestamps = None;
-            header.max_segment_size = (header.max_segment_size)
-                .map(|size| size.saturating_sub(TIMESTAMPS_OPTION_LENGTH as u16));
+            header.max_segment_size = header.flags.contains(TcpFlags::SYN).then(|| {
+                (self.handshake.get_peer_segment_size())
+                    .saturating_sub(TIMESTAMPS_OPTION_LENGTH as u16)
+            });
         }
         for block in &mut header.sack_blocks {
             (block.start, block.end) = (block.start - offset, block.end - offset);

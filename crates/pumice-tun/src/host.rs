@@ -28,6 +28,8 @@ pub(super) struct Repair {
     pub change_count: usize,
     pub device_index: u32,
     pub host_addresses: HashSet<IpAddr>,
+    /// Those of `host_addresses` that the device has.
+    pub device_addresses: Vec<IpAddr>,
 }
 
 /// The device, addresses, routes and rules that the agent needs.
@@ -162,10 +164,15 @@ impl HostSetup {
             // No other program has caused these changes.
             (self.is_exclusion_pending, change_count) = (false, 0);
         }
+        let addresses = list_host_addresses()?;
         let repair = Repair {
             change_count,
             device_index: device.get_index(),
-            host_addresses: list_host_addresses()?
+            device_addresses: (addresses.iter())
+                .filter(|address| address.device_index == device.get_index())
+                .map(|address| address.prefix.addr())
+                .collect(),
+            host_addresses: addresses
                 .iter()
                 .map(|address| address.prefix.addr())
                 .collect(),

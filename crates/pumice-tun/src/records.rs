@@ -219,6 +219,17 @@ impl Handshake {
         }
     }
 
+    /// Whether the peer's segment may be the answer to a probe of a Linux server that defers the accept.
+    /// That has a later timestamp than the SYN-ACK, and the server rejects a request that echoes it.
+    #[inline]
+    pub fn may_be_deferred_answer(&self, header: &SegmentHeader, payload: &[u8]) -> bool {
+        self.is_opener
+            && header.flags == TcpFlags::ACK
+            && payload.is_empty()
+            && header.acknowledgment == self.syn.get_end()
+            && header.sequence == self.syn_ack.get_end()
+    }
+
     /// The MSS that the peer has announced, or the default of RFC 9293.
     pub fn get_peer_segment_size(&self) -> u16 {
         self.get_peer_syn().max_segment_size.unwrap_or(536)

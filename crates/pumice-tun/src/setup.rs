@@ -9,7 +9,9 @@ use pumice::underlay::{Underlay, compute_socket_identity, read_wall_clock_millis
 use pumice::{EndpointConfig, StartError};
 use pumice_agent::{Agent, AgentConfig, Identity, Listener};
 use pumice_io::read_clock;
-use pumice_io::tun::{Device, SocketDiagnostics, TunQueue, get_namespace_cookie};
+use pumice_io::tun::{
+    Device, SocketDiagnostics, TunQueue, find_former_device_index, get_namespace_cookie,
+};
 use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
 use crate::bridge::Bridge;
@@ -195,9 +197,15 @@ pub(super) fn open_device(
     bridge: &mut Bridge,
 ) -> Result<(Vec<TunQueue>, HostSetup, SocketDiagnostics), TunError> {
     let (name, now) = (&config.instance.device, read_clock());
+    // Sockets with `SO_BINDTODEVICE` need the index of a deleted device, which may be taken by now.
+    let recreated_device = (Device::find(name).is_ok_and(|device| device.is_none()))
+        .then(|| find_former_device_index(addresses))
+        .flatten()
+        .map(|index| TunQueue::create_device_with_index(name, index));
     let queues: io::Result<Vec<_>> = (0..config.queue_count)
         .map(|_| TunQueue::open(name))
         .collect();
+    drop(recreated_device);
     let action = format!("open the TUN device {name}, which needs root or CAP_NET_ADMIN");
     let queues = queues.map_err(TunError::describe(action))?;
     let mut host = HostSetup::new(config, addresses)
@@ -206,6 +214,7 @@ pub(super) fn open_device(
         .repair(now, &queues)
         .map_err(TunError::describe(format!("configure {name}")))?;
     bridge.host_addresses = repair.host_addresses;
+    bridge.device_addresses = repair.device_addresses;
     let diagnostics = SocketDiagnostics::open(repair.device_index).and_then(|mut diagnostics| {
         for backoff in bridge.reconcile_sockets(now, &mut diagnostics, &queues)? {
             backoff.revert(&queues[0]);

@@ -71,8 +71,11 @@ impl StateFile {
             Ok((MAGIC, VERSION)) => {}
             _ => return Err(TunError::UnknownStateFile(path.to_owned(), VERSION)),
         }
-        if file.metadata().map_err(describe())?.mode() & 0o077 != 0 {
-            (file.set_permissions(Permissions::from_mode(FILE_MODE))).map_err(describe())?;
+        // Only its owner can change the mode, and a refusal would end the flows.
+        if file.metadata().map_err(describe())?.mode() & 0o077 != 0
+            && let Err(error) = file.set_permissions(Permissions::from_mode(FILE_MODE))
+        {
+            tracing::warn!(path = %path.display(), %error, "cannot reduce the state file's mode to 0600");
         }
         Ok(Self {
             file,

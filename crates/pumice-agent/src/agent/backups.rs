@@ -36,6 +36,21 @@ impl Agent {
             .map_or(&[], |flow| flow.backup.as_backup().0)
     }
 
+    /// The key that has sealed a flow's backup, if it has one.
+    pub fn get_backup_key_id(&self, id: FlowId) -> Option<KeyId> {
+        self.flows.get_by_id(id)?.backup.get_key_id()
+    }
+
+    /// Reports one more backup under `key_id`, such as an outdated copy on disk, so that the key is not retired.
+    pub fn pin_key(&mut self, key_id: KeyId) {
+        self.key_usages.increment_count(key_id);
+    }
+
+    /// Undoes one [`Self::pin_key`].
+    pub fn unpin_key(&mut self, key_id: KeyId) {
+        self.key_usages.decrement_count(key_id);
+    }
+
     /// Overwrites a flow's backup without any check. Fault tests use it.
     #[cfg(feature = "fault-injection")]
     pub fn set_backup(&mut self, id: FlowId, bytes: &[u8]) {

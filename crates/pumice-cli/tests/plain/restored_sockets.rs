@@ -158,6 +158,16 @@ fn restarted_agent_learns_of_a_window_that_opened_while_none_ran() {
 
 #[test]
 fn restarted_agent_delivers_a_request_to_a_server_that_defers_accept() {
+    check_deferred_accept_after_restart("1");
+}
+
+#[test]
+fn added_timestamps_echo_the_syn_ack_of_a_server_that_defers_accept() {
+    check_deferred_accept_after_restart("0");
+}
+
+/// `tcp_timestamps` is the setting of the client's host.
+fn check_deferred_accept_after_restart(tcp_timestamps: &str) {
     let Some(site) = Site::start(&["nstat"]) else {
         return;
     };
@@ -166,6 +176,7 @@ fn restarted_agent_delivers_a_request_to_a_server_that_defers_accept() {
     defer_accept(&listener);
     let mut host = add_tun_client(&site, 1);
     host.process.wait_for_output("the agent is ready");
+    (host.namespace).set_sysctl("net/ipv4/tcp_timestamps", tcp_timestamps);
     let connect = || TcpStream::connect((PEER_IPS[0], SERVER_PORT));
     let mut client = host.namespace.call(connect).unwrap();
     let count_answers = || site.peer.run("nstat -asz TcpOutSegs");

@@ -7,8 +7,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use pumice_config::PortRange;
+use pumice_io::Signal;
 use pumice_testbed::{
-    FilterAction, LinkFilter, TIMEOUT, retry_on_interrupt, set_timeouts, wait_until,
+    FilterAction, LinkFilter, TIMEOUT, expect_failure, retry_on_interrupt, set_timeouts, wait_until,
 };
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -81,6 +82,41 @@ fn one_syn_gets_one_syn_ack_and_survives_the_kernel_forgetting_it() {
 }
 
 #[test]
+fn copies_of_a_syn_need_no_replay_on_a_host_without_timestamps() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    network.backend.set_sysctl("net/ipv4/tcp_timestamps", "0");
+    let [_client_agent, mut agent] = network.start_agents();
+    let listener = network.listen();
+    let _first_pair = network.open_pair(&listener, SERVICE_IPV4);
+    let is_blocked = Arc::new(AtomicBool::new(true));
+    let is_filtering = is_blocked.clone();
+    let (sender, syns) = mpsc::channel();
+    let _filter = filter_frames(&network, move |frame| {
+        if matches!(frame, Frame::Open { .. }) {
+            let _ = sender.send(());
+        }
+        matches!(frame, Frame::Packet { .. }) && is_filtering.load(Relaxed)
+    });
+    // The agent then reads the SYN and its resends in one batch.
+    agent.process.send_signal(Signal::STOP);
+    let client = std::thread::scope(|scope| {
+        let process = &mut agent.process;
+        scope.spawn(move || {
+            (0..3).for_each(|_| syns.recv_timeout(TIMEOUT).unwrap());
+            process.send_signal(Signal::CONT);
+        });
+        network.connect(SERVICE_IPV4).unwrap()
+    });
+    // The agent reads the kernel's last SYN-ACK before the final ACK.
+    std::thread::sleep(Duration::from_secs(1));
+    is_blocked.store(false, Relaxed);
+    exchange_messages(&client, &accept_stream(&listener));
+    assert_eq!(agent.get_status().counters.replayed_handshakes, 0);
+}
+
+#[test]
 fn syn_cookies_carry_a_flow() {
     let Some(mut network) = Network::start(&["ss"]) else {
         return;
@@ -131,6 +167,51 @@ fn connections_that_wait_for_the_accept_queue_outlive_a_restart() {
         agent.restart(&network.backend);
         // At least four of them have sent data, which they repeat.
         wait_for_replays(agent, 4);
+    });
+}
+
+#[test]
+fn known_issue_kill_during_a_delivery_attempt_resets_a_waiting_connection() {
+    const MESSAGE: &str = "the waiting connection was reset";
+    let Some(network) = Network::start(&["nft", "ss"]) else {
+        return;
+    };
+    (network.backend).set_sysctl("net/ipv4/tcp_synack_retries", "1");
+    let [_client_agent, mut agent] = network.start_agents();
+    let listener = network.listen();
+    let is_blocked = Arc::new(AtomicBool::new(true));
+    let is_filtering = is_blocked.clone();
+    let _filter = filter_frames(&network, move |frame| {
+        matches!(frame, Frame::Packet { .. }) && is_filtering.load(Relaxed)
+    });
+    let mut client = network.connect(SERVICE_IPV4).unwrap();
+    // The kernel ignores the attempts, as with a full accept queue. No answer arrives, as with a
+    // process that dies before it reads one.
+    for command in [
+        "add table ip loss",
+        "add chain ip loss input { type filter hook input priority 0 ; }",
+        "add rule ip loss input tcp flags psh counter",
+        "add rule ip loss input tcp flags ack drop",
+    ] {
+        network.backend.run(&format!("nft {command}"));
+    }
+    client.write_all(b"request").unwrap();
+    is_blocked.store(false, Relaxed);
+    wait_until("the agent has tried to deliver the request", || {
+        !(network.backend.run("nft list table ip loss")).contains("packets 0 ")
+    });
+    agent.process.kill();
+    wait_until("the kernel gives up", || {
+        count_sockets(&network, "syn-recv") == 0
+    });
+    network.backend.run("nft delete table ip loss");
+    agent.restart(&network.backend);
+    listener.set_nonblocking(true).unwrap();
+    expect_failure(MESSAGE, || {
+        wait_until("the server accepts", || {
+            assert!(client.take_error().unwrap().is_none(), "{MESSAGE}");
+            listener.accept().is_ok()
+        });
     });
 }
 

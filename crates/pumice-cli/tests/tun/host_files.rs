@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::io::Read;
-use std::os::unix::fs::{FileExt, lchown, symlink};
+use std::os::unix::fs::{FileExt, PermissionsExt, lchown, symlink};
 use std::os::unix::net::UnixStream;
 
 use pumice_io::Signal;
+use pumice_node::admin::ClusterStatus;
 use pumice_testbed::wait_until;
 
 use crate::fixture::{Network, PROGRAM, SERVICE_IPV4};
@@ -59,12 +60,22 @@ fn flows_outlive_a_key_rotation_that_cannot_be_saved() {
         agent.get_status().counters.state_file_errors >= 4
     });
     exchange_all();
+    let wait_for_backup_counts = |expected_counts: &[(u16, u32)]| {
+        let client = network.cluster.gateways()[0].create_admin_client();
+        wait_until("the agent has reported its backups' keys", || {
+            let status: ClusterStatus = client.fetch_json("/cluster").unwrap();
+            status.endpoints[0].backup_counts == expected_counts.iter().copied().collect()
+        });
+    };
+    // A restarted agent would need the old key for the slots that were not written.
+    wait_for_backup_counts(&[(1, 4), (2, 10)]);
     filler.set_len(0).unwrap();
     wait_until("the slots are written", || {
         let mut slots = [[0; 512]; 4];
         let result = state_file.read_exact_at(slots.as_flattened_mut(), PAGE_LENGTH as u64);
         result.is_ok() && slots.iter().all(|slot| slot.starts_with(b"PUMA"))
     });
+    wait_for_backup_counts(&[(2, 10)]);
     agent.process.kill();
     let mut contents = Vec::new();
     (&state_file).read_to_end(&mut contents).unwrap();
@@ -95,6 +106,28 @@ fn state_file_or_link_of_another_user_is_refused() {
     }
     assert!(!target.exists());
     assert_eq!(fs::read(&file).unwrap(), b"");
+}
+
+#[test]
+fn state_file_is_used_if_its_mode_cannot_be_reduced() {
+    let Some(network) = Network::start(&["setpriv"]) else {
+        return;
+    };
+    let directory = network.get_path("service");
+    let path = directory.join("state");
+    fs::create_dir(&directory).unwrap();
+    fs::write(&path, "").unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o660)).unwrap();
+    for path in [&directory, &path] {
+        lchown(path, Some(OTHER_USER_ID), None).unwrap();
+    }
+    let mut process = network.client.start(&format!(
+        "setpriv --bounding-set -fowner --inh-caps -fowner \
+         {PROGRAM} agent --gateway 10.9.3.2:1 --route 192.0.2.1 --state-file {}",
+        path.display()
+    ));
+    process.wait_for_output("cannot reduce the state file's mode");
+    process.wait_for_output("the agent has started");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `pumice agent` with Linux's TCP and real programs, in network namespaces. These tests need root.
 
+mod added_timestamps;
 mod connection_tracking;
 mod cookies;
 mod differential;

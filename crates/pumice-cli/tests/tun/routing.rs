@@ -9,7 +9,7 @@ use crate::fixture::{
     Agent, CLIENT_IP, Network, PROGRAM, SERVICE_IPV4, SERVICE_IPV6, accept_stream,
     format_instance_options,
 };
-use crate::streams::exchange_messages;
+use crate::streams::{assert_reset, exchange_messages};
 
 const CLIENT_IPS: [&str; 2] = [CLIENT_IP, "fd09:1::2"];
 const SERVICES: [&str; 2] = [SERVICE_IPV4, SERVICE_IPV6];
@@ -74,6 +74,19 @@ fn incoming_connections_keep_their_route_without_the_address_rule() {
             "ip route get {peer_ip} from {ip} ipproto tcp sport 22 dport 5000"
         ));
         assert!(route.contains("dev eth0"), "{route}");
+    }
+}
+
+#[test]
+fn default_route_keeps_its_flows_ahead_of_a_rule_with_a_low_priority_value() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    for priority in [4, 3, 2] {
+        (network.client).run(&format!("ip -6 rule add priority {priority} lookup 52"));
+        let _agent = start_default_route_agent(&network);
+        let route = (network.client).run("ip route get 2001:db8:2::1 from 100::8 ipproto tcp");
+        assert!(route.contains("dev client0"), "{priority}: {route}");
     }
 }
 
@@ -216,7 +229,7 @@ fn socket_bound_to_the_device_outlives_its_deletion() {
     let Some(network) = Network::start(&[]) else {
         return;
     };
-    let [agent, _backend_agent] = network.start_agents();
+    let [mut agent, _backend_agent] = network.start_agents();
     let listener = network.listen();
     let socket = network.client.call(|| {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
@@ -235,6 +248,34 @@ fn socket_bound_to_the_device_outlives_its_deletion() {
         .call(|| socket2::SockRef::from(&client).device());
     assert_eq!(device.ok().flatten().as_deref(), Some(&b"client0"[..]));
     exchange_messages(&client, &server);
+
+    agent.process.kill();
+    network.client.run("ip link delete client0");
+    agent.restart(&network.client);
+    exchange_messages(&client, &server);
+}
+
+#[test]
+fn new_incarnation_resets_the_sockets_on_a_former_inner_address() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let [_client_agent, mut agent] = network.start_agents();
+    let listener = network.listen();
+    let pairs = SERVICES.map(|address| network.open_pair(&listener, address));
+    for (client, server) in &pairs {
+        exchange_messages(client, server);
+    }
+    agent.process.kill();
+    let options = network.get_credential_option("second");
+    let _agent = network.start_agent(
+        &network.backend,
+        "backend0",
+        &format!("{options} --accept 1"),
+    );
+    for (_, server) in &pairs {
+        assert_reset(server);
+    }
 }
 
 #[test]

@@ -159,6 +159,15 @@ fn list_rules(netlink: &mut Netlink<RouteNetlinkMessage>) -> io::Result<Vec<(Rul
     Ok(rules.collect())
 }
 
+/// The index of the device that last had one of `addresses`. Its rules outlive its deletion.
+pub fn find_former_device_index(addresses: &[IpAddr]) -> Option<u32> {
+    let rules = list_rules(&mut Netlink::open().ok()?).ok()?;
+    let (rule, _) = rules.iter().find(|(rule, _)| {
+        rule.is_address_rule() && addresses.iter().any(|&ip| rule.source == Some(ip.into()))
+    })?;
+    Some(rule.table - FIRST_TABLE)
+}
+
 /// The highest priority value that precedes every other program's rule that matches all unmarked
 /// packets from one of the device's addresses, and follows the rule of the local table.
 fn choose_priority(rules: &[(Rule, RuleMessage)], settings: &DeviceSettings) -> u32 {
@@ -288,6 +297,9 @@ pub(super) fn update_rules(
             table,
             ..base
         };
+        let has_default_route = settings.routes.contains(&IpNet::new_assert(ip, 0).trunc());
+        // Priorities end at 0, so the first step of a default route could jump over the address rule.
+        let is_skipped = has_default_route && ip.is_ipv6() && priority <= 3;
         let mut expected_rules: Vec<_> = (settings.routes.iter())
             .filter(|prefix| get_family(prefix.addr()) == family && prefix.prefix_len() > 0)
             .filter(|_| priority < DEFAULT_PRIORITY)
@@ -295,9 +307,12 @@ pub(super) fn update_rules(
                 destination: Some(*prefix),
                 ..base
             })
-            .chain([address_rule])
+            .chain([Rule {
+                priority: if is_skipped { 0 } else { priority },
+                ..address_rule
+            }])
             .collect();
-        if settings.routes.contains(&IpNet::new_assert(ip, 0).trunc()) {
+        if has_default_route {
             let lookups = (expected_rules.iter().filter_map(Rule::get_routed_prefix))
                 .map(|prefix| (Some(prefix), MAIN_TABLE))
                 .chain(list_later_lookups(&rules, priority.saturating_sub(1)));

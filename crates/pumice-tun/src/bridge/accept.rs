@@ -215,11 +215,17 @@ impl Bridge {
             && header.acknowledgment == handshake.syn.get_end();
         let relative_sequence =
             header.sequence + handshake.sequence_offset - handshake.syn_ack.get_end();
+        let are_timestamps_declined = header.timestamps.is_none()
+            && handshake.syn.timestamp.is_some()
+            && (connection.stage == Stage::Offered || handshake.syn_ack.timestamp.is_some());
         match (
             connection.stage,
             header.flags & (TcpFlags::SYN | TcpFlags::RST),
         ) {
             (_, TcpFlags::SYN) if !is_syn_answered => return false,
+            (Stage::Offered | Stage::Replaying, TcpFlags::SYN) if are_timestamps_declined => {
+                self.add_timestamps(now, id, header, output);
+            }
             (Stage::Offered, TcpFlags::SYN) => {
                 // With a SYN cookie, a replayed SYN would get the same sequence number again, and
                 // the replayed segments of an ended flow would then be accepted.
@@ -228,11 +234,6 @@ impl Bridge {
                     sequence,
                     ..SynFields::from_header(header)
                 };
-                if let (Some(echo), None) = (handshake.syn.timestamp, header.timestamps) {
-                    let value = Timestamps::compute_initial_value(now);
-                    connection.added_timestamps = Some(AddedTimestamps::new(value, echo));
-                    handshake.syn_ack.timestamp = Some(value);
-                }
                 handshake.sequence_offset = sequence.wrapping_sub(header.sequence.0);
                 let syn_ack = handshake.build_syn_ack();
                 connection.stage = Stage::Accepting;
@@ -248,25 +249,19 @@ impl Bridge {
                 self.reject_connection(now, id, RejectReason::NotListening, output);
             }
             (Stage::Offered, _) => return false,
+            // If the kernel had two copies of the first SYN, the SYN-ACK that was passed on is that of the
+            // request which `add_timestamps` has reset.
+            (Stage::Accepting, TcpFlags::SYN)
+                if connection.added_timestamps.is_some() && relative_sequence != u32::MAX =>
+            {
+                connection.adopt_syn_ack(header);
+                self.save_flow(now, id);
+            }
             // A SYN-ACK that the kernel's timer repeats would amplify a spoofed SYN. Any other
             // segment follows a restart, and the opener repeats its final ACK.
             (Stage::Accepting, _) => {}
             (Stage::Replaying, TcpFlags::SYN) => {
-                handshake.sequence_offset =
-                    handshake.syn_ack.sequence.wrapping_sub(header.sequence.0);
-                // A changed setting or a SYN cookie can give the kernel other options than the peer has.
-                connection.replayed_window_scale = Some(header.window_scale)
-                    .filter(|scale| *scale != handshake.syn_ack.window_scale);
-                match (
-                    header.timestamps,
-                    handshake.syn_ack.timestamp.zip(handshake.syn.timestamp),
-                ) {
-                    (Some(timestamps), _) => handshake.syn_ack.timestamp = Some(timestamps.value),
-                    (None, Some((value, echo))) => {
-                        connection.added_timestamps = Some(AddedTimestamps::new(value, echo));
-                    }
-                    (None, None) => {}
-                }
+                connection.adopt_syn_ack(header);
                 if self.save_flow(now, id) {
                     self.write_final_ack(now, id, output);
                 }
@@ -319,6 +314,28 @@ impl Bridge {
             _ => self.establish_connection(now, id, header, payload, output),
         }
         true
+    }
+
+    /// Adds the timestamps that the kernel's `syn_ack` lacks. Its MSS leaves no room for them, so its request
+    /// is reset, and it gets the SYN again with a lower one. Split segments would not recover from a loss.
+    fn add_timestamps(
+        &mut self,
+        now: Instant,
+        id: FlowId,
+        syn_ack: &SegmentHeader,
+        output: &mut Coalescer,
+    ) {
+        let Some(connection) = self.connections.get_mut(id) else {
+            return;
+        };
+        let handshake = &connection.handshake;
+        let value = (handshake.syn_ack.timestamp).unwrap_or(Timestamps::compute_initial_value(now));
+        connection.added_timestamps =
+            (handshake.syn.timestamp).map(|echo| AddedTimestamps::new(value, echo));
+        if let Some(reset) = syn_ack.build_reset_reply() {
+            connection.write_to_kernel(&reset, &[], output);
+        }
+        self.write_syn(id, output);
     }
 
     /// Records the cookie that has opened the flow `id`, if one has.
@@ -374,7 +391,10 @@ impl Bridge {
             syn.sack_permitted = agreed.sack_permitted;
         }
         let limit = self.segment_limits.get(&connection.tuple);
-        if connection.tuple.source.ip.is_ipv4() && syn.max_segment_size == Some(limit) {
+        if connection.tuple.source.ip.is_ipv4()
+            && syn.max_segment_size == Some(limit)
+            && connection.added_timestamps.is_none()
+        {
             syn.max_segment_size = Some(limit.max(COOKIE_SEGMENT_SIZE));
         }
         connection.write_to_kernel(&syn, &[], output);

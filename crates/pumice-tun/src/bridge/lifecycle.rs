@@ -95,13 +95,12 @@ impl Bridge {
     /// Saves a flow whose slot is out of date. The flow needs its slot only after a restart, so it
     /// outlives a failure, and its checks repeat the write.
     fn rewrite_flow(&mut self, now: Instant, id: FlowId) {
-        let is_written = self.write_flow(id);
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.is_slot_stale = !is_written;
+        if !self.write_flow(id)
+            && let Some(connection) = self.connections.get_mut(id)
+        {
+            connection.set_slot_stale(&mut self.agent, true);
             let check_time = connection.check_time.min(now + REWRITE_INTERVAL);
-            if !is_written {
-                self.schedule_check(id, check_time);
-            }
+            self.schedule_check(id, check_time);
         }
     }
 
@@ -309,6 +308,7 @@ impl Bridge {
         if std::mem::replace(&mut connection.stage, Stage::Released).is_accepting() {
             self.held_segments.take(id);
         }
+        connection.set_slot_stale(&mut self.agent, false);
         if let Some(slot) = connection.slot.take() {
             self.clear_slot(slot);
         }

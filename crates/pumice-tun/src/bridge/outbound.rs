@@ -80,7 +80,7 @@ impl Bridge {
         let is_handled = match connection.map(|connection| (connection.id, connection.stage)) {
             _ if is_new => self.open_connection(now, packet.tuple, header.clone(), id, queue_index),
             // A packet from another address is misrouted or untranslated, and its socket may be healthy.
-            None => !self.inner_addresses.contains(&packet.tuple.source.ip),
+            None => !self.device_addresses.contains(&packet.tuple.source.ip),
             Some((_, Stage::Released)) => false,
             Some((id, Stage::Failed)) => {
                 self.correct_reset(now, id, &header);

@@ -47,6 +47,7 @@ fn restore_connection(
     let id = agent.restore_flow(now, saved)?;
     let connection = connections.insert(Connection::new(id, record.tuple, stage, handshake));
     (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
+    connection.saved_key_id = agent.get_backup_key_id(id);
     connection.has_delivered_data = trailer.has_delivered_data;
     connection.unanswered_probe_count = trailer.has_delivered_data.into();
     connection.is_socket_unlisted = true;
@@ -126,7 +127,7 @@ impl Bridge {
             let tuple = socket.tuple;
             if let Some(id) = self.agent.find_flow_by_tuple(&tuple) {
                 backoffs.extend(self.adopt_socket(now, id, socket));
-            } else if self.inner_addresses.contains(&tuple.source.ip)
+            } else if self.device_addresses.contains(&tuple.source.ip)
                 && !all_tuples.contains(&tuple.reverse())
                 // The table has the tuple of a translated socket in its outbound direction.
                 && diagnostics.find_translated_connection(&tuple.reverse()) == SocketState::Absent
@@ -136,7 +137,7 @@ impl Bridge {
         }
         // The table may be large, and has no orphan if every slot was restored.
         if self.counters.restored_flows == 0 || self.counters.lost_slots > 0 {
-            for tuple in list_translated_tuples(&self.inner_addresses) {
+            for tuple in list_translated_tuples(&self.device_addresses) {
                 if !self.host_addresses.contains(&tuple.destination.ip)
                     && self.agent.find_flow_by_tuple(&tuple).is_none()
                 {
@@ -187,7 +188,7 @@ impl Bridge {
 
     /// Resets the socket on `tuple`, which has no flow, unless its peer is an inner address too.
     fn reset_orphan(&mut self, now: Instant, tuple: Tuple) {
-        if !self.inner_addresses.contains(&tuple.destination.ip)
+        if !self.device_addresses.contains(&tuple.destination.ip)
             && let Ok(id) = self.agent.open_flow(now, tuple, 0)
         {
             let connection = Connection::new(id, tuple, Stage::Opening, Handshake::default());

@@ -137,3 +137,44 @@ fn refusing_server_is_asked_before_a_cookie_is_sent() {
     forge_syns(&mut site, true, 2000..2010);
     assert_eq!(count_handshakes(&site.cluster, backend), 1023 + 10);
 }
+
+/// Whether a plain client is reset if the first backend that gets its SYN refuses it, after
+/// `forged_count` forged SYNs. A second backend would accept it.
+fn is_reset_by_a_refusal(forged_count: usize) -> bool {
+    let mut site = Site::new();
+    let backends = [1, 2].map(|id| site.cluster.add_backend(id));
+    site.cluster.wait_until_ready();
+    for backend in backends {
+        defer_accepts(&mut site, backend);
+    }
+    forge_syns(&mut site, true, 0..forged_count);
+    let count_offers = |site: &Site| {
+        backends.map(|backend| site.cluster.get_endpoint(backend).unwrap().flows.len())
+    };
+    let old_counts = count_offers(&site);
+    let opener = site.cluster.start_connect(site.peer, 0, SERVICE);
+    site.cluster.run_for(SECOND / 2);
+    let index = usize::from(count_offers(&site)[0] == old_counts[0]);
+    (site.cluster).update_stack(backends[1 - index], |stack, _| {
+        stack.set_deferred_port(BACKEND_PORT, false)
+    });
+    let endpoint = site.cluster.get_endpoint(backends[index]).unwrap();
+    let flow = endpoint.flows[old_counts[index]].flow;
+    (site.cluster).update_stack(backends[index], |stack, now| stack.abort(now, flow));
+    site.cluster.send(opener, b"request");
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.get_flow(opener).error.is_some()
+}
+
+#[test]
+#[should_panic(expected = "a refusal has reset a client with a cookie")]
+fn known_issue_syn_flood_exposes_a_server_that_has_just_stopped() {
+    assert!(
+        !is_reset_by_a_refusal(0),
+        "another backend takes the client"
+    );
+    assert!(
+        !is_reset_by_a_refusal(3000),
+        "a refusal has reset a client with a cookie"
+    );
+}
