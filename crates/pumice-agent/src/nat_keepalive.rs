@@ -16,6 +16,9 @@ const ATTEMPTS_BEFORE_MOVE: u8 = 2;
 /// The wait for the first reply after a move, unless the usual one is shorter. The host's gateway may
 /// have died long before, so the second keepalive already tries another.
 const MOVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// This many keepalives after a move double their wait only once. No peer's resend reaches the device
+/// before a reply, so each wait shortens the outage that its flows survive.
+const FAST_MOVE_ATTEMPT_COUNT: u8 = 16;
 /// Far more lapses than a gateway has between two keepalives. Its counter starts at a random value.
 const MAX_LAPSE_COUNT: u16 = 256;
 
@@ -127,7 +130,12 @@ impl NatKeepalive {
     /// Counts a keepalive. Returns whether it must try another gateway.
     pub fn start_attempt(&mut self, now: Instant, interval: Duration) -> bool {
         let has_moved = self.presence == NatPresence::Moved;
-        let timeout = interval.min(interval / RETRY_DIVISOR * (1 << self.attempt_count.min(4)));
+        let max_exponent = match has_moved && self.attempt_count < FAST_MOVE_ATTEMPT_COUNT {
+            true => 1,
+            false => 4,
+        };
+        let exponent = self.attempt_count.min(max_exponent);
+        let timeout = interval.min(interval / RETRY_DIVISOR * (1 << exponent));
         self.deadline = match has_moved && self.attempt_count == 0 {
             true => now + timeout.min(MOVE_RETRY_INTERVAL),
             false => now + timeout,

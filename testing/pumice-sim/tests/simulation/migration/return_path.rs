@@ -78,24 +78,38 @@ fn device_that_moves_does_not_wait_for_its_dead_gateway() {
     assert!(delay < 2 * SECOND, "{delay}");
 }
 
-#[test]
-fn idle_flows_migrate_once_a_device_that_moved_in_an_outage_hears_a_gateway() {
+/// Returns idle flows at the end of an outage of `duration`, at whose start their device took another port.
+fn change_port_in_outage(duration: Micros) -> (TestCluster, Vec<Connection>) {
     let (mut cluster, _) = create_cluster::<3>();
     let connections = open_translated_flows(&mut cluster, NatKind::PortRestricted, 3);
     let (device, public_ip) = (connections[0].opener.process, cluster.nats[0].public_ip);
     let outage = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
         datagram.source.ip() == public_ip
     });
-    // The runtime takes another port during such an outage.
     let mut address = cluster.get_address(device);
     address.set_port(address.port() + 1);
     cluster.nats[0].clear_mappings();
     cluster.update_stack(device, |stack, now| stack.set_local_address(now, address));
-    cluster.run_for(15 * SECOND);
+    cluster.run_for(duration);
     cluster.network.remove_rule(outage);
+    (cluster, connections)
+}
+
+#[test]
+fn idle_flows_migrate_once_a_device_that_moved_in_an_outage_hears_a_gateway() {
+    let (mut cluster, connections) = change_port_in_outage(13 * SECOND);
     exchange_all(&mut cluster, &connections[..1]);
     let delay = measure_push(&mut cluster, &connections[1..]);
     assert!(delay < SECOND, "{delay}");
+}
+
+#[test]
+fn idle_device_that_moved_in_an_outage_is_reachable_soon_after_it() {
+    for seconds in [5, 13, 29, 45] {
+        let (mut cluster, connections) = change_port_in_outage(seconds * SECOND);
+        let delay = measure_push(&mut cluster, &connections);
+        assert!(delay < 5 * SECOND, "{seconds}: {delay}");
+    }
 }
 
 #[test]
