@@ -62,11 +62,16 @@ fn frame_that_the_device_refuses_is_never_sent_later() {
         gateway.run("ip neighbour change 10.1.2.2 dev outside nud permanent");
         let datagram = fixture.encode(End::Backend, TcpFlags::ACK, b"refused");
         let old_count = fixture.get_metric("event.packet_forwarded");
+        let next_hop_count = fixture.get_metric("xdp.next_hops");
         fixture.renew_lease(0);
         namespace.run("ip link set outside down");
         (0..20).for_each(|_| fixture.send_to_worker(End::Backend, 0, &datagram));
         wait_until("the worker has handled the packets", || {
             fixture.get_metric("event.packet_forwarded") == old_count + 20
+        });
+        // A refresh that has read the link as down could otherwise take effect after `wait_for_offload`.
+        wait_until("the next hops of the link are removed", || {
+            fixture.get_metric("xdp.next_hops") < next_hop_count
         });
         namespace.run("ip link set outside up");
         gateway.run("ip route replace default via 10.1.2.2");
