@@ -30,6 +30,8 @@ const OUTAGE_DIVISOR: u32 = 5;
 const MIN_RESEND_COUNT: u32 = 12;
 /// The same on a slow path.
 const MIN_SLOW_RESEND_COUNT: u32 = 4;
+/// The longest timeout of a slow path until a second redundant ACK confirms it.
+const FIRST_SLOW_TIMEOUT: Duration = Duration::from_secs(8);
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
 const MIN_SWEEP_COUNT: u32 = 4;
 
@@ -299,12 +301,17 @@ impl ResendTimer {
 
     /// Takes the peer's answer to a needless resend. After [`RECOVERY_BOUND`] it shows that the path
     /// works, and is *slow*: its queue holds the awaited content for longer than that. Further resends would
-    /// only lengthen the queue, so each timeout becomes twice the silence.
+    /// only lengthen the queue, so each timeout becomes up to twice the silence.
     pub fn handle_redundant_ack(&mut self, now: Instant, user_timeout: Duration) {
         self.samples
             .remove(Samples::SLOW_TIMEOUT | Samples::LAST_SLOW_TIMEOUT);
         let silence = now - self.wait_start;
-        let timeout = (BACKOFF_FACTOR * silence).min(user_timeout / MIN_SLOW_RESEND_COUNT);
+        // One such ACK can also end an outage, whose silence says nothing about a queue.
+        let max_timeout = match self.is_path_slow() {
+            true => user_timeout / MIN_SLOW_RESEND_COUNT,
+            false => (user_timeout / MIN_SLOW_RESEND_COUNT).min(FIRST_SLOW_TIMEOUT),
+        };
+        let timeout = (BACKOFF_FACTOR * silence).min(max_timeout);
         // The ACK of a needless resend follows that of its original, which was therefore late.
         let is_proven = self.samples.contains(Samples::LAST_AMBIGUOUS) && silence >= RECOVERY_BOUND;
         if timeout > RECOVERY_BOUND && (self.is_path_slow() || is_proven) {
@@ -595,6 +602,18 @@ mod tests {
             timer.handle_redundant_ack(to_instant(3000), USER_TIMEOUT);
             assert_eq!(timer.is_path_slow(), is_slow);
         }
+    }
+
+    #[test]
+    fn only_a_second_repeated_ack_makes_the_timeout_twice_a_long_silence() {
+        let mut timer = create_timer();
+        add_sample(&mut timer, 5000);
+        timer.restart(Instant::ZERO);
+        let timeouts = [(); 2].map(|()| {
+            timer.handle_redundant_ack(to_instant(10_000), USER_TIMEOUT);
+            timer.get_base_timeout().as_secs()
+        });
+        assert_eq!(timeouts, [8, 20]);
     }
 
     #[test]
