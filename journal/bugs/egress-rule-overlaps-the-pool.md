@@ -6,9 +6,10 @@ a public five-tuple: 5 to 8 of 20 flows, with 16 ports.
 **Root cause.** The inside host arbitrates its egress ports and the outside agent arbitrates the pool's, so neither sees the other's flows. Validation compared a rule with
 rules and services only.
 
-**Fix.** A file is refused if a rule shares an address and ports with the pool and reaches a routed prefix. A reload also compares the new rules with the previous pool and routes, whose flows live on.
-Refusing every overlap would have stopped the gateways of sites with one public address and no routes, which have no such collision.
+**Fix.** A destination is either routed or plain, so the two kinds meet only when its route changes. A reload is refused if it adds or removes a route that a rule reaches, while that rule shares an address and ports with the pool.
 
-**Cost.** A file with this overlap no longer loads. A gateway keeps no history, so it accepts a rule that is added in a later reload than the route's removal, while that route's flows may live.
+**Failed attempt.** The first fix refused every file with such a rule and route. An independent model tester showed that this stops a gateway at its upgrade, on a file that 0.3.0 ran without any collision.
+
+**What remains.** A gateway keeps no history. It accepts the change at a restart, or in two reloads while the earlier flows may still live.
 
 Tests: the module `egress_rules`.

@@ -63,7 +63,7 @@ pub enum EgressError {
     )]
     NarrowedDestinations(IpNet),
     #[error(
-        "public prefix {0} shares addresses and ports with `public`, so its flows and those of the route to {1} could have one tuple; use other addresses or ports, or exclude the route from `destinations`"
+        "public prefix {0} shares addresses and ports with `public`, so its flows and those of the route to {1} could have one tuple if this reload added or removed that route; first give `public` other addresses or ports, and let the flows on the former ones end"
     )]
     OverlappingPool(IpNet, IpNet),
 }
@@ -105,9 +105,10 @@ impl EgressRule {
         prefixes
     }
 
-    /// Checks that no flow of the rule can have the public tuple of one that `settings` routes to an
-    /// agent. The two kinds are arbitrated at different hosts, and a flow outlasts a change of routes.
-    fn check_pool(&self, settings: &Settings) -> Result<(), EgressError> {
+    /// Checks that no flow of the rule, which is one of `own_settings`, can have the public tuple of one
+    /// that `settings` routes to an agent. The two kinds are arbitrated at different hosts, and a flow
+    /// outlasts a change of routes. A destination that both route has no flow of the rule.
+    fn check_pool(&self, own_settings: &Settings, settings: &Settings) -> Result<(), EgressError> {
         let pool_ports = &settings.public_ports;
         if self.ports.start().max(pool_ports.start()) > self.ports.end().min(pool_ports.end())
             || !(settings.public_addresses.iter()).any(|ip| self.public.contains(ip))
@@ -115,7 +116,19 @@ impl EgressRule {
             return Ok(());
         }
         let destinations = self.list_destinations();
+        let own_routes = IpNet::aggregate(
+            &own_settings
+                .routes
+                .iter()
+                .map(|route| route.prefix)
+                .collect(),
+        );
         (settings.routes.iter())
+            .filter(|route| {
+                !own_routes
+                    .iter()
+                    .any(|prefix| prefix.contains(&route.prefix))
+            })
             .find(|route| (destinations.iter()).any(|&prefix| has_overlap(prefix, route.prefix)))
             .map_or(Ok(()), |route| {
                 Err(EgressError::OverlappingPool(self.public, route.prefix))
@@ -157,8 +170,11 @@ impl EgressRule {
 
 /// Checks that the rules of `new` keep the flows of `old`, except for those of a removed rule.
 pub(crate) fn check_egress_change(old: &Settings, new: &Settings) -> Result<(), EgressError> {
+    for rule in &old.egress_rules {
+        rule.check_pool(old, new)?;
+    }
     for rule in &new.egress_rules {
-        rule.check_pool(old)?;
+        rule.check_pool(new, old)?;
         let destinations = rule.list_destinations();
         let is_covered = |old: &IpNet| destinations.iter().any(|new| new.contains(old));
         for old_rule in (old.egress_rules.iter()).filter(|old| has_overlap(old.public, rule.public))
@@ -199,7 +215,6 @@ pub(crate) fn validate_egress_rules(settings: &Settings) -> Result<(), EgressErr
         {
             return Err(EgressError::OverlappingService(service.address));
         }
-        rule.check_pool(settings)?;
     }
     Ok(())
 }

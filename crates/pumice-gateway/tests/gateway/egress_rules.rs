@@ -1,4 +1,4 @@
-//! The egress rules that a gateway refuses, at its start and at a reload.
+//! The egress rules that a gateway refuses at a reload.
 
 use pumice_gateway::{EgressError, EgressRule, Settings, SettingsError};
 
@@ -43,16 +43,25 @@ fn rule_shares_no_port_with_the_pool_toward_a_routed_server() {
             public_ports: first_pool_port..=u16::MAX,
             ..create_settings()
         };
-        assert_eq!(
-            settings.validate().is_ok(),
-            is_valid,
-            "{public} {destinations:?} {first_pool_port}"
-        );
+        // A destination is either routed or plain, so only a change of routes can mix the two kinds.
+        assert_eq!(settings.validate(), Ok(()));
         let unrouted = Settings {
             routes: Vec::new(),
-            ..settings
+            ..settings.clone()
         };
-        assert_eq!(unrouted.validate(), Ok(()));
+        for (old, new, expected) in [
+            (&unrouted, &settings, is_valid),
+            (&settings, &unrouted, is_valid),
+            (&settings, &settings, true),
+        ] {
+            let mut gateway = Gateway::with_settings(10, old.clone(), |_| {});
+            let error = try_reload(&mut gateway, |current| *current = new.clone());
+            assert_eq!(
+                error.is_none(),
+                expected,
+                "{public} {destinations:?} {first_pool_port}"
+            );
+        }
     }
 }
 
