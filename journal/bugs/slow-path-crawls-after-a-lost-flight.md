@@ -9,6 +9,15 @@ After the evidence for a [slow path](resends-collapse-a-slow-link.md) was made s
 
 **Failed attempt.** Ending the slow path after one such wait failed that test and `migration_on_a_slow_link_completes_and_ends`.
 
+**A mistaken outage.** A redundant ACK at the end of an outage made the timeout twice that outage. Each now at most doubles it, unless the flow's last answer took over 2 s too. The slowest exchange after an outage of 10 s, on a link that loses a tenth of its packets:
+
+| timeout after a redundant ACK | slowest exchange of each run, s | 100 flows on 64 kbit/s |
+|---|---|---|
+| `e52f8e1`, with no slow path | 12 to 14 in six runs | time out |
+| 4 s, then doubling | 12 to 19 in six | time out |
+| 8 s, then twice the silence | 18, 22, 34, 36 and 57; a sixth gave no result | finish |
+| **doubling, unless the last answer took long** | 5 to 16 in six, 32 and 42 | finish |
+
 **Open.** Each loss still costs a flow on a slow path a whole timeout, of up to a quarter of `user_timeout`, even if its link is fast again or an outage was mistaken for a queue.
 Five downloads whose 64 kbit/s link became fast and lost its queue took 13 to 30 s more, against under 1 s with `e52f8e1`. In seven runs with outages and the fix, one exchange took 40 s, and one had no data for 60 s; that one was not traced.
 

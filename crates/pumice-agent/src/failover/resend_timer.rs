@@ -30,8 +30,6 @@ const OUTAGE_DIVISOR: u32 = 5;
 const MIN_RESEND_COUNT: u32 = 12;
 /// The same on a slow path.
 const MIN_SLOW_RESEND_COUNT: u32 = 4;
-/// The longest timeout of a slow path until a second redundant ACK confirms it.
-const FIRST_SLOW_TIMEOUT: Duration = Duration::from_secs(8);
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
 const MIN_SWEEP_COUNT: u32 = 4;
 
@@ -100,6 +98,8 @@ bitflags::bitflags! {
         const SLOW_TIMEOUT = 8;
         /// The same of the previous wait.
         const LAST_SLOW_TIMEOUT = 16;
+        /// The last answer took longer than [`RECOVERY_BOUND`].
+        const LAST_LONG = 32;
     }
 }
 
@@ -306,12 +306,14 @@ impl ResendTimer {
         self.samples
             .remove(Samples::SLOW_TIMEOUT | Samples::LAST_SLOW_TIMEOUT);
         let silence = now - self.wait_start;
-        // One such ACK can also end an outage, whose silence says nothing about a queue.
-        let max_timeout = match self.is_path_slow() {
-            true => user_timeout / MIN_SLOW_RESEND_COUNT,
-            false => (user_timeout / MIN_SLOW_RESEND_COUNT).min(FIRST_SLOW_TIMEOUT),
+        // Such an ACK can also end an outage, whose silence says nothing about a queue. Unless the last
+        // answer took long too, each therefore at most doubles the timeout.
+        let estimate = Duration::from_micros(self.round_trip_micros.into());
+        let delay = match self.samples.contains(Samples::LAST_LONG) {
+            true => silence,
+            false => silence.min(estimate.max(RECOVERY_BOUND)),
         };
-        let timeout = (BACKOFF_FACTOR * silence).min(max_timeout);
+        let timeout = (BACKOFF_FACTOR * delay).min(user_timeout / MIN_SLOW_RESEND_COUNT);
         // The ACK of a needless resend follows that of its original, which was therefore late.
         let is_proven = self.samples.contains(Samples::LAST_AMBIGUOUS) && silence >= RECOVERY_BOUND;
         if timeout > RECOVERY_BOUND && (self.is_path_slow() || is_proven) {
@@ -370,6 +372,7 @@ impl ResendTimer {
     #[inline]
     pub fn handle_answer(&mut self, now: Instant) {
         let is_ambiguous = self.timeout_count > 0 && self.reason != WaitReason::Queued;
+        (self.samples).set(Samples::LAST_LONG, now - self.wait_start > RECOVERY_BOUND);
         let has_two_timeouts = self
             .samples
             .contains(Samples::SLOW_TIMEOUT | Samples::LAST_SLOW_TIMEOUT);
@@ -605,15 +608,17 @@ mod tests {
     }
 
     #[test]
-    fn only_a_second_repeated_ack_makes_the_timeout_twice_a_long_silence() {
-        let mut timer = create_timer();
-        add_sample(&mut timer, 5000);
-        timer.restart(Instant::ZERO);
-        let timeouts = [(); 2].map(|()| {
-            timer.handle_redundant_ack(to_instant(10_000), USER_TIMEOUT);
-            timer.get_base_timeout().as_secs()
-        });
-        assert_eq!(timeouts, [8, 20]);
+    fn repeated_ack_at_most_doubles_the_timeout_unless_the_last_answer_took_long() {
+        for (last_answer_millis, expected) in [(500, [4, 8, 16, 20]), (5000, [20; 4])] {
+            let mut timer = create_timer();
+            add_sample(&mut timer, last_answer_millis);
+            timer.restart(Instant::ZERO);
+            let timeouts = [(); 4].map(|()| {
+                timer.handle_redundant_ack(to_instant(10_000), USER_TIMEOUT);
+                timer.get_base_timeout().as_secs()
+            });
+            assert_eq!(timeouts, expected);
+        }
     }
 
     #[test]
