@@ -288,3 +288,23 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [An XDP gateway kept every idle neighbour in the kernel's table](bugs/xdp-keeps-idle-neighbours.md)
 - [The XDP program's routes differed from the kernel's](bugs/xdp-routes-differ-from-the-kernel.md)
 - [A device's second idle flow lost its NAT mapping](bugs/younger-idle-flow-loses-its-mapping.md)
+- [Added timestamps split the segments of an accepting kernel](bugs/added-timestamps-split-segments.md)
+- [Added timestamps stalled a request to a server that defers accept](bugs/added-timestamps-stalled-deferred-accept.md)
+- [A process whose clock was set back resets its predecessor's flows late](bugs/clock-step-delays-a-predecessors-resets.md)
+- [A checksum beside a flow log made every query fail](bugs/companion-file-fails-a-flow-log-query.md)
+- [`pumice reload` had the wrong status after a confirmed reload](bugs/confirmed-reload-has-the-wrong-status.md)
+- [An IPv6 default route skipped its own address rule](bugs/default-route-skipped-its-address-rule.md)
+- [A reload just after its start made a gateway believe a wrong key](bugs/early-reload-confirms-a-wrong-key.md)
+- [`credential issue --force` refused outputs that the release wrote](bugs/forced-credential-is-refused.md)
+- [Sockets on a former inner address were never reset](bugs/former-address-sockets-hung.md)
+- [Gateways without endpoints withdrew their route for good](bugs/gateways-without-endpoints-withdraw-for-good.md)
+- [A device with a DNS name did not know its address under `bindv6only`](bugs/ipv6-only-default-hides-the-local-address.md)
+- [A test of refused frames raced the refresh of the routes](bugs/link-test-races-the-route-refresh.md)
+- [Pushes waited for a keepalive after an outage had changed the port](bugs/port-change-delays-pushes.md)
+- [A device left a working port, and kept a blocked one](bugs/port-change-misjudges-silence.md)
+- [A rebooted device's former flows are reset late](bugs/rebooted-device-resets-late.md)
+- [`flow-log` missed a device's return to a former address](bugs/returned-device-has-the-wrong-address.md)
+- [A flow on a slow path moved one segment for each timeout](bugs/slow-path-crawls-after-a-lost-flight.md)
+- [A group-writable state file kept the agent from starting](bugs/state-file-mode-prevented-start.md)
+- [A gateway refused flow log settings that the release had run with](bugs/stored-flow-log-settings-are-refused.md)
+- [A key was retired while the state file still needed it](bugs/unsaved-backup-lost-its-key.md)

@@ -13,3 +13,5 @@ After the changes to failover, six of the thirteen still fail. The others pass b
 | 4050350879, 111060094 | Not traced to the end. The second, in which every datagram is replayed, is now 2.5 s late instead of 0.8 s. |
 
 No fix has been tried. Test: `known_issue_rare_fault_schedules_miss_a_bound_of_two_seconds`.
+
+Seed 770017403 fails in another way, and has not been traced: under ECMP, with a fifth of all datagrams lost, the only running gateway has a wrong key file for 4 s, and one connect is never answered.
