@@ -21,3 +21,6 @@ A server with one worker is unhealthy until its checks pass again. One vanished 
 
 **Tests.** `overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connection`, `overdue_handshake_releases_an_unhealthy_server_that_listens` and `late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message`,
 and for what must not change, `late_final_ack_gets_the_message_of_a_server_that_closed_at_once` and `late_final_ack_needs_no_listener_at_an_unhealthy_server`.
+
+**An intermittent failure.** The test of the idle timeout's message failed once among other tests, with no second connection, and passed in 24 processes of its own. The cause was not isolated, so both candidates were removed.
+A process that another test is spawning can delay the FIN of a close, so the test now shuts its socket down first. The runtime's cached readiness can lag behind a FIN, so `serve` now asks the kernel.

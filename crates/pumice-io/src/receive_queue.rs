@@ -3,11 +3,20 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
 use crate::socket::check_result;
 
 /// The received bytes of the TCP `socket` that are unread. A FIN does not count.
 pub fn get_receive_queue_length(socket: impl AsFd) -> io::Result<u64> {
     Ok(rustix::io::ioctl_fionread(socket)?)
+}
+
+/// Whether the TCP `socket` has received a FIN or a reset. A runtime's cached readiness can lag behind that.
+pub fn has_peer_closed(socket: impl AsFd) -> bool {
+    let mut descriptors = [PollFd::new(&socket, PollFlags::RDHUP)];
+    rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))
+        .is_ok_and(|ready_count| ready_count > 0)
 }
 
 /// Whether the failed TCP `socket`, from which `read_length` bytes were read, had received a FIN.

@@ -139,6 +139,12 @@ impl Server {
         Self { listener, address }
     }
 
+    /// Reduces the accept queue to one entry, and returns the client's socket that fills it.
+    pub fn fill_accept_queue(&self) -> TcpStream {
+        socket2::SockRef::from(&self.listener).listen(0).unwrap();
+        TcpStream::connect(self.address).unwrap()
+    }
+
     pub fn try_accept(&self) -> Option<TcpStream> {
         self.listener
             .accept()

@@ -201,6 +201,8 @@ fn late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message()
     let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &mut serve, &server);
     std::thread::sleep(LONG_PAUSE);
     accepted.write_all(b"408").unwrap();
+    // A process that another test is spawning can hold the descriptor, and delay the FIN of a close.
+    accepted.shutdown(Shutdown::Write).unwrap();
     drop(accepted);
     let stream = run(&runtime, opening).unwrap().unwrap();
     assert_reconnected(&runtime, &server, stream);
@@ -271,6 +273,40 @@ fn overdue_handshake_releases_a_server_that_does_not_respond_to_a_later_connecti
     });
     let stream = run(&runtime, opening).unwrap().unwrap();
     assert_reconnected(&runtime, &server, stream);
+}
+
+/// A server with one worker responds in the order of its accepts, which is not that of the final ACKs.
+#[test]
+fn response_on_an_earlier_connection_keeps_no_overdue_handshake_connected() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (runtime, opening, mut earlier) = start_late_handshake(&fixture, &mut serve, &server);
+    let mut sockets = start_unanswered_handshakes(&fixture, &server);
+    let (mut client, mut later) = (connect_tcp(proxy).unwrap(), server.accept());
+    client.write_all(&[7]).unwrap();
+    later.read_exact(&mut [0]).unwrap();
+    let _stream = run(&runtime, opening).unwrap().unwrap();
+    // On a slow machine, the proxy has released this connection too.
+    let _ = earlier.write_all(&[8]);
+    wait_until("the proxy has reset the unused connections", || {
+        run(&runtime, tokio::task::yield_now());
+        sockets.retain(|socket| socket.take_error().unwrap().is_none());
+        sockets.is_empty()
+    });
+}
+
+/// Unused connections can fill the queue, so that no later handshake completes.
+#[test]
+fn overdue_handshake_releases_a_server_whose_accept_queue_is_full() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (_runtime, _opening, unused) = start_late_handshake(&fixture, &mut serve, &server);
+    let _later = (server.fill_accept_queue(), connect_tcp(proxy).unwrap());
+    wait_until("the proxy has reset the unused connection", || {
+        unused.take_error().unwrap().is_some()
+    });
 }
 
 /// Makes the server unhealthy during a late handshake, after it has closed its listener unless

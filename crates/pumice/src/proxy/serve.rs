@@ -8,10 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pumice_io::get_receive_queue_length;
-use tokio::io::Interest;
+use pumice_io::{get_receive_queue_length, has_peer_closed};
 use tokio::net::TcpStream;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::timeout;
 
 use super::connections::{ConnectionError, Connections, describe_error};
@@ -91,14 +90,24 @@ impl ServeProxy {
     }
 }
 
+struct ServerConnection {
+    socket: TcpStream,
+    /// Counts from 1 in the order of the server's accept queue, which is not that of the final ACKs.
+    index: u64,
+}
+
 /// Decides which overdue handshakes keep their connection to the server.
 struct OverdueHandshakes {
     /// Those of unvalidated openers, oldest first.
     unvalidated: Mutex<VecDeque<oneshot::Sender<()>>>,
-    /// The number of completed handshakes, which is also the index of the latest.
-    established_count: AtomicU64,
+    /// The number of connections that were made to the server, which is also the index of the latest.
+    connection_count: AtomicU64,
+    /// The highest index of a connection whose handshake has completed.
+    established_index: AtomicU64,
     /// The highest index of a connection on which the server has responded.
     responded_index: AtomicU64,
+    /// Notified while a connection attempt to the server has taken longer than [`RESPONSE_TIMEOUT`].
+    slow_connect: Notify,
     offer: watch::Receiver<Offer>,
 }
 
@@ -106,10 +115,29 @@ impl OverdueHandshakes {
     fn new(offer: watch::Receiver<Offer>) -> Self {
         Self {
             unvalidated: Mutex::default(),
-            established_count: AtomicU64::new(0),
+            connection_count: AtomicU64::new(0),
+            established_index: AtomicU64::new(0),
             responded_index: AtomicU64::new(0),
+            slow_connect: Notify::new(),
             offer,
         }
+    }
+
+    /// Connects to `server`, and notifies `slow_connect` after each [`RESPONSE_TIMEOUT`] of that.
+    /// Unused connections may fill the accept queue, so that no later handshake completes.
+    async fn connect_server(
+        &self,
+        server: &HostAddress,
+    ) -> Result<ServerConnection, ConnectionError> {
+        let mut attempt = pin!(connect_server(server));
+        let socket = loop {
+            match timeout(RESPONSE_TIMEOUT, &mut attempt).await {
+                Ok(result) => break result?,
+                Err(_) => self.slow_connect.notify_waiters(),
+            }
+        };
+        let index = self.connection_count.fetch_add(1, Relaxed) + 1;
+        Ok(ServerConnection { socket, index })
     }
 
     /// Returns once `server` is unhealthy although it listens. Its checks may wait behind unused connections.
@@ -144,7 +172,7 @@ impl OverdueHandshakes {
     /// index above `start_index` nor on any later one. Its workers may all be reading unused connections.
     async fn wait_for_server_stall(&self, start_index: u64) {
         loop {
-            let index = self.established_count.load(Relaxed);
+            let index = self.established_index.load(Relaxed);
             tokio::time::sleep(RESPONSE_TIMEOUT).await;
             if index > start_index.max(self.responded_index.load(Relaxed)) {
                 return;
@@ -159,19 +187,20 @@ async fn carry_connection(
     proxy_protocol: Option<ProxySource>,
     overdue: Arc<OverdueHandshakes>,
 ) -> Result<(), ConnectionError> {
-    let mut socket = connect_server(&server).await?;
-    let start_index = overdue.established_count.load(Relaxed);
+    let start_index = overdue.connection_count.load(Relaxed);
+    let mut connection = overdue.connect_server(&server).await?;
     if let Ok(result) = timeout(HANDSHAKE_TIMEOUT, stream.admit()).await {
         result.map_err(describe_error("completing the handshake"))?;
     } else {
         let completion =
-            complete_overdue_handshake(&stream, socket, &server, &overdue, start_index);
-        let Some(current_socket) = Box::pin(completion).await? else {
+            complete_overdue_handshake(&stream, connection, &server, &overdue, start_index);
+        let Some(current_connection) = Box::pin(completion).await? else {
             return Ok(());
         };
-        socket = current_socket;
+        connection = current_connection;
     }
-    let index = overdue.established_count.fetch_add(1, Relaxed) + 1;
+    let ServerConnection { socket, index } = connection;
+    overdue.established_index.fetch_max(index, Relaxed);
     let record_response = move || {
         overdue.responded_index.fetch_max(index, Relaxed);
     };
@@ -180,42 +209,37 @@ async fn carry_connection(
 }
 
 /// Waits for the final ACK of an opener that may be established. Returns the connection to `server`,
-/// which replaces `socket` if the server has closed that as idle, or `None` if the handshake has failed.
-/// `start_index` is the `established_count` at which `socket` connected.
+/// which replaces `connection` if the server has closed that as idle, or `None` if the handshake has failed.
+/// `start_index` is the `connection_count` from before `connection` was attempted.
 async fn complete_overdue_handshake(
     stream: &Stream,
-    socket: TcpStream,
+    connection: ServerConnection,
     server: &HostAddress,
     overdue: &OverdueHandshakes,
     start_index: u64,
-) -> Result<Option<TcpStream>, ConnectionError> {
+) -> Result<Option<ServerConnection>, ConnectionError> {
     // What precedes a later close may be the message of an idle timeout, such as HTTP's 408.
-    let has_complete_response = has_server_closed(&socket).await
-        && get_receive_queue_length(&socket).is_ok_and(|length| length > 0);
+    let has_complete_response = has_peer_closed(&connection.socket)
+        && get_receive_queue_length(&connection.socket).is_ok_and(|length| length > 0);
     let is_kept = tokio::select! {
         biased;
         _ = stream.admit() => true,
         () = overdue.wait_for_eviction(), if stream.is_handshake_unvalidated() => false,
         () = overdue.wait_for_server_stall(start_index), if !has_complete_response => false,
+        () = overdue.slow_connect.notified(), if !has_complete_response => false,
         () = overdue.wait_for_failed_check(server), if !has_complete_response => false,
     };
-    let socket = is_kept.then_some(socket);
+    let connection = is_kept.then_some(connection);
     if stream.admit().await.is_err() {
         return Ok(None);
     }
-    Ok(Some(match socket {
-        None => connect_server(server).await?,
-        Some(socket) if !has_complete_response && has_server_closed(&socket).await => {
-            connect_server(server).await.unwrap_or(socket)
+    Ok(Some(match connection {
+        None => overdue.connect_server(server).await?,
+        Some(connection) if !has_complete_response && has_peer_closed(&connection.socket) => {
+            overdue.connect_server(server).await.unwrap_or(connection)
         }
-        Some(socket) => socket,
+        Some(connection) => connection,
     }))
-}
-
-/// Whether the server has closed or reset `socket`.
-async fn has_server_closed(socket: &TcpStream) -> bool {
-    let readiness = timeout(Duration::ZERO, socket.ready(Interest::READABLE)).await;
-    matches!(readiness, Ok(Ok(readiness)) if readiness.is_read_closed())
 }
 
 async fn connect_server(server: &HostAddress) -> Result<TcpStream, ConnectionError> {
