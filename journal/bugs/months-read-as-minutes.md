@@ -11,3 +11,5 @@
 **Cost.** Where minutes were meant, files stay longer until the value is corrected.
 
 **Tests:** `ambiguous_max_age_is_read_as_months_with_a_warning`, `empty_flow_log_directory_is_that_of_the_file`.
+
+An independent model tester then found that `"1440m 1d"`, which 0.3.0 accepts, was refused as 120 years. A count of three digits or more stays minutes.

@@ -75,11 +75,14 @@ pub fn deserialize_long_duration<'de, D: Deserializer<'de>>(
         (prefixes.iter()).any(|prefix| token.to_lowercase().starts_with(prefix))
     };
     let has_days = (tokens.iter()).any(|token| has_prefix(token, &["y", "mo", "w", "d"]));
+    // A hundred months or more are implausible, and would exceed the limit of a duration.
+    let has_at_most_two_digits = |number: &str| number.trim().len() <= 2;
     let explicit_text = String::from_iter(tokens.iter().enumerate().map(|(index, token)| {
         // Numbers and units alternate.
         let previous_unit = index.checked_sub(2).map_or("", |index| &tokens[index]);
         let is_months = has_days
             && token.eq_ignore_ascii_case("m")
+            && has_at_most_two_digits(&tokens[index - 1])
             && !has_prefix(previous_unit, &["h"])
             && !(token == "m" && has_prefix(previous_unit, &["mo", "w", "d"]));
         if is_months { "months" } else { token }

@@ -134,6 +134,8 @@ fn ambiguous_max_age_is_read_as_months_with_a_warning() {
         ("2w 30m", "2w 30min", false),
         ("90D 12H 30M", "90d 12h 30min", false),
         ("2880m", "2d", false),
+        ("1440m 1d", "2d", false),
+        ("1D 1440M", "2d", false),
     ] {
         let text = format!("flow_log = {{directory = 'a', max_age = '{max_age}'}}");
         fs::write(&path, text).unwrap();
