@@ -308,3 +308,6 @@ The [manual](../README.md#documentation) has the current ones. A scenario that i
 - [A group-writable state file kept the agent from starting](bugs/state-file-mode-prevented-start.md)
 - [A gateway refused flow log settings that the release had run with](bugs/stored-flow-log-settings-are-refused.md)
 - [A key was retired while the state file still needed it](bugs/unsaved-backup-lost-its-key.md)
+- [A late final ACK hid from `serve` that an unused connection blocked its server](bugs/late-final-ack-hides-a-blocked-server.md)
+- [One unanswered SYN made a gateway refuse the next](bugs/syn-pause-outlasts-the-next-syn.md)
+- [Seven vanished clients made `serve` refuse every later one](bugs/unused-connections-fill-the-accept-queue.md)

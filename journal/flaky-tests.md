@@ -55,9 +55,11 @@ At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once
 
 ## Those two again
 
-- **`drained_backend_keeps_its_flows_and_gets_no_new_ones`** is not explained yet. The first guess led to [a real fault](bugs/one-pause-starts-the-connect-limit.md), but was wrong: the test has two handshakes in flight, and that limit is at least 16. It failed again at `732fc14`, at a load average of about 50, with both openers refused.
-  That leaves a SYN that waits 4 s at a gateway, perhaps in the pause of a window below one. It did not repeat in about 200 runs: beside busy loops, 24 at a time, or with the endpoints stopped for up to a second.
+- **`drained_backend_keeps_its_flows_and_gets_no_new_ones`** took two guesses. The first led to [a real fault](bugs/one-pause-starts-the-connect-limit.md), but was wrong: the test has two handshakes in flight, and that limit is at least 16. It failed again at `732fc14`, at a load average of about 50, with both openers refused.
+  `source_affinity_keeps_each_source_on_one_backend` then failed alike, and a log showed [the cause](bugs/syn-pause-outlasts-the-next-syn.md).
 - **`trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames`** counted the stalls of the whole run. On one core beside 25 busy loops, 4 of 9 runs had 10 to 21 more before the fault, when only first exchanges run: a late answer moves a flow, which counts as a stall.
   The test now requires exactly 101 from the burst on, and that the total agrees with the timeline. One of those 9 runs still failed, with 82, on its 28th of a core.
 
 `client_may_reuse_its_port_after_a_reboot_and_for_two_addresses` passed 36 of 36 runs beside a test that forks, at a load average of about 40.
+
+`late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message` failed twice under load, and was not traced. Besides the two causes that its bug's file names, its set-up did not wait for SIGSTOP to take effect, so the handshake could complete at once. It waits now.

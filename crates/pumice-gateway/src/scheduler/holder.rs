@@ -201,7 +201,9 @@ impl<T> Holder<T> {
     /// Returns when the next SYN may follow one that took `round_trip`. Windows of one request at all
     /// workers together can exceed a small backend's capacity, so a smaller window pauses.
     pub fn pause_syns(&mut self, now: Instant, round_trip: Duration) -> Instant {
-        self.next_syn_at = now + self.window.get_pause(now, round_trip).min(SYN_TIMEOUT);
+        // The SYN that has waited through `round_trip` must start before it is refused.
+        let max_pause = (SYN_TIMEOUT * 3 / 4).saturating_sub(round_trip);
+        self.next_syn_at = now + self.window.get_pause(now, round_trip).min(max_pause);
         self.next_syn_at
     }
 

@@ -149,3 +149,20 @@ fn answers_to_syns_grow_the_shared_window_slowly() {
     });
     assert_eq!(sizes, [129, 69]);
 }
+
+#[test]
+fn syn_behind_an_unanswered_one_starts_before_it_is_refused() {
+    let mut scheduler = Scheduler::<EndpointId>::new(1024, 10);
+    for id in [FIRST, SECOND] {
+        scheduler.record_syn_answer(get_instant(1), id, Instant::ZERO);
+    }
+    // Late answers shrink the window of `FIRST` below one request.
+    for millis in (1000..9000).step_by(1000) {
+        scheduler.record_syn_answer(get_instant(millis + 150), FIRST, get_instant(millis));
+    }
+    let sent_at = get_instant(10_000);
+    scheduler.acquire_syn_slot(sent_at, FIRST);
+    let timeout_at = sent_at + SYN_TIMEOUT / 2;
+    let next_syn_at = scheduler.release_syn_slot(timeout_at, FIRST, sent_at);
+    assert!(timeout_at < next_syn_at && next_syn_at < sent_at + SYN_TIMEOUT);
+}
