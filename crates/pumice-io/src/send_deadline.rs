@@ -104,7 +104,7 @@ impl Timer {
     fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
         let time = libc::timespec {
             tv_sec: timeout.as_secs() as _,
-            tv_nsec: timeout.subsec_nanos().into(),
+            tv_nsec: timeout.subsec_nanos() as libc::c_long,
         };
         let setting = libc::itimerspec {
             it_interval: time,
