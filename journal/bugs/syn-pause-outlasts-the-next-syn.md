@@ -9,3 +9,6 @@ Running the test alone never showed it, in over 200 runs. Three copies of the wh
 **Fix.** A SYN's round trip and the pause after it take at most 3 s together.
 
 Test: `syn_behind_an_unanswered_one_starts_before_it_is_refused`.
+
+**Open.** This was only a part of the cause: `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed alike at `e323968`, with nothing else on the machine. In the logged failure, two backends had answered that gateway nothing for about 5 s, and one had two queries outstanding.
+Every failure came in the first connections after a gateway was replaced. Why those answers are missing is the question to trace next.
