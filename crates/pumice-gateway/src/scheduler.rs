@@ -5,6 +5,7 @@
 //! would delay established flows. `journal/query-window.md` has the measurements.
 
 mod holder;
+mod route_trial;
 mod window;
 
 use std::cmp::Reverse;
@@ -117,6 +118,14 @@ impl<T> Scheduler<T> {
         self.holders.get(&holder_id).is_some_and(|holder| {
             holder.timing.last_answer_at < holder.timing.silent_at
                 && holder.get_free_slot_count(now, Class::Inward) == 0
+        })
+    }
+
+    /// Whether `holder_id` counted as silent less than `max_age` ago, and has answered nothing since.
+    pub fn is_silent(&self, now: Instant, holder_id: EndpointId, max_age: Duration) -> bool {
+        self.holders.get(&holder_id).is_some_and(|holder| {
+            let silent_at = holder.timing.silent_at;
+            holder.timing.last_answer_at < silent_at && now - silent_at < max_age
         })
     }
 
@@ -305,7 +314,7 @@ impl<T> Scheduler<T> {
         if kind == AnswerKind::Reply
             && let Some(holder) = self.holders.get_mut(&holder_id)
         {
-            holder.adopt_longer_route(now - sent_at, &mut self.shared_window);
+            holder.adopt_longer_route(now, now - sent_at, &mut self.shared_window);
         }
         let earlier_count = self.send_times.partition_point(|&time| time < sent_at);
         self.send_times.drain(..earlier_count);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pumice_wire::Instant;
 
+use super::route_trial::{RouteTrial, STEADY_DIVISOR, SteadyRun};
 use super::window::Window;
 use super::{Class, SYN_TIMEOUT};
 use crate::digests::Digest;
@@ -16,15 +17,18 @@ pub(crate) const QUEUED_NOTICE_DELAY: Duration = Duration::from_millis(200);
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A holder's shortest round trip is that of the last one or two periods, so a longer route is adopted.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
-/// One worker of forty cannot lower a shared queue, so a longer round trip is adopted only with time.
+/// One worker of forty cannot lower a shared queue, so a longer round trip is adopted only on trial.
 const MAX_ADOPTED_ROUND_TRIP: Duration = Duration::from_millis(250);
-/// A round trip is steady if it differs from the smoothed one by less than itself divided by this.
-const STEADY_DIVISOR: u32 = 32;
+/// A query and its packet cannot both cross a longer route within P4's 2 s.
+const MAX_TRIAL_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// With fewer queued misses, [`MIN_QUERY_WINDOW`] recovers them within P4's 2 s at any adoptable round trip.
 const MIN_ADOPTION_BACKLOG: usize = 16;
 /// However small its window, and however many SYNs fill it, a holder may have this many queries
 /// unanswered. A SYN whose answer is lost keeps its slot for all of P4's 2 s.
 const MIN_QUERY_WINDOW: u32 = 2;
+/// The same for misses that have drawn `Queued`. A lost query keeps its slot for seconds, so a few
+/// losses would otherwise stop the recovery of every other flow of the holder.
+const MIN_DELAYED_QUERY_WINDOW: u32 = 16;
 
 /// A queued request.
 pub(crate) struct Entry<T> {
@@ -119,9 +123,17 @@ impl HolderTiming {
         }
     }
 
-    /// The longest timely round trip, divided by `delay`.
+    /// The longest timely round trip, divided by `delay`. For a timely reply, both are counted as if
+    /// the route took at most [`TARGET_QUEUE_DELAY`].
     pub(super) fn get_timeliness(&self, delay: Duration, kind: AnswerKind) -> f32 {
-        (self.get_baseline(kind) + TARGET_QUEUE_DELAY).div_duration_f32(delay)
+        let baseline = self.get_baseline(kind);
+        // Without this, the window of a distant holder would need dozens of round trips to grow.
+        let ignored_time = match kind == AnswerKind::Reply && delay < baseline + TARGET_QUEUE_DELAY
+        {
+            true => baseline.min(delay).saturating_sub(TARGET_QUEUE_DELAY),
+            false => Duration::ZERO,
+        };
+        (baseline + TARGET_QUEUE_DELAY - ignored_time).div_duration_f32(delay - ignored_time)
     }
 }
 
@@ -135,6 +147,10 @@ pub(super) struct Holder<T> {
     pub timing: HolderTiming,
     pub timer_at: Instant,
     next_syn_at: Instant,
+    steady_run: SteadyRun,
+    route_trial: Option<RouteTrial>,
+    /// [`BASELINE_PERIOD`] after the latest trial began. No other begins before it.
+    route_trial_end: Instant,
 }
 
 impl<T> Holder<T> {
@@ -151,6 +167,9 @@ impl<T> Holder<T> {
             timing: HolderTiming::default(),
             timer_at: Instant::MAX,
             next_syn_at: Instant::ZERO,
+            steady_run: SteadyRun::default(),
+            route_trial: None,
+            route_trial_end: Instant::ZERO,
         }
     }
 
@@ -160,7 +179,13 @@ impl<T> Holder<T> {
             Class::Idle => u32::MAX,
             Class::Syn if now < self.next_syn_at => 0,
             Class::Syn => self.window.get_size(),
-            _ => (self.window.get_size()).max(MIN_QUERY_WINDOW + self.in_flight_syn_count),
+            _ => {
+                let min_size = match self.queues[class as usize].delayed_count {
+                    0 => MIN_QUERY_WINDOW,
+                    _ => MIN_DELAYED_QUERY_WINDOW,
+                };
+                (self.window.get_size()).max(min_size + self.in_flight_syn_count)
+            }
         };
         size.saturating_sub(self.in_flight_count)
     }
@@ -179,23 +204,49 @@ impl<T> Holder<T> {
         (self.window).record_sample(now, sent_at, timeliness, self.in_flight_count);
     }
 
-    /// Takes the late `round_trip` of a query for that of a longer route, if it is steady and too short for
-    /// a harmful queue, and misses pile up behind a window that has shrunk to its minimum without lowering it.
-    pub fn adopt_longer_route(&mut self, round_trip: Duration, shared_window: &mut Window) {
+    /// Takes the late `round_trip` of a query for that of a longer route, if it is steady and misses pile up.
+    ///
+    /// One that is too short for a harmful queue is adopted once a window has shrunk to its minimum without
+    /// lowering it. A longer one leaves no time for that. It is adopted at once, but only for as long as the
+    /// growing window makes no answers late.
+    pub fn adopt_longer_route(
+        &mut self,
+        now: Instant,
+        round_trip: Duration,
+        shared_window: &mut Window,
+    ) {
+        let is_late = self.timing.get_timeliness(round_trip, AnswerKind::Reply) < 1.0;
+        let is_steady = self.steady_run.record_round_trip(round_trip);
+        let baseline = &mut self.timing.route_baseline;
+        if let Some(trial) = (self.route_trial).take_if(|trial| trial.record_answer(is_late))
+            && now < self.route_trial_end
+        {
+            baseline.min_round_trips = [trial.former_round_trip.min(baseline.get_min()); 2];
+            self.window.cancel_growth();
+        }
+        let has_backlog =
+            |class: Class| self.queues[class as usize].entries.len() >= MIN_ADOPTION_BACKLOG;
+        if !is_late || !has_backlog(Class::Inward) && !has_backlog(Class::Outward) {
+            return;
+        }
         let is_exhausted =
             |window: &Window| window.is_late() && window.get_size() <= MIN_QUERY_WINDOW;
-        let miss_classes = [Class::Inward, Class::Outward];
-        if (is_exhausted(&self.window) || is_exhausted(shared_window))
-            && round_trip < MAX_ADOPTED_ROUND_TRIP
-            && round_trip.abs_diff(self.timing.smoothed_round_trip) < round_trip / STEADY_DIVISOR
-            && self.timing.get_timeliness(round_trip, AnswerKind::Reply) < 1.0
-            && (miss_classes.iter())
-                .any(|&class| self.queues[class as usize].entries.len() >= MIN_ADOPTION_BACKLOG)
-        {
-            self.timing.route_baseline.min_round_trips = [round_trip; 2];
-            self.window.restore_initial_size();
-            shared_window.restore_initial_size();
+        if round_trip < MAX_ADOPTED_ROUND_TRIP {
+            let deviation = round_trip.abs_diff(self.timing.smoothed_round_trip);
+            if !is_exhausted(&self.window) && !is_exhausted(shared_window)
+                || deviation >= round_trip / STEADY_DIVISOR
+            {
+                return;
+            }
+        } else if is_steady && round_trip < MAX_TRIAL_ROUND_TRIP && now >= self.route_trial_end {
+            self.route_trial = Some(RouteTrial::new(baseline.get_min()));
+            self.route_trial_end = now + BASELINE_PERIOD;
+        } else {
+            return;
         }
+        baseline.min_round_trips = [round_trip; 2];
+        self.window.restore_initial_size();
+        shared_window.restore_initial_size();
     }
 
     /// Returns when the next SYN may follow one that took `round_trip`. Windows of one request at all
@@ -240,7 +291,7 @@ impl<T> Holder<T> {
 
     /// How long the delayed requests of `class` need for the window, by Little's law.
     pub fn estimate_wait(&self, class: Class) -> Duration {
-        let size = self.window.get_size().max(MIN_QUERY_WINDOW);
+        let size = self.window.get_size().max(MIN_DELAYED_QUERY_WINDOW);
         let round_trip_count = 1 + self.queues[class as usize].delayed_count as u32 / size;
         self.timing
             .smoothed_round_trip

@@ -135,8 +135,24 @@ fn window_settles_at_the_target_delay_of_a_bottleneck() {
 
 #[test]
 fn delay_that_does_not_depend_on_the_load_throttles_only_until_it_is_the_baseline() {
-    let sizes = run_rounds(|index, _| if index == 0 { 1 } else { 400 });
-    assert!(sizes[170..].iter().all(|&size| size >= 64), "{sizes:?}");
+    // The first is adopted on trial, and the second with the baseline's next period.
+    for (millis, max_round_count) in [(400, 20), (1200, 72)] {
+        let sizes = run_rounds(|index, _| if index == 0 { 1 } else { millis });
+        let answer_count: u64 = sizes[..max_round_count].iter().sum();
+        assert_eq!(answer_count, 300_000, "{sizes:?}");
+    }
+}
+
+#[test]
+fn steady_delay_that_grows_with_the_window_is_no_longer_route() {
+    // A request takes 5 ms, so the smallest shared window makes a queue of 320 ms. The rounds span
+    // three periods of the baseline, and so three trials.
+    let sizes = run_rounds(|index, size| if index == 0 { 1 } else { 1 + 5 * size });
+    let large_count = sizes.iter().filter(|&&size| size > 64).count();
+    assert!(
+        large_count < 12 && sizes.iter().all(|&size| size <= 256),
+        "{sizes:?}"
+    );
 }
 
 #[test]

@@ -47,6 +47,11 @@ impl Window {
         self.late_since = None;
     }
 
+    /// Undoes the growth under a baseline that was too long.
+    pub fn cancel_growth(&mut self) {
+        self.size = self.size.min(self.initial_size);
+    }
+
     /// Whether the latest answer was late.
     pub fn is_late(&self) -> bool {
         self.late_since.is_some()

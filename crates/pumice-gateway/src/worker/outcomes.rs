@@ -12,9 +12,14 @@ use super::Turn;
 use super::forwarding::{Translation, TranslationError, get_usage};
 use crate::directory::Endpoint;
 use crate::record::{PacketKey, Side};
-use crate::recovery::{Generation, HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy};
+use crate::recovery::{
+    Generation, HolderAnswer, Purpose, Recovery, RecoveryId, SenderCopy, Source,
+};
 use crate::session_cache::Usage;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
+
+/// Where the packet begins in a datagram that has no other frame.
+pub(super) const PACKET_OFFSET: usize = HEADER_LENGTH + FRAME_HEADER_LENGTH;
 
 impl<'a> Turn<'a> {
     /// Takes the next step of a recovery, which then has ended or has a timer. It runs when the
@@ -306,26 +311,30 @@ impl<'a> Turn<'a> {
         }
     }
 
+    /// Writes the headers before the packet at [`PACKET_OFFSET`] of `datagram`, and passes it to a peer.
+    /// Returns whether there is one.
+    pub(super) fn relay_packet(&mut self, source: &Source, datagram: &mut [u8]) -> bool {
+        let mut flags = DatagramFlags::ANYCAST;
+        flags.set(
+            DatagramFlags::UNBUNDLED,
+            source.flags.contains(SessionFlags::UNBUNDLED),
+        );
+        flags.set(DatagramFlags::PRIORITY, source.requires_tag);
+        let header = DatagramHeader {
+            flags,
+            lane: source.lane,
+            ..DatagramHeader::default()
+        };
+        let frame_header = (PACKET_FRAME_TYPE, (datagram.len() - PACKET_OFFSET) as u16);
+        (header.to_bytes(), frame_header).write(&mut &mut *datagram);
+        self.relay_datagram(source, datagram)
+    }
+
     /// Ends a recovery without evidence: relays its packets, or tells the sender to go elsewhere.
     pub(super) fn fail_recovery(&mut self, id: RecoveryId, event: Event) {
         let mut is_relayed = false;
-        let prefix_length = HEADER_LENGTH + FRAME_HEADER_LENGTH;
-        let recovery = self.finish_recovery(id, prefix_length, |turn, recovery, datagram| {
-            let source = &recovery.source;
-            let mut flags = DatagramFlags::ANYCAST;
-            flags.set(
-                DatagramFlags::UNBUNDLED,
-                source.flags.contains(SessionFlags::UNBUNDLED),
-            );
-            flags.set(DatagramFlags::PRIORITY, source.requires_tag);
-            let header = DatagramHeader {
-                flags,
-                lane: source.lane,
-                ..DatagramHeader::default()
-            };
-            let frame_header = (PACKET_FRAME_TYPE, (datagram.len() - prefix_length) as u16);
-            (header.to_bytes(), frame_header).write(&mut &mut *datagram);
-            is_relayed = turn.relay_datagram(source, datagram);
+        let recovery = self.finish_recovery(id, PACKET_OFFSET, |turn, recovery, datagram| {
+            is_relayed = turn.relay_packet(&recovery.source, datagram);
             if !is_relayed {
                 turn.state.counters.count_drop(DropReason::RecoveryFailed);
             }

@@ -8,6 +8,7 @@ use pumice_wire::{
 };
 
 use super::Turn;
+use super::outcomes::PACKET_OFFSET;
 use crate::directory::Endpoint;
 use crate::recovery::{Phase, Purpose, Recovery, RecoveryId, Source};
 use crate::scheduler::{Class, QUEUED_NOTICE_DELAY};
@@ -19,6 +20,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// Behind routers the sender cannot leave a gateway that has lost its path to the holder. So that
 /// gateway relays after this much silence at most, which leaves a peer the rest of P4's 2 s.
 const MAX_RELAY_DELAY: Duration = Duration::from_secs(1);
+/// After that, it relays the holder's misses at once for this long, so that an exchange waits only once.
+const DIRECT_RELAY_DURATION: Duration = Duration::from_secs(2);
 /// Below this, a holder that merely waits for a core would get every query twice.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
 /// A silent holder gets at least this many queries, since the worker itself may have been paused.
@@ -92,6 +95,21 @@ impl<'a> Turn<'a> {
             None => self.advance_recovery(id),
         }
         result
+    }
+
+    /// Relays a missed `packet` if `holder_id` has just been silent. Returns whether it did.
+    pub(super) fn try_relay_miss(
+        &mut self,
+        holder_id: EndpointId,
+        source: &Source,
+        packet: &Packet<'_>,
+    ) -> bool {
+        source.is_relayable
+            && (self.state.scheduler).is_silent(self.now, holder_id, DIRECT_RELAY_DURATION)
+            && self.relay_packet(
+                source,
+                &mut [&[0; PACKET_OFFSET], packet.as_bytes()].concat(),
+            )
     }
 
     /// The endpoint that the frame names, or its sender if it names none. It may be out of lease.

@@ -34,7 +34,7 @@ pub(super) enum Request {
 }
 
 impl Turn<'_> {
-    /// Queues `packet`, which is a miss unless `is_idle`, or returns `false` if it may proceed now.
+    /// Queues or relays `packet`, which is a miss unless `is_idle`, or returns `false` if it may proceed now.
     pub(super) fn try_defer_packet(
         &mut self,
         source: &Source,
@@ -67,6 +67,10 @@ impl Turn<'_> {
         if !state.recoveries.find(session_id).is_empty() {
             return Ok(false);
         }
+        if !is_idle && self.try_relay_miss(holder_id, source, packet) {
+            return Ok(true);
+        }
+        let state = &mut *self.state;
         if state.admission.get_allowance(class) > 0
             && state.scheduler.can_send(now, holder_id, class)
         {

@@ -22,6 +22,7 @@ mod plain_services;
 mod plain_site;
 mod prompt_recovery;
 mod prompt_reset;
+mod queued_queries;
 mod readiness;
 mod regressions;
 mod seeds;

@@ -105,27 +105,37 @@ fn longer_route_to_a_backend_does_not_throttle_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "recovery took")]
-fn known_issue_route_that_grows_beyond_250_ms_throttles_recovery() {
+fn route_that_grows_beyond_250_ms_does_not_throttle_recovery() {
     check_recovery_on_longer_route(260_000);
 }
 
+#[test]
+fn route_of_any_new_length_costs_at_most_seven_round_trips() {
+    for delay in [120_000, 200_000, 240_000, 400_000, 550_000] {
+        let duration = time_recovery_on_longer_route(delay);
+        assert!(duration < 7 * delay + SECOND / 2, "{delay}: {duration} µs");
+    }
+}
+
 fn check_recovery_on_longer_route(added_delay: Micros) {
+    let duration = time_recovery_on_longer_route(added_delay);
+    assert!(duration < 2 * SECOND, "recovery took {duration} µs");
+}
+
+/// Returns how long 3,000 recoveries take after their backend's route has become `added_delay` longer.
+fn time_recovery_on_longer_route(added_delay: Micros) -> Micros {
     let mut cluster = TestCluster::new();
     cluster.network.is_recording = false;
     let [gateway] = cluster.add_gateways();
     let (backend, device) = (cluster.add_backend(1), cluster.add_device());
     cluster.wait_until_ready();
     let connections = open_flows(&mut cluster, device, SERVICE, 3000);
-    for (delay, flow_count) in [(0, 10), (added_delay, 3000)] {
-        let address = cluster.get_address(backend);
-        if delay > 0 {
-            delay_datagrams_from(&mut cluster, address, delay);
-        }
-        clear_caches(&mut cluster, gateway);
-        let duration = exchange_all(&mut cluster, &connections[..flow_count]);
-        assert!(duration < 2 * SECOND, "recovery took {duration} µs");
-    }
+    clear_caches(&mut cluster, gateway);
+    assert!(exchange_all(&mut cluster, &connections[..10]) < 2 * SECOND);
+    let address = cluster.get_address(backend);
+    delay_datagrams_from(&mut cluster, address, added_delay);
+    clear_caches(&mut cluster, gateway);
+    exchange_all(&mut cluster, &connections)
 }
 
 #[test]

@@ -1,0 +1,67 @@
+//! Recoveries whose own datagrams all arrive, and which once waited for the losses of others.
+
+use std::collections::HashSet;
+
+use pumice_sim::{Connection, FilterAction, ProcessId, SECOND, SERVICE, TestCluster};
+use pumice_wire::Frame;
+
+use crate::fixtures::*;
+
+/// Opens `flow_count` flows through the first gateway, which then forgets them.
+fn create_cluster<const COUNT: usize>(
+    flow_count: usize,
+) -> (TestCluster, ProcessId, Vec<Connection>) {
+    let mut cluster = TestCluster::new();
+    cluster.gateway_config.min_horizon = get_full_size_horizon();
+    let gateway = cluster.add_gateways::<COUNT>()[0];
+    Router::install(&mut cluster, gateway);
+    let device = open_inbound_flow(&mut cluster).opener.process;
+    let connections = open_flows(&mut cluster, device, SERVICE, flow_count);
+    exchange_all(&mut cluster, &connections);
+    cluster.run_for(SECOND);
+    clear_caches(&mut cluster, gateway);
+    (cluster, gateway, connections)
+}
+
+#[test]
+fn lost_queries_of_other_flows_do_not_delay_a_recovery() {
+    let (mut cluster, _, connections) = create_cluster::<1>(12);
+    let (last, others) = connections.split_last().unwrap();
+    let lost_ids: HashSet<_> = (others.iter())
+        .filter_map(|connection| cluster.get_flow(connection.opener).session_id)
+        .collect();
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.iter_frames().all(
+            |frame| matches!(frame, Frame::Query { session_id } if lost_ids.contains(&session_id)),
+        )
+    });
+    for connection in others {
+        cluster.send(connection.opener, b"request");
+        cluster.run_for(SECOND / 3);
+    }
+    let delay = transfer_all(&mut cluster, vec![(last.opener, last.acceptor)]);
+    assert!(delay < SECOND / 2, "delay = {delay} µs");
+}
+
+#[test]
+fn exchange_through_a_gateway_that_cannot_reach_the_holder_waits_for_one_relay() {
+    let (mut cluster, gateway, connections) = create_cluster::<2>(1);
+    let Connection { opener, acceptor } = connections[0];
+    cluster.cut_link(gateway, acceptor.process);
+    let delay = transfer_all(&mut cluster, vec![(opener, acceptor)])
+        + transfer_all(&mut cluster, vec![(acceptor, opener)]);
+    assert!(delay < 3 * SECOND / 2, "delay = {delay} µs");
+}
+
+#[test]
+fn relays_for_a_silent_holder_end_after_its_return() {
+    let (mut cluster, gateway, connections) = create_cluster::<2>(2);
+    let outage = cluster.cut_link(gateway, connections[0].acceptor.process);
+    exchange_all(&mut cluster, &connections[..1]);
+    cluster.network.remove_rule(outage);
+    cluster.run_for(2 * SECOND);
+    cluster.network.sent.clear();
+    exchange_all(&mut cluster, &connections);
+    let is_relay = |_: &_, frame: &Frame<'_>| matches!(frame, Frame::Relay { .. });
+    assert_eq!(count_frames(&cluster, is_relay), 0);
+}
