@@ -9,7 +9,14 @@ Both survivors had withdrawn the route, and the backend was still not registered
 
 **Cost.** Gateways that are cut off together while all others are down stay ready, even after one of those returns.
 
-**Open.** The route stays withdrawn if only one gateway runs, if the peer and the last endpoint die within about two periods, or if a lapsed endpoint is of an older release.
-A gateway cannot tell these cases from its isolation. Announcing the route periodically would draw flows to an isolated gateway each time, and was not tried. A seed that is a `listen` address avoids the problem.
+**The last gateway.** That fix needed a surviving peer. A lone gateway now applies the same evidence: it stays ready if every endpoint that it has lost had reported no other gateway.
+It still refuses and resets nothing, because a peer may have returned behind a partition.
 
-Tests: `gateways_that_lost_a_peer_before_their_last_backend_keep_their_route`, and `known_issue_last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address` for what remains.
+**What no gateway can decide.** These two executions give it the same inputs. In the first, its peer and its last backend die together, or it restarts after their death. In the second, it loses the inside network at that moment.
+It must announce the address in the first, and must not attract flows in the second. Announcing periodically would stall a share of all flows each time, and was not built.
+
+The router can tell them apart, since it has another route only in the second. So `/ready` has the header `pumice-last-resort`, and the BIRD example then announces a longer AS path.
+The status code is unchanged. A health check that reads only that still leaves the route withdrawn in the first execution, where release `e52f8e1` announced it after 30 s.
+
+Tests: `gateways_that_lost_a_peer_before_their_last_backend_keep_their_route`, `last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address`,
+`last_gateway_refuses_nothing_once_it_has_lost_its_endpoints_too`, and the end of `bird_announces_the_address_while_a_gateway_is_ready`.

@@ -15,7 +15,6 @@ stall rose from 87 s to 103 s. A heartbeat that echoes a new nonce now shows a w
 
 - In a cluster without any running inside endpoint, a gateway that has lost a peer is not ready. Connections then time out instead of being refused.
 - A gateway that starts with unreachable peers is still ready for one heartbeat period, after its 2 s of catch-up. A service manager waits for that, and the first gateway of a new cluster looks the same. It refuses and resets nothing in that time.
-- A gateway that keeps one endpoint and no peer [stays ready](last-gateway-withdraws.md). Withdrawing whenever endpoints hear more gateways would remove both of two gateways that have lost only each other.
+- A gateway that keeps one endpoint and no peer needed [a further fix](gateway-with-one-endpoint-stays-ready.md).
 
 Tests: `gateways_without_the_inside_network_stay_starting_and_refuse_nothing`, `gateway_that_restarts_without_the_inside_network_stays_starting` and `gateway_without_the_inside_network_resets_no_plain_flow`.
-`known_issue_gateway_that_keeps_one_endpoint_and_no_peer_withdraws` shows what remains.

@@ -10,6 +10,6 @@ still counted after the peer had left the membership; now only members' reports 
 
 **Cost.** A gateway on the small side of a partition, with some endpoints and no peer, now stays ready. With endpoint steering it answers `Unreachable` and flows move.
 Under ECMP, the flows that routers still send to it for other endpoints wait until the partition ends. That is one gateway's share, where the old rule risked every flow.
-Endpoints could settle the question by reporting in heartbeats how many gateways accept them; that is not built.
+Endpoints could settle the question by reporting in heartbeats how many gateways accept them; that was [built later](gateway-with-one-endpoint-stays-ready.md).
 
 Tests: the module `readiness`.

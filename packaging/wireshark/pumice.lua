@@ -280,6 +280,7 @@ local frames = {
         define_list(read_key_usage),
         define_list(read_threshold),
         define_suffix(9, { define_hex("socket_identity", 8), define_integer("answering_gateway_count", 1) }),
+        define_suffix(4, { define_integer("max_leased_count", 4) }),
         define_rest("padding", "bytes"),
     } },
     [20] = { "HeartbeatAck", {
@@ -288,6 +289,7 @@ local frames = {
         define_integer("period_millis", 4), read_key_summary, define_address("observed address"),
         define_hex("unknown_service_mask", 2), read_list_version, read_gateway,
         define_suffix(2, { define_integer("is_order_unknown", 1), define_integer("is_original", 1) }),
+        define_suffix(4, { define_integer("leased_count", 4) }),
     } },
     [21] = { "Gossip", { define_rest("gossip", "bytes") } },
     [22] = { "Relay", { define_address("source"), read_relayed_datagram } },

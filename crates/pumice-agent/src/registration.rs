@@ -159,10 +159,20 @@ impl Registration {
     }
 
     /// The gateways that have answered the latest heartbeat, or the one before a heartbeat in flight.
+    fn iter_answering_leases(&self) -> impl Iterator<Item = &Lease> {
+        (self.leases.values())
+            .filter(|lease| lease.observed_address.is_some() && lease.unanswered_count <= 1)
+    }
+
     pub fn count_answering_gateways(&self) -> u8 {
-        let leases = (self.leases.values())
-            .filter(|lease| lease.observed_address.is_some() && lease.unanswered_count <= 1);
-        leases.count().try_into().unwrap_or(u8::MAX)
+        let count = self.iter_answering_leases().count();
+        count.try_into().unwrap_or(u8::MAX)
+    }
+
+    /// The most endpoints in lease that an answering gateway has reported.
+    pub fn get_max_leased_count(&self) -> u32 {
+        let counts = self.iter_answering_leases().map(|lease| lease.leased_count);
+        counts.max().unwrap_or(0)
     }
 
     /// The gateways that have accepted this endpoint within a lease.
@@ -268,6 +278,7 @@ impl Registration {
             lease.last_echoed_uptime_millis = ack.echoed_uptime_millis;
             lease.is_accepted = ack.verdict == Verdict::Accepted;
             lease.unknown_service_mask = ack.unknown_service_mask;
+            lease.leased_count = ack.suffix.0.leased_count.0;
             let old_address = lease.observed_address.replace(ack.observed_address);
             if old_address.is_some_and(|address| address != ack.observed_address) {
                 self.moved_at_millis = ack.echoed_uptime_millis;

@@ -17,7 +17,7 @@ pub const MAX_SERVICES: usize = 16;
 pub const MAX_KEY_USAGES: usize = 8;
 /// A [`HeartbeatAck`] with three IPv6 addresses. Heartbeats are padded to this length, so that one
 /// replayed from a spoofed address is not amplified.
-pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 120;
+pub const MAX_HEARTBEAT_ACK_LENGTH: usize = 124;
 /// The most [`Heartbeat::nonce_credit_millis`] that a gateway honours.
 pub const MAX_NONCE_CREDIT_MILLIS: u32 = 60_000;
 
@@ -187,6 +187,8 @@ wire_struct! {
         pub socket_identity: u64,
         /// The number of gateways that answered the sender's latest heartbeat to them, at most 255.
         pub answering_gateway_count: u8,
+        /// The highest `leased_count` in those answers.
+        pub max_leased_count: Suffix<u32>,
     }
 }
 
@@ -289,7 +291,7 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// The last fields of a [`HeartbeatAck`]. They qualify [`Verdict::RaiseCounter`].
+    /// The last fields of a [`HeartbeatAck`]. The flags qualify [`Verdict::RaiseCounter`].
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct HeartbeatAckSuffix {
         /// Whether the process with `rival_counter` may be the younger one.
@@ -297,6 +299,9 @@ wire_struct! {
         /// Whether that process is a copy of the receiver, which has held its lease since before the copy
         /// appeared. The receiver then raises its counter although other gateways fence it.
         pub is_original: bool,
+        /// The endpoints in lease at a ready gateway that accepts the receiver, or 0. Heartbeats relay it to
+        /// the gateways that cannot hear this one.
+        pub leased_count: Suffix<u32>,
     }
 }
 

@@ -197,6 +197,7 @@ impl Agent {
             suffix: Suffix(HeartbeatSuffix {
                 socket_identity: self.config.socket_identity,
                 answering_gateway_count: registration.count_answering_gateways(),
+                max_leased_count: Suffix(registration.get_max_leased_count()),
             }),
             ..registration.build_heartbeat(now)
         };

@@ -37,6 +37,8 @@ pub(super) struct Lease {
     pub is_accepted: bool,
     pub fenced_since: Option<Instant>,
     pub unknown_service_mask: u16,
+    /// From the answer to the last heartbeat that was answered.
+    pub leased_count: u32,
 }
 
 impl Lease {
@@ -60,6 +62,7 @@ impl Lease {
             is_accepted: false,
             fenced_since: None,
             unknown_service_mask: 0,
+            leased_count: 0,
         }
     }
 

@@ -345,4 +345,21 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     processes[2].0.send_signal(Signal::TERM);
     network.wait_for_next_hops(&[0]);
     network.check_flows();
+
+    // A gateway that hears no peer and no endpoint is not used while another announces the address.
+    network.fixture.cluster.kill_gateway(1).unwrap();
+    network.restart_gateway(1);
+    network.wait_for_next_hops(&[0, 1]);
+    for subnet in [&get_subnet(0), &get_subnet(2), "10.2.0"] {
+        (network.gateways[1]).run(&format!("ip route add blackhole {subnet}.0/24"));
+        (network.router).run(&format!(
+            "ip rule add from {subnet}.2 to {}.2 blackhole",
+            get_subnet(1)
+        ));
+    }
+    network.wait_for_next_hops(&[0]);
+    network.check_flows();
+    // It may be the last one, which a backend must be able to reach through the anycast address.
+    network.fixture.cluster.kill_gateway(0).unwrap();
+    network.wait_for_next_hops(&[1]);
 }

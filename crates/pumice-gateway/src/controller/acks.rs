@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 
 use pumice_wire::codec::{Field, Suffix};
 use pumice_wire::{
-    Claims, DatagramHeader, DatagramToken, Frame, Heartbeat, HeartbeatAck, HeartbeatAckSuffix,
-    Instant, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
+    Claims, DatagramHeader, DatagramToken, Frame, GatewayState, Heartbeat, HeartbeatAck,
+    HeartbeatAckSuffix, Instant, LeaseNonce, MAX_HEARTBEAT_ACK_LENGTH, Route, Signer, Verdict,
 };
 
 use super::Controller;
@@ -69,6 +69,11 @@ impl Controller {
             Verdict::RaiseCounter => HeartbeatAckSuffix {
                 is_order_unknown: !receiver.is_successor && !is_original,
                 is_original,
+                ..HeartbeatAckSuffix::default()
+            },
+            Verdict::Accepted if self.state == GatewayState::Ready => HeartbeatAckSuffix {
+                leased_count: Suffix(self.leased_count),
+                ..HeartbeatAckSuffix::default()
             },
             _ => HeartbeatAckSuffix::default(),
         };

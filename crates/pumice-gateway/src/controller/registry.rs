@@ -41,6 +41,7 @@ pub(super) struct Report {
     pub precedence: Precedence,
     pub socket_identity: u64,
     pub answering_gateway_count: u8,
+    pub max_leased_count: u32,
     pub cluster_keys: Option<KeySummary>,
     pub flow_count: u32,
     /// The offers as they were reported, with their counts.

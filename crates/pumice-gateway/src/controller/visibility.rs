@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use pumice_wire::{EndpointId, GatewayState, Instant, ServiceId};
 
-use super::registry::Entry;
-use super::{Controller, EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT};
+use super::registry::{Entry, Report};
+use super::{Controller, EndpointState, LEASE_CHECKS_PER_PERIOD, LEASE_PERIOD_COUNT, UnreadyCause};
 use crate::plain::CONTACT_PERIOD_COUNT;
 
 /// The fewest lapsed leases from which a gateway may conclude that peers see more than it does. Fewer
@@ -17,6 +17,26 @@ use crate::plain::CONTACT_PERIOD_COUNT;
 const MIN_LOST_COUNT: usize = 3;
 /// The lease checks that cover the age of a peer's count: one period, and one check at each end.
 const COUNT_HISTORY_LENGTH: usize = LEASE_CHECKS_PER_PERIOD as usize + 2;
+/// An endpoint sends a heartbeat after its nonce's issue, with counts that are at most this many periods old.
+const RELAY_PERIOD_COUNT: u32 = 2;
+
+/// A ready gateway's count of endpoints in lease, as a heartbeat relays it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct RelayedCount {
+    leased_count: u32,
+    /// The gateway reported it after this time.
+    reported_at: Instant,
+}
+
+impl RelayedCount {
+    fn from_report(report: &Report) -> Self {
+        let max_age = report.period * RELAY_PERIOD_COUNT;
+        Self {
+            leased_count: report.max_leased_count,
+            reported_at: Instant::ZERO + (report.proven_at - Instant::ZERO).saturating_sub(max_age),
+        }
+    }
+}
 
 /// The results of the latest pass over the directory, and what follows from them.
 #[derive(Default)]
@@ -25,6 +45,11 @@ pub(super) struct Visibility {
     lapse_deadlines: Vec<Instant>,
     /// The highest `answering_gateway_count` in a lapsed endpoint's last report, or `u8::MAX` if one omits it.
     lapsed_answering_count: u8,
+    /// The highest one of the endpoints in lease, at the latest pass that found any.
+    last_answering_count: u8,
+    /// While there is an unheard gateway, the count that at least half of the endpoints in lease reach. A
+    /// single endpoint among many thus cannot make the gateway withdraw.
+    median_relayed_count: RelayedCount,
     /// The endpoints in lease, and those that have not departed. The latest pass comes first.
     endpoint_counts: [(u32, u32); COUNT_HISTORY_LENGTH],
     /// Until then, a gateway that has heard nothing may be the first of its cluster to start.
@@ -37,7 +62,10 @@ pub(super) struct Visibility {
     pub is_filling: bool,
     /// Whether the gateway must not take flows, because it has lost the inside network.
     pub is_isolated: bool,
-    /// Whether an endpoint in lease has answers from more gateways than this one hears.
+    /// Whether it hears no endpoint, while other gateways may. It is then isolated, or the last gateway.
+    is_cut_off: bool,
+    /// Whether an endpoint in lease has answers from more gateways than this one hears. A gateway that has
+    /// never had peers ignores those that have no more endpoints.
     has_unheard_gateway: bool,
     /// The latest pass at which that was not so.
     pub all_heard_at: Instant,
@@ -95,8 +123,13 @@ fn compute_lapse_deadline(entry: &Entry) -> Instant {
 impl Controller {
     /// Call it after each pass over the directory, `interval` before the next.
     pub(super) fn update_visibility(&mut self, now: Instant, interval: Duration) {
+        let is_standalone = self.is_standalone();
+        let contact_timeout = self.config.heartbeat_period * CONTACT_PERIOD_COUNT;
+        let heard_count = 1 + self.peers.count_heard(now, contact_timeout);
         let visibility = &mut self.visibility;
         let (mut late_backends, mut answering_count) = (BTreeSet::new(), 0);
+        // From the endpoints that have answers from more than `heard_count` gateways.
+        let mut relayed_counts = Vec::new();
         visibility.lapse_deadlines.clear();
         visibility.lapsed_answering_count = 0;
         for entry in self.registry.entries.values() {
@@ -105,6 +138,9 @@ impl Controller {
                 EndpointState::Departed => continue,
                 EndpointState::Leased => {
                     answering_count = answering_count.max(report.answering_gateway_count);
+                    if usize::from(report.answering_gateway_count) > heard_count {
+                        relayed_counts.push(RelayedCount::from_report(report));
+                    }
                 }
                 EndpointState::Lapsed => {
                     (visibility.lapse_deadlines).push(compute_lapse_deadline(entry));
@@ -130,11 +166,19 @@ impl Controller {
         visibility.lapse_deadlines.sort_unstable();
         visibility.endpoint_counts.rotate_right(1);
         visibility.endpoint_counts[0] = (self.leased_count, self.leased_count + self.lapsed_count);
-        let contact_timeout = self.config.heartbeat_period * CONTACT_PERIOD_COUNT;
-        visibility.has_unheard_gateway =
-            usize::from(answering_count) > 1 + self.peers.count_heard(now, contact_timeout);
+        if self.leased_count > 0 {
+            visibility.last_answering_count = answering_count;
+        }
+        relayed_counts.sort_unstable_by(|left, right| right.cmp(left));
+        let median_index = self.leased_count.saturating_sub(1) as usize / 2;
+        visibility.median_relayed_count =
+            (relayed_counts.get(median_index).copied()).unwrap_or_default();
+        visibility.has_unheard_gateway = (relayed_counts.first()).is_some_and(|highest| {
+            !is_standalone || visibility.is_outnumbered(highest.leased_count, 0)
+        });
         if !visibility.has_unheard_gateway {
-            visibility.all_heard_at = now;
+            let times = relayed_counts.iter().map(|count| count.reported_at);
+            visibility.all_heard_at = times.max().unwrap_or(now).max(visibility.all_heard_at);
         }
         self.is_snapshot_stale |= late_backends != visibility.late_backends;
         visibility.late_backends = late_backends;
@@ -144,17 +188,21 @@ impl Controller {
     /// Call it after a peer's report too, and then [`Self::update_state`].
     pub(super) fn compare_with_peers(&mut self, now: Instant) {
         let visibility = &self.visibility;
+        let is_cut_off = self.is_cut_off(now);
         let has_partial_directory = visibility.has_unheard_gateway
+            || is_cut_off
             || self.peers.iter_reports().any(|report| {
                 report.gateway.state == GatewayState::Ready
                     && visibility.is_outnumbered(report.leased_count, 0)
             });
         self.is_snapshot_stale |= has_partial_directory != visibility.has_partial_directory;
         self.visibility.has_partial_directory = has_partial_directory;
-        self.visibility.is_isolated = self.has_lost_most_endpoints() || self.is_cut_off(now);
-        if self.visibility.is_isolated {
-            // After an isolation the directory refills gradually, as after a start. The change to `Ready`
-            // publishes `first_lease_end`.
+        self.visibility.is_cut_off = is_cut_off;
+        self.visibility.is_isolated =
+            self.has_lost_most_endpoints() || is_cut_off && !self.has_outlived_peers();
+        if self.visibility.is_isolated || is_cut_off {
+            // After an isolation the directory refills gradually, as after a start. The change of the state
+            // or of `has_partial_directory` publishes `first_lease_end`.
             self.first_lease_end = now + self.get_lease_duration();
             self.visibility.fill_end = now + self.heartbeat_period;
         }
@@ -167,35 +215,62 @@ impl Controller {
     /// Endpoints count a dead gateway for less than a lease, so one that they count for longer runs.
     pub(super) fn is_partitioned(&self, now: Instant) -> bool {
         self.visibility.is_isolated
+            || self.visibility.is_cut_off
             || self.visibility.has_unheard_gateway
                 && now - self.visibility.all_heard_at > self.get_lease_duration()
     }
 
-    /// Whether a peer has twice as many endpoints, and reported that after it would have lost the dead ones.
+    /// Whether routers should use this gateway only if they have no other. It sees the same on the small
+    /// side of a partition as after the death of all that it has lost, and only they can tell which it is.
+    pub fn is_last_resort(&self) -> bool {
+        let may_be_partitioned = match self.get_max_peer_count() {
+            None => !self.is_standalone() && self.leased_count <= self.lapsed_count,
+            Some(count) => count == 0 && self.leased_count == 0 && self.peers.has_lost_member(),
+        };
+        self.state != GatewayState::Draining
+            && (self.get_unready_cause())
+                .map_or(may_be_partitioned, |cause| cause == UnreadyCause::Isolated)
+    }
+
+    /// Whether the gateway has neither configured nor former peers.
+    fn is_standalone(&self) -> bool {
+        !self.config.expects_peers && !self.peers.has_had_members()
+    }
+
+    /// The most endpoints in lease that a member reports.
+    fn get_max_peer_count(&self) -> Option<u32> {
+        (self.peers.iter_reports().map(|report| report.leased_count)).max()
+    }
+
+    /// Whether every endpoint that the gateway has lost had already lost all other gateways.
+    fn has_outlived_peers(&self) -> bool {
+        self.visibility.last_answering_count == 1 && self.visibility.lapsed_answering_count <= 1
+    }
+
+    /// Whether another gateway has twice as many endpoints, and reported that after it would have lost the dead ones.
     fn has_lost_most_endpoints(&self) -> bool {
         let (deadlines, leased_count) =
             (&self.visibility.lapse_deadlines, self.leased_count as usize);
+        let relayed = self.visibility.median_relayed_count;
+        let mut counts = (self.peers.iter_reports())
+            .map(|report| (report.leased_count, report.arrived_at))
+            .chain([(relayed.leased_count, relayed.reported_at)]);
         deadlines.len() >= MIN_LOST_COUNT
             && deadlines.len() > leased_count
-            && self.peers.iter_reports().any(|report| {
-                let lost_count = deadlines.partition_point(|&time| time <= report.arrived_at);
-                report.leased_count as usize / 2 > leased_count + deadlines.len() - lost_count
+            && counts.any(|(count, reported_at)| {
+                let lost_count = deadlines.partition_point(|&time| time <= reported_at);
+                count as usize / 2 > leased_count + deadlines.len() - lost_count
             })
     }
 
     /// Whether neither this gateway nor a peer that it hears has an endpoint, while other gateways may.
     /// If they are all dead instead, this one can serve nothing either.
     fn is_cut_off(&self, now: Instant) -> bool {
-        let peer_count = self
-            .peers
-            .iter_reports()
-            .map(|report| report.leased_count)
-            .max();
         self.leased_count == 0
             && now >= self.visibility.start_grace_end
             && now >= self.visibility.last_round_trip.1 + self.get_lease_duration()
-            && match peer_count {
-                None => self.config.expects_peers || self.peers.has_had_members(),
+            && match self.get_max_peer_count() {
+                None => !self.is_standalone(),
                 // A peer that the endpoints had lost before they lapsed is no sign of a partition.
                 Some(0) => {
                     usize::from(self.visibility.lapsed_answering_count)

@@ -335,7 +335,7 @@ fn heartbeat_with_full_lists_fits_the_smallest_path_mtu() {
         heartbeat.key_usages,
         heartbeat.thresholds
     );
-    heartbeat.suffix.0.socket_identity = 1;
+    heartbeat.suffix.0.max_leased_count.0 = 1;
     // An IPv6 header and a UDP header take 48 bytes.
     assert!(48 + overhead + encode(&heartbeat).len() <= 1280);
 }
@@ -352,8 +352,13 @@ fn heartbeat_suffix_follows_the_older_fields_and_is_optional() {
     heartbeat.suffix.0 = pumice_wire::HeartbeatSuffix {
         socket_identity: 0x0102_0304_0506_0708,
         answering_gateway_count: 9,
+        ..Default::default()
     };
     let body = [old_body, &[1, 2, 3, 4, 5, 6, 7, 8, 9]].concat();
+    assert_eq!(encode(&heartbeat), body);
+    assert_eq!(Heartbeat::read(&mut &body[..]).as_ref(), Ok(&heartbeat));
+    heartbeat.suffix.0.max_leased_count.0 = 0x0a0b_0c0d;
+    let body = [&body[..], &[10, 11, 12, 13]].concat();
     assert_eq!(encode(&heartbeat), body);
     assert_eq!(Heartbeat::read(&mut &body[..]), Ok(heartbeat));
 }

@@ -20,6 +20,8 @@ use crate::runtime::{ControlLoop, Node};
 
 /// How long `/ready` waits for the workers. One that hangs, for example on its flow log, forwards nothing.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(1);
+/// On an answer to `/ready`, it asks for a route that routers use only if they have no other.
+const LAST_RESORT_HEADER: &str = "pumice-last-resort";
 
 /// Access is checked before any of these. A route that changes anything uses POST.
 pub(super) fn build_router() -> Router<Arc<Node>> {
@@ -49,34 +51,37 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
         (
             control.controller.get_state(),
             control.controller.get_unready_cause(),
+            control.controller.is_last_resort(),
         )
     };
-    let state = node.control.call(read_state).await?;
-    if state.0 == GatewayState::Ready {
+    let (state, cause, is_last_resort) = node.control.call(read_state).await?;
+    if state == GatewayState::Ready {
         if let Some(failure) = (node.plain_routes.as_ref()).and_then(|routes| routes.get_failure())
         {
             let text = format!("starting\nplain peers cannot be served: {failure}\n");
-            return Ok((StatusCode::SERVICE_UNAVAILABLE, text));
+            return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
         }
         match timeout(WORKER_TIMEOUT, node.call_workers(|_| ())).await {
             Ok(results) => drop(results?),
             Err(_) => {
                 let text = format!("starting\na worker has not answered for {WORKER_TIMEOUT:?}\n");
-                return Ok((StatusCode::SERVICE_UNAVAILABLE, text));
+                return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
             }
         }
     }
-    Ok(match state {
-        (GatewayState::Starting, cause) => {
+    let (status, text) = match state {
+        GatewayState::Starting => {
             let cause_line = cause.map(|cause| format!("{cause}\n")).unwrap_or_default();
             (
                 StatusCode::SERVICE_UNAVAILABLE,
                 format!("starting\n{cause_line}"),
             )
         }
-        (GatewayState::Ready, _) => (StatusCode::OK, "ready\n".into()),
-        (GatewayState::Draining, _) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
-    })
+        GatewayState::Ready => (StatusCode::OK, "ready\n".into()),
+        GatewayState::Draining => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
+    };
+    let headers = is_last_resort.then_some([(LAST_RESORT_HEADER, "true")]);
+    Ok((status, headers, text))
 }
 
 async fn get_status(State(node): State<Arc<Node>>) -> Result<Json<Status>, ApiError> {

@@ -81,6 +81,8 @@ pub struct TestCluster {
     pub is_emulating_devices: bool,
     /// Whether gateways, backends, clients and devices get IPv6 underlay addresses.
     pub is_underlay_ipv6: bool,
+    /// Whether a gateway that starts has the running ones as its peers.
+    pub has_membership: bool,
     /// The endpoints' TCP.
     pub tcp_config: pumice_tcp::Config,
     /// The wall clock at time 0, from which an endpoint's counter starts.
@@ -140,6 +142,7 @@ impl TestCluster {
             agent_config: AgentConfig::default(),
             is_emulating_devices: false,
             is_underlay_ipv6: false,
+            has_membership: true,
             tcp_config: pumice_tcp::Config::default(),
             wall_clock_millis: 1_800_000_000_000,
             gateways: Vec::new(),
@@ -173,7 +176,7 @@ impl TestCluster {
         let mut config = self.gateway_config.clone();
         config.data_address = data_address;
         config.control_address = SocketAddr::new(data_address.ip(), data_address.port() + 1);
-        config.expects_peers |= self.iter_gateways().next().is_some();
+        config.expects_peers |= self.has_membership && self.iter_gateways().next().is_some();
         let clock = self.draw_clock();
         let mut gateway = Gateway::new(config, self.settings.clone(), self.random.random(), clock)
             .expect("the settings are valid");
@@ -181,7 +184,9 @@ impl TestCluster {
         let addresses = gateway.get_addresses();
         let id = self.spawn(Program::Gateway(gateway.into()), &addresses, clock);
         self.gateways.push((id, data_address));
-        self.update_membership();
+        if self.has_membership {
+            self.update_membership();
+        }
         id
     }
 

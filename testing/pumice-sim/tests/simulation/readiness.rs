@@ -3,8 +3,9 @@
 
 use std::iter::repeat;
 
+use pumice_agent::FlowError;
 use pumice_sim::{ANYCAST, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
-use pumice_wire::GatewayState;
+use pumice_wire::{GatewayState, RefuseReason};
 
 use crate::fixtures::{EVERY_TIMEOUT, exchange_all, open_flows};
 use crate::plain_site::Site;
@@ -251,8 +252,7 @@ fn backend_returns_to_a_gateway_that_it_lost_before_its_seed_died() {
 }
 
 #[test]
-#[should_panic(expected = "routers keep using the gateway")]
-fn known_issue_gateway_that_keeps_one_endpoint_and_no_peer_withdraws() {
+fn gateway_that_keeps_one_endpoint_and_no_peer_withdraws() {
     let mut cluster = TestCluster::new();
     let [isolated, peer] = cluster.add_gateways();
     let [_, lost @ ..] = [1, 2, 3, 4, 5].map(|endpoint_id| cluster.add_backend(endpoint_id));
@@ -325,7 +325,98 @@ fn gateways_that_lost_a_peer_before_their_last_backend_keep_their_route() {
 }
 
 #[test]
-#[should_panic(expected = "the backend has no route to its seed")]
-fn known_issue_last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address() {
+fn last_gateway_gets_a_backend_whose_only_seed_is_the_anycast_address() {
     check_backend_restart_through_anycast::<2>();
+}
+
+fn is_last_resort(cluster: &TestCluster, gateway: ProcessId) -> bool {
+    let controller = &cluster.get_gateway(gateway).unwrap().controller;
+    controller.is_last_resort()
+}
+
+#[test]
+fn small_side_of_a_complete_partition_is_the_last_resort() {
+    for kept_count in [0, 1] {
+        let mut cluster = TestCluster::new();
+        let [isolated, peer] = cluster.add_gateways();
+        let backends = [1, 2, 3, 4, 5].map(|endpoint_id| cluster.add_backend(endpoint_id));
+        cluster.wait_until_ready();
+        let (kept, lost) = backends.split_at(kept_count);
+        let sides = [[kept, &[isolated]].concat(), [lost, &[peer]].concat()];
+        let rules = partition_cluster(&mut cluster, &sides[0], &sides[1]);
+        let get_flags =
+            |cluster: &TestCluster| [isolated, peer].map(|id| is_last_resort(cluster, id));
+        for duration in [5 * SECOND, EVERY_TIMEOUT] {
+            cluster.run_for(duration);
+            assert_eq!(get_flags(&cluster), [true, false]);
+        }
+        heal_partition(&mut cluster, rules);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(get_flags(&cluster), [false; 2]);
+    }
+}
+
+#[test]
+fn gateways_that_lose_each_other_stay_ready_when_most_backends_die() {
+    for seed in 0..10 {
+        let mut cluster = TestCluster::with_seed(seed);
+        let gateways = cluster.add_gateways::<2>();
+        let backends = Vec::from_iter((1..=12).map(|id| cluster.add_backend(id)));
+        cluster.wait_until_ready();
+        partition_cluster(&mut cluster, &gateways[..1], &gateways[1..]);
+        cluster.run_for(5 * SECOND + seed * SECOND / 10);
+        for &process in &backends[1..] {
+            cluster.kill(process);
+        }
+        for _ in 0..300 {
+            cluster.run_for(SECOND / 20);
+            let states = gateways.map(|gateway| get_state(&cluster, gateway));
+            assert_eq!(states, [GatewayState::Ready; 2]);
+        }
+    }
+}
+
+#[test]
+fn last_gateway_refuses_nothing_once_it_has_lost_its_endpoints_too() {
+    let mut cluster = TestCluster::new();
+    let [last, peer] = cluster.add_gateways();
+    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.wait_until_ready();
+    cluster.kill(peer);
+    cluster.update_membership();
+    cluster.run_for(8 * SECOND);
+    // The peer returns behind a partition that has the backend on its side.
+    let peer = cluster.restart_gateway(peer);
+    partition_cluster(&mut cluster, &[last], &[peer, backend]);
+    cluster.run_for(20 * SECOND);
+    assert!(is_last_resort(&cluster, last));
+    open_flows(&mut cluster, device, SERVICE, 20);
+}
+
+/// Starts two gateways that have the same keys and no `peers`.
+fn add_standalone_gateways(cluster: &mut TestCluster) -> [ProcessId; 2] {
+    cluster.has_membership = false;
+    cluster.add_gateways()
+}
+
+#[test]
+fn gateways_without_peers_that_share_endpoints_refuse_a_service_without_backends() {
+    let mut cluster = TestCluster::new();
+    add_standalone_gateways(&mut cluster);
+    let client = cluster.add_client(1);
+    cluster.run_for(10 * SECOND);
+    let opener = cluster.start_connect(client, 0, SERVICE);
+    cluster.run_for(SECOND);
+    let expected = FlowError::Refused(RefuseReason::NoBackend);
+    assert_eq!(cluster.get_flow(opener).error, Some(expected));
+}
+
+#[test]
+fn gateway_without_peers_refuses_nothing_while_another_has_more_endpoints() {
+    let mut cluster = TestCluster::new();
+    let [partial, _] = add_standalone_gateways(&mut cluster);
+    let (client, backend) = (cluster.add_client(1), cluster.add_backend(2));
+    cluster.cut_link(backend, partial);
+    cluster.run_for(10 * SECOND);
+    open_flows(&mut cluster, client, SERVICE, 20);
 }
