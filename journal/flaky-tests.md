@@ -56,7 +56,7 @@ At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once
 ## Those two again
 
 - **`drained_backend_keeps_its_flows_and_gets_no_new_ones`** took two guesses. The first led to [a real fault](bugs/one-pause-starts-the-connect-limit.md), but was wrong: the test has two handshakes in flight, and that limit is at least 16. It failed again at `732fc14`, at a load average of about 50, with both openers refused.
-  `source_affinity_keeps_each_source_on_one_backend` then failed alike, and a log showed [the cause](bugs/syn-pause-outlasts-the-next-syn.md).
+  `source_affinity_keeps_each_source_on_one_backend` then failed alike, and a log showed [a part of the cause](bugs/syn-pause-outlasts-the-next-syn.md), and a fuller log [the rest](bugs/answered-syn-counts-as-a-timeout.md).
 - **`trunk_carries_a_run_between_hosts_in_fewer_datagrams_than_frames`** counted the stalls of the whole run. On one core beside 25 busy loops, 4 of 9 runs had 10 to 21 more before the fault, when only first exchanges run: a late answer moves a flow, which counts as a stall.
   The test now requires exactly 101 from the burst on, and that the total agrees with the timeline. One of those 9 runs still failed, with 82, on its 28th of a core.
 

@@ -355,6 +355,8 @@ frames! {
         /// Whether the device has closed the session and then moved. Otherwise it does not remember it.
         is_closed: bool,
     }
+    /// Inside acceptor to gateway: your [`Frame::Syn`] has arrived, but no SYN-ACK will pass through you.
+    SynReceipt = 41 { session_id: SessionId }
     /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
     Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
     /// Gateway to backend: a plain client's SYN.

@@ -1,7 +1,7 @@
 //! The acceptor's side of the handshake, where public tuples are arbitrated.
 
 use pumice_wire::{
-    Backup, Frame, InnerAddress, Instant, PacketBuilder, RejectReason, SegmentHeader,
+    Backup, Frame, InnerAddress, Instant, PacketBuilder, RejectReason, SegmentHeader, SessionId,
     SessionOption, TcpFlags, Tuple,
 };
 
@@ -9,6 +9,7 @@ use super::input::{Deliver, DropReason, Segment};
 use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase};
+use crate::link::Target;
 use crate::{FlowId, ListenError, Listener};
 
 /// About 64 MB. Beyond it SYNs are rejected: a handshake is never evicted, because its opener may
@@ -88,6 +89,7 @@ impl Agent {
         }
         if let Some(index) = self.find_segment_flow(&segment) {
             if !matches!(self.flows[index].phase, Phase::Accepting { .. }) {
+                self.send_syn_receipt(arrival.sender, session_id);
                 return Err(DropReason::Unexpected);
             }
             let flow = &mut self.flows[index];
@@ -98,11 +100,24 @@ impl Agent {
                     .store(&mut flow.backup, backup, Some(key_id));
             }
             flow.resend_timer.restart(arrival.now);
+            // The SYN-ACK follows this SYN. Its delay would count from the first one, so it is no sample.
+            let is_answered = flow.sequences.is_waiting();
+            let old_target = self.get_syn_ack_target(index);
+            if old_target.is_some_and(|old| old != arrival.sender) {
+                for target in old_target
+                    .filter(|_| !is_answered)
+                    .into_iter()
+                    .chain([arrival.sender])
+                {
+                    self.send_syn_receipt(target, session_id);
+                }
+            }
             self.deliver_segment(arrival, index, &segment, None, deliver);
             self.acknowledge_syn(arrival, backup);
             return Ok(());
         }
         if self.tombstones.contains(session_id) {
+            self.send_syn_receipt(arrival.sender, session_id);
             return Err(DropReason::Unexpected);
         }
 
@@ -168,6 +183,28 @@ impl Agent {
     fn acknowledge_syn(&mut self, arrival: &Arrival, backup: Backup<'_>) {
         if self.config.anycast.is_some() && self.endpoint_id.is_inside() {
             (self.io.link).push_frame(arrival.sender, &Frame::Backup { backup });
+        }
+    }
+
+    /// The worker that awaits the SYN-ACK of the flow at `index`, unless routers choose it or no slot is held.
+    pub(super) fn get_syn_ack_target(&self, index: u32) -> Option<Target> {
+        let flow = &self.flows[index];
+        match &flow.phase {
+            _ if self.config.anycast.is_some() || self.plain.get(index).is_some() => None,
+            Phase::Accepting { reply_target, .. } => {
+                reply_target.as_deref().copied().or_else(|| {
+                    (self.hosts[flow.host_index as usize].gateways)
+                        .get_target(flow.gateway, flow.flow_key)
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Frees the slot of a SYN that gets no SYN-ACK through `target`. Its timeout would count as overload.
+    pub(super) fn send_syn_receipt(&mut self, target: Target, session_id: SessionId) {
+        if self.endpoint_id.is_inside() {
+            (self.io.link).push_frame(target, &Frame::SynReceipt { session_id });
         }
     }
 

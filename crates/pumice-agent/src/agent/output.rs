@@ -169,11 +169,15 @@ impl Agent {
         }
         flow.handle_sent(now, header, 0);
         self.schedule_flow(index);
+        let old_target = self.get_syn_ack_target(index);
         let Some(target) =
             (self.route_to_device(index)).or_else(|| self.route_segment(now, index, true))
         else {
             return;
         };
+        if let Some(old_target) = old_target.filter(|&old| old != target) {
+            self.send_syn_receipt(old_target, self.flows[index].session_id);
+        }
         let limit = get_max_segment_size(
             self.config.path_mtu,
             self.flows[index].tuple.source.ip.is_ipv4(),

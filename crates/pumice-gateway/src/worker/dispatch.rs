@@ -153,6 +153,7 @@ impl<'a> Turn<'a> {
                 nonce_tag,
                 is_closed,
             } => self.handle_tagged_deny(input, session_id, peer_id, nonce_tag, is_closed),
+            Frame::SynReceipt { session_id } => self.handle_syn_receipt(input, session_id),
             Frame::Reseal { backup } => self.handle_reseal(input, backup),
             Frame::AddressProof {
                 claim,

@@ -234,6 +234,22 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
+    /// Frees the SYN's slot without a round-trip sample, since the acceptor sends a receipt at any time
+    /// before its SYN-ACK.
+    pub(super) fn handle_syn_receipt(
+        &mut self,
+        input: &Input<'a>,
+        session_id: SessionId,
+    ) -> Result<(), DropReason> {
+        let Sender::Inside(_) = input.sender else {
+            return Err(DropReason::Unauthenticated);
+        };
+        if let Some((sent_at, acceptor_id)) = self.state.admission.remove_sent(session_id) {
+            (self.state.scheduler).release_syn_slot(self.now, acceptor_id, sent_at);
+        }
+        Ok(())
+    }
+
     /// Anyone can send an outside acceptor a `Syn`, and only a gateway can tell that its backup is
     /// forged. The reset frees that half-open flow after one round trip.
     fn reset_forged_handshake(

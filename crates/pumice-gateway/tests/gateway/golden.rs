@@ -236,6 +236,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlainRelay { packet },
         Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0, 0, 0, 0, 0] },
         Frame::TaggedDeny { session_id, peer_id: endpoint_id, nonce_tag: nonce.get_tag(), is_closed: true },
+        Frame::SynReceipt { session_id },
     ];
     let mut text = String::new();
     for frame in &frames {

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pumice_sim::{End, FilterAction, Micros, ProcessId, SECOND, SERVER, SERVICE, TestCluster};
+use pumice_sim::{
+    BACKEND_PORT, End, FilterAction, Micros, ProcessId, SECOND, SERVER, SERVICE, TestCluster,
+};
 use pumice_wire::{Frame, InnerAddress};
 
 use crate::fixtures::{clear_caches, exchange_all, open_flows};
@@ -28,6 +30,11 @@ fn count_failures(
         Vec::from_iter(ends)[0]
     }));
     cluster.run_for(5 * SECOND);
+    count_unestablished(cluster, &openers)
+}
+
+/// `None` stands for a connection that its own host has refused.
+fn count_unestablished(cluster: &TestCluster, openers: &[Option<End>]) -> usize {
     let is_established = |end: End| cluster.get_flow(end).session_id.is_some();
     (openers
         .iter()
@@ -174,4 +181,80 @@ fn one_pause_of_the_opener_causes_no_refusal_after_it() {
         cluster.finish_connect(opener);
     }
     open_flows(&mut cluster, client, SERVICE, 400);
+}
+
+/// A SYN that waits at one gateway is also resent through another, so a copy can follow its handshake.
+#[test]
+fn copies_of_answered_syns_delay_no_connection() {
+    for is_closed in [false, true] {
+        let mut cluster = TestCluster::new();
+        cluster.add_gateways::<1>();
+        cluster.add_backend(1);
+        let device = cluster.add_device();
+        cluster.wait_until_ready();
+        let connections = [(); 20].map(|()| cluster.connect(device, SERVICE));
+        for &connection in connections.iter().filter(|_| is_closed) {
+            cluster.close(connection);
+        }
+        for (_, datagram) in std::mem::take(&mut cluster.network.sent) {
+            if (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Open { .. })) {
+                cluster.inject(0, datagram);
+                cluster.run_for(SECOND / 2);
+            }
+        }
+        let start = cluster.now();
+        cluster.connect(device, SERVICE);
+        let duration = cluster.now() - start;
+        assert!(duration < SECOND / 10, "connect took {duration} µs");
+    }
+}
+
+#[test]
+fn syn_acks_that_avoid_a_draining_gateway_cause_no_refusal_there() {
+    let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
+    let [gateway, _] = cluster.add_gateways();
+    cluster.add_backend(1);
+    let device = cluster.add_device();
+    cluster.wait_until_ready();
+    cluster.update_gateway(gateway, |gateway, now| gateway.controller.start_drain(now));
+    let address = cluster.get_address(gateway);
+    (cluster.network).add_filter(FilterAction::Redirect(address), |datagram| {
+        (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Open { .. }))
+    });
+    assert_eq!(count_failures(&mut cluster, device, &[SERVICE]), 0);
+}
+
+/// Opens 100 connections a second to a backend whose server answers each after `step_count` times 10 ms.
+fn count_failures_at_slow_server(step_count: usize, device_count: usize) -> usize {
+    let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
+    cluster.add_gateways::<3>();
+    let process = cluster.add_backend(1);
+    let devices = Vec::from_iter((0..device_count).map(|_| cluster.add_device()));
+    cluster.wait_until_ready();
+    cluster.update_stack(process, |stack, _| {
+        stack.set_deferred_port(BACKEND_PORT, true)
+    });
+    let (mut openers, mut flow_counts) = (Vec::new(), vec![0; step_count + 1]);
+    for step in 0..3000 {
+        if step < 2000 {
+            let device = devices[step % device_count];
+            openers.push(cluster.try_start_connect(device, 0, SERVICE).ok());
+        }
+        cluster.run_for(SECOND / 100);
+        flow_counts.push(cluster.get_endpoint(process).unwrap().flows.len());
+        for index in flow_counts[step]..flow_counts[step + 1] {
+            cluster.update_flow(End { process, index }, |stack, flow, _| stack.admit(flow));
+        }
+    }
+    count_unestablished(&cluster, &openers)
+}
+
+#[test]
+fn syns_that_are_resent_while_a_server_is_slow_cause_no_refusal() {
+    for step_count in [30, 70, 120, 250] {
+        let failure_counts = [1, 200].map(|count| count_failures_at_slow_server(step_count, count));
+        assert_eq!(failure_counts, [0, 0], "step_count = {step_count}");
+    }
 }
