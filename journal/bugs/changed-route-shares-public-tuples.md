@@ -7,6 +7,6 @@
 **Fix.** A reload is refused if any address changes its `via`, also through a longer prefix, unless the new pool shares no address or no port with the old one.
 A gateway cannot tell whether idle flows exist, and cannot ask the former server after a restart.
 
-**Cost.** Replacing a server takes other public ports, or two reloads. A restart with the new route is not checked.
+**Cost.** Replacing a server takes other public ports, or two reloads. [A restart](restart-applies-a-refused-change.md) is checked against the running gateways.
 
 Test: `routed_address_gets_another_acceptor_only_with_other_public_tuples`.

@@ -10,6 +10,6 @@ rules and services only.
 
 **Failed attempt.** The first fix refused every file with such a rule and route. An independent model tester showed that this stops a gateway at its upgrade, on a file that 0.3.0 ran without any collision.
 
-**What remains.** A gateway keeps no history. It accepts the change at a restart, or in two reloads while the earlier flows may still live.
+**What remains.** A gateway keeps no history. It accepts the change in two reloads while the earlier flows may still live. [A restart](restart-applies-a-refused-change.md) is checked against the running gateways.
 
 Tests: the module `egress_rules`.

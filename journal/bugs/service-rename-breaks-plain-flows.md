@@ -11,6 +11,6 @@ are in no report yet. A threshold alone lasts 2 minutes beyond the last flow, an
 
 **Cost.** Such a reload takes 1.25 s longer, and is impossible under plain load. A connection that opens in that time on an otherwise idle service can still stall, unless `access = "inside"` was set first.
 
-**Open.** A restart with the new name is not checked, and that gateway stalls the plain flows that reach it. Gateways would have to compare their service names, as they do their egress rules.
+[A restart](restart-applies-a-refused-change.md) is checked against the running gateways.
 
-Tests: `address_passes_to_another_service_only_after_its_flows_have_ended`, and `known_issue_gateway_that_restarts_with_another_service_name_keeps_plain_flows`, which is expected to fail.
+Test: `address_passes_to_another_service_only_after_its_flows_have_ended`.

@@ -361,6 +361,14 @@ local frames = {
     } },
     [54] = { "EgressRule", { read_ip, define_integer("public_prefix_length", 1), define_hex("rule_fingerprint", 8) } },
     [55] = { "PlainRelay", { read_packet } },
+    [60] = { "PlanDigest", {
+        define_address("sender"), define_hex("digest", 8), define_integer("uptime_millis", 8),
+        define_integer("is_final", 1),
+    } },
+    [61] = { "PlanRequest", { read_token, define_address("requester"), define_integer("plan_offset", 4) } },
+    [62] = { "PlanPage", {
+        read_token, define_hex("digest", 8), define_integer("plan_offset", 4), define_rest("plan", "bytes"),
+    } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

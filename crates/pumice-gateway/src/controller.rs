@@ -14,6 +14,7 @@ mod readiness;
 mod registry;
 mod reports;
 mod service_bytes;
+mod start_check;
 mod status;
 mod succession;
 mod visibility;
@@ -37,6 +38,7 @@ use self::readiness::ConfiguredPeers;
 pub use self::readiness::UnreadyCause;
 use self::registry::Registry;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
+use self::start_check::StartCheck;
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
 use self::visibility::Visibility;
 use crate::gateway_list::GatewayList;
@@ -70,6 +72,7 @@ pub struct Controller {
     peers: Peers,
     configured_peers: ConfiguredPeers,
     catch_up: CatchUp,
+    start_check: StartCheck,
     key_reports: KeyReports,
     /// Present if the gateway serves plain peers.
     census: Option<Census>,
@@ -145,6 +148,7 @@ impl Controller {
             })),
             service_ids: collect_service_ids(&policy.settings),
             service_bytes: Default::default(),
+            start_check: StartCheck::new(now, &policy.settings),
             key_reports,
             policy,
             registry: Registry::default(),
@@ -289,6 +293,9 @@ impl Controller {
             Frame::Census { .. } | Frame::SilentBackends { .. } | Frame::EgressRule { .. } => {
                 self.handle_plain_report(now, frame)
             }
+            Frame::PlanDigest { .. } | Frame::PlanRequest { .. } | Frame::PlanPage { .. } => {
+                return self.handle_plan_frame(now, frame);
+            }
             Frame::KeyReport { body } => return self.handle_key_report(now, body),
             Frame::DirectoryRequest {
                 token,
@@ -321,6 +328,7 @@ impl Controller {
             (self.registry).advance_weights(&self.policy.settings, period_fraction);
         }
         self.next_catch_up_at = now + CATCH_UP_INTERVAL;
+        self.advance_start_check(now);
         self.advance_catch_up(now);
         if self.next_status_at <= now {
             self.send_plain_reports(now);
@@ -429,9 +437,15 @@ impl Controller {
         if !is_same_cluster && !self.has_wrong_key_file() {
             return Err(SettingsError::ChangedClusterSecret);
         }
-        let has_other_keys = settings.keys != *old_keys;
         let policy = Arc::new(Policy::new(settings)?);
         self.check_address_changes(now, &policy)?;
+        self.start_check.record_reload(&policy.settings);
+        self.replace_policy(now, policy);
+        Ok(())
+    }
+
+    fn replace_policy(&mut self, now: Instant, policy: Arc<Policy>) {
+        let has_other_keys = policy.settings.keys != self.policy.settings.keys;
         self.mark_stale_holders(&policy);
         self.policy = policy;
         self.service_ids = collect_service_ids(&self.policy.settings);
@@ -444,7 +458,6 @@ impl Controller {
         self.registry.pools.invalidate_balancers();
         self.registry.remove_invalid_credentials(&self.policy);
         self.is_snapshot_stale = true;
-        Ok(())
     }
 
     /// The settings in force.

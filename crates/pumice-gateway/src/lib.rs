@@ -5,6 +5,7 @@
 //! Workers read that snapshot without locks and share no session state. Given the same seed and
 //! the same calls, both produce the same datagrams.
 
+mod address_plan;
 mod admission;
 mod balancer;
 mod controller;

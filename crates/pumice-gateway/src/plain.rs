@@ -12,7 +12,9 @@ mod miss_queue;
 
 pub(crate) use accepted_draws::AcceptedDraws;
 pub(crate) use census::{CONTACT_PERIOD_COUNT, Census, CensusMember};
-pub(crate) use egress::{EgressConflicts, check_egress_change, is_routable, validate_egress_rules};
+pub(crate) use egress::{
+    EgressConflicts, check_egress_change, is_routable, revert_rule_changes, validate_egress_rules,
+};
 pub use egress::{EgressError, EgressRule, PortBlock};
 pub use holder_cache::{HolderCache, HolderSlots};
 pub(crate) use holder_index::{FlowHashes, HolderIndex};

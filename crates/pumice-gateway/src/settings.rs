@@ -141,6 +141,10 @@ pub enum SettingsError {
     )]
     RenamedService(InnerAddress, EndpointId),
     #[error(
+        "service address {0} has another name at a running gateway, and may have plain flows; set `access = \"inside\"`, wait for the service's connections to end, and reload"
+    )]
+    RenamedAtStart(InnerAddress),
+    #[error(
         "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or, if those flows have ended, first reload without any route that covers them"
     )]
     ChangedRoute(IpNet),

@@ -383,6 +383,13 @@ frames! {
     /// Between control addresses: backends without a lease, each with the highest draw of each kind among
     /// its plain flows that the sender knows of.
     SilentBackends = 56 { process_id: u64, bounds: &'a [u8] }
+    /// Between control addresses: a hash of the sender's service names, public pool, routes and egress
+    /// rules. They are final once no other gateway's can replace them.
+    PlanDigest = 60 { sender: SocketAddr, digest: u64, uptime_millis: u64, is_final: bool }
+    /// Between control addresses: asks for those settings from byte `offset` on.
+    PlanRequest = 61 { token: u64, requester: SocketAddr, offset: u32 }
+    /// The answer to [`Frame::PlanRequest`]. The last page is shorter than the others.
+    PlanPage = 62 { token: u64, digest: u64, offset: u32, bytes: &'a [u8] }
 }
 
 impl<'a> Frame<'a> {

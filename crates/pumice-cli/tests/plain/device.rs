@@ -3,9 +3,10 @@
 use std::io::{Read, Write};
 use std::time::Duration;
 
-use pumice_testbed::{expect_failure, wait_until};
+use pumice_testbed::wait_until;
 
 use crate::fixture::*;
+use crate::outbound::add_tun_client;
 
 #[test]
 fn gateway_restores_the_routes_of_its_device_and_is_unready_without_forwarding() {
@@ -76,38 +77,60 @@ fn gateway_takes_a_route_from_another_gateway_of_its_host_only_after_that_one_ha
     });
 }
 
-/// The device's route covers every port of a service's IP address, so it captures the gateway's own output.
+/// The device's route covers every port of a service's IP address, and must not capture the gateway's output.
 #[test]
-fn known_issue_new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
-    let Some(site) = Site::start(&[]) else {
+fn new_service_keeps_the_egress_flows_to_other_ports_of_its_address() {
+    let Some(mut site) = Site::start(&[]) else {
         return;
     };
+    site.kill_gateway(1);
     start_echo_server(&site.peer, 0);
-    let host = site.add_inside_host(
-        2,
-        &format!("agent --state-file 2.state --route {}", PEER_IPS[0]),
-    );
-    let server = format!("{}:{SERVER_PORT}", PEER_IPS[0]);
-    let mut stream = EchoConnection::open(&host.namespace, &server)
-        .unwrap()
-        .stream;
-    let service = format!(
-        "services = [{{ name = 'web', address = '{}:443' }},",
-        PEER_IPS[0]
-    );
-    assert!((0..2).all(|index| site.reload_gateway(index, "services = [", &service).0));
-    stream
-        .set_read_timeout(Some(Duration::from_secs(3)))
-        .unwrap();
-    expect_failure("the egress flow has stalled", || {
+    let host = add_tun_client(&site, 2);
+    let servers = [PEER_IPS[0].to_owned(), format!("[{}]", PEER_IPS[1])];
+    let mut streams = servers.each_ref().map(|ip| {
+        let connection = EchoConnection::open(&host.namespace, &format!("{ip}:{SERVER_PORT}"));
+        connection.unwrap().stream
+    });
+    let mut assert_flows = || {
         // The XDP program follows a new route with a delay.
-        for _ in 0..100 {
-            stream.write_all(b"?").unwrap();
-            assert!(
-                stream.read_exact(&mut [0]).is_ok(),
-                "the egress flow has stalled"
-            );
+        for _ in 0..15 {
+            for stream in &mut streams {
+                stream.write_all(b"?").unwrap();
+                let result = stream.read_exact(&mut [0]);
+                assert!(result.is_ok(), "the egress flow has stalled");
+            }
             std::thread::sleep(Duration::from_millis(100));
         }
+    };
+    let services = servers.map(|ip| format!("{{ name = 'web', address = '{ip}:443' }},"));
+    let services = format!("services = [{}", services.concat());
+    assert!(site.reload_gateway(0, "services = [", &services).0);
+    assert_flows();
+
+    let gateway = &site.gateway_hosts[0];
+    let list_routing = |object: &str| {
+        ["-4", "-6"]
+            .map(|version| gateway.run(&format!("ip {version} {object}")))
+            .concat()
+    };
+    site.router.run("ip address add 10.9.10.9/24 dev link10");
+    gateway.run("ip route add 10.9.1.0/24 nexthop via 10.9.10.1 nexthop via 10.9.10.9");
+    wait_until("the copy follows the host's route", || {
+        list_routing("route show table all")
+            .matches("via 10.9.10.9")
+            .count()
+            == 2
     });
+    assert_flows();
+
+    let (is_reloaded, output) = site.reload_gateway(0, &services, "services = [");
+    assert!(is_reloaded, "{output}");
+    let routes = list_routing("route show table all");
+    assert!(
+        PEER_IPS
+            .iter()
+            .all(|ip| !routes.contains(&format!("{ip} "))),
+        "{routes}"
+    );
+    assert_eq!(list_routing("rule").matches("iif pumice-plain").count(), 2);
 }

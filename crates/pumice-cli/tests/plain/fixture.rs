@@ -132,6 +132,15 @@ impl Site {
 
     /// Starts an empty gateway, and gives it its share of the routes once it is ready.
     pub fn start_gateway(&mut self, index: usize) {
+        self.start_edited_gateway(index, |config| config);
+    }
+
+    /// Like [`Self::start_gateway`], with the file that `edit_config` returns.
+    pub fn start_edited_gateway(
+        &mut self,
+        index: usize,
+        edit_config: impl FnOnce(String) -> String,
+    ) {
         let peers =
             Vec::from_iter((0..GATEWAY_COUNT).map(|peer| format!("{}:7401", get_gateway_ip(peer))));
         let interfaces = Vec::from_iter(HAS_XDP.then_some("eth0"));
@@ -140,7 +149,7 @@ impl Site {
             get_gateway_ip(index),
             self.extra_config
         );
-        std::fs::write(self.get_path(&format!("{index}.toml")), config).unwrap();
+        std::fs::write(self.get_path(&format!("{index}.toml")), edit_config(config)).unwrap();
         let process = self.start_program(
             &self.gateway_hosts[index],
             &format!("{PROGRAM} gateway --config {index}.toml"),

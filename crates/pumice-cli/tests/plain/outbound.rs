@@ -205,6 +205,38 @@ fn rule_can_be_drained_but_not_changed_and_a_conflict_refuses_new_flows() {
 }
 
 #[test]
+fn rolling_restart_with_changes_that_a_reload_refuses_keeps_the_flows_and_is_reported() {
+    let Some(mut site) = Site::start(&[]) else {
+        return;
+    };
+    start_echo_server(&site.peer, 0);
+    let (_backend, host) = (
+        site.add_echo_backend(1, HostKind::Proxy),
+        add_tun_client(&site, 9),
+    );
+    let connections = [
+        site.connect(SERVICES[0]),
+        EchoConnection::open(&host.namespace, SERVERS[0]).unwrap(),
+    ];
+    for index in 0..2 {
+        site.kill_gateway(index);
+        // Host 9 has the second public address, which the new file does not route.
+        site.start_edited_gateway(index, |config| {
+            (config.replace("\"web\"", "\"api\"")).replace("100.0/31", "100.0/32")
+        });
+        site.route_through(&[index]);
+        assert_echoes(&connections);
+        assert_eq!(site.fetch_status(index).gauges["config.reload_failed"], 1);
+    }
+    wait_until("`status` names the problem", || {
+        let command_line = format!("{PROGRAM} status --config 1.toml");
+        let mut process = site.start_program(&site.router, &command_line);
+        process.wait_for_exit();
+        process.read_output().contains("settings_not_applied")
+    });
+}
+
+#[test]
 fn host_cannot_use_a_public_address_after_the_removal_of_its_rule() {
     let Some(mut site) = Site::start(&[]) else {
         return;

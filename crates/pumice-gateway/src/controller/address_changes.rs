@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use ipnet::IpNet;
-use pumice_wire::{InnerAddress, Instant, ServiceId};
+use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
 use super::Controller;
 use super::registry::Entry;
-use crate::plain::{HolderCache, check_egress_change};
+use crate::plain::{HolderCache, check_egress_change, revert_rule_changes};
 use crate::policy::Policy;
-use crate::{Settings, SettingsError};
+use crate::{OutsideRoute, Settings, SettingsError};
 
 impl Controller {
     /// Replaces the table of holders, with the one that the workers have been given.
@@ -38,18 +39,28 @@ impl Controller {
     ) -> Result<(), SettingsError> {
         check_egress_change(&self.policy.settings, &policy.settings)?;
         check_route_change(&self.policy.settings, &policy.settings)?;
+        let holders = self.find_plain_holders(now, policy);
+        (self.iter_renamed_services(&policy.settings))
+            .find_map(|(address, service_id)| Some((address, *holders.get(&service_id)?)))
+            .map_or(Ok(()), |(address, endpoint_id)| {
+                Err(SettingsError::RenamedService(address, endpoint_id))
+            })
+    }
+
+    /// For each service that may have plain flows, one backend that `policy` lets hold them.
+    pub(super) fn find_plain_holders(
+        &self,
+        now: Instant,
+        policy: &Policy,
+    ) -> BTreeMap<ServiceId, EndpointId> {
         let holder_timeout = self.config.holder_timeout.unwrap_or_default();
-        for (address, service_id) in self.iter_renamed_services(&policy.settings) {
-            if let Some(entry) = self.registry.entries.values().find(|entry| {
+        (self.registry.entries.values())
+            .filter(|entry| {
                 entry.get_silence(now) < holder_timeout
                     && !policy.is_credential_revoked(&entry.endpoint.credential)
-                    && may_hold_plain_flows(entry, service_id)
-            }) {
-                let endpoint_id = entry.endpoint.get_id();
-                return Err(SettingsError::RenamedService(address, endpoint_id));
-            }
-        }
-        Ok(())
+            })
+            .flat_map(|entry| iter_plain_services(entry).map(|id| (id, entry.endpoint.get_id())))
+            .collect()
     }
 
     /// The addresses that have another name in `settings`, with their current services. Only plain
@@ -98,6 +109,43 @@ impl Controller {
     }
 }
 
+/// Gives `new` the values of `running` wherever a reload would be refused, and returns one such refusal.
+/// `running` has only the services that may have plain flows.
+pub(super) fn revert_refused_changes(
+    running: &Settings,
+    new: &mut Settings,
+) -> Option<SettingsError> {
+    let mut refusal = None;
+    let running_ids = HashMap::<_, _>::from_iter(
+        (running.services.iter()).map(|service| (service.address, service.service_id)),
+    );
+    for service in &mut new.services {
+        if let Some(&id) =
+            (running_ids.get(&service.address)).filter(|&&id| id != service.service_id)
+        {
+            if let Some(&balancing) = new.balancing.get(&service.service_id) {
+                new.balancing.entry(id).or_insert(balancing);
+            }
+            service.service_id = id;
+            refusal = Some(SettingsError::RenamedAtStart(service.address));
+        }
+    }
+    if let Some(error) = revert_rule_changes(&running.egress_rules, &mut new.egress_rules) {
+        refusal = Some(error.into());
+    }
+    // The remaining refusals all need a difference in `routes`.
+    if let Err(error) = (check_egress_change(running, new).map_err(SettingsError::from))
+        .and_then(|()| check_route_change(running, new))
+    {
+        let has_public_address = |route: &&OutsideRoute| {
+            (new.public_addresses.iter()).any(|ip| ip.is_ipv4() == route.prefix.addr().is_ipv4())
+        };
+        new.routes = Vec::from_iter(running.routes.iter().filter(has_public_address).copied());
+        refusal = Some(error);
+    }
+    refusal
+}
+
 /// Only an acceptor knows which tuples are in use, and flows stay at theirs. So a routed address gets
 /// another one only with a pool that shares no source with the previous pool.
 fn check_route_change(old: &Settings, new: &Settings) -> Result<(), SettingsError> {
@@ -130,9 +178,12 @@ fn check_route_change(old: &Settings, new: &Settings) -> Result<(), SettingsErro
 
 /// A threshold outlasts its flows, and a count includes the flows of agents, so both are needed. A
 /// backend that has stopped listening reports only its total count.
-fn may_hold_plain_flows(entry: &Entry, service_id: ServiceId) -> bool {
+fn iter_plain_services(entry: &Entry) -> impl Iterator<Item = ServiceId> {
     let report = &entry.report;
-    let offer = (report.offers.iter()).find(|offer| offer.service_id == service_id);
-    offer.map_or(report.flow_count, |offer| offer.flow_count) > 0
-        && (report.thresholds.iter()).any(|threshold| threshold.service_id == service_id)
+    (report.thresholds.iter())
+        .map(|threshold| threshold.service_id)
+        .filter(|&service_id| {
+            let offer = (report.offers.iter()).find(|offer| offer.service_id == service_id);
+            offer.map_or(report.flow_count, |offer| offer.flow_count) > 0
+        })
 }

@@ -108,6 +108,7 @@ impl Controller {
             catch_up.challenged.clear();
         }
         let is_caught_up = match catch_up.progress {
+            _ if self.start_check.is_waiting() => false,
             Progress::Nothing => false,
             Progress::Partial => is_settled,
             Progress::Complete => catch_up.challenged.is_empty(),
@@ -183,6 +184,10 @@ impl Controller {
         requester: SocketAddr,
         mut first_id: EndpointId,
     ) {
+        // The requester must not become ready before it has compared its settings.
+        if first_id == FIRST_ID {
+            self.send_plan_digest(requester);
+        }
         let max_length = get_datagram_limit(self.config.path_mtu)
             - HEADER_LENGTH
             - EMPTY_PAGE_LENGTH

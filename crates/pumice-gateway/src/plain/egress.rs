@@ -135,6 +135,21 @@ impl EgressRule {
             })
     }
 
+    /// Checks that the rule carries every flow of those `old_rules` that it overlaps.
+    fn check_succession(&self, old_rules: &[Self]) -> Result<(), EgressError> {
+        let destinations = self.list_destinations();
+        let is_covered = |old: &IpNet| destinations.iter().any(|new| new.contains(old));
+        for old_rule in (old_rules.iter()).filter(|old| has_overlap(old.public, self.public)) {
+            if old_rule.conflicts_with(self.public, self.compute_fingerprint()) {
+                return Err(EgressError::ChangedRule(self.public));
+            }
+            if !old_rule.list_destinations().iter().all(is_covered) {
+                return Err(EgressError::NarrowedDestinations(self.public));
+            }
+        }
+        Ok(())
+    }
+
     /// A hash of everything that decides who owns a port.
     pub(crate) fn compute_fingerprint(&self) -> u64 {
         let tuple = Tuple {
@@ -175,19 +190,34 @@ pub(crate) fn check_egress_change(old: &Settings, new: &Settings) -> Result<(), 
     }
     for rule in &new.egress_rules {
         rule.check_pool(new, old)?;
-        let destinations = rule.list_destinations();
-        let is_covered = |old: &IpNet| destinations.iter().any(|new| new.contains(old));
-        for old_rule in (old.egress_rules.iter()).filter(|old| has_overlap(old.public, rule.public))
-        {
-            if old_rule.conflicts_with(rule.public, rule.compute_fingerprint()) {
-                return Err(EgressError::ChangedRule(rule.public));
-            }
-            if !old_rule.list_destinations().iter().all(is_covered) {
-                return Err(EgressError::NarrowedDestinations(rule.public));
+        rule.check_succession(&old.egress_rules)?;
+    }
+    Ok(())
+}
+
+/// Replaces each of `rules` that would break flows of `old_rules` with the old rules that it overlaps.
+/// Returns the error of one such rule.
+pub(crate) fn revert_rule_changes(
+    old_rules: &[EgressRule],
+    rules: &mut Vec<EgressRule>,
+) -> Option<EgressError> {
+    let mut last_error = None;
+    for rule in std::mem::take(rules) {
+        let Err(error) = rule.check_succession(old_rules) else {
+            rules.push(rule);
+            continue;
+        };
+        last_error = Some(error);
+        for old_rule in (old_rules.iter()).filter(|old| has_overlap(old.public, rule.public)) {
+            if rules.iter().all(|kept| kept.public != old_rule.public) {
+                rules.push(EgressRule {
+                    is_draining: rule.is_draining,
+                    ..old_rule.clone()
+                });
             }
         }
     }
-    Ok(())
+    last_error
 }
 
 pub(crate) fn validate_egress_rules(settings: &Settings) -> Result<(), EgressError> {

@@ -1,5 +1,7 @@
 //! A network device's addresses and routes (`rtnetlink(7)`).
 
+mod bypass;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;

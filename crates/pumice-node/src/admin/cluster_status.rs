@@ -123,12 +123,14 @@ impl ClusterStatus {
         self.gateways.iter().find(is_match)?.summary.as_ref()
     }
 
-    /// Whether gateways have different shared settings or key files.
+    /// Whether gateways have different shared settings or key files, or one runs without its own.
     pub fn has_conflict(&self) -> bool {
         (self.problems.iter()).any(|problem| {
             matches!(
                 problem.kind,
-                ProblemKind::SettingsDiffer | ProblemKind::WrongKeyFile
+                ProblemKind::SettingsDiffer
+                    | ProblemKind::SettingsNotApplied
+                    | ProblemKind::WrongKeyFile
             )
         })
     }

@@ -20,6 +20,7 @@ use self::diagnosis::Diagnosis;
 use self::memory::ShrinkDetector;
 use self::storm::StormDetector;
 use self::summary::Reporter;
+use crate::reports::{Problem, ProblemKind};
 use crate::runtime::{Node, RequestError};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,6 +49,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         node.traffic.lock().latencies = diagnosis.list_latencies();
         let mut summary = summary::build_summary(node, &previous, &status).await?;
         summary.problems.extend(diagnosis.find_problems(&status));
+        summary.problems.extend(apply_start_refusal(node).await?);
         storm.log_transition(&previous, &status);
         if cache_size.record_size(status.get_gauge("cache.bytes")) {
             pumice_io::release_free_memory();
@@ -75,6 +77,28 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
         }
         previous = status;
     }
+}
+
+/// Routes the egress addresses that the gateway has taken from its peers, and reports the cause.
+async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestError> {
+    let refusal = node.control.call(|control| {
+        let controller = &control.controller;
+        let detail = format!(
+            "it keeps its peers' value until a reload: {}",
+            controller.get_start_refusal()?
+        );
+        let address = controller.get_info().data_address;
+        let rules = &controller.get_settings().egress_rules;
+        Some((
+            Problem::new(ProblemKind::SettingsNotApplied, address, detail),
+            Vec::from_iter(rules.iter().map(|rule| rule.public)),
+        ))
+    });
+    let (problem, prefixes) = refusal.await?.unzip();
+    if let Some(routes) = &node.plain_routes {
+        routes.set_inherited_prefixes(prefixes.unwrap_or_default());
+    }
+    Ok(problem)
 }
 
 /// Sums the workers' counts since the last call, and logs one flow for each cause of failure.

@@ -163,7 +163,12 @@ fn sample_control(control: &ControlLoop) -> Samples {
                 "queue_capacity_bytes",
                 sockets.queue_capacity_bytes,
             ),
-            ("config", "reload_failed", reloads.has_last_failed.into()),
+            (
+                "config",
+                "reload_failed",
+                (reloads.has_last_failed || control.controller.get_start_refusal().is_some())
+                    .into(),
+            ),
             ("membership", "gateways", status.gateway_count as u64),
         ]
         .into_iter()

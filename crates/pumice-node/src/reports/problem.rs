@@ -44,6 +44,8 @@ pub enum ProblemKind {
     WrongKeyFile,
     /// Gateways have different values of a shared configuration key.
     SettingsDiffer,
+    /// A gateway has started with a change that would break flows, and runs without it.
+    SettingsNotApplied,
     /// A service has no active backend.
     NoBackend,
     /// A member has stopped reporting.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pumice_gateway::{Controller, DirectoryEvent, DirectoryEventKind, UnreadyCause};
+use pumice_gateway::{Controller, DirectoryEvent, DirectoryEventKind, SettingsError, UnreadyCause};
 use pumice_wire::GatewayInfo;
 
 #[derive(Default)]
@@ -10,6 +10,7 @@ pub(crate) struct EventLogger {
     /// As last logged, this gateway included.
     gateways: Vec<GatewayInfo>,
     unready_cause: Option<UnreadyCause>,
+    start_refusal: Option<SettingsError>,
 }
 
 impl EventLogger {
@@ -22,6 +23,12 @@ impl EventLogger {
             && let Some(cause) = cause.filter(|&cause| cause != UnreadyCause::CatchingUp)
         {
             tracing::error!("the gateway is not ready: {cause}");
+        }
+        let refusal = controller.get_start_refusal();
+        if std::mem::replace(&mut self.start_refusal, refusal) != refusal
+            && let Some(refusal) = refusal
+        {
+            tracing::error!("the gateway keeps its peers' value until a reload: {refusal}");
         }
         let gateways = controller.get_gateways();
         if self.gateways == gateways {

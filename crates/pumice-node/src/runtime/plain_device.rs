@@ -4,6 +4,7 @@
 //! packets, which the kernel would otherwise answer with ICMP errors.
 
 use std::io;
+use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
@@ -61,16 +62,40 @@ pub(crate) fn list_plain_prefixes(config: &NodeConfig) -> io::Result<Vec<IpNet>>
     Ok(prefixes)
 }
 
-/// Routes the addresses of `config` to its device, and no others.
-pub(super) fn update_plain_routes(config: &NodeConfig) -> io::Result<()> {
-    let (Some(plain), prefixes) = (&config.plain, list_plain_prefixes(config)?) else {
+/// Routes the addresses of `config` and `inherited_prefixes` to its device, and no others.
+pub(super) fn update_plain_routes(
+    config: &NodeConfig,
+    inherited_prefixes: &[IpNet],
+) -> io::Result<()> {
+    let (Some(plain), mut prefixes) = (&config.plain, list_plain_prefixes(config)?) else {
         return Ok(());
     };
+    prefixes.extend_from_slice(inherited_prefixes);
     let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
     device.set_transit_routes(
         &prefixes,
         get_max_plain_packet_length(config.path_mtu) as u16,
     )
+}
+
+/// Lets egress flows reach the other ports of the services' IP addresses. `inherited_prefixes` shows
+/// that the rules in force may reach more destinations than those of `config`.
+pub(super) fn update_bypass_routes(
+    config: &NodeConfig,
+    inherited_prefixes: &[IpNet],
+) -> io::Result<()> {
+    let Some(plain) = &config.plain else {
+        return Ok(());
+    };
+    let rules = Vec::from_iter(config.egress.iter().map(|rule| rule.build_rule()));
+    let is_reached = |ip: &IpAddr| {
+        let has_version = |prefix: &IpNet| prefix.addr().is_ipv4() == ip.is_ipv4();
+        inherited_prefixes.iter().any(has_version)
+            || (rules.iter()).any(|rule| has_version(&rule.public) && rule.allows_destination(*ip))
+    };
+    let ips = config.services.iter().map(|service| service.address.ip());
+    let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
+    device.set_bypass_routes(&plain.device, &ips.filter(is_reached).collect())
 }
 
 /// Creates the device of `config`, if it has one, and returns a queue for each worker.

@@ -5,12 +5,13 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ipnet::IpNet;
 use pumice_io::tun::{Device, RoutingMonitor};
 use pumice_io::{Waker, read_clock, wait_readable};
 use tokio::sync::watch;
 
 use super::event_loop::{EventLoop, ExitSender, LoopHandle, RequestError};
-use super::plain_device::{list_plain_prefixes, update_plain_routes};
+use super::plain_device::{list_plain_prefixes, update_bypass_routes, update_plain_routes};
 use crate::config::NodeConfig;
 
 /// The least time between two checks. The forwarding settings are polled, and routes are read after a change.
@@ -22,21 +23,36 @@ const CHECK_TIME_DIVISOR: u32 = 20;
 pub(crate) struct PlainRoutes {
     thread: LoopHandle<RouteLoop>,
     failure: watch::Receiver<Option<String>>,
+    inherited_prefixes: watch::Sender<Vec<IpNet>>,
 }
 
 impl PlainRoutes {
     /// Sets the routes of `config`, which has a `[plain]` table, and starts the thread.
     pub(super) fn start(config: Arc<NodeConfig>, exit_sender: &ExitSender) -> io::Result<Self> {
         let monitor = RoutingMonitor::open()?;
-        update_plain_routes(&config)?;
+        let inherited_prefixes = watch::Sender::default();
         let (sender, failure) = watch::channel(None);
-        let state = RouteLoop {
+        let mut state = RouteLoop {
             config,
             monitor,
             failure: sender,
+            inherited_prefixes: inherited_prefixes.subscribe(),
+            bypass_failure: None,
         };
+        state.update_routes()?;
         let thread = LoopHandle::spawn("plain-routes".into(), state, exit_sender)?;
-        Ok(Self { thread, failure })
+        Ok(Self {
+            thread,
+            failure,
+            inherited_prefixes,
+        })
+    }
+
+    /// Also routes `prefixes`, which the gateway has taken from its peers at its start.
+    pub(crate) fn set_inherited_prefixes(&self, prefixes: Vec<IpNet>) {
+        if *self.inherited_prefixes.borrow() != prefixes {
+            self.inherited_prefixes.send_replace(prefixes);
+        }
     }
 
     /// Why the host does not pass plain peers' packets to the device, if it does not.
@@ -48,7 +64,8 @@ impl PlainRoutes {
     pub(crate) async fn set_config(&self, config: Arc<NodeConfig>) -> Result<(), RequestError> {
         let apply_config = |state: &mut RouteLoop| {
             state.config = config;
-            state.record_result(update_plain_routes(&state.config));
+            let result = state.update_routes();
+            state.record_result(result);
         };
         self.thread.call(apply_config).await
     }
@@ -58,22 +75,45 @@ struct RouteLoop {
     config: Arc<NodeConfig>,
     monitor: RoutingMonitor,
     failure: watch::Sender<Option<String>>,
+    inherited_prefixes: watch::Receiver<Vec<IpNet>>,
+    /// As last logged.
+    bypass_failure: Option<String>,
 }
 
 impl RouteLoop {
-    fn repair_routes(&self) -> io::Result<()> {
-        let (prefixes, has_failed) = (
-            list_plain_prefixes(&self.config)?,
-            self.failure.borrow().is_some(),
-        );
+    fn update_routes(&mut self) -> io::Result<()> {
+        let inherited_prefixes = self.inherited_prefixes.borrow_and_update().clone();
+        self.update_bypass();
+        update_plain_routes(&self.config, &inherited_prefixes)
+    }
+
+    /// A failure affects few flows, and would be the same at every gateway, so the gateway stays ready.
+    fn update_bypass(&mut self) {
+        let inherited_prefixes = self.inherited_prefixes.borrow().clone();
+        let result = update_bypass_routes(&self.config, &inherited_prefixes);
+        let failure = result.err().map(|error| error.to_string());
+        if let Some(error) = failure.as_ref().filter(|_| failure != self.bypass_failure) {
+            tracing::warn!(%error, "cannot route egress flows to the IP addresses of services");
+        }
+        self.bypass_failure = failure;
+    }
+
+    fn repair_routes(&mut self) -> io::Result<()> {
+        if self.inherited_prefixes.has_changed().unwrap_or(false) {
+            return self.update_routes();
+        }
+        let mut prefixes = list_plain_prefixes(&self.config)?;
+        prefixes.extend_from_slice(&self.inherited_prefixes.borrow());
+        let (config, has_failed) = (Arc::clone(&self.config), self.failure.borrow().is_some());
         let Some(plain) =
-            (self.config.plain.as_ref()).filter(|_| self.monitor.take_changes() || has_failed)
+            (config.plain.as_ref()).filter(|_| self.monitor.take_changes() || has_failed)
         else {
             return Ok(());
         };
+        self.update_bypass();
         let mut device = Device::find(&plain.device)?.ok_or(io::ErrorKind::NotFound)?;
         if !device.has_transit_routes(&prefixes)? {
-            update_plain_routes(&self.config)?;
+            self.update_routes()?;
             tracing::warn!(
                 device = plain.device,
                 "restored the routes of the plain device"
@@ -95,7 +135,8 @@ impl RouteLoop {
 impl EventLoop for RouteLoop {
     fn run_turn(&mut self, waker: &Waker) -> io::Result<()> {
         let start = read_clock();
-        self.record_result(self.repair_routes());
+        let result = self.repair_routes();
+        self.record_result(result);
         let interval = ((read_clock() - start) * CHECK_TIME_DIVISOR).max(MIN_CHECK_INTERVAL);
         wait_readable([waker.as_fd()], Some(interval))?;
         waker.reset();

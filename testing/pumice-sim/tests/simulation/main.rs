@@ -3,6 +3,7 @@
 mod anycast_resends;
 mod attached_backup;
 mod bundling;
+mod changed_restart;
 mod closed_window;
 mod congestion;
 mod devices;

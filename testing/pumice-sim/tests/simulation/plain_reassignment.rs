@@ -128,20 +128,3 @@ fn address_passes_to_another_service_only_after_its_flows_have_ended() {
     site.rename_service().unwrap();
     site.assert_tuple_moves(connection.acceptor.process, backend);
 }
-
-/// A gateway has no earlier settings at its start, and its peers report no service names.
-#[test]
-#[should_panic(expected = "the request has not arrived")]
-fn known_issue_gateway_that_restarts_with_another_service_name_keeps_plain_flows() {
-    let (mut site, Connection { opener, acceptor }) = create_site();
-    site.cluster.settings.services[0].service_id = ServiceId::from_name("api");
-    site.cluster.restart_gateway(site.gateways[0]);
-    site.cluster.run_for(5 * SECOND);
-    site.cluster.send(opener, b"after the restart");
-    site.cluster.run_for(30 * SECOND);
-    let received = &site.cluster.get_flow(acceptor).received;
-    assert!(
-        received.ends_with(b"after the restart"),
-        "the request has not arrived"
-    );
-}

@@ -1,0 +1,250 @@
+//! Checks the settings of a start as a reload of a running peer's settings.
+//!
+//! Where that reload would be refused, the gateway keeps the peer's value, so it passes the value on
+//! through a rolling restart. Only a reload then applies the gateway's own.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pumice_wire::{Frame, GatewayState, Instant};
+
+use super::Controller;
+use super::address_changes::revert_refused_changes;
+use crate::address_plan::{compute_plan_digest, decode_plan, encode_plan};
+use crate::policy::Policy;
+use crate::{DropReason, Settings, SettingsError};
+
+/// A gateway that has run for this long has flows of its own settings, and keeps those.
+const CHECK_DURATION: Duration = Duration::from_secs(30);
+/// Fits the smallest datagram.
+const PAGE_LENGTH: usize = 1100;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// After this long without a page, another peer is asked.
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A peer's authority: whether its plan is final, and then by how much it started before this gateway.
+type Rank = (bool, Duration);
+
+struct PlanTransfer {
+    peer_address: SocketAddr,
+    rank: Rank,
+    digest: u64,
+    bytes: Vec<u8>,
+    progress_at: Instant,
+    retry_at: Instant,
+}
+
+pub(super) struct StartCheck {
+    started_at: Instant,
+    /// Of the plan in force.
+    digest: u64,
+    /// The configured settings and the digest of their plan, until the check ends.
+    own: Option<(Settings, u64)>,
+    /// The peer that the settings have been compared with.
+    reference: Option<(SocketAddr, Rank)>,
+    transfer: Option<PlanTransfer>,
+    refusal: Option<SettingsError>,
+}
+
+impl StartCheck {
+    pub fn new(now: Instant, settings: &Settings) -> Self {
+        let digest = compute_plan_digest(settings);
+        Self {
+            started_at: now,
+            digest,
+            own: Some((settings.clone(), digest)),
+            reference: None,
+            transfer: None,
+            refusal: None,
+        }
+    }
+
+    /// Whether a peer's plan is being fetched.
+    pub fn is_waiting(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    /// Records that a reload has applied `settings`. One that changes the plan ends the check.
+    pub fn record_reload(&mut self, settings: &Settings) {
+        let digest = compute_plan_digest(settings);
+        if digest != self.digest || self.refusal.is_some() {
+            (self.own, self.transfer) = (None, None);
+        } else if let Some(own) = &mut self.own {
+            own.0 = settings.clone();
+        }
+        (self.digest, self.refusal) = (digest, None);
+    }
+
+    fn is_final(&self) -> bool {
+        self.own.is_none() || self.reference.is_some_and(|(_, (is_final, _))| is_final)
+    }
+}
+
+impl Controller {
+    /// Why some configured values are not in force since the start, if its peers' values are instead.
+    pub fn get_start_refusal(&self) -> Option<SettingsError> {
+        self.start_check.refusal
+    }
+
+    pub(super) fn send_plan_digest(&mut self, address: SocketAddr) {
+        let frame = Frame::PlanDigest {
+            sender: self.config.control_address,
+            digest: self.start_check.digest,
+            uptime_millis: (self.last_lease_check_at - self.start_check.started_at).as_millis()
+                as u64,
+            is_final: self.start_check.is_final(),
+        };
+        self.send_to_peer(address, &frame);
+    }
+
+    /// Repeats or abandons a transfer, and ends the check after [`CHECK_DURATION`].
+    pub(super) fn advance_start_check(&mut self, now: Instant) {
+        let check = &mut self.start_check;
+        if now - check.started_at >= CHECK_DURATION {
+            (check.own, check.transfer) = (None, None);
+        }
+        (check.transfer).take_if(|transfer| now - transfer.progress_at >= TRANSFER_TIMEOUT);
+        if (check.transfer.as_ref()).is_some_and(|transfer| transfer.retry_at <= now) {
+            self.request_plan_page(now);
+        }
+    }
+
+    pub(super) fn handle_plan_frame(
+        &mut self,
+        now: Instant,
+        frame: &Frame<'_>,
+    ) -> Result<(), DropReason> {
+        match *frame {
+            Frame::PlanDigest {
+                sender,
+                digest,
+                uptime_millis,
+                is_final,
+            } => {
+                let own_uptime = now - self.start_check.started_at;
+                let lead = Duration::from_millis(uptime_millis).saturating_sub(own_uptime);
+                self.handle_plan_digest(now, sender, digest, (is_final, lead));
+            }
+            Frame::PlanRequest {
+                token,
+                requester,
+                offset,
+            } => self.send_plan_page(now, token, requester, offset),
+            Frame::PlanPage {
+                token,
+                digest,
+                offset,
+                bytes,
+            } => {
+                let is_own = token == self.get_process_id();
+                let transfer = (self.start_check.transfer.as_mut())
+                    .filter(|transfer| is_own && transfer.digest == digest)
+                    .filter(|transfer| transfer.bytes.len() == offset as usize)
+                    .ok_or(DropReason::StaleAnswer)?;
+                transfer.bytes.extend_from_slice(bytes);
+                transfer.progress_at = now;
+                match bytes.len() < PAGE_LENGTH {
+                    true => self.finish_plan_transfer(now)?,
+                    false => self.request_plan_page(now),
+                }
+            }
+            _ => return Err(DropReason::UnexpectedFrame),
+        }
+        Ok(())
+    }
+
+    fn handle_plan_digest(&mut self, now: Instant, sender: SocketAddr, digest: u64, rank: Rank) {
+        let check = &mut self.start_check;
+        let Some((own_settings, own_digest)) = &check.own else {
+            return;
+        };
+        let best = (check.transfer.as_ref())
+            .map(|transfer| (transfer.peer_address, transfer.rank))
+            .or(check.reference);
+        // A peer counts once, so that its later reload is not taken for the cluster's former plan.
+        let is_better = best.map_or(rank > Rank::default(), |(address, best)| {
+            address != sender && !best.0 && rank > best
+        });
+        // A final peer with this gateway's plan outranks one that has missed a reload.
+        if digest == *own_digest && (is_better || rank.0) {
+            let settings = (check.digest != digest).then(|| own_settings.clone());
+            (check.reference, check.transfer) = (Some((sender, rank)), None);
+            check.own.take_if(|_| rank.0);
+            if let Some(settings) = settings {
+                self.apply_checked_settings(now, settings, None);
+            }
+        } else if is_better {
+            check.transfer = Some(PlanTransfer {
+                peer_address: sender,
+                rank,
+                digest,
+                bytes: Vec::new(),
+                progress_at: now,
+                retry_at: now,
+            });
+            self.request_plan_page(now);
+        }
+    }
+
+    fn request_plan_page(&mut self, now: Instant) {
+        let token = self.get_process_id();
+        if let Some(transfer) = &mut self.start_check.transfer {
+            transfer.retry_at = now + RETRY_INTERVAL;
+            let frame = Frame::PlanRequest {
+                token,
+                requester: self.config.control_address,
+                offset: transfer.bytes.len() as u32,
+            };
+            let address = transfer.peer_address;
+            self.send_to_peer(address, &frame);
+        }
+    }
+
+    fn send_plan_page(&mut self, now: Instant, token: u64, requester: SocketAddr, offset: u32) {
+        let is_directory_partial = self.state == GatewayState::Starting
+            || now < self.first_lease_end
+            || self.visibility.has_partial_directory;
+        let holders = self.find_plain_holders(now, &self.policy);
+        let plan = encode_plan(&self.policy.settings, |service_id| {
+            self.config.holder_timeout.is_some()
+                && (is_directory_partial || holders.contains_key(&service_id))
+        });
+        let rest = plan.get(offset as usize..).unwrap_or_default();
+        let frame = Frame::PlanPage {
+            token,
+            digest: self.start_check.digest,
+            offset,
+            bytes: &rest[..rest.len().min(PAGE_LENGTH)],
+        };
+        self.send_to_peer(requester, &frame);
+    }
+
+    fn finish_plan_transfer(&mut self, now: Instant) -> Result<(), DropReason> {
+        let check = &mut self.start_check;
+        if let (Some(transfer), Some((own_settings, _))) = (check.transfer.take(), &check.own) {
+            let running = decode_plan(&transfer.bytes, own_settings)?;
+            let mut settings = own_settings.clone();
+            let refusal = revert_refused_changes(&running, &mut settings);
+            check.reference = Some((transfer.peer_address, transfer.rank));
+            self.apply_checked_settings(now, settings, refusal);
+        }
+        Ok(())
+    }
+
+    fn apply_checked_settings(
+        &mut self,
+        now: Instant,
+        settings: Settings,
+        refusal: Option<SettingsError>,
+    ) {
+        // A reverted value can contradict another change of the same file, which then applies whole.
+        if let Ok(policy) = Policy::new(settings) {
+            self.start_check.digest = compute_plan_digest(&policy.settings);
+            self.start_check.refusal = refusal;
+            if policy.settings != self.policy.settings {
+                self.replace_policy(now, Arc::new(policy));
+            }
+        }
+    }
+}
