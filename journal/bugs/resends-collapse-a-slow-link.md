@@ -32,4 +32,24 @@ Without SACK a repeated ACK may mean a loss, so such flows behave as before. A q
 
 Tests: the module `congestion::slow_link`.
 
-**Open.** The resends of that first round trip can themselves lengthen the queue beyond `user_timeout`: `known_issue_first_resends_of_many_flows_lengthen_a_slow_queue_beyond_user_timeout`. Empty probes in place of most of them should cut that by two thirds, and were not tried.
+## The first round trip
+
+The resends before that evidence could themselves lengthen the queue beyond `user_timeout`: 40 downloads of 15 kB at 64 kbit/s timed out. There were two sources.
+
+1. Each flow repeated a full segment at every timeout. Most resends are now [loss probes](slow-path-crawls-after-a-lost-flight.md) of one byte.
+2. That alone did not pass the test. The first late ACK ended the suppression of TCP's retransmissions, and TCP, which had timed out meanwhile, repeated its whole flight. After a partial ACK that took over 2 s and reports no gap, those retransmissions are now cut to loss probes too.
+   Dropping them would cost a timeout wherever the silence was an outage. Cutting them costs a round trip.
+
+The table's rows are now 1.4, 1.1, 1.4, 2.2 and 1.5. With shorter queues and random loss, for downloads of 100 kB:
+
+| queue in packets, loss | 64 kbit/s, 10 flows: before | after | 256 kbit/s, 40 flows: before | after |
+|---|---|---|---|---|
+| 20, none | 1.9 | 1.7 | 1.3 | 1.3 |
+| 100, none | - | 1.5 | 1.9 | 1.8 |
+| 300, 2% | 2.2 | 1.5 | - | 1.6 |
+| 300, 10% | - | 2.2 | - | 1.9 |
+
+Forty messages of 1,000 bytes in flight behind a queue of 20 packets became slower: 1.9 for 1.5.
+Forty transfers of 50 kB at 64 kbit/s timed out in all 12 cases of queue, loss and direction before, and still do in 8. The built-in TCP without any resend of the agent times out in all 12: at 200 bytes a second for each flow, two losses in a row outlast `user_timeout`.
+
+Tests: `first_resends_of_many_flows_keep_a_slow_queue_within_user_timeout` and `slow_link_that_loses_datagrams_carries_mostly_payload`.

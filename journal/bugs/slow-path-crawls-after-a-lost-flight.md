@@ -5,7 +5,7 @@ After the evidence for a [slow path](resends-collapse-a-slow-link.md) was made s
 
 **Cause.** The agent drops TCP's retransmissions on a slow path until a SACK shows a gap. If a whole flight is lost and Linux repeats it in order, no gap appears. Only the agent's own resend passed, once in each timeout, and an answer that took a whole timeout never lowered the estimate.
 
-**Fix.** A needless resend draws a redundant ACK. Two consecutive waits that each end after a slow timeout, with no such ACK, therefore show a loss and end the slow path. The slowdowns in `resends_leave_a_slow_link_to_the_payload` changed by at most 0.01.
+**First fix.** A needless resend draws a redundant ACK. Two consecutive waits that each end after a slow timeout, with no such ACK, therefore show a loss and end the slow path. The slowdowns in `resends_leave_a_slow_link_to_the_payload` changed by at most 0.01.
 
 **Failed attempt.** Ending the slow path after one such wait failed that test and `migration_on_a_slow_link_completes_and_ends`.
 
@@ -18,7 +18,25 @@ After the evidence for a [slow path](resends-collapse-a-slow-link.md) was made s
 | 8 s, then twice the silence | 18, 22, 34, 36 and 57; a sixth gave no result | finish |
 | **doubling, unless the last answer took long** | 5 to 16 in six, 32 and 42 | finish |
 
-**Open.** Each loss still costs a flow on a slow path a whole timeout, of up to a quarter of `user_timeout`, even if its link is fast again or an outage was mistaken for a queue.
-Five downloads whose 64 kbit/s link became fast and lost its queue took 13 to 30 s more, against under 1 s with `e52f8e1`. In seven runs with outages and the fix, one exchange took 40 s, and one had no data for 60 s; that one was not traced.
+## Each loss still cost a timeout of up to 30 s
 
-Tests: `second_consecutive_answer_to_a_resend_ends_a_slow_path`, and `known_issue_flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again` for what remains.
+Five downloads whose 64 kbit/s link became fast and lost its queue took 13 to 30 s more, against under 1 s with `e52f8e1`. In seven runs with outages, one exchange took 40 s, and one had no data for 60 s.
+
+**Cause.** A resend was a full segment, so a slow path needed long timeouts. Its ACK did not show whether it had been needed, so the flow could only guess that the path had changed.
+
+**Fix.** A *loss probe* is the last byte of the segment that would be repeated. If the original is only queued, the probe adds a tenth of its cost. If it is lost, the peer reports a SACK block that starts at that byte, which nothing else causes.
+That ends the slow path and repeats the payload at once, so the rule of two consecutive answers is gone. Cheap resends also allow the same bound on timeouts as on any other path, a twelfth of `user_timeout`.
+Probes grow by a byte at each proof, or the answers to all those in a queue would each draw a payload.
+
+| rejected | why |
+|---|---|
+| an empty probe | Its answer is the same duplicate ACK whether it was sent before or after the missing data. |
+| the segment's first byte | Its ACK is progress, so a path that drops only long datagrams would never time out. |
+| a byte from the middle, whose block needs no state to recognize | The peer no longer counted the resends as duplicates, and so never tried another gateway for its ACKs: `flow_uses_a_different_gateway_for_each_direction_if_it_must` failed. |
+| sending the payload through the gateway that delivered the proof | That gateway may work only in the other direction. |
+| halving the slow timeout at a proof, in place of ending the slow path | Short messages gained up to 30%, but 11 of 12 overloaded cases timed out in place of 8. |
+
+**Cost.** A recovery whose successful resend is a probe takes one more round trip. Timeouts 1, 2, 4, 8 and so on still carry the payload, which also serves a peer that stores nothing behind a gap.
+The five downloads now take 7 to 10 s more, since nothing tells a sender that a queue has vanished before its next probe.
+
+Tests: `flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again`, `proven_loss_ends_a_slow_path_and_is_followed_by_whole_payloads` and `only_the_first_answer_to_a_current_loss_probe_proves_a_loss`.

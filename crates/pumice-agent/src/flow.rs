@@ -304,6 +304,16 @@ impl Flow {
         kind != SentKind::Unanswered
     }
 
+    /// If the transport's segment is to be cut to a loss probe, the offset of the probe in its payload.
+    #[inline]
+    pub fn take_loss_probe_offset(
+        &mut self,
+        header: &SegmentHeader,
+        length: usize,
+    ) -> Option<usize> {
+        (self.sequences).take_loss_probe_offset(header, length, self.resend_timer.is_path_slow())
+    }
+
     /// Records a segment. If it has progress, [`Self::handle_answer`] must follow.
     #[inline]
     pub fn handle_received(

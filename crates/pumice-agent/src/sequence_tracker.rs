@@ -8,6 +8,9 @@ use pumice_wire::{Instant, SegmentHeader, SequenceNumber, TcpFlags};
 pub(crate) const DUPLICATE_BURST_GAP: Duration = Duration::from_millis(35);
 /// A duplicate after a longer silence is a new keepalive, and no sign that the last answer was lost.
 const MAX_RESEND_GAP: Duration = Duration::from_secs(25);
+/// A shorter payload adds little to the headers of its datagram. It is cut only in a late flight on a slow
+/// path, where the rest of that flight waits for the proof of a loss.
+const MIN_COSTLY_LENGTH: usize = 128;
 /// No TCP sets PSH on an empty segment.
 const CLOSE_CONFIRMATION_FLAGS: TcpFlags = TcpFlags::ACK.union(TcpFlags::PSH);
 
@@ -46,6 +49,13 @@ bitflags::bitflags! {
         const SACK_PERMITTED = 32768;
         /// `ACK_UNCONFIRMED` is set only for a window update.
         const WINDOW_UPDATE = 1 << 16;
+        /// The requested retransmission is to be cut to a loss probe.
+        const LOSS_PROBE_REQUESTED = 1 << 17;
+        /// A loss probe has been sent since the last proven loss.
+        const LOSS_PROBE_SENT = 1 << 18;
+        /// A late ACK has covered a part of the flight and reported no gap. The rest may be as late, so
+        /// TCP's own retransmissions are cut to loss probes.
+        const FLIGHT_LATE = 1 << 19;
     }
 }
 
@@ -65,6 +75,8 @@ pub(crate) struct Observation {
     pub is_redundant_ack: bool,
     /// Its SACK blocks show that content is missing.
     pub has_gap: bool,
+    /// It reports a loss probe without the segment that the probe was cut from, which was sent earlier.
+    pub is_loss_proven: bool,
     /// The time since the previous segment.
     pub idle_time: Duration,
 }
@@ -90,6 +102,11 @@ pub(crate) struct SequenceTracker {
     last_content_end: u16,
     /// The bursts of duplicates received in a row, modulo 256.
     pub duplicate_count: u8,
+    /// The proven losses since the flight was last empty. Each lengthens the loss probes by a byte, so
+    /// that the answers to earlier ones prove no second loss.
+    proven_loss_count: u8,
+    /// The low bits of the latest loss probe's sequence number.
+    loss_probe_start: u16,
     flags: Flags,
 }
 
@@ -109,6 +126,8 @@ impl SequenceTracker {
             last_window: u16::MAX,
             last_content_end: 0,
             duplicate_count: 0,
+            proven_loss_count: 0,
+            loss_probe_start: 0,
             flags: Flags::empty(),
         }
     }
@@ -262,6 +281,72 @@ impl SequenceTracker {
     /// Exempts the transport's next segment from [`Self::is_unrequested_retransmission`].
     pub fn request_retransmission(&mut self) {
         self.flags.insert(Flags::RETRANSMISSION_REQUESTED);
+        self.flags.remove(Flags::LOSS_PROBE_REQUESTED);
+    }
+
+    /// Makes the requested retransmission a *loss probe*: only the last byte of its payload. That adds
+    /// little to a queue which still holds the original. If the original is lost, the peer reports a SACK
+    /// block that starts at this byte.
+    pub fn request_loss_probe(&mut self) {
+        self.flags.insert(Flags::LOSS_PROBE_REQUESTED);
+    }
+
+    /// Takes a segment of the peer. After an answer that `is_late`, TCP has timed out and would repeat its
+    /// whole flight.
+    #[inline]
+    pub fn update_late_flight(&mut self, is_late: bool, has_gap: bool) {
+        if !self.has_unacknowledged_content() {
+            self.flags -= Flags::FLIGHT_LATE | Flags::LOSS_PROBE_SENT;
+            self.proven_loss_count = 0;
+        } else if has_gap {
+            self.flags.remove(Flags::FLIGHT_LATE);
+        } else if is_late {
+            self.flags.insert(Flags::FLIGHT_LATE);
+        }
+    }
+
+    /// If the transport's segment is to be cut to a loss probe, the offset of the probe in its payload.
+    #[inline]
+    pub fn take_loss_probe_offset(
+        &mut self,
+        header: &SegmentHeader,
+        length: usize,
+        is_path_slow: bool,
+    ) -> Option<usize> {
+        let reason = match self.flags.contains(Flags::RETRANSMISSION_REQUESTED) {
+            true => Flags::LOSS_PROBE_REQUESTED,
+            false => Flags::FLIGHT_LATE,
+        };
+        if !self.flags.contains(reason | Flags::SACK_PERMITTED)
+            || (self.flags).intersects(Flags::SEQUENCES_PROVISIONAL | Flags::UNACKNOWLEDGED_GUESSED)
+            || length < MIN_COSTLY_LENGTH && !(is_path_slow && reason == Flags::FLIGHT_LATE)
+            || header.get_end_sequence(length).is_after(self.send_next)
+        {
+            return None;
+        }
+        let offset = length.saturating_sub(1 + usize::from(self.proven_loss_count));
+        let start = header.sequence + offset as u32;
+        // The peer may have acknowledged a part of the segment.
+        (offset > 0 && start.is_after(self.send_unacknowledged)).then(|| {
+            self.flags.insert(Flags::LOSS_PROBE_SENT);
+            self.loss_probe_start = start.0 as u16;
+            offset
+        })
+    }
+
+    /// Whether `header` is the first ACK to report the latest loss probe without the bytes before it.
+    #[inline]
+    fn take_loss_proof(&mut self, header: &SegmentHeader) -> bool {
+        let is_proof = self.flags.contains(Flags::LOSS_PROBE_SENT)
+            && header.sack_blocks.iter().any(|block| {
+                block.start.0 as u16 == self.loss_probe_start
+                    && block.start.is_after(header.acknowledgment)
+            });
+        if is_proof {
+            self.flags.remove(Flags::LOSS_PROBE_SENT);
+            self.proven_loss_count = self.proven_loss_count.saturating_add(1);
+        }
+        is_proof
     }
 
     /// Whether the transport repeats content on its own timer.
@@ -430,6 +515,7 @@ impl SequenceTracker {
             is_duplicate,
             is_redundant_ack,
             has_gap,
+            is_loss_proven: is_current && self.take_loss_proof(header),
             idle_time,
         };
 
@@ -546,6 +632,32 @@ mod tests {
             assert_eq!(observation.has_progress, is_answer);
             assert_eq!(tracker.is_answer_required(), !is_answer);
         }
+    }
+
+    #[test]
+    fn only_the_first_answer_to_a_current_loss_probe_proves_a_loss() {
+        let mut tracker = SequenceTracker::new(Instant::ZERO);
+        tracker.set_initial_sequence(SequenceNumber(100));
+        tracker.flags.insert(Flags::SACK_PERMITTED);
+        let segment = create_header(100, 7);
+        tracker.handle_sent(&segment, 1000);
+        let mut answers = Vec::new();
+        let proofs = [(); 2].map(|()| {
+            tracker.request_retransmission();
+            assert_eq!(tracker.take_loss_probe_offset(&segment, 1000, false), None);
+            tracker.request_loss_probe();
+            let offset = tracker
+                .take_loss_probe_offset(&segment, 1000, false)
+                .unwrap();
+            let (start, mut answer) = (segment.sequence + offset as u32, create_header(7, 100));
+            let end = segment.sequence + 1000;
+            (answer.sack_blocks).push(pumice_wire::SackBlock { start, end });
+            answers.extend([answer.clone(), answer]);
+            Vec::from_iter(answers.iter().map(|answer| {
+                (tracker.handle_received(Instant::ZERO, answer, 0, false)).is_loss_proven
+            }))
+        });
+        assert_eq!(proofs, [&[true, false][..], &[false, false, true, false]]);
     }
 
     #[test]

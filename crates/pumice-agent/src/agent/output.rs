@@ -44,9 +44,36 @@ impl Agent {
             }
             Phase::Opening { .. } | Phase::Expired => {}
             Phase::Ended { .. } if !flow.has_session => {}
-            _ if !is_syn => self.send_packet(now, id.index, header, payload),
-            _ => {}
+            _ if is_syn => {}
+            _ => match self.flows[id.index].take_loss_probe_offset(header, length) {
+                Some(offset) => self.send_loss_probe(now, id.index, header, payload, offset),
+                None => self.send_packet(now, id.index, header, payload),
+            },
         }
+    }
+
+    /// Sends a retransmission from `offset` on. Its end is unchanged, so the peer counts it as a duplicate.
+    #[cold]
+    fn send_loss_probe(
+        &mut self,
+        now: Instant,
+        index: u32,
+        header: &SegmentHeader,
+        payload: [&[u8]; 2],
+        offset: usize,
+    ) {
+        let header = SegmentHeader {
+            sequence: header.sequence + offset as u32,
+            flags: header.flags - TcpFlags::URG,
+            urgent_pointer: 0,
+            ..header.clone()
+        };
+        let first_offset = offset.min(payload[0].len());
+        let payload = [
+            &payload[0][first_offset..],
+            &payload[1][offset - first_offset..],
+        ];
+        self.send_packet(now, index, &header, payload);
     }
 
     #[inline]

@@ -89,7 +89,9 @@ impl Agent {
             _ => PathState::Silent,
         };
         // While gateways are heard, no flow times out before its answer can have passed the host's queue.
-        let earliest_answer = wait_start + host.queue_delay.get_timeout();
+        // One delayed probe must still leave it the time for several resends.
+        let earliest_answer =
+            wait_start + (host.queue_delay.get_timeout()).min(self.config.user_timeout / 2);
         if now < earliest_answer && gateways.heard_time > wait_start {
             timer.set_deadline(earliest_answer + Duration::from_millis(1));
             return (TimeoutAction::Wait, path);
@@ -218,6 +220,21 @@ impl Agent {
             self.config.anycast.is_none() || flow.resend_timer.timeout_count > 0;
         self.back_off(now, index);
         self.repeat_segment(now, index);
+        let flow = &mut self.flows[index];
+        // A plain server that uses SYN cookies and lacks the final ACK resets any segment but the first.
+        let may_lack_connection =
+            self.plain.get(index).is_some() && flow.sequences.build_unconfirmed_segment().is_some();
+        if !flow.resend_timer.take_payload_turn() && !may_lack_connection {
+            flow.sequences.request_loss_probe();
+        }
+    }
+
+    /// Repeats the content that the answer to a loss probe has shown to be lost.
+    #[cold]
+    pub(super) fn resend_lost_content(&mut self, now: Instant, index: u32) {
+        self.flows[index].resend_timer.handle_proven_loss(now);
+        self.resend_segment(now, index);
+        self.flows[index].is_suppressing_retransmissions = false;
     }
 
     /// Sends something that the peer of the flow at `index` must answer.

@@ -4,7 +4,7 @@ use pumice_wire::{DatagramFlags, Horizon, Instant};
 
 use super::{Agent, Arrival};
 use crate::discovery::GatewayKey;
-use crate::failover::{Evidence, WaitReason};
+use crate::failover::{Evidence, RECOVERY_BOUND, WaitReason};
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
@@ -189,6 +189,10 @@ impl Agent {
         self.record_gateway_heard(arrival, index, evidence);
         let is_arrival_avoided = self.update_return_route(arrival, index, observation);
         let flow = &mut self.flows[index];
+        let is_late = observation.has_progress
+            && arrival.now - flow.resend_timer.wait_start > RECOVERY_BOUND
+            && !self.config.is_plain_peer;
+        (flow.sequences).update_late_flight(is_late, observation.has_gap);
         if observation.has_progress {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);
             let (was_late, was_deferred) =
@@ -222,13 +226,18 @@ impl Agent {
         }
         // On a slow path TCP's timeouts are needless too, and each would repeat a whole flight. A gap shows
         // a real loss. A peer that cannot store what follows one reports none, so the suppression also expires.
+        // A late answer may be that to a resend, and the loss probes that follow it show whether more is lost.
         flow.is_suppressing_retransmissions |= timer.is_path_slow()
             && !observation.has_gap
+            && !(is_late && flow.sequences.is_content_awaited())
             && arrival.now - timer.wait_start < self.config.user_timeout / 2;
         let is_ready = !arrival.header.flags.contains(DatagramFlags::NOT_READY);
         let is_unchanged = flow.gateway == arrival.key && is_ready && !observation.is_duplicate;
         if !is_unchanged && self.config.anycast.is_none() && !is_arrival_avoided {
             self.select_reply_gateway(arrival, index, observation, is_ready);
+        }
+        if observation.is_loss_proven && self.flows[index].can_resend() {
+            self.resend_lost_content(arrival.now, index);
         }
     }
 

@@ -12,7 +12,7 @@ pub(crate) const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(250);
 /// The peer's ACK delay of 20 ms, and 15 ms for scheduling.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(35);
 /// P4's bound. No estimate or backoff may leave a flow fewer than two resends within it.
-pub(super) const RECOVERY_BOUND: Duration = Duration::from_secs(2);
+pub(crate) const RECOVERY_BOUND: Duration = Duration::from_secs(2);
 /// Half of [`RECOVERY_BOUND`]. It bounds the base timeout, and a longer silence starts a search.
 pub(super) const MAX_EARLY_SILENCE: Duration = Duration::from_secs(1);
 /// The longest interval that begins within [`EARLY_DURATION`], so that a fourth resend meets P4.
@@ -28,8 +28,8 @@ pub(super) const BACKOFF_FACTOR: u32 = 2;
 const OUTAGE_DIVISOR: u32 = 5;
 /// No interval exceeds `user_timeout` divided by this.
 const MIN_RESEND_COUNT: u32 = 12;
-/// The same on a slow path.
-const MIN_SLOW_RESEND_COUNT: u32 = 4;
+/// The first timeout of a wait that repeats a payload on a slow path.
+const FIRST_SLOW_PAYLOAD_TIMEOUT: u8 = 4;
 /// While gateways answer `Unreachable`, a flow tries each of them this often within `user_timeout`.
 const MIN_SWEEP_COUNT: u32 = 4;
 
@@ -94,12 +94,11 @@ bitflags::bitflags! {
         const SECOND = 2;
         /// The last one followed a resend, which may still be queued.
         const LAST_AMBIGUOUS = 4;
-        /// A timeout of a slow path has expired in this wait, and no redundant ACK has followed it.
-        const SLOW_TIMEOUT = 8;
-        /// The same of the previous wait.
-        const LAST_SLOW_TIMEOUT = 16;
+        /// The peer has sent an ACK without SACK blocks since the last resend, and may store nothing that
+        /// follows a gap.
+        const PAYLOAD_DUE = 8;
         /// The last answer took longer than [`RECOVERY_BOUND`].
-        const LAST_LONG = 32;
+        const LAST_LONG = 16;
     }
 }
 
@@ -129,7 +128,7 @@ impl ResendTimer {
         *self = Self {
             wait_start: now,
             round_trip_micros: self.round_trip_micros,
-            samples: self.samples - Samples::SLOW_TIMEOUT,
+            samples: self.samples - Samples::PAYLOAD_DUE,
             ..Self::default()
         };
         self.set_deadline(now + self.get_base_timeout());
@@ -238,7 +237,6 @@ impl ResendTimer {
             false => limit(backoff),
         };
         self.timeout_count = self.timeout_count.checked_add(1).unwrap_or(128);
-        self.samples.set(Samples::SLOW_TIMEOUT, self.is_path_slow());
         self.wait(now, WaitReason::Answer, interval, input);
     }
 
@@ -303,8 +301,6 @@ impl ResendTimer {
     /// works, and is *slow*: its queue holds the awaited content for longer than that. Further resends would
     /// only lengthen the queue, so each timeout becomes up to twice the silence.
     pub fn handle_redundant_ack(&mut self, now: Instant, user_timeout: Duration) {
-        self.samples
-            .remove(Samples::SLOW_TIMEOUT | Samples::LAST_SLOW_TIMEOUT);
         let silence = now - self.wait_start;
         // Such an ACK can also end an outage, whose silence says nothing about a queue. Unless the last
         // answer took long too, each therefore at most doubles the timeout.
@@ -313,7 +309,7 @@ impl ResendTimer {
             true => silence,
             false => silence.min(estimate.max(RECOVERY_BOUND)),
         };
-        let timeout = (BACKOFF_FACTOR * delay).min(user_timeout / MIN_SLOW_RESEND_COUNT);
+        let timeout = (BACKOFF_FACTOR * delay).min(user_timeout / MIN_RESEND_COUNT);
         // The ACK of a needless resend follows that of its original, which was therefore late.
         let is_proven = self.samples.contains(Samples::LAST_AMBIGUOUS) && silence >= RECOVERY_BOUND;
         if timeout > RECOVERY_BOUND && (self.is_path_slow() || is_proven) {
@@ -322,6 +318,25 @@ impl ResendTimer {
             let interval = timeout.min(user_timeout.saturating_sub(silence) / 2);
             self.set_deadline(self.get_deadline().max(now + interval));
         }
+        self.samples.set(Samples::PAYLOAD_DUE, !self.is_path_slow());
+    }
+
+    /// Whether the resend of the latest timeout repeats its whole payload. Only timeouts 1, 2, 4, 8 and so
+    /// on do, which is less often than TCP's would. The others send a loss probe.
+    pub fn take_payload_turn(&mut self) -> bool {
+        let is_due = self.samples.contains(Samples::PAYLOAD_DUE);
+        self.samples.remove(Samples::PAYLOAD_DUE);
+        is_due
+            || self.timeout_count.is_power_of_two()
+                && (!self.is_path_slow() || self.timeout_count >= FIRST_SLOW_PAYLOAD_TIMEOUT)
+    }
+
+    /// Restarts the backoff and ends a slow path, because a loss probe has overtaken the awaited content.
+    pub fn handle_proven_loss(&mut self, now: Instant) {
+        if self.is_path_slow() {
+            self.round_trip_micros = MAX_EARLY_SILENCE.as_micros() as u32;
+        }
+        (self.contact_millis, self.timeout_count) = (self.get_age_millis(now), 0);
     }
 
     /// Takes an ACK that reports a gap. An ACK without SACK blocks that follows it may be the repetition
@@ -373,19 +388,7 @@ impl ResendTimer {
     pub fn handle_answer(&mut self, now: Instant) {
         let is_ambiguous = self.timeout_count > 0 && self.reason != WaitReason::Queued;
         (self.samples).set(Samples::LAST_LONG, now - self.wait_start > RECOVERY_BOUND);
-        let has_two_timeouts = self
-            .samples
-            .contains(Samples::SLOW_TIMEOUT | Samples::LAST_SLOW_TIMEOUT);
-        (self.samples).set(
-            Samples::LAST_SLOW_TIMEOUT,
-            self.samples.contains(Samples::SLOW_TIMEOUT),
-        );
-        if self.is_path_slow() && has_two_timeouts {
-            // Both resends were needed, so the rest of the flight may be lost too, with no SACK to show it.
-            // On a slow path each of its segments would take another timeout.
-            self.round_trip_micros = MAX_EARLY_SILENCE.as_micros() as u32;
-            self.samples.insert(Samples::LAST_AMBIGUOUS);
-        } else if self.is_path_slow() {
+        if self.is_path_slow() {
             self.lower_slow_estimate(now - self.wait_start);
             self.samples
                 .set(Samples::LAST_AMBIGUOUS, !self.is_sample_valid);
@@ -609,7 +612,7 @@ mod tests {
 
     #[test]
     fn repeated_ack_at_most_doubles_the_timeout_unless_the_last_answer_took_long() {
-        for (last_answer_millis, expected) in [(500, [4, 8, 16, 20]), (5000, [20; 4])] {
+        for (last_answer_millis, expected) in [(500, [4, 8, 10, 10]), (5000, [10; 4])] {
             let mut timer = create_timer();
             add_sample(&mut timer, last_answer_millis);
             timer.restart(Instant::ZERO);
@@ -622,22 +625,21 @@ mod tests {
     }
 
     #[test]
-    fn second_consecutive_answer_to_a_resend_ends_a_slow_path() {
-        for has_redundant_ack in [false, true] {
-            let mut timer = create_timer();
-            add_sample(&mut timer, 5000);
-            timer.restart(Instant::ZERO);
-            timer.handle_redundant_ack(to_instant(3000), USER_TIMEOUT);
-            let is_slow = [(); 2].map(|()| {
-                let now = to_instant(run_next_timeout(&mut timer, 1000, 0.0) + 20);
-                if has_redundant_ack {
-                    timer.handle_redundant_ack(now, USER_TIMEOUT);
-                }
-                timer.handle_answer(now);
-                timer.is_path_slow()
-            });
-            assert_eq!(is_slow, [true, has_redundant_ack]);
-        }
+    fn proven_loss_ends_a_slow_path_and_is_followed_by_whole_payloads() {
+        let mut timer = create_timer();
+        add_sample(&mut timer, 5000);
+        timer.restart(Instant::ZERO);
+        timer.handle_redundant_ack(to_instant(3000), USER_TIMEOUT);
+        let list_payload_timeouts = |timer: &mut ResendTimer| {
+            Vec::from_iter((1..=9).filter(|_| {
+                run_next_timeout(timer, 1000, 0.0);
+                timer.take_payload_turn()
+            }))
+        };
+        assert_eq!(list_payload_timeouts(&mut timer), [4, 8]);
+        timer.handle_proven_loss(timer.get_deadline());
+        assert_eq!(timer.get_base_timeout(), MAX_EARLY_SILENCE);
+        assert_eq!(list_payload_timeouts(&mut timer), [1, 2, 4, 8]);
     }
 
     #[test]

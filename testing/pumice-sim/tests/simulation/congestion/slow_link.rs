@@ -1,6 +1,8 @@
-//! Transfers over a slow link with a deep queue, on which no answer is timely and none is lost.
+//! Transfers over a slow link with a deep queue, on which no answer is timely.
 
 use pumice_sim::{FilterAction, Micros, SECOND, SERVICE, TestCluster};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixtures::{exchange_all, get_full_size_horizon, open_flows, open_inbound_flow};
 
@@ -21,6 +23,11 @@ struct Transfer {
 impl Transfer {
     /// Returns the duration as a multiple of the time that the link needs for the payload alone.
     fn measure_slowdown(self) -> f64 {
+        self.measure_slowdown_with_losses(QUEUE_BYTE_COUNT, 0.0)
+    }
+
+    /// The same with a queue of `queue_byte_count`, on a link that loses datagrams with `loss_probability`.
+    fn measure_slowdown_with_losses(self, queue_byte_count: u64, loss_probability: f64) -> f64 {
         let mut cluster = TestCluster::new();
         cluster.network.is_recording = false;
         if self.is_full_size {
@@ -31,9 +38,14 @@ impl Transfer {
         let device = cluster.add_device();
         cluster.wait_until_ready();
         let (ip, byte_time) = (cluster.get_address(device).ip(), 8000 / self.kilobit_rate);
-        (cluster.network).limit_byte_rate(ip, byte_time, QUEUE_BYTE_COUNT * byte_time);
+        (cluster.network).limit_byte_rate(ip, byte_time, queue_byte_count * byte_time);
         let connections = open_flows(&mut cluster, device, SERVICE, self.flow_count);
         cluster.run_for(10 * SECOND);
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            [datagram.source.ip(), datagram.destination.ip()].contains(&ip)
+                && random.random_bool(loss_probability)
+        });
 
         let (message, start) = (vec![7; self.message_length], cluster.now());
         let total_length = self.message_length * self.message_count;
@@ -91,6 +103,26 @@ fn resends_leave_a_slow_link_to_the_payload() {
 }
 
 #[test]
+fn slow_link_that_loses_datagrams_carries_mostly_payload() {
+    for (kilobit_rate, flow_count) in [(64, 10), (256, 40)] {
+        for (queue_length, loss_probability) in [(20, 0.0), (100, 0.0), (300, 0.02), (300, 0.1)] {
+            let transfer = Transfer {
+                kilobit_rate,
+                flow_count,
+                message_length: 100_000,
+                message_count: 1,
+                is_download: true,
+                is_full_size: false,
+            };
+            let slowdown =
+                transfer.measure_slowdown_with_losses(queue_length * 1300, loss_probability);
+            println!("{transfer:?}, {queue_length}, {loss_probability}: slowdown = {slowdown:.2}");
+            assert!(slowdown < 3.0, "{transfer:?}");
+        }
+    }
+}
+
+#[test]
 fn flow_fails_over_promptly_once_its_link_is_fast_again() {
     let mut cluster = TestCluster::new();
     cluster.add_gateways::<3>();
@@ -110,8 +142,7 @@ fn flow_fails_over_promptly_once_its_link_is_fast_again() {
 }
 
 #[test]
-#[should_panic(expected = "TimedOut")]
-fn known_issue_first_resends_of_many_flows_lengthen_a_slow_queue_beyond_user_timeout() {
+fn first_resends_of_many_flows_keep_a_slow_queue_within_user_timeout() {
     let transfer = Transfer {
         kilobit_rate: 64,
         flow_count: 40,
@@ -124,8 +155,7 @@ fn known_issue_first_resends_of_many_flows_lengthen_a_slow_queue_beyond_user_tim
 }
 
 #[test]
-#[should_panic(expected = "the lost flight waited")]
-fn known_issue_flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again() {
+fn flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again() {
     for slow_seconds in [20, 30, 40, 50] {
         let mut cluster = TestCluster::new();
         cluster.network.is_recording = false;
@@ -145,7 +175,7 @@ fn known_issue_flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again()
         let wait = cluster.wait_until(|cluster| {
             cluster.get_flow(flow.acceptor).received.len() == expected_length
         });
-        // On any other path, resends are at most a twelfth of `user_timeout` apart.
+        // Resends are at most a twelfth of `user_timeout` apart.
         assert!(wait < 12 * SECOND, "the lost flight waited {wait} µs");
     }
 }
