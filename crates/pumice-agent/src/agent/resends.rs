@@ -254,6 +254,15 @@ impl Agent {
         }
     }
 
+    /// Repeats a reply, because the peer has repeated its request. On a slow link it does so many times.
+    pub(super) fn repeat_reply(&mut self, index: u32) {
+        self.request_resend(index);
+        let sequences = &mut self.flows[index].sequences;
+        if !sequences.duplicate_count.is_power_of_two() && self.plain.get(index).is_none() {
+            sequences.request_loss_probe();
+        }
+    }
+
     /// Asks the transport to repeat one segment of the flow at `index`.
     pub(super) fn request_resend(&mut self, index: u32) {
         self.flows[index].sequences.request_retransmission();

@@ -346,7 +346,7 @@ impl Agent {
             self.push_packet(index, arrival.sender, &header, [&[], &[]], false);
         }
         if is_reply_lost {
-            self.request_resend(index);
+            self.repeat_reply(index);
         }
     }
 }
