@@ -64,5 +64,4 @@ At `c2fbd64`, `drained_backend_keeps_its_flows_and_gets_no_new_ones` failed once
 
 `late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message` failed twice under load, and was not traced. Besides the two causes that its bug's file names, its set-up did not wait for SIGSTOP to take effect, so the handshake could complete at once. It waits now.
 
-`library_backend_delivers_to_late_readers` hung once in four full runs, in three uploads from a TUN client whose kernel sockets were gone. Its `tcp_rto_max_ms` of 1 s, meant for closed sockets, also made open ones give up after about 13 s. Stopping the test for 16 s gave a hang too, and with `tcp_retries2` raised it passes after 16 and 17 s.
-What stalled those three flows in the full run was not traced.
+`library_backend_delivers_to_late_readers` hung once in four full runs, because [other tests' forks stalled its endpoints](bugs/forks-stall-the-endpoints-of-tests.md).

@@ -89,14 +89,14 @@ impl Namespace {
 
     /// Starts the words of `command_line` here, without a shell.
     pub fn start(&self, command_line: &str) -> Process {
-        let mut words = command_line.split_whitespace();
-        self.spawn(Command::new(words.next().unwrap()).args(words))
+        self.spawn(&mut parse_command(command_line))
     }
 
     /// Runs the words of `command_line` here, asserts success, and returns the output.
     #[track_caller]
     pub fn run(&self, command_line: &str) -> String {
-        self.start(command_line).wait_for_success()
+        let spawn = || Process::spawn_without_fork(&mut parse_command(command_line));
+        self.call(spawn).wait_for_success()
     }
 
     /// Writes `value` to `/proc/sys/{key}`, where `key` starts with `net/`.
@@ -170,6 +170,13 @@ impl Namespace {
             });
         }
     }
+}
+
+fn parse_command(command_line: &str) -> Command {
+    let mut words = command_line.split_whitespace();
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words);
+    command
 }
 
 impl Drop for Namespace {

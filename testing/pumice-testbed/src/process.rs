@@ -27,10 +27,16 @@ pub struct Process {
 impl Process {
     /// Starts `command`, which dies with the calling thread.
     pub fn spawn(command: &mut Command) -> Self {
+        Self::spawn_without_fork(kill_on_parent_exit(command))
+    }
+
+    /// Starts a `command` that ends by itself. [`kill_on_parent_exit`] needs a `fork`, during which
+    /// every page fault of this process waits, so frequent ones stall the endpoints that tests run in it.
+    pub(crate) fn spawn_without_fork(command: &mut Command) -> Self {
         let output_file = tempfile::Builder::new().append(true).tempfile();
         let (file, path) = output_file.unwrap().into_parts();
         let description = format!("{command:?}");
-        let mut process = Self::try_spawn(
+        let mut process = Self::spawn_with_output(
             command.stdin(Stdio::null()).stdout(file),
             &description,
             &path,
@@ -46,13 +52,21 @@ impl Process {
         description: &str,
         output_path: &Path,
     ) -> io::Result<Self> {
+        Self::spawn_with_output(kill_on_parent_exit(command), description, output_path)
+    }
+
+    fn spawn_with_output(
+        command: &mut Command,
+        description: &str,
+        output_path: &Path,
+    ) -> io::Result<Self> {
         let output_file = File::options()
             .create(true)
             .append(true)
             .open(output_path)?;
         output_file.set_len(0)?;
         Ok(Self {
-            child: kill_on_parent_exit(command).stderr(output_file).spawn()?,
+            child: command.stderr(output_file).spawn()?,
             description: description.into(),
             output_path: output_path.into(),
             temporary_output: None,

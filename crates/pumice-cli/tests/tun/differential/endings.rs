@@ -10,12 +10,10 @@ use super::script::{Application, Observation, Socket};
 /// Longer than the kernel keeps a closed socket under [`SHORT_KERNEL_TIMEOUTS`], and than a reset
 /// waits behind stalled data.
 pub const PAUSE: Duration = Duration::from_secs(5);
-/// Linux has had the second setting since 6.15. Without the third, it would also make open sockets
-/// give up after 13 s. Closed ones follow `tcp_orphan_retries` instead.
-pub const SHORT_KERNEL_TIMEOUTS: [(&str, &str); 3] = [
+/// Linux has had the second setting since 6.15.
+pub const SHORT_KERNEL_TIMEOUTS: [(&str, &str); 2] = [
     ("net/ipv4/tcp_fin_timeout", "1"),
     ("net/ipv4/tcp_rto_max_ms", "1000"),
-    ("net/ipv4/tcp_retries2", "255"),
 ];
 const STEP_COUNT: u32 = 25;
 
