@@ -13,6 +13,9 @@ With a congestion window of one segment, the later window update lets it send no
 | Acknowledge one withheld byte | Linux needs the whole segment acknowledged to send again. |
 | Keep the segment outside the budget | It would break the documented bound on memory. |
 
-So the stall remains when not even one segment fits, which takes about `max_buffer_bytes` / 16 KiB stalled flows (`known_issue_spent_budget_keeps_no_truncated_segment`).
+That left the stall where not even one segment fits the budget. The segment now has room within the 32 KiB that a flow may always take: once one direction has 16 KiB, the other's minimum is 8 KiB.
+My first version gave every receiver 8 KiB. That is less than Linux's initial window, and ten uploads at a spent budget had gaps of up to 4 s instead of 1 s.
 
-**Test.** `segment_that_found_the_buffer_full_is_stored_at_the_next_read`.
+**Cost.** At a spent budget, a flow that fills both directions is slower in the second. A segment of over 8 KiB is still kept only if the budget has room.
+
+**Tests.** `segment_that_found_the_buffer_full_is_stored_at_the_next_read`, `spent_budget_keeps_the_truncated_segment` and `truncated_segment_and_two_full_buffers_stay_within_the_minimum_of_their_flow`.

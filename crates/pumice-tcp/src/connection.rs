@@ -184,13 +184,19 @@ impl Connection {
 
     /// The bytes allocated for the send and receive buffers.
     pub fn get_buffer_capacity(&self) -> usize {
-        self.sender
-            .as_ref()
-            .map_or(0, |sender| sender.bytes.get_capacity())
-            + self
-                .receiver
-                .as_ref()
-                .map_or(0, |receiver| receiver.get_capacity())
+        self.get_send_capacity() + self.get_receive_capacity()
+    }
+
+    /// The bytes allocated for the send buffer.
+    #[inline]
+    pub fn get_send_capacity(&self) -> usize {
+        (self.sender.as_ref()).map_or(0, |sender| sender.bytes.get_capacity())
+    }
+
+    /// The bytes allocated for the receive buffer.
+    #[inline]
+    pub fn get_receive_capacity(&self) -> usize {
+        (self.receiver.as_ref()).map_or(0, |receiver| receiver.get_capacity())
     }
 
     /// Moves received bytes into `buffer` and returns their count. Data that arrived in order

@@ -55,8 +55,9 @@ impl Stack {
 
     /// Queues a prefix of `data` and returns its length. After a short write, `Writable` follows.
     pub fn write(&mut self, id: FlowId, data: &[u8]) -> Result<usize, FlowError> {
-        let allowance = self.sockets.budget.get_allowance();
+        let budget = self.sockets.budget;
         let (socket, config) = self.get_socket(id)?;
+        let allowance = budget.get_allowance(socket.connection.get_receive_capacity());
         let allowance = allowance.max(1 << std::mem::take(&mut socket.granted_allowance_log2));
         let prefix = &data[..data
             .len()
@@ -100,8 +101,9 @@ impl Stack {
 
     /// The bytes that the next write will take. After 0, `Writable` follows.
     pub fn poll_writable_length(&mut self, id: FlowId) -> usize {
-        let allowance = self.sockets.budget.get_allowance();
+        let budget = self.sockets.budget;
         self.get_socket(id).map_or(0, |(socket, config)| {
+            let allowance = budget.get_allowance(socket.connection.get_receive_capacity());
             let length = socket.get_writable_length(config, allowance);
             socket.is_write_blocked |= length == 0;
             socket.granted_allowance_log2 = allowance.ilog2() as u8;

@@ -2,8 +2,10 @@
 
 use pumice_tcp::Connection;
 
-/// Each buffer may always reach this size, so that every flow makes progress.
+/// Every flow may take this much for each direction, so that it makes progress.
 const MIN_BUFFER_BYTES: usize = 16 << 10;
+/// The part of those two minimums that is left for the segment that has found a receive buffer full.
+const TRUNCATED_SEGMENT_BYTES: usize = MIN_BUFFER_BYTES / 2;
 /// A buffer may reach this fraction of the free budget, so each one leaves room for the next.
 const FREE_DIVISOR: usize = 8;
 /// A connection's charge is a `u16` of this unit.
@@ -11,7 +13,7 @@ const CHARGE_UNIT: usize = 1 << 10;
 
 /// As the budget fills, buffers stop growing: writes are short, and received data that does not
 /// fit is dropped and retransmitted. Nothing that is stored is discarded.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct BufferBudget {
     limit: usize,
     pub used_bytes: usize,
@@ -25,16 +27,23 @@ impl BufferBudget {
         }
     }
 
-    /// The size to which one buffer may now grow. It is a power of two, as capacities are.
+    /// The size to which one buffer may now grow, if that of the flow's other direction has
+    /// `other_capacity`. It is a power of two, as capacities are.
     #[inline]
-    pub fn get_allowance(&self) -> usize {
+    pub fn get_allowance(&self, other_capacity: usize) -> usize {
         let share = self.limit.saturating_sub(self.used_bytes) / FREE_DIVISOR;
-        1 << share.max(MIN_BUFFER_BYTES).ilog2()
+        let min_allowance = match other_capacity < MIN_BUFFER_BYTES {
+            true => MIN_BUFFER_BYTES,
+            false => MIN_BUFFER_BYTES - TRUNCATED_SEGMENT_BYTES,
+        };
+        1 << share.max(min_allowance).ilog2()
     }
 
-    /// Adds `length` to `used_bytes` if that stays within the limit, and returns whether it did.
+    /// Adds the `length` of a flow's truncated segment to `used_bytes` if the flow's minimum or the
+    /// limit has room for it, and returns whether it did.
     pub fn try_reserve(&mut self, length: usize) -> bool {
-        let is_available = length <= self.limit.saturating_sub(self.used_bytes);
+        let free_length = self.limit.saturating_sub(self.used_bytes);
+        let is_available = length <= free_length.max(TRUNCATED_SEGMENT_BYTES);
         self.used_bytes += if is_available { length } else { 0 };
         is_available
     }

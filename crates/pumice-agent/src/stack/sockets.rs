@@ -271,10 +271,11 @@ impl Sockets {
             }
             return;
         }
-        let allowance = self.budget.get_allowance();
+        let budget = self.budget;
         let Some((socket, config)) = self.get_with_config(id) else {
             return;
         };
+        let allowance = budget.get_allowance(socket.connection.get_send_capacity());
         let changes = socket.connection.handle_segment_within(
             config,
             now,
@@ -316,8 +317,9 @@ impl Sockets {
         let Some((header, payload)) = self.take_truncated_segment(id) else {
             return;
         };
-        let allowance = self.budget.get_allowance();
+        let budget = self.budget;
         if let Some((socket, config)) = self.get_with_config(id) {
+            let allowance = budget.get_allowance(socket.connection.get_send_capacity());
             let changes = (socket.connection).retry_segment(config, &header, &payload, allowance);
             self.update_charge(id);
             if changes.contains(Events::TRUNCATED) {

@@ -121,9 +121,25 @@ fn segment_that_found_the_buffer_full_is_stored_at_the_next_read() {
 }
 
 #[test]
-#[should_panic(expected = "the next segment is stored")]
-fn known_issue_spent_budget_keeps_no_truncated_segment() {
+fn spent_budget_keeps_the_truncated_segment() {
     check_truncated_segment(0, MIN_BUFFER_BYTES);
+}
+
+#[test]
+fn truncated_segment_and_two_full_buffers_stay_within_the_minimum_of_their_flow() {
+    for is_upload_first in [true, false] {
+        let (mut cluster, flow, _) = open_many_flows(0);
+        let mut directions = [(flow.opener, flow.acceptor), (flow.acceptor, flow.opener)];
+        directions.rotate_left(usize::from(!is_upload_first));
+        for (sender, receiver) in directions {
+            cluster.set_reading(receiver, false);
+            cluster.send(sender, &vec![7; 5 << 20]);
+            cluster.run_for(30 * SECOND);
+        }
+        let buffer_bytes = get_buffer_bytes(&cluster, flow.acceptor.process);
+        let expected = MIN_BUFFER_BYTES * 3 / 2 + 1..=2 * MIN_BUFFER_BYTES;
+        assert!(expected.contains(&buffer_bytes), "{buffer_bytes}");
+    }
 }
 
 #[test]
