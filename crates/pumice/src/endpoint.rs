@@ -6,18 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pumice_agent::{Stack, Status};
+use pumice_agent::{FlowError, Stack, Status};
 use pumice_io::read_clock;
-use pumice_wire::{Claims, ServiceId};
+use pumice_wire::{Claims, RefuseReason, ServiceId};
 use tokio::sync::watch;
 
 use crate::driver::Driver;
 use crate::state::{SharedState, State};
 use crate::underlay::{DEFAULT_INNER_IPV4, DEFAULT_INNER_IPV6, Underlay, read_wall_clock_millis};
-use crate::{EndpointBuilder, EndpointConfig, Listener, StartError, Stream};
+use crate::{EndpointBuilder, EndpointConfig, Listener, StartError, Stream, get_flow_error};
 
 /// Service listeners take inner ports from here up. Gateways translate to them.
 const FIRST_SERVICE_PORT: u16 = 1;
+/// The bounds of the interval between attempts of a shed connection, which doubles.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 
 /// One UDP socket, with any number of streams and listeners. Clones share it.
 ///
@@ -126,12 +129,18 @@ impl Endpoint {
     /// Opens a connection to a service address or, from an inside endpoint, to an outside server.
     /// Without an answer it fails after `user_timeout`. Dropping the future cancels it.
     pub async fn connect(&self, destination: SocketAddr) -> io::Result<Stream> {
+        self.connect_from(self.select_source(destination)?, destination)
+            .await
+    }
+
+    /// The inner address from which [`connect`](Self::connect) reaches `destination`, with port 0.
+    pub(crate) fn select_source(&self, destination: SocketAddr) -> io::Result<SocketAddr> {
         let source_ip = match self.get_configured_source(destination.ip())? {
             Some(ip) => ip,
             None if destination.is_ipv4() => DEFAULT_INNER_IPV4.into(),
             None => DEFAULT_INNER_IPV6.into(),
         };
-        self.connect_from((source_ip, 0).into(), destination).await
+        Ok((source_ip, 0).into())
     }
 
     /// Like [`connect`](Self::connect), from the inner address `source`. Port 0 picks a free port.
@@ -141,7 +150,40 @@ impl Endpoint {
         source: SocketAddr,
         destination: SocketAddr,
     ) -> io::Result<Stream> {
-        Stream::connect(self.shared.clone(), source, destination).await
+        let stream = Stream::start_connect(self.shared.clone(), source, destination)?;
+        stream.finish_connect().await
+    }
+
+    /// Like [`connect_from`](Self::connect_from), but while this endpoint sheds its own connections,
+    /// it tries again as a kernel repeats a dropped SYN, for up to `user_timeout`.
+    pub(crate) async fn connect_with_retries(
+        &self,
+        source: SocketAddr,
+        destination: SocketAddr,
+    ) -> io::Result<Stream> {
+        let start_time = read_clock();
+        loop {
+            let error = match Stream::start_connect(self.shared.clone(), source, destination) {
+                Ok(stream) => return stream.finish_connect().await,
+                Err(error) => error,
+            };
+            let user_timeout = self
+                .shared
+                .state
+                .lock()
+                .stack
+                .get_agent()
+                .get_config()
+                .user_timeout;
+            let wait_duration = read_clock() - start_time;
+            if get_flow_error(&error) != Some(FlowError::Refused(RefuseReason::Overloaded))
+                || wait_duration >= user_timeout
+            {
+                return Err(error);
+            }
+            let interval = wait_duration.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+            tokio::time::sleep(interval.mul_f32(rand::random_range(0.5..1.0))).await;
+        }
     }
 
     /// The inner address that the credential or the configuration gives for reaching `destination`.

@@ -42,7 +42,8 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub(crate) async fn connect(
+    /// Sends the SYN. [`Self::finish_connect`] must follow.
+    pub(crate) fn start_connect(
         shared: Arc<SharedState>,
         source: SocketAddr,
         destination: SocketAddr,
@@ -62,7 +63,7 @@ impl Stream {
                 state.stack.get_flow_info(id),
             )
         };
-        let mut stream = Self {
+        Ok(Self {
             shared,
             index,
             local_address: info.map_or(source, |info| info.tuple.source.into()),
@@ -70,10 +71,13 @@ impl Stream {
             origin: None,
             is_reset_on_drop: true,
             keepalive_task: None,
-        };
-        stream.wait_established().await?;
-        stream.is_reset_on_drop = false;
-        Ok(stream)
+        })
+    }
+
+    pub(crate) async fn finish_connect(mut self) -> io::Result<Self> {
+        self.wait_established().await?;
+        self.is_reset_on_drop = false;
+        Ok(self)
     }
 
     pub(crate) fn from_accepted(shared: Arc<SharedState>, accepted: AcceptedFlow) -> Self {
@@ -180,6 +184,11 @@ impl Stream {
             .stack
             .get_unacknowledged_length(state.flows[self.index].id))
         .unwrap_or(0)
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        let phase = self.shared.state.lock().flows[self.index].phase;
+        matches!(phase, FlowPhase::Failed(_))
     }
 
     pub(crate) fn has_received_fin(&self) -> bool {

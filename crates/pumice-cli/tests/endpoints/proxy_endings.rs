@@ -316,6 +316,62 @@ fn overdue_handshake_releases_a_server_whose_accept_queue_is_full() {
     });
 }
 
+#[test]
+fn late_final_ack_waits_for_a_full_accept_queue() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let (runtime, opening, unused) = start_late_handshake(&fixture, &mut serve, &server);
+    let (_queued, later) = (server.fill_accept_queue(), connect_tcp(proxy).unwrap());
+    wait_until("the proxy has reset the unused connection", || {
+        unused.take_error().unwrap().is_some()
+    });
+    let mut stream = run(&runtime, opening).unwrap().unwrap();
+    // Longer than one attempt to connect.
+    let read = async { tokio::time::timeout(Duration::from_secs(12), stream.read_u8()).await };
+    assert!(run(&runtime, read).is_err(), "the stream was reset");
+    assert_eq!(read_until_reset(&later), b"");
+    drop(server.accept());
+    assert_reconnected(&runtime, &server, stream);
+}
+
+#[test]
+fn late_final_ack_waits_for_a_server_that_restarts() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (runtime, opening, unused) = start_late_handshake(&fixture, &mut serve, &server);
+    // They also keep the server's port from other tests.
+    let _sockets = start_unanswered_handshakes(&fixture, &server);
+    let address = server.address;
+    drop(server);
+    wait_until("the proxy has reset the unused connection", || {
+        unused.take_error().unwrap().is_some()
+    });
+    let mut stream = run(&runtime, opening).unwrap().unwrap();
+    let read = async { tokio::time::timeout(Duration::from_secs(1), stream.read_u8()).await };
+    assert!(run(&runtime, read).is_err(), "the stream was reset");
+    run(&runtime, async {
+        let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+        let (mut accepted, _) = listener.accept().await.unwrap();
+        accepted.write_u8(7).await.unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), 7);
+    });
+}
+
+#[test]
+fn test_of_an_unhealthy_servers_listener_has_a_proxy_header() {
+    let (mut fixture, server, checked) = (Fixture::start(1), Server::bind(), Server::bind());
+    let options = format!(
+        "--proxy-protocol --health-check tcp --health-interval 500ms --health-timeout 1m --health-address {}",
+        checked.address
+    );
+    let mut serve = fixture.spawn_serve(server.address, &options);
+    let _handshake = start_late_handshake(&fixture, &mut serve, &server);
+    drop(checked);
+    let expected = pumice::proxy::encode_local_header();
+    assert_eq!(read_to_end(&server.accept()), expected);
+}
+
 /// Makes the server unhealthy during a late handshake, after it has closed its listener unless
 /// `is_listening`. `check` gets the opener and the server's socket.
 fn fail_health_check(

@@ -133,15 +133,15 @@ async fn open_stream(
     source: Option<SocketAddr>,
     destination: SocketAddr,
 ) -> io::Result<Stream> {
+    // The client is established already, so a refusal would reset it.
+    let connect = |source| endpoint.connect_with_retries(source, destination);
     let Some(source) = source else {
-        return endpoint.connect(destination).await;
+        return connect(endpoint.select_source(destination)?).await;
     };
-    match endpoint.connect_from(source, destination).await {
+    match connect(source).await {
         // The flow that last used the client's port may still linger.
         Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
-            endpoint
-                .connect_from((source.ip(), 0).into(), destination)
-                .await
+            connect((source.ip(), 0).into()).await
         }
         result => result,
     }

@@ -16,7 +16,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 #[error("{operation}: {cause}")]
 pub(super) struct ConnectionError {
     operation: &'static str,
-    cause: io::Error,
+    pub cause: io::Error,
 }
 
 /// For `map_err`.

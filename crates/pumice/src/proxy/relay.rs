@@ -25,7 +25,7 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 pub(super) const RESET_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a local program that had closed in order: about as long as Linux probes a zero
 /// window for a closed socket.
-const ORPHAN_STALL_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const ORPHAN_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 /// What a program may write to a failed connection before its unread data is subject to
 /// [`RESET_STALL_TIMEOUT`]. Without a limit, one that only writes would never learn of the failure.
 const MAX_DISCARDED_BYTES: usize = 4 << 20;

@@ -9,18 +9,21 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pumice_io::{get_receive_queue_length, has_peer_closed};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::connections::{ConnectionError, Connections, describe_error};
-use super::protocol_header::{ProxySource, encode_proxy_header};
-use super::relay::{prepare_socket, relay_connection};
+use super::protocol_header::{ProxySource, encode_local_header, encode_proxy_header};
+use super::relay::{ORPHAN_STALL_TIMEOUT, prepare_socket, relay_connection};
 use crate::offer::Offer;
 use crate::{Endpoint, HostAddress, Listener, Stream};
 
 /// Long enough for the kernel to repeat a SYN three times when the server's backlog is full.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause between two attempts to connect an established stream to the server.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 /// A handshake is overdue if its final ACK takes longer.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Overdue handshakes release their connections to a server that takes longer to respond on a later one.
@@ -52,7 +55,8 @@ impl ServeProxy {
     pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         self.listener.defer_handshakes();
         let mut connections = Connections::default();
-        let overdue = Arc::new(OverdueHandshakes::new(self.offer.clone()));
+        let probe_header = (self.proxy_protocol).map_or(Vec::new(), |_| encode_local_header());
+        let overdue = Arc::new(OverdueHandshakes::new(self.offer.clone(), probe_header));
         let mut shutdown = pin!(shutdown);
         self.offer.mark_changed();
         loop {
@@ -109,10 +113,12 @@ struct OverdueHandshakes {
     /// Notified while a connection attempt to the server has taken longer than [`RESPONSE_TIMEOUT`].
     slow_connect: Notify,
     offer: watch::Receiver<Offer>,
+    /// The PROXY header of a connection that only tests whether the server listens.
+    probe_header: Vec<u8>,
 }
 
 impl OverdueHandshakes {
-    fn new(offer: watch::Receiver<Offer>) -> Self {
+    fn new(offer: watch::Receiver<Offer>, probe_header: Vec<u8>) -> Self {
         Self {
             unvalidated: Mutex::default(),
             connection_count: AtomicU64::new(0),
@@ -120,6 +126,7 @@ impl OverdueHandshakes {
             responded_index: AtomicU64::new(0),
             slow_connect: Notify::new(),
             offer,
+            probe_header,
         }
     }
 
@@ -147,8 +154,15 @@ impl OverdueHandshakes {
         if is_unhealthy {
             // A full accept queue causes a timeout.
             let result = timeout(RESPONSE_TIMEOUT, connect_server(server)).await;
-            if !matches!(result, Ok(Err(_))) {
-                return;
+            match result {
+                Ok(Ok(mut socket)) => {
+                    // It ends like a health check, which servers do not log as an error.
+                    let _ = socket2::SockRef::from(&socket).set_linger(None);
+                    let _ = socket.write_all(&self.probe_header).await;
+                    return;
+                }
+                Ok(Err(_)) => {}
+                Err(_) => return,
             }
         }
         std::future::pending().await
@@ -234,12 +248,39 @@ async fn complete_overdue_handshake(
         return Ok(None);
     }
     Ok(Some(match connection {
-        None => overdue.connect_server(server).await?,
+        None => reconnect_server(stream, server, overdue).await?,
         Some(connection) if !has_complete_response && has_peer_closed(&connection.socket) => {
             overdue.connect_server(server).await.unwrap_or(connection)
         }
         Some(connection) => connection,
     }))
+}
+
+/// Connects to `server` for the established `stream`, which a failure would reset. So it waits for a
+/// full accept queue as long as for a stalled reader, and for a restart up to [`CONNECT_TIMEOUT`].
+async fn reconnect_server(
+    stream: &Stream,
+    server: &HostAddress,
+    overdue: &OverdueHandshakes,
+) -> Result<ServerConnection, ConnectionError> {
+    let start_time = Instant::now();
+    let mut busy_time = start_time;
+    loop {
+        let error = match overdue.connect_server(server).await {
+            Ok(connection) => return Ok(connection),
+            Err(error) => error,
+        };
+        if error.cause.kind() == io::ErrorKind::TimedOut {
+            busy_time = Instant::now();
+        }
+        if stream.has_failed()
+            || busy_time.elapsed() >= CONNECT_TIMEOUT
+            || start_time.elapsed() >= ORPHAN_STALL_TIMEOUT
+        {
+            return Err(error);
+        }
+        tokio::time::sleep(RECONNECT_INTERVAL).await;
+    }
 }
 
 async fn connect_server(server: &HostAddress) -> Result<TcpStream, ConnectionError> {
