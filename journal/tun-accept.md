@@ -39,7 +39,7 @@ This also replaced two guesses about time: a replay after 0.9 s, and no socket c
 So after the probe's first reset, the first data segment is the final ACK.
 
 The first version then never repeated the SYN, on the guess that Linux remembers one for 63 s. It passed with 1,000 connections, and reset 798 of 15,000 on one core: a crowded
-listener forgets after about 7 s. Now the SYN is repeated if every earlier probe was reset, which shows that no socket has had the data. After a restart that is unknown, and the flow is reset.
+listener forgets after about 7 s. Now the SYN is repeated if every earlier probe was reset, which shows that no socket has had the data. After a restart that was unknown, so [an empty segment now ends the deferral](bugs/restart-resets-unaccepted-connections.md).
 
 With 15,000 connections on one core and a backlog of 4,096, three runs then completed every connection in 23 s. Plain TCP, run beside them, reset 687 and left 190 waiting after 45 s.
 With a server that starts a thread for each connection, one run completed all and one left 89 waiting after 40 s, with no reset; that one was not explained.

@@ -4,10 +4,15 @@
 
 **Cause.** The slot said that the kernel had been given the peer's data, and never that it had refused it. When the kernel then forgot the SYN, the new process could not rule out that a socket had taken the data, and reset the flow to avoid delivering it twice.
 
-**Fix.** The mark is saved only while an attempt is unanswered. A socket in SYN-RECEIVED in the dump also clears it, which covers the files of earlier releases.
-My first version missed the answer that starts a replay of the SYN, and passed the tester's case all the same; I found that by reading it again.
+**First fix.** The mark was saved only while an attempt was unanswered. A kill in that time still reset the connection: the next process could not tell it from a socket that took the data and was aborted.
 
-**Cost.** Two writes to the state file for each retry of a waiting connection. A kill between an attempt and its answer still resets that connection, if the kernel has no socket of any kind for it.
-The next process cannot tell that from a socket that took the data and was aborted, so a replay could run the request twice. `known_issue_kill_during_a_delivery_attempt_resets_a_waiting_connection` shows it.
+**Fix.** No data precedes the socket. It was sent only for `TCP_DEFER_ACCEPT`, but Linux ends that deferral at any segment that ends later than the final ACK.
+So the agent writes an empty ACK whose sequence number is 8 ahead, which is too far to validate a SYN cookie. A handshake can now be repeated at any time.
+The mark is still read from the files of earlier releases, and a socket in SYN-RECEIVED clears it.
 
-**Test.** `connections_that_wait_for_the_accept_queue_outlive_a_restart`.
+Random restarts then showed an older stall. A firewall that drops invalid output hid the listener's reset, and the agent waited four retries before it assumed a deferral.
+Restarts about a second apart kept it from getting there: 3 and 6 connections timed out after 45 s, and 135 and 108 completed. It now waits one retry, and 2,106 completed with no failure.
+
+**Cost.** A deferring server can see its connection just before the data. A connection with a kernel's SYN cookie that finds the queue full repeats its SYN.
+
+**Tests.** `connections_that_wait_for_the_accept_queue_outlive_a_restart`, `kill_during_a_delivery_attempt_keeps_a_waiting_connection` and `second_attempt_ends_a_deferred_accept_behind_a_firewall`.

@@ -98,6 +98,8 @@ impl TunAgent {
             "the agent has started"
         );
 
+        let was_healthy =
+            (bridge.state_file.read_cluster()).is_some_and(|cluster| cluster.is_healthy);
         let path = DataPath::new(
             bridge,
             socket,
@@ -128,7 +130,7 @@ impl TunAgent {
             }));
         }
         let start_check = |listener: &TunListener| {
-            let offer = listener.offer.clone().spawn();
+            let offer = listener.offer.clone().spawn_after_restart(was_healthy);
             tasks.spawn(follow_offer(offer.clone(), path.clone()));
             (offer, None)
         };
@@ -264,6 +266,8 @@ impl TunAgent {
         if self.host.is_repair_due(read_clock()) {
             self.repair_host();
         }
+        // No gateway learns of a health that a restart would forget.
+        self.save_cluster();
         self.update_weights();
         (self.path).update_bridge_without_tick(&mut self.output, |bridge, now, _| {
             if let Some(address) =
@@ -276,7 +280,6 @@ impl TunAgent {
             }
             self.lookup_trigger.request_lookup_if_needed(&bridge.agent);
         });
-        self.save_cluster();
         check_sockets(&self.path, &mut self.diagnostics, &mut self.output)?;
         self.next_tick_time = read_clock() + TICK_INTERVAL;
         Ok(())
@@ -329,6 +332,7 @@ impl TunAgent {
         let mut bridge = self.path.bridge.lock();
         let cluster = ClusterRecord {
             counter: bridge.agent.get_counter(),
+            is_healthy: (self.listener_states.iter()).all(|(offer, _)| offer.borrow().is_healthy),
             server_ip: (self.path.socket.lock_source_table())
                 .and_then(|mut table| *table.get_server_ip_mut()?),
             gateways: bridge

@@ -5,6 +5,7 @@ mod ack_prompts;
 mod inbound;
 mod inherited_timeouts;
 mod lifecycle;
+mod orphans;
 mod outbound;
 mod restore;
 
@@ -16,6 +17,7 @@ use pumice_memory::prefetch::prefetch_value;
 use pumice_wire::{Backup, Instant, Origin, Tuple, get_max_segment_size};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::orphans::OrphanLimit;
 use super::connection::{Connection, Stage};
 use super::moderation::Moderator;
 use super::records::{FlowRecord, FlowTrailer};
@@ -113,6 +115,7 @@ pub(super) struct Bridge {
     pub host_addresses: HashSet<IpAddr>,
     /// Why the last repair of the device and its routing has failed.
     pub host_error: Option<String>,
+    pub orphan_limit: OrphanLimit,
     inner_addresses: Vec<IpAddr>,
     /// `inner_addresses`, and those that earlier processes have left on the device.
     pub device_addresses: Vec<IpAddr>,
@@ -138,6 +141,7 @@ impl Bridge {
             agent,
             host_addresses: HashSet::new(),
             host_error: None,
+            orphan_limit: OrphanLimit::DEFAULT,
             moderator: Moderator::default(),
             segment_limits: SegmentLimits { ipv4, ipv6 },
             held_segments: accept::HeldSegments::default(),
@@ -201,7 +205,7 @@ impl Bridge {
             migration_key: self.agent.get_migration_key(id),
             syn_timestamp: connection.handshake.syn.timestamp,
             syn_ack_timestamp: connection.handshake.syn_ack.timestamp,
-            has_delivered_data: connection.may_have_delivered_data(),
+            has_delivered_data: connection.has_delivered_data,
             is_window_closed: connection.is_window_closed,
             replayed_window_scale: connection.replayed_window_scale,
             added_timestamps: (connection.added_timestamps)

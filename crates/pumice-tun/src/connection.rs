@@ -97,6 +97,16 @@ struct UnacknowledgedSegment {
     flags: TcpFlags,
     urgent_pointer: u16,
     payload: Box<[u8]>,
+    /// Whether no later segment replaces it, because the kernel may have discarded its first bytes.
+    is_pinned: bool,
+}
+
+impl UnacknowledgedSegment {
+    /// The sequence numbers that it takes, of which there is at least one.
+    #[inline]
+    fn get_length(&self) -> u32 {
+        self.payload.len() as u32 + u32::from(self.flags.contains(TcpFlags::FIN))
+    }
 }
 
 #[derive(Debug)]
@@ -122,14 +132,10 @@ pub(super) struct Connection {
     pub last_send_time: Instant,
     /// Whether the listener has ignored a valid final ACK, as it does while its queue is full.
     pub is_accept_deferred: bool,
-    /// Whether the kernel was given the peer's data in [`Stage::Completing`].
+    /// Whether an agent of an earlier release gave the kernel the peer's data in [`Stage::Completing`].
     pub has_delivered_data: bool,
     /// Whether the bridge has answered the opener with a zero window, while the kernel has no socket.
     pub is_window_closed: bool,
-    /// The handshake's probes that no listener has reset. Any of them may have met a socket.
-    pub unanswered_probe_count: u8,
-    /// The final ACKs that the kernel has reset while an earlier probe was unanswered.
-    pub rejected_ack_count: u8,
     /// The sequence number of a reset that the kernel sent without a socket, until the next check.
     pub pending_reset: Option<SequenceNumber>,
     /// Whether the flow was restored without a socket on its tuple, as behind the host's NAT.
@@ -173,8 +179,6 @@ impl Connection {
             queue_index: id.get_index() as u8,
             check_time: Instant::MAX,
             check_count: 0,
-            unanswered_probe_count: 0,
-            rejected_ack_count: 0,
             last_send_time: Instant::MAX,
             is_accept_deferred: false,
             has_delivered_data: false,
@@ -215,11 +219,6 @@ impl Connection {
         (self.local_fin, self.remote_fin) == (Fin::Acknowledged, Fin::Acknowledged)
     }
 
-    /// Whether a socket that the kernel has not shown yet may have taken the peer's data.
-    pub fn may_have_delivered_data(&self) -> bool {
-        self.has_delivered_data && self.unanswered_probe_count > 0
-    }
-
     /// Whether the peer would wait for more of the stream if the socket vanished.
     pub fn is_stream_incomplete(&self) -> bool {
         matches!(self.stage, Stage::Unconfirmed | Stage::Established)
@@ -230,7 +229,7 @@ impl Connection {
     pub fn restore_from_socket(&mut self, socket: &SocketInfo) -> Option<SequenceNumber> {
         self.is_socket_unlisted = false;
         if socket.is_half_open {
-            (self.has_delivered_data, self.unanswered_probe_count) = (false, 0);
+            self.has_delivered_data = false;
         }
         if socket.has_sent_fin && socket.in_flight_length == 0 {
             self.local_fin = Fin::Acknowledged;
@@ -301,14 +300,36 @@ impl Connection {
         self.is_kernel_silent = false;
         self.local_fin.record_segment(header, payload.len());
         self.remote_fin.record_acknowledgment(header);
-        if header.get_end_sequence(payload.len()) != header.sequence {
+        if header.get_end_sequence(payload.len()) != header.sequence
+            && !(self.unacknowledged_segment.as_ref()).is_some_and(|segment| segment.is_pinned)
+        {
             self.unacknowledged_segment = Some(UnacknowledgedSegment {
                 sequence: header.sequence,
                 flags: header.flags,
                 urgent_pointer: header.urgent_pointer,
                 payload: payload.into(),
+                is_pinned: false,
             });
         }
+    }
+
+    /// Keeps the segment for resends until the peer acknowledges it, if it has the byte at `sequence`
+    /// and more content, whose ACK will restart the kernel. Returns whether it has.
+    pub fn try_pin_byte(&mut self, sequence: SequenceNumber) -> bool {
+        self.unacknowledged_segment.as_mut().is_some_and(|segment| {
+            let has_byte = sequence - segment.sequence < segment.get_length() - 1;
+            segment.is_pinned |= has_byte;
+            has_byte
+        })
+    }
+
+    /// Acknowledges the byte at `sequence` to the kernel, after [`Self::try_pin_byte`].
+    pub fn acknowledge_pinned_byte(&self, sequence: SequenceNumber, output: &mut Coalescer) {
+        let header = SegmentHeader {
+            window: self.peer_position.map_or(1, |peer| peer.window),
+            ..build_header(self.get_sequences().1, sequence + 1, TcpFlags::ACK)
+        };
+        self.write_to_kernel(&header, &[], output);
     }
 
     /// Passes on a segment from the peer, which has neither SYN nor RST.
@@ -344,9 +365,7 @@ impl Connection {
         let is_repeated = (self.peer_position.replace(peer) == Some(peer))
             & std::mem::replace(&mut self.is_kernel_silent, true);
         self.unacknowledged_segment.take_if(|segment| {
-            let fin_count = u32::from(segment.flags.contains(TcpFlags::FIN));
-            let end = segment.sequence + segment.payload.len() as u32 + fin_count;
-            !end.is_after(header.acknowledgment)
+            !(segment.sequence + segment.get_length()).is_after(header.acknowledgment)
         });
         self.write_to_kernel(header, payload, output);
         // Connection tracking takes the answers to the agent's probes, which it has not seen, for

@@ -68,6 +68,8 @@ wire_struct! {
         pub gateways: arrayvec::ArrayVec<SocketAddr, MAX_SAVED_GATEWAYS>,
         /// The address at which gateways reach an outside server that is bound to a wildcard.
         pub server_ip: Option<std::net::IpAddr>,
+        /// Whether every listener has a health check that passes, or none.
+        pub is_healthy: bool,
     }
 }
 

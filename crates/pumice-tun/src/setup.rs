@@ -14,7 +14,7 @@ use pumice_io::tun::{
 };
 use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
-use crate::bridge::Bridge;
+use crate::bridge::{Bridge, OrphanLimit};
 use crate::host::HostSetup;
 use crate::records::{AccessRecord, ClusterRecord, IdentityRecord, KernelId, MAX_SAVED_GATEWAYS};
 use crate::state_file::StateFile;
@@ -103,11 +103,14 @@ pub(super) fn create_bridge(
                 || saved.underlay_address == underlay_address)
     });
     let mut agent = create_agent(agent_config, &state_file, saved, rand::random(), now);
+    let was_healthy = saved
+        .and_then(|_| state_file.read_cluster())
+        .is_some_and(|cluster| cluster.is_healthy);
     for listener in &config.listeners {
         let settings = Listener {
             address: get_listener_address(listener.port),
             service: listener.service.as_deref().map(ServiceId::from_name),
-            weight: listener.offer.read_initial_weight(),
+            weight: listener.offer.read_initial_weight(was_healthy),
         };
         agent.listen(now, settings).map_err(|error| {
             let name = listener.service.as_deref().unwrap_or("listener");
@@ -128,11 +131,12 @@ pub(super) fn create_bridge(
     let cluster = state_file.read_cluster().unwrap_or_else(|| ClusterRecord {
         counter: agent.get_counter(),
         gateways: seeds.take(MAX_SAVED_GATEWAYS).collect(),
-        server_ip: None,
+        ..ClusterRecord::default()
     });
     let result = result.and_then(|()| state_file.write_cluster(&cluster));
     result.map_err(TunError::describe("write the state file"))?;
     let mut bridge = Bridge::new(agent, state_file, addresses);
+    bridge.orphan_limit = OrphanLimit::read_setting();
     let result = bridge.restore_flows(now);
     result.map_err(TunError::describe("read the state file"))?;
     Ok(bridge)

@@ -64,9 +64,18 @@ pub(super) fn check_sockets(
                 };
             }
         }
+        let (unanswered_ids, tuples): (Vec<_>, Vec<_>) = (checks.iter())
+            .filter(|check| check.is_unanswered)
+            .map(|check| (check.id, check.tuple))
+            .unzip();
+        let sockets = (diagnostics.describe_sockets(&tuples))
+            .map_err(TunError::describe("query TCP sockets with sock_diag"))?;
         path.update_bridge(output, |bridge, now, packets| {
             for (check, state) in checks.iter().zip(states) {
                 bridge.handle_check_result(now, check.id, state, packets);
+            }
+            for (id, socket) in unanswered_ids.into_iter().zip(sockets) {
+                socket.inspect(|socket| bridge.keep_orphan(now, id, socket, packets));
             }
         });
     }

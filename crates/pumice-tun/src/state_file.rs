@@ -365,6 +365,7 @@ mod tests {
         let [path, new_path] = ["golden", "new"].map(|name| directory.path().join(name));
         let cluster = ClusterRecord {
             server_ip: None,
+            is_healthy: false,
             counter: Some(6),
             gateways: [get_address()].into_iter().collect(),
         };
@@ -423,6 +424,7 @@ mod tests {
         }
         let cluster = ClusterRecord {
             server_ip: None,
+            is_healthy: true,
             counter: Some(1),
             gateways: [get_address(); MAX_SAVED_GATEWAYS].into(),
         };

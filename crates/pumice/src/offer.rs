@@ -8,6 +8,8 @@ use tokio::sync::watch;
 use crate::health::HealthCheck;
 
 const WEIGHT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The flows of a restarted agent wait for the first read of the weight file.
+const INITIAL_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const SERVICE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a backend tells gateways of one listener.
@@ -31,25 +33,36 @@ pub struct OfferSource {
 }
 
 impl OfferSource {
-    /// The weight before the first health check or poll of `weight_file`. It reads that file.
-    pub fn read_initial_weight(&self) -> u16 {
-        match (&self.health_check, &self.weight_file) {
-            (Some(_), _) => 0,
-            (None, Some(path)) => read_weight(path).ok().flatten().unwrap_or(self.weight),
-            (None, None) => self.weight,
+    /// The weight before the first health check or poll of `weight_file`. It reads that file, and
+    /// is 0 if that blocks. `was_healthy` is the last health that a previous process has seen.
+    pub fn read_initial_weight(&self, was_healthy: bool) -> u16 {
+        if self.health_check.is_some() && !was_healthy {
+            return 0;
         }
+        let Some(path) = self.weight_file.clone() else {
+            return self.weight;
+        };
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let _ = std::thread::Builder::new().spawn(move || sender.send(read_weight(&path)));
+        (receiver.recv_timeout(INITIAL_READ_TIMEOUT))
+            .map_or(0, |result| result.ok().flatten().unwrap_or(self.weight))
     }
 
     /// Follows the sources on a new task until every receiver is dropped. The weight is 0 until the
     /// first health check has ended.
-    pub fn spawn(mut self) -> watch::Receiver<Offer> {
+    pub fn spawn(self) -> watch::Receiver<Offer> {
+        self.spawn_after_restart(false)
+    }
+
+    /// Like [`spawn`](Self::spawn), but a server that `was_healthy` remains so until the first check has ended.
+    pub fn spawn_after_restart(mut self, was_healthy: bool) -> watch::Receiver<Offer> {
         let mut is_checked = self.health_check.is_none();
         let check = self.health_check.take();
         let mut health = check.map_or_else(|| watch::channel(true).1, HealthCheck::spawn);
-        let (weight_sender, mut weight) = watch::channel(self.read_initial_weight());
-        let build_offer = |weight, is_checked, is_healthy| Offer {
-            weight: if is_checked { weight } else { 0 },
-            is_healthy,
+        let (weight_sender, mut weight) = watch::channel(self.read_initial_weight(was_healthy));
+        let build_offer = move |weight, is_checked, is_healthy| Offer {
+            weight: if is_checked || was_healthy { weight } else { 0 },
+            is_healthy: if is_checked { is_healthy } else { was_healthy },
         };
         let (sender, receiver) =
             watch::channel(build_offer(*weight.borrow(), is_checked, *health.borrow()));
@@ -131,9 +144,9 @@ mod tests {
             weight_file: Some(path.clone()),
             health_check: None,
         };
-        assert_eq!(source.read_initial_weight(), 5);
+        assert_eq!(source.read_initial_weight(false), 5);
         std::fs::write(path, "7\n").unwrap();
-        assert_eq!(source.read_initial_weight(), 7);
+        assert_eq!(source.read_initial_weight(false), 7);
         assert_eq!(source.spawn().borrow().weight, 7);
     }
 }

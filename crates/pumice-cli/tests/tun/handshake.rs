@@ -1,7 +1,7 @@
 //! Handshakes and the lifetime of tuples, where Linux's TCP and the protocol differ.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -9,11 +9,12 @@ use std::time::Duration;
 use pumice_config::PortRange;
 use pumice_io::Signal;
 use pumice_testbed::{
-    FilterAction, LinkFilter, TIMEOUT, expect_failure, retry_on_interrupt, set_timeouts, wait_until,
+    FilterAction, LinkFilter, TIMEOUT, retry_on_interrupt, set_timeouts, wait_for_value, wait_until,
 };
 use pumice_wire::{Datagram, Frame};
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::differential::start_proxy;
 use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4, SERVICE_IPV6, accept_stream};
 use crate::streams::{Transfer, assert_reset, build_payload, defer_accept, exchange_messages};
 
@@ -171,8 +172,7 @@ fn connections_that_wait_for_the_accept_queue_outlive_a_restart() {
 }
 
 #[test]
-fn known_issue_kill_during_a_delivery_attempt_resets_a_waiting_connection() {
-    const MESSAGE: &str = "the waiting connection was reset";
+fn kill_during_a_delivery_attempt_keeps_a_waiting_connection() {
     let Some(network) = Network::start(&["nft", "ss"]) else {
         return;
     };
@@ -190,14 +190,14 @@ fn known_issue_kill_during_a_delivery_attempt_resets_a_waiting_connection() {
     for command in [
         "add table ip loss",
         "add chain ip loss input { type filter hook input priority 0 ; }",
-        "add rule ip loss input tcp flags psh counter",
+        "add rule ip loss input tcp flags ack limit rate over 1/day burst 11 packets counter",
         "add rule ip loss input tcp flags ack drop",
     ] {
         network.backend.run(&format!("nft {command}"));
     }
     client.write_all(b"request").unwrap();
     is_blocked.store(false, Relaxed);
-    wait_until("the agent has tried to deliver the request", || {
+    wait_until("the agent has made several attempts", || {
         !(network.backend.run("nft list table ip loss")).contains("packets 0 ")
     });
     agent.process.kill();
@@ -207,12 +207,13 @@ fn known_issue_kill_during_a_delivery_attempt_resets_a_waiting_connection() {
     network.backend.run("nft delete table ip loss");
     agent.restart(&network.backend);
     listener.set_nonblocking(true).unwrap();
-    expect_failure(MESSAGE, || {
-        wait_until("the server accepts", || {
-            assert!(client.take_error().unwrap().is_none(), "{MESSAGE}");
-            listener.accept().is_ok()
-        });
+    let (server, _) = wait_for_value("an accepted connection", || {
+        assert!(client.take_error().unwrap().is_none(), "a reset");
+        listener.accept().ok()
     });
+    client.shutdown(Shutdown::Write).unwrap();
+    let request = std::io::read_to_string(set_timeouts(server)).unwrap();
+    assert_eq!(request, "request");
 }
 
 #[test]
@@ -327,6 +328,33 @@ fn listener_that_defers_accept_gets_the_first_request() {
     client.write_all(b"request").unwrap();
     accept_stream(&listener).read_exact(&mut received).unwrap();
     assert_eq!(&received, b"request");
+}
+
+/// Each restart begins the attempts anew, so frequent ones would starve a later attempt.
+#[test]
+fn second_attempt_ends_a_deferred_accept_behind_a_firewall() {
+    let Some(network) = Network::start(&["nft", "nstat"]) else {
+        return;
+    };
+    for command in [
+        "add table ip filter",
+        "add chain ip filter output { type filter hook output priority 0 ; }",
+        "add rule ip filter output tcp flags rst drop",
+    ] {
+        network.backend.run(&format!("nft {command}"));
+    }
+    let (_agents, listener) = (network.start_agents(), network.listen());
+    defer_accept(&listener);
+    // The first segment that passes has the request.
+    let _filter = filter_frames(
+        &network,
+        |frame| matches!(frame, Frame::Packet { packet } if !packet.ends_with(b"request")),
+    );
+    let mut client = network.connect(SERVICE_IPV4).unwrap();
+    client.write_all(b"request").unwrap();
+    accept_stream(&listener).read_exact(&mut [0; 7]).unwrap();
+    let counters = network.backend.run("nstat -as TcpExtTCPDeferAcceptDrop");
+    assert_eq!(counters.split_whitespace().nth(2), Some("2"), "{counters}");
 }
 
 #[test]
@@ -499,4 +527,39 @@ fn client_reuses_its_only_port_while_that_is_in_time_wait() {
         assert!(is_in_time_wait());
         network.connect(SERVICE_IPV4).is_ok()
     });
+}
+
+/// A server's full accept queue makes handshakes as slow.
+#[test]
+fn connect_proxy_under_overload_delays_its_clients_and_resets_none() {
+    const PROXY_ADDRESS: &str = "127.0.0.1:8080";
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let (_agent, listener) = (network.start_backend_agent(""), network.listen());
+    let arguments = format!("connect --listen {PROXY_ADDRESS} --to {SERVICE_IPV4}");
+    let _proxy = start_proxy(&network, &network.client, &arguments);
+    let _fast_pair = network.open_pair(&listener, PROXY_ADDRESS);
+    let is_blocked = Arc::new(AtomicBool::new(true));
+    let is_filtering = is_blocked.clone();
+    let _filter = filter_frames(&network, move |frame| {
+        matches!(frame, Frame::Accept { .. }) && is_filtering.load(Relaxed)
+    });
+    // The first three rounds limit the handshakes in flight to 16.
+    for client_count in [1, 1, 1, 24] {
+        is_blocked.store(true, Relaxed);
+        let connect = |_| network.connect(PROXY_ADDRESS).unwrap();
+        let clients: Vec<_> = (0..client_count).map(connect).collect();
+        std::thread::sleep(Duration::from_millis(2500));
+        is_blocked.store(false, Relaxed);
+        for client in &clients {
+            assert!(client.take_error().unwrap().is_none(), "a reset");
+        }
+        for _ in &clients {
+            accept_stream(&listener).write_all(&[7]).unwrap();
+        }
+        for mut client in clients {
+            client.read_exact(&mut [0]).unwrap();
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! `pumice agent` with Linux's TCP and real programs, in network namespaces. These tests need root.
 
 mod added_timestamps;
+mod closed_sockets;
 mod connection_tracking;
 mod cookies;
 mod differential;
@@ -13,6 +14,7 @@ mod host_files;
 mod idle;
 mod interoperation;
 mod network;
+mod offers;
 mod operation;
 mod programs;
 mod restart;

@@ -19,4 +19,4 @@ pub use next_hop::NextHops;
 pub use policy_rules::find_former_device_index;
 pub use queue::{OFFLOAD_HEADER_LENGTH, OffloadHeader, TunQueue};
 pub use settings::DeviceSettings;
-pub use socket_diagnostics::{SocketDiagnostics, SocketInfo, SocketState};
+pub use socket_diagnostics::{RetransmissionTimer, SocketDiagnostics, SocketInfo, SocketState};

@@ -10,7 +10,7 @@ use netlink_packet_sock_diag::constants::{
     TCP_LAST_ACK, TCP_LISTEN, TCP_SYN_RECV, TCP_TIME_WAIT,
 };
 use netlink_packet_sock_diag::inet::{
-    ExtensionFlags, InetRequest, InetResponse, SocketId, StateFlags, nlas::Nla,
+    ExtensionFlags, InetRequest, InetResponse, SocketId, StateFlags, Timer, nlas::Nla,
 };
 use pumice_wire::{InnerAddress, Tuple};
 
@@ -70,6 +70,21 @@ pub struct SocketInfo {
     /// A lower bound of the time since its oldest unacknowledged segment was first sent, during which
     /// no ACK has arrived. It is `None` before the first retransmission timeout.
     pub unanswered_duration: Option<Duration>,
+    /// Present while it has data or a FIN in flight.
+    pub retransmission_timer: Option<RetransmissionTimer>,
+    /// Whether no program has a descriptor of it.
+    pub is_orphan: bool,
+}
+
+/// The running retransmission timer of a socket.
+#[derive(Clone, Copy, Debug)]
+pub struct RetransmissionTimer {
+    /// Its whole duration, with the backoff.
+    pub timeout: Duration,
+    /// The time until it expires.
+    pub remaining_duration: Duration,
+    /// The timeouts since the last acknowledged byte.
+    pub timeout_count: u8,
 }
 
 /// Queries the TCP sockets of one network namespace. A tuple's source is its local end.
@@ -92,6 +107,28 @@ impl SocketDiagnostics {
 
     /// The state of each of `tuples`.
     pub fn find_sockets(&mut self, tuples: &[Tuple]) -> io::Result<Vec<SocketState>> {
+        self.query_sockets(tuples, ExtensionFlags::empty(), |socket| {
+            match socket.map(|socket| socket.header.state) {
+                None | Some(TCP_LISTEN) => SocketState::Absent,
+                Some(TCP_TIME_WAIT) => SocketState::TimeWait,
+                Some(_) => SocketState::Open,
+            }
+        })
+    }
+
+    /// The socket of each of `tuples`, which may be a listener.
+    pub fn describe_sockets(&mut self, tuples: &[Tuple]) -> io::Result<Vec<Option<SocketInfo>>> {
+        self.query_sockets(tuples, ExtensionFlags::INFO, |socket| {
+            socket.map(convert_response)
+        })
+    }
+
+    fn query_sockets<T>(
+        &mut self,
+        tuples: &[Tuple],
+        extensions: ExtensionFlags,
+        convert: impl Fn(Option<&InetResponse>) -> T,
+    ) -> io::Result<Vec<T>> {
         let mut results = Vec::with_capacity(tuples.len());
         for batch in tuples.chunks(BATCH_LENGTH) {
             let requests = batch.iter().map(|tuple| {
@@ -103,17 +140,13 @@ impl SocketDiagnostics {
                     interface_id: self.device_index,
                     cookie: NO_COOKIE,
                 };
-                build_request(StateFlags::all(), ExtensionFlags::empty(), id)
+                build_request(StateFlags::all(), extensions.clone(), id)
             });
             self.netlink.send_requests(requests, 0, |reply| {
                 results.push(match reply {
-                    Ok(SockDiagMessage::InetResponse(socket)) => Ok(match socket.header.state {
-                        TCP_LISTEN => SocketState::Absent,
-                        TCP_TIME_WAIT => SocketState::TimeWait,
-                        _ => SocketState::Open,
-                    }),
+                    Ok(SockDiagMessage::InetResponse(socket)) => Ok(convert(Some(&socket))),
                     Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-                    _ => Ok(SocketState::Absent),
+                    _ => Ok(convert(None)),
                 });
             })?;
         }
@@ -183,7 +216,19 @@ fn convert_response(socket: &InetResponse) -> SocketInfo {
         .and_then(|bytes| bytes.get(UNSENT_LENGTH_OFFSET..)?.first_chunk())
         .map_or(0, |bytes| u32::from_ne_bytes(*bytes));
     let state = socket.header.state;
+    let timeout_micros = tcp_info.and_then(|bytes| bytes.get(TIME_OFFSETS[0]..)?.first_chunk());
     SocketInfo {
+        is_orphan: socket.header.inode == 0,
+        retransmission_timer: match (&socket.header.timer, timeout_micros) {
+            (&Some(Timer::Retransmit(remaining_duration, timeout_count)), Some(&micros)) => {
+                Some(RetransmissionTimer {
+                    timeout: Duration::from_micros(u32::from_ne_bytes(micros).into()),
+                    remaining_duration,
+                    timeout_count,
+                })
+            }
+            _ => None,
+        },
         unsent_length,
         is_half_open: state == TCP_SYN_RECV,
         has_sent_fin: unsent_length == 0

@@ -26,8 +26,9 @@ const MAX_HELD_SEGMENT_COUNT: usize = 128;
 /// The mean wait before the first retry. It doubles up to 1.6 s.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 4;
-/// After this many rejected final ACKs, a probe's answer is lost and not merely queued.
-const MAX_REJECTED_ACK_COUNT: u8 = 4;
+/// The sequence number of the ACK that ends `TCP_DEFER_ACCEPT` is this far ahead. A difference of up
+/// to 3 could validate a SYN cookie, and shift the stream.
+const DEFERRAL_SEQUENCE_OFFSET: u32 = 8;
 /// An IPv4 SYN cookie rounds an MSS below this down to 536. The MTU of the device's routes keeps
 /// the kernel's segments within the path.
 const COOKIE_SEGMENT_SIZE: u16 = 1300;
@@ -76,6 +77,12 @@ impl HeldSegments {
 
     fn get(&self, id: FlowId) -> &[Segment] {
         self.by_flow.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the peer has sent data or a FIN.
+    fn has_content(&self, id: FlowId) -> bool {
+        (self.get(id).iter())
+            .any(|(header, payload)| header.get_end_sequence(payload.len()) != header.sequence)
     }
 
     pub fn take(&mut self, id: FlowId) -> Vec<Segment> {
@@ -160,7 +167,7 @@ impl Bridge {
                 let has_content = header.get_end_sequence(payload.len()) != header.sequence;
                 let is_data_awaited = stage == Stage::Completing
                     && connection.is_accept_deferred
-                    && !connection.has_delivered_data;
+                    && !self.held_segments.has_content(id);
                 // Rounding to the window scale accounts for a difference of 1.
                 let is_window_update =
                     header.window.abs_diff(handshake.build_final_ack().window) > 1;
@@ -170,7 +177,7 @@ impl Bridge {
                 if has_content || !is_next || is_window_update {
                     self.held_segments.push(id, (header, payload));
                 }
-                if stage == Stage::Accepting || is_data_awaited && has_content && is_next {
+                if stage == Stage::Accepting || is_data_awaited && has_content {
                     self.write_final_ack(now, id, output);
                 } else if is_answer_overdue {
                     self.close_window(now, id);
@@ -271,40 +278,22 @@ impl Bridge {
             (_, TcpFlags::RST) if header.flags.contains(TcpFlags::ACK) => {
                 self.abort_connection(now, id)
             }
-            // The kernel has forgotten the SYN. A second connection must not get the same data, so
-            // every earlier attempt to deliver it must be known to have found no socket.
+            // The kernel has no request for the SYN, and a second connection must not get the same data.
+            (Stage::Completing, TcpFlags::RST)
+                if relative_sequence == 0 && connection.has_delivered_data =>
+            {
+                self.abort_connection(now, id)
+            }
             (Stage::Completing, TcpFlags::RST) if relative_sequence == 0 => {
-                if connection.has_delivered_data && connection.unanswered_probe_count > 1 {
-                    connection.rejected_ack_count += 1;
-                    if connection.rejected_ack_count > MAX_REJECTED_ACK_COUNT {
-                        self.abort_connection(now, id);
-                    }
-                } else {
-                    (
-                        connection.has_delivered_data,
-                        connection.unanswered_probe_count,
-                    ) = (false, 0);
-                    (connection.stage, connection.is_accept_deferred) = (Stage::Replaying, false);
-                    connection.check_count = 0;
-                    self.counters.replayed_handshakes += 1;
-                    // A full accept queue drops the SYN, so the next write may be far off.
-                    self.write_flow(id);
-                    self.write_syn(id, output);
-                }
+                (connection.stage, connection.is_accept_deferred) = (Stage::Replaying, false);
+                self.counters.replayed_handshakes += 1;
+                self.write_syn(id, output);
             }
             (Stage::Completing, TcpFlags::RST)
                 if relative_sequence == PROBE_ACKNOWLEDGMENT_OFFSET.wrapping_neg() =>
             {
-                let is_data_refused =
-                    connection.has_delivered_data && connection.unanswered_probe_count == 1;
-                connection.unanswered_probe_count =
-                    connection.unanswered_probe_count.saturating_sub(1);
                 let was_deferred = std::mem::replace(&mut connection.is_accept_deferred, true);
-                if is_data_refused {
-                    // No socket has the data, so a restarted agent may repeat the handshake.
-                    self.write_flow(id);
-                }
-                if !was_deferred && !self.held_segments.get(id).is_empty() {
+                if !was_deferred && self.held_segments.has_content(id) {
                     self.write_final_ack(now, id, output);
                 }
             }
@@ -374,7 +363,7 @@ impl Bridge {
             self.schedule_retry(now, id);
         } else {
             // Connection tracking can hide the reset that answers the probe.
-            connection.is_accept_deferred |= connection.check_count == MAX_DOUBLING_COUNT;
+            connection.is_accept_deferred = true;
             self.write_final_ack(now, id, output);
         }
     }
@@ -400,38 +389,30 @@ impl Bridge {
         connection.write_to_kernel(&syn, &[], output);
     }
 
-    /// Writes the final ACK, and a probe that a socket acknowledges and a listener resets. After such
-    /// a reset the ACK is the peer's first data segment, for which `TCP_DEFER_ACCEPT` waits.
+    /// Writes the final ACK, and a probe that a socket acknowledges and a listener resets. No data
+    /// precedes the socket's answer, so the handshake can be repeated after a kill at any time.
     fn write_final_ack(&mut self, now: Instant, id: FlowId, output: &mut Coalescer) {
         let Some(connection) = self.connections.get_mut(id) else {
             return;
         };
         connection.stage = Stage::Completing;
-        let is_delivery_saved = connection.may_have_delivered_data();
-        connection.unanswered_probe_count = connection.unanswered_probe_count.saturating_add(1);
-        let mut ack = connection.handshake.build_final_ack();
-        let is_first_data = |(header, payload): &Segment| {
-            header.sequence == ack.sequence
-                && header.get_end_sequence(payload.len()) != ack.sequence
-        };
-        let data_index = (self.held_segments.get(id).iter().position(is_first_data))
-            .filter(|_| connection.is_accept_deferred);
-        connection.has_delivered_data |= data_index.is_some();
-        if data_index.is_some() && !is_delivery_saved && !self.save_flow(now, id) {
-            return;
+        let ack = connection.handshake.build_final_ack();
+        connection.deliver_segment(&ack, &[], output);
+        // `TCP_DEFER_ACCEPT` waits for any segment that ends later than the final ACK.
+        if connection.is_accept_deferred
+            && !connection.has_delivered_data
+            && self.held_segments.has_content(id)
+        {
+            let later_ack = SegmentHeader {
+                sequence: ack.sequence + DEFERRAL_SEQUENCE_OFFSET,
+                // The kernel takes no window from an earlier segment until its own data is acknowledged.
+                window: ack.window.max(1),
+                ..ack.clone()
+            };
+            connection.write_to_kernel(&later_ack, &[], output);
         }
-        let mut payload = &[][..];
-        if let Some((header, data)) = data_index.map(|index| &self.held_segments.get(id)[index]) {
-            (ack.flags, ack.urgent_pointer, payload) = (header.flags, header.urgent_pointer, data);
-            if let (Some(own), Some(held)) = (&mut ack.timestamps, header.timestamps) {
-                own.value = held.value;
-            }
-        }
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.deliver_segment(&ack, payload, output);
-            let probe = build_old_ack(ack.acknowledgment, ack.sequence);
-            connection.repeat_byte(probe.sequence, probe.acknowledgment, ack.window, output);
-        }
+        let probe = build_old_ack(ack.acknowledgment, ack.sequence);
+        connection.repeat_byte(probe.sequence, probe.acknowledgment, ack.window, output);
         self.schedule_retry(now, id);
     }
 

@@ -31,6 +31,8 @@ pub(crate) struct SocketCheck {
     pub needs_nat_lookup: bool,
     /// Whether the socket has been reset, so that its absence is expected.
     pub has_failed: bool,
+    /// Whether the flow awaits an answer, so that its socket may time out.
+    pub is_unanswered: bool,
 }
 
 /// Counts a check of `connection`, and returns the interval until the next one.
@@ -64,6 +66,9 @@ impl Bridge {
                     let limit = self.segment_limits.get(&connection.tuple);
                     if let Some((header, payload)) = connection.build_resend(limit) {
                         self.agent.send_segment(now, id, &header, [payload, &[]]);
+                    }
+                    if connection.is_stream_incomplete() {
+                        self.schedule_orphan_check(now, id);
                     }
                 }
                 NoticeKind::Failed(_) if connection.stage == Stage::Released => {}
@@ -99,8 +104,7 @@ impl Bridge {
             && let Some(connection) = self.connections.get_mut(id)
         {
             connection.set_slot_stale(&mut self.agent, true);
-            let check_time = connection.check_time.min(now + REWRITE_INTERVAL);
-            self.schedule_check(id, check_time);
+            self.advance_check(id, now + REWRITE_INTERVAL);
         }
     }
 
@@ -124,6 +128,8 @@ impl Bridge {
                     id,
                     tuple: connection.tuple,
                     has_failed: connection.stage == Stage::Failed,
+                    is_unanswered: connection.is_stream_incomplete()
+                        && self.agent.is_awaiting_answer(id),
                     needs_nat_lookup: match connection.stage {
                         Stage::Unconfirmed | Stage::Established => true,
                         Stage::Failed => connection.check_count < MAX_TRANSLATED_RESET_COUNT,
@@ -255,6 +261,13 @@ impl Bridge {
             if time != Instant::MAX {
                 self.checks.insert((time, id));
             }
+        }
+    }
+
+    /// Makes the check of `id` due at `time`, unless it is due earlier.
+    pub(super) fn advance_check(&mut self, id: FlowId, time: Instant) {
+        if (self.connections.get_mut(id)).is_some_and(|connection| time < connection.check_time) {
+            self.schedule_check(id, time);
         }
     }
 

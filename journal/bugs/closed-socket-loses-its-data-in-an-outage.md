@@ -1,0 +1,31 @@
+# A closed socket lost its data in an outage shorter than `user_timeout`
+
+**Found by** an independent model tester, as the rest of [a bug whose peer is now told](vanished-socket-resets-no-peer.md).
+
+**Cause.** Linux ends a closed socket at its first retransmission timeout after about 102 s (`tcp_orphan_retries`). The agent holds only one of its segments.
+
+**Fix.** Linux skips that test if a byte was acknowledged since the previous timeout. While a flow is unanswered, the agent follows its socket's timer with `sock_diag`.
+Up to 5 s before a timeout that may end a closed socket, it acknowledges one byte of the segment that it holds, and resends that segment until the peer has all of it.
+
+A server wrote and closed at the start of an outage, with Linux's default settings:
+
+| outage | response | Linux's TCP without Pumice | before | now |
+|---|---|---|---|---|
+| 60 s | 8 bytes or 20 kB | lost; the client waits | not run | delivered |
+| 112 s | 8 bytes | the same | delivered | delivered |
+| 112 s | 20 kB, also with a close 70 s later | the same | reset | delivered |
+
+| rejected by reading Linux's source | reason |
+|---|---|
+| A zero window | It exempts only open sockets from the limit. |
+| An ICMP error that moves a retransmission to just before the limit | It gains one timeout, and no more for a longer `user_timeout`. |
+| Acknowledge and buffer everything | The agent would need a second TCP sender, and a kill would lose the data. |
+| Raise `tcp_orphan_retries` | It changes every socket of the host. |
+
+**Cost.** A flow that resends has its socket checked within 26 s instead of 60 s, and while it is unanswered, once for each timeout and about seven times before each late one.
+A kill of the agent after such an ACK, and before the peer has the segment, loses that byte, so the flow is reset as it was before.
+
+**What remains.** The agent cannot look up a socket behind the host's NAT, and does not acknowledge a segment's last byte or FIN. Those sockets end as Linux's own do, and their peers are reset.
+While no agent runs, nothing can answer the kernel, which has the only copy: `known_issue_closed_socket_keeps_its_data_while_no_agent_runs`.
+
+**Test.** `closed_socket_keeps_its_data_for_longer_than_linux_would`.
