@@ -3,6 +3,7 @@
 //! Where that reload would be refused, the gateway keeps the peer's value, so it passes the value on
 //! through a rolling restart. Only a reload then applies the gateway's own.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +42,8 @@ pub(super) struct StartCheck {
     digest: u64,
     /// The configured settings and the digest of their plan, until the check ends.
     own: Option<(Settings, u64)>,
+    /// The first digest that each peer has announced during the check.
+    first_digests: BTreeMap<SocketAddr, u64>,
     /// The peer that the settings have been compared with.
     reference: Option<(SocketAddr, Rank)>,
     transfer: Option<PlanTransfer>,
@@ -54,6 +57,7 @@ impl StartCheck {
             started_at: now,
             digest,
             own: Some((settings.clone(), digest)),
+            first_digests: BTreeMap::new(),
             reference: None,
             transfer: None,
             refusal: None,
@@ -162,10 +166,12 @@ impl Controller {
         let best = (check.transfer.as_ref())
             .map(|transfer| (transfer.peer_address, transfer.rank))
             .or(check.reference);
-        // A peer counts once, so that its later reload is not taken for the cluster's former plan.
-        let is_better = best.map_or(rank > Rank::default(), |(address, best)| {
-            address != sender && !best.0 && rank > best
-        });
+        // A peer's later reload must not be taken for the plan that flows depend on.
+        let is_unchanged = *check.first_digests.entry(sender).or_insert(digest) == digest;
+        let is_better = is_unchanged
+            && best.map_or(rank > Rank::default(), |(address, best)| {
+                address != sender && !best.0 && rank > best
+            });
         // A final peer with this gateway's plan outranks one that has missed a reload.
         if digest == *own_digest && (is_better || rank.0) {
             let settings = (check.digest != digest).then(|| own_settings.clone());
