@@ -17,6 +17,8 @@ Other gateways still compare only counters, so all pick the same process. The or
 
 **Not fixed: the shared tuple.** These two executions give the copy and its gateway the same inputs. In the first, the original runs behind a partition. In the second, the original's zone is destroyed, and the copy is its restored snapshot.
 The copy must accept flows in the second, and cannot know the original's tuples in the first. Only a quorum would separate them, and the last gateway must work alone.
+Three ways around that were considered. Ports reserved for copies shrink every original's pool, and two copies collide again. A copy that accepts nothing while a gateway is missing makes every restored or renumbered
+backend useless after a gateway's death. The original's tuples cannot be in the snapshot, since it opens flows afterwards.
 For that reason the simulator still lets a gateway hear a clone only after its original.
 
 Tests: `original_that_kept_its_lease_wins_against_a_clone_that_took_over_behind_a_partition`, and `known_issue_clone_behind_a_partition_shares_no_tuple_with_its_original`.

@@ -18,9 +18,21 @@ A process with a rank does not raise its counter above such a value for `user_ti
 
 **Cost.** If the successor has died, the old process regains the identity only after `user_timeout`. An old gateway never sets the flag, and an old endpoint ignores it.
 
-**What remains.** These two executions give the gateway and the process the same inputs. In the first, process A is replaced by B, whose wall clock is a day ahead, and a cold gateway hears only A.
-In the second, B ran first and has died, and A started with a clock that is a day behind. A's denial must reset B's flows in the second, and must not in the first. The same holds for a VM whose clocks stopped,
-and for a process that was replaced within its first lease. The simulator still hides the old process in those cases, and no longer in any other.
+**Second fix: ask the peers.** Wall clocks need not decide while the successor has a lease at a peer. Before a gateway tells a process of unknown order to raise its counter, it asks every member for that identifier's
+directory entry, and withholds the verdict while one names another incarnation. The request is the catch-up's, so gateways of `e52f8e1` answer it too, with up to eight pages instead of one entry.
+It costs a reset after a clock step one round trip between gateways, or 200 ms and a lease check if a member is silent.
+
+**What remains.** These two executions give the gateway and the process the same inputs. In the first, process A is replaced by B, whose wall clock is a day ahead, and a partition hides B and all its gateways from a cold gateway that hears A.
+In the second, B ran first and has died with those gateways, and A started with a clock that is a day behind. A's denial must reset B's flows in the second, and must not in the first. The same holds for a VM whose clocks stopped,
+and for a process that was replaced within its first lease. If B's clock is behind and none of its gateways knew A, then A needs no raise, and no peer is asked: that would delay the reset of every restarted backend's flows.
+
+| attempt at a refutation | why it fails |
+|---|---|
+| A time in the record | It comes from another wall clock, and the IPv6 backup is full. |
+| B encodes its predecessor in its counter | It knows one only if its gateway did, and the same holds for A in the second execution. |
+| Never raise after a lost peer | A dead gateway then delays these resets for good, with the same inputs. |
+
+The simulator no longer hides an old process for a step of its wall clock. With no old process hidden, 7 of 40,000 seeds failed, all with a suspended one or one without a rank, so those stay hidden.
 
 Tests: the module `superseded_process`.
-`known_issue_old_process_resets_no_flow_of_a_successor_whose_clock_is_ahead` shows what remains.
+`known_issue_old_process_behind_a_partition_resets_no_flow_of_a_successor_whose_clock_is_ahead` shows what remains.

@@ -7,7 +7,16 @@
 **Fix.** Each heartbeat says how many gateways have answered the endpoint's latest one. While that exceeds the gateways that this one hears, its evidence for a reset is pending. After three periods of that it is cold again,
 because the unheard gateway may die without ever reporting its endpoints. Sending no reset after any loss of all peers would delay the resets of a real last gateway by `holder_timeout`.
 
-**Limit.** If the partition also hides the peers from every endpoint of this gateway, it receives exactly what it would receive if they had died.
+**What remains.** These two executions give the gateway the same inputs. In the first, a partition hides its peers from it and its endpoints, a backend starts on the other side, and a segment of one of that backend's flows arrives.
+In the second, the peers have died, and the segment is of an older flow that its backend has dropped. An RST breaks a live flow in the first, and is promised within 5 s in the second.
+
+| attempt at a refutation | why it fails |
+|---|---|
+| No RST after the loss of all peers | The flow survives, but the last gateway then never resets one. 51 of 1,000 plain seeds failed, as did `successor_at_the_same_address_sees_no_byte_and_the_peer_is_reset` and the test of a flow that its server has dropped. |
+| Reset only where a known backend has lost flows | A live backend can drop a flow too, and a real cluster always has such a history. |
+| Read the flow's age from its segment | A peer need not use timestamps, and its sequence numbers are arbitrary. |
+
+Routers can tell the executions apart. A gateway that has also lost half of its endpoints is the [last resort](gateways-without-endpoints-withdraw-for-good.md), and then gets no such segment.
 
 Test: `gateway_without_its_peers_resets_no_plain_flow_of_a_backend_that_only_they_know`.
 `known_issue_gateway_whose_endpoints_have_lost_its_peers_too_resets_no_plain_flow` shows what remains.

@@ -15,9 +15,8 @@ It announces key 0 to endpoints. Otherwise they would echo its own key to it as 
 **Failed attempt.** At first any reload of changed keys ended that state, so that a gateway whose peers are gone for good can rotate. In seed 32242289 a wrong gateway thereby vouched for itself beside a right peer that was still starting,
 and resealed every flow under its key. A reload now counts only if the gateway hears no peer, [and has finished its catch-up](early-reload-confirms-a-wrong-key.md).
 
-**Limits.** A gateway without `peers` is a cluster of one, and believes its file. So do two gateways with the same old file that start before any other.
+**Limits.** A gateway without `peers` is a cluster of one, and believes its file. So do two gateways with the same old file that start before any other. Their flows are [resealed](retired-key-flows-are-not-resealed.md) once they learn that the key is retired.
 
 The simulator gave a gateway a wrong file only while a ready peer could answer. That now applies only to another cluster's file: without it, an outside server in seed 311012419 joined that cluster, whose gateway was its first ready seed.
 
 Tests: `gateway_that_returns_between_the_reloads_of_a_retirement_seals_with_the_new_key`, `reload_keeps_a_key_with_which_a_peer_has_just_sealed` and `flows_of_a_gateway_that_starts_first_with_a_wrong_key_outlive_it`.
-`known_issue_flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_it` shows what remains.

@@ -297,7 +297,9 @@ local frames = {
         read_gateway, define_integer("leased_endpoint_count", 4), define_list(define_address("advertised address")),
         define_repetition(define_group("unserved service", { read_service_id, define_integer("is_ipv4", 1) })),
     } },
-    [24] = { "DirectoryRequest", { read_token, define_address("requester"), read_first_id } },
+    [24] = { "DirectoryRequest", {
+        read_token, define_address("requester"), read_first_id, define_suffix(1, { define_integer("is_single", 1) }),
+    } },
     [25] = { "DirectoryPage", {
         read_token, read_first_id, define_integer("next_id", 4), define_integer("is_continued", 1),
         define_repetition(define_group("entry", {

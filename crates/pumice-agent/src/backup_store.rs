@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
+use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use pumice_wire::{Backup, KeyId, KeyUsage, MAX_BACKUP_LENGTH, MAX_KEY_USAGES, SessionId};
@@ -96,8 +97,8 @@ impl KeyUsages {
         self.store(stored, Backup(&[]), None);
     }
 
-    pub fn has_key_below(&self, key_id: KeyId) -> bool {
-        self.0.range(..key_id).next().is_some()
+    pub fn has_key_in(&self, key_ids: &Range<KeyId>) -> bool {
+        self.0.keys().any(|key_id| key_ids.contains(key_id))
     }
 
     /// The counts of the lowest keys, which are the ones that could retire.

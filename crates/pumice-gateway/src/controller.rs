@@ -13,6 +13,7 @@ mod plain_reports;
 mod readiness;
 mod registry;
 mod reports;
+mod rivals;
 mod service_bytes;
 mod start_check;
 mod status;
@@ -73,6 +74,7 @@ pub struct Controller {
     configured_peers: ConfiguredPeers,
     catch_up: CatchUp,
     start_check: StartCheck,
+    rivals: rivals::Rivals,
     key_reports: KeyReports,
     /// Present if the gateway serves plain peers.
     census: Option<Census>,
@@ -153,6 +155,7 @@ impl Controller {
             policy,
             registry: Registry::default(),
             peers: Peers::default(),
+            rivals: rivals::Rivals::new(now),
             configured_peers: ConfiguredPeers::default(),
             catch_up: CatchUp::new(seed_hasher.hash(&0u64), wait_deadline),
             gateway_list: Arc::default(),
@@ -301,8 +304,9 @@ impl Controller {
                 token,
                 requester,
                 first_id,
-            } => self.handle_directory_request(now, token, requester, first_id),
-            _ => return self.handle_directory_page(now, frame),
+                is_single,
+            } => self.handle_directory_request(now, token, requester, first_id, is_single.0),
+            _ => return self.dispatch_directory_page(now, source, frame),
         }
         Ok(())
     }

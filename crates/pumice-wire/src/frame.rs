@@ -287,7 +287,13 @@ frames! {
         unserved_services: &'a [u8],
     }
     /// Between control addresses: send your directory from `first_id` on to `requester`.
-    DirectoryRequest = 24 { token: u64, requester: SocketAddr, first_id: EndpointId }
+    DirectoryRequest = 24 {
+        token: u64,
+        requester: SocketAddr,
+        first_id: EndpointId,
+        /// Whether only the entry of `first_id` is needed.
+        is_single: crate::codec::Suffix<bool>,
+    }
     /// One of the answers to a [`Frame::DirectoryRequest`].
     DirectoryPage = 25 {
         token: u64,

@@ -94,8 +94,9 @@ impl Agent {
             }
             let flow = &mut self.flows[index];
             // Keeps the backup with the highest key id: if the stored one's key has retired, no gateway can
-            // verify the `Accept` that carries it.
-            if flow.backup.get_key_id() < Some(key_id) {
+            // verify the `Accept` that carries it. The same holds if it came from a gateway with another key
+            // under that id, so the latest one wins a tie.
+            if flow.backup.get_key_id() <= Some(key_id) {
                 self.key_usages
                     .store(&mut flow.backup, backup, Some(key_id));
             }

@@ -1,5 +1,6 @@
 //! Answering queries, and replacing backups after a repair or a key rotation.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use pumice_wire::{
@@ -23,7 +24,10 @@ const RESEAL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Debug, Default)]
 pub(super) struct Reseal {
     pub scan: Scan,
-    sealer: Option<(KeyId, GatewayInfo)>,
+    /// The keys whose backups the pass sends, and their receiver.
+    sealer: Option<(Range<KeyId>, GatewayInfo)>,
+    /// The oldest key of the latest ready gateway that announced its keys. Lower ones are retired.
+    oldest_key_id: KeyId,
     /// The lowest key with which any gateway has recently sealed, and when it last said so.
     lowest_sealing_key: (KeyId, Instant),
 }
@@ -139,12 +143,16 @@ impl Agent {
         let stored = &mut flow.backup;
         // A delayed frame must not bring back an earlier address, or a key that has been reported as unused.
         // During a rotation, a migration may come from a gateway that still seals with the old key.
+        // Key 0, which every gateway has, may replace a retired one.
         let is_key_in_use = contents.key_id >= self.reseal.lowest_sealing_key.0
             && contents.address_counter.is_after(flow.address_counter);
         if !is_key_in_use
             && stored
                 .get_intact(contents.session_id)
                 .and(stored.get_key_id())
+                .filter(|&key_id| {
+                    key_id >= self.reseal.oldest_key_id || contents.key_id != KeyId(0)
+                })
                 > Some(contents.key_id)
             || flow.address_counter.is_after(contents.address_counter)
         {
@@ -165,18 +173,29 @@ impl Agent {
         if key_id <= lowest_id || now - time > 2 * Duration::from_millis(ack.period_millis.into()) {
             self.reseal.lowest_sealing_key = (key_id, now);
         }
-        // A gateway that is not ready may have the wrong key, and would answer nothing.
-        if ack.gateway.state == GatewayState::Ready
-            && self.reseal.scan.deadline.is_none()
-            && self.key_usages.has_key_below(key_id)
-        {
-            self.reseal.sealer = Some((key_id, ack.gateway));
-            self.reseal.scan.deadline = Some(now);
+        let key_ids = match ack.gateway.state {
+            GatewayState::Ready if key_id != KeyId(0) => {
+                self.reseal.oldest_key_id = ack.keys.oldest_key_id;
+                if self.reseal.scan.deadline.is_some() {
+                    return;
+                }
+                KeyId(0)..key_id
+            }
+            // Only a gateway with a retired key can open what it has sealed, so it takes over a running pass.
+            _ if key_id < self.reseal.oldest_key_id => {
+                ack.keys.oldest_key_id.max(KeyId(1))..KeyId(key_id.0 + 1)
+            }
+            // Any other gateway that is not ready may have the wrong key, and would answer nothing.
+            _ => return,
+        };
+        if self.key_usages.has_key_in(&key_ids) {
+            self.reseal.sealer = Some((key_ids, ack.gateway));
+            self.reseal.scan.deadline.get_or_insert(now);
         }
     }
 
     pub(super) fn reseal_backups(&mut self, now: Instant) {
-        let Some((sealing_key_id, gateway)) = self.reseal.sealer else {
+        let Some((key_ids, gateway)) = self.reseal.sealer.clone() else {
             return;
         };
         let (indexes, is_last) = self
@@ -195,7 +214,7 @@ impl Agent {
             if flow
                 .backup
                 .get_key_id()
-                .is_none_or(|key_id| key_id >= sealing_key_id)
+                .is_none_or(|key_id| !key_ids.contains(&key_id))
             {
                 continue;
             }

@@ -10,6 +10,7 @@ use pumice_wire::{
 };
 
 use super::Controller;
+use super::rivals::RivalStatus;
 use crate::Event;
 use crate::directory::Endpoint;
 
@@ -51,23 +52,43 @@ impl Controller {
             .fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
-    /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one.
+    /// Sends `verdict` with a new nonce, as the answer to `heartbeat` if there is one. It withholds
+    /// [`Verdict::RaiseCounter`] while a peer may have the receiver's successor.
     pub(super) fn send_ack(
         &mut self,
         now: Instant,
         receiver: &Receiver,
-        verdict: Verdict,
+        mut verdict: Verdict,
         heartbeat: Option<&Heartbeat>,
     ) {
-        let endpoint = self.registry.directory.get(receiver.signer.endpoint_id);
+        let endpoint_id = receiver.signer.endpoint_id;
+        let endpoint = self.registry.directory.get(endpoint_id);
+        let is_registered =
+            endpoint.is_some_and(|own| own.get_incarnation() == receiver.signer.incarnation);
+        let rival_counter = endpoint.map_or(0, |endpoint| {
+            let required_counter = endpoint.required_counter.load(Ordering::Relaxed);
+            endpoint.counter.max(required_counter.saturating_sub(1))
+        });
         let is_original =
             (self.registry.entries.get(&receiver.signer.endpoint_id)).is_some_and(|entry| {
                 entry.endpoint.address == receiver.address
                     && entry.endpoint.counter < entry.copy_counter_limit
             });
+        let mut is_order_unknown = !receiver.is_successor && !is_original;
+        if verdict == Verdict::RaiseCounter && is_order_unknown {
+            match self.check_rivals(now, receiver) {
+                RivalStatus::Possible if !is_registered => return,
+                RivalStatus::Possible if heartbeat.is_some() => verdict = Verdict::Accepted,
+                RivalStatus::Possible => verdict = Verdict::Challenge,
+                RivalStatus::Absent if is_registered => {
+                    is_order_unknown = !self.would_know_successor(now, endpoint_id, rival_counter);
+                }
+                RivalStatus::Absent | RivalStatus::Unreported => {}
+            }
+        }
         let suffix = match verdict {
             Verdict::RaiseCounter => HeartbeatAckSuffix {
-                is_order_unknown: !receiver.is_successor && !is_original,
+                is_order_unknown,
                 is_original,
                 ..HeartbeatAckSuffix::default()
             },
@@ -82,10 +103,7 @@ impl Controller {
             verdict,
             nonce: self.create_nonce(now, receiver),
             echoed_uptime_millis: heartbeat.map_or(0, |heartbeat| heartbeat.uptime_millis),
-            rival_counter: endpoint.map_or(0, |endpoint| {
-                let required_counter = endpoint.required_counter.load(Ordering::Relaxed);
-                endpoint.counter.max(required_counter.saturating_sub(1))
-            }),
+            rival_counter,
             period_millis: self.heartbeat_period.as_millis() as u32,
             keys: self.key_reports.get_announced_summary(),
             observed_address: receiver.address,

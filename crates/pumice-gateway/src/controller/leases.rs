@@ -56,6 +56,7 @@ impl Controller {
     }
 
     pub(super) fn check_leases(&mut self, now: Instant) {
+        self.rivals.expire_checks(now, self.heartbeat_period);
         let (mut leased_count, mut lapsed_count) = (0, 0);
         let late_challenge_interval = (self.get_lease_duration()).max(Duration::from_secs(
             (self.lapsed_count / MAX_LATE_CHALLENGE_RATE).into(),

@@ -19,7 +19,7 @@ const MAX_BOUNDS_LENGTH: usize = 85 * 12;
 
 impl Controller {
     pub(super) fn update_plain_snapshot(&mut self, now: Instant) {
-        let is_partitioned = self.is_partitioned(now);
+        let is_partitioned = self.is_partitioned(now) || self.has_empty_directory();
         if let Some(census) = &mut self.census {
             let members = iter_members(&self.registry, &self.peers);
             self.plain_snapshot = Arc::new(PlainSnapshot {

@@ -113,11 +113,16 @@ impl Controller {
     /// Sets the control addresses that the configuration names. The gateway is not ready while they
     /// belong to a cluster with another secret.
     pub fn set_configured_peers(&mut self, addresses: &[SocketAddr]) {
+        self.visibility.has_peer_list = !addresses.is_empty();
         let old_peers = &self.configured_peers.0;
         self.configured_peers.0 = (addresses.iter())
             .filter(|&&address| address != self.config.control_address)
             .map(|address| (*address, old_peers.get(address).copied().flatten()))
             .collect();
+    }
+
+    pub(super) fn has_unheard_configured_peer(&self) -> bool {
+        (self.configured_peers.0.keys()).any(|&address| !self.peers.is_heard(address))
     }
 
     /// Asks each configured peer that sends no reports whether it has this cluster's secret.

@@ -17,6 +17,9 @@ use crate::plain::CONTACT_PERIOD_COUNT;
 const MIN_LOST_COUNT: usize = 3;
 /// The lease checks that cover the age of a peer's count: one period, and one check at each end.
 const COUNT_HISTORY_LENGTH: usize = LEASE_CHECKS_PER_PERIOD as usize + 2;
+/// The leases after which another gateway's count includes no dead endpoint, and no new one that has yet to
+/// register here.
+const OUTNUMBERED_LEASE_COUNT: u32 = 3;
 /// An endpoint sends a heartbeat after its nonce's issue, with counts that are at most this many periods old.
 const RELAY_PERIOD_COUNT: u32 = 2;
 
@@ -52,6 +55,10 @@ pub(super) struct Visibility {
     median_relayed_count: RelayedCount,
     /// The endpoints in lease, and those that have not departed. The latest pass comes first.
     endpoint_counts: [(u32, u32); COUNT_HISTORY_LENGTH],
+    /// Since then, another gateway has had twice as many endpoints in lease, and at least `MIN_LOST_COUNT` more.
+    outnumbered_since: Option<Instant>,
+    /// Whether the configuration has `peers`, even if they name only this gateway.
+    pub has_peer_list: bool,
     /// Until then, a gateway that has heard nothing may be the first of its cluster to start.
     start_grace_end: Instant,
     /// The issue of the newest nonce that a heartbeat has echoed, and that heartbeat's arrival.
@@ -198,8 +205,19 @@ impl Controller {
         self.is_snapshot_stale |= has_partial_directory != visibility.has_partial_directory;
         self.visibility.has_partial_directory = has_partial_directory;
         self.visibility.is_cut_off = is_cut_off;
-        self.visibility.is_isolated =
-            self.has_lost_most_endpoints() || is_cut_off && !self.has_outlived_peers();
+        let leased_count = self.leased_count as usize;
+        let is_outnumbered = !self.is_standalone()
+            && self.iter_remote_counts().any(|(count, _)| {
+                count as usize / 2 > leased_count && count as usize >= leased_count + MIN_LOST_COUNT
+            });
+        self.visibility.outnumbered_since =
+            is_outnumbered.then(|| self.visibility.outnumbered_since.unwrap_or(now));
+        // A gateway that has started without most endpoints has no lapsed leases to show for them.
+        let lacks_most_endpoints = (self.visibility.outnumbered_since)
+            .is_some_and(|time| now - time > self.get_lease_duration() * OUTNUMBERED_LEASE_COUNT);
+        self.visibility.is_isolated = lacks_most_endpoints
+            || self.has_lost_most_endpoints()
+            || is_cut_off && !self.has_outlived_peers();
         if self.visibility.is_isolated || is_cut_off {
             // After an isolation the directory refills gradually, as after a start. The change of the state
             // or of `has_partial_directory` publishes `first_lease_end`.
@@ -224,7 +242,8 @@ impl Controller {
     /// side of a partition as after the death of all that it has lost, and only they can tell which it is.
     pub fn is_last_resort(&self) -> bool {
         let may_be_partitioned = match self.get_max_peer_count() {
-            None => !self.is_standalone() && self.leased_count <= self.lapsed_count,
+            None if self.is_standalone() => self.has_empty_directory(),
+            None => self.leased_count <= self.lapsed_count,
             Some(count) => count == 0 && self.leased_count == 0 && self.peers.has_lost_member(),
         };
         self.state != GatewayState::Draining
@@ -234,7 +253,9 @@ impl Controller {
 
     /// Whether the gateway has neither configured nor former peers.
     fn is_standalone(&self) -> bool {
-        !self.config.expects_peers && !self.peers.has_had_members()
+        !self.config.expects_peers
+            && !self.visibility.has_peer_list
+            && !self.peers.has_had_members()
     }
 
     /// The most endpoints in lease that a member reports.
@@ -247,17 +268,26 @@ impl Controller {
         self.visibility.last_answering_count == 1 && self.visibility.lapsed_answering_count <= 1
     }
 
+    /// The other gateways' counts of endpoints in lease, each with the time of its report.
+    fn iter_remote_counts(&self) -> impl Iterator<Item = (u32, Instant)> {
+        let relayed = self.visibility.median_relayed_count;
+        (self.peers.iter_reports())
+            .map(|report| (report.leased_count, report.arrived_at))
+            .chain([(relayed.leased_count, relayed.reported_at)])
+    }
+
+    /// Whether the gateway has never had an endpoint. Nothing then shows that it reaches the inside network.
+    pub(super) fn has_empty_directory(&self) -> bool {
+        self.registry.entries.is_empty()
+    }
+
     /// Whether another gateway has twice as many endpoints, and reported that after it would have lost the dead ones.
     fn has_lost_most_endpoints(&self) -> bool {
         let (deadlines, leased_count) =
             (&self.visibility.lapse_deadlines, self.leased_count as usize);
-        let relayed = self.visibility.median_relayed_count;
-        let mut counts = (self.peers.iter_reports())
-            .map(|report| (report.leased_count, report.arrived_at))
-            .chain([(relayed.leased_count, relayed.reported_at)]);
         deadlines.len() >= MIN_LOST_COUNT
             && deadlines.len() > leased_count
-            && counts.any(|(count, reported_at)| {
+            && self.iter_remote_counts().any(|(count, reported_at)| {
                 let lost_count = deadlines.partition_point(|&time| time <= reported_at);
                 count as usize / 2 > leased_count + deadlines.len() - lost_count
             })
@@ -271,6 +301,7 @@ impl Controller {
             && now >= self.visibility.last_round_trip.1 + self.get_lease_duration()
             && match self.get_max_peer_count() {
                 None => !self.is_standalone(),
+                Some(0) if self.has_empty_directory() => self.has_unheard_configured_peer(),
                 // A peer that the endpoints had lost before they lapsed is no sign of a partition.
                 Some(0) => {
                     usize::from(self.visibility.lapsed_answering_count)

@@ -11,6 +11,7 @@ use crate::record::{Record, Side};
 use crate::recovery::{Generation, HolderAnswer, Phase, Purpose, Recovery, RecoveryId, SenderCopy};
 use crate::sealer::OpenError;
 use crate::session_cache::Usage;
+use crate::snapshot::KeyAgreement;
 use crate::{DropReason, Event, FlowEventKind, Locator, Session};
 
 /// What an endpoint has of a session.
@@ -196,8 +197,12 @@ impl<'a> Turn<'a> {
             return Err(DropReason::Unauthenticated);
         };
         let contents = backup.parse().or(Err(DropReason::InvalidBackup))?;
-        // A gateway that is behind in a rotation must not move a backup to an older key.
-        if Some(contents.key_id) > self.snapshot.key_agreement.get_sealing_key_id() {
+        // A gateway that is behind in a rotation must not move a backup to an older key. One whose keys are
+        // retired moves it to the fallback key, which the others can open.
+        let agreement = &self.snapshot.key_agreement;
+        if Some(contents.key_id) > agreement.get_sealing_key_id()
+            && *agreement != (KeyAgreement::Conflict { has_fallback: true })
+        {
             return Err(DropReason::UnknownKey);
         }
         let record = self.snapshot.open_backup(&contents)?;

@@ -209,7 +209,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::Gossip { message: b"swim" },
         Frame::Relay { source: address, datagram: b"datagram" },
         Frame::PeerStatus { gateway, leased_endpoint_count: 5, advertised_address: Some(ipv6_address), unserved_services: &[0, 0, 0, 0, 0, 0, 0, 80, 1] },
-        Frame::DirectoryRequest { token, requester: address, first_id: endpoint_id },
+        Frame::DirectoryRequest { token, requester: address, first_id: endpoint_id, is_single: Default::default() },
         Frame::DirectoryPage { token, first_id: endpoint_id, next_id: EndpointId(9), is_continued: true, entries: hints },
         Frame::PeerSummary { data_address: address, summary: b"{}" },
         Frame::KeyReport { body: key_report },

@@ -221,6 +221,29 @@ impl Run<'_> {
         process
     }
 
+    /// Starts a process without load that succeeds the last backend, outside the schedule.
+    pub fn start_idle_backend(&mut self) {
+        let backends = (self.instances.iter()).filter(|(target, _)| target.role == Role::Backend);
+        let Some(last) = backends
+            .filter_map(|(_, instance)| instance.start)
+            .max_by_key(|start| start.time)
+        else {
+            return;
+        };
+        let start = ProcessStart {
+            id: last.id,
+            time: self.cluster.now(),
+            clock: self.draw_clock(),
+            wall_clock_millis: last.wall_clock_millis
+                + (self.cluster.now() - last.time) / MILLISECOND,
+            random_seed: self.generator.draw_seed(),
+        };
+        let id = self.spawn_host(start, 0);
+        self.cluster.update_endpoint(id, |endpoint, now| {
+            endpoint.host.finish(now, Outcome::Died, drop)
+        });
+    }
+
     /// Makes the hosts of `target` leave, and returns how long they keep running.
     pub fn drain_hosts(&mut self, target: Target) -> Micros {
         for id in self.iter_processes(target) {

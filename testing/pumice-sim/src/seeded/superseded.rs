@@ -32,10 +32,8 @@ impl Run<'_> {
     pub fn supersede_hosts(&mut self, target: Target) {
         for id in self.iter_processes(target) {
             self.finish_host(id, Outcome::Died);
-            // The old process recognizes its successor by the wall clocks, once it has a rank.
-            if self.has_rank(target, id)
-                && self.script.tuning.stale_node != Some(StaleNode::SuspendedVm)
-            {
+            // Once it has a rank, the wall clocks or a gateway's peers show the old process its successor.
+            if self.has_rank(id) && self.script.tuning.stale_node != Some(StaleNode::SuspendedVm) {
                 self.unhidden_processes.push(id);
             }
             let instance = self.instances.entry(target).or_default();
@@ -44,7 +42,8 @@ impl Run<'_> {
                 let pause = self.generator.draw_scale(16 * MILLISECOND..=MAX_PAUSE);
                 self.cluster.set_paused(id, true);
                 if self.script.tuning.stale_node == Some(StaleNode::SuspendedVm)
-                    && self.has_rank(target, id)
+                    && self.has_rank(id)
+                    && !self.has_clock_step(target)
                 {
                     self.cluster.set_clock_back(id, pause);
                 }
@@ -71,17 +70,16 @@ impl Run<'_> {
         }
     }
 
-    /// Whether gateways can tell that the process `id` preceded a successor without its uptime: it was
-    /// first accepted over a lease ago, and its host's wall clock never steps.
-    fn has_rank(&self, target: Target, id: ProcessId) -> bool {
+    /// Whether the process `id` was first accepted over a lease ago. If its host's wall clock never steps,
+    /// gateways can then tell without its uptime that it preceded a successor.
+    fn has_rank(&self, id: ProcessId) -> bool {
         let address = self
             .cluster
             .get_endpoint(id)
             .map(|endpoint| endpoint.address);
-        !self.has_clock_step(target)
-            && address.is_some_and(|address| {
-                self.cluster.network.ranked_addresses.get(&address) == Some(&true)
-            })
+        address.is_some_and(|address| {
+            self.cluster.network.ranked_addresses.get(&address) == Some(&true)
+        })
     }
 
     fn has_clock_step(&self, target: Target) -> bool {

@@ -42,6 +42,7 @@ impl Run<'_> {
         });
         result.failures.extend(self.list_leaks());
         result.failures.extend(self.list_divergences());
+        result.failures.extend(self.list_unready_gateways());
 
         let mut counters = self.counters.clone();
         self.iter_gateways()
@@ -111,8 +112,26 @@ impl Run<'_> {
         hosts.chain(gateways).collect()
     }
 
+    /// Every gateway must end ready. If one awaits an inside endpoint, this first starts a backend.
+    fn list_unready_gateways(&mut self) -> Vec<String> {
+        let list_failures = |run: &mut Self| {
+            let gateways = run.iter_gateways().filter_map(|(index, _, gateway)| {
+                let cause = gateway.controller.get_unready_cause()?;
+                Some(format!("divergence: gateway:{index} ends unready: {cause}"))
+            });
+            Vec::from_iter(gateways)
+        };
+        if !list_failures(self).is_empty() {
+            self.start_idle_backend();
+            let limit = self.cluster.now() + 2 * self.history.log.lease;
+            self.poll_until(limit, |run| list_failures(run).is_empty());
+        }
+        list_failures(self)
+    }
+
     /// Every gateway must serve exactly the inside endpoints that run, and be ready if there are any.
-    /// If there are none and a peer is gone, it cannot tell that peer's death from its own isolation.
+    /// If there are none and a peer is gone, it cannot tell that peer's death from its own isolation, but
+    /// must stay in reach as the last resort.
     fn list_divergences(&self) -> Vec<String> {
         let mut expected: Vec<_> = (self.list_hosts().into_iter())
             .filter_map(|(id, host)| {
@@ -136,6 +155,7 @@ impl Run<'_> {
             let state = controller.get_state();
             let is_idle = expected.is_empty()
                 && is_peer_gone
+                && controller.is_last_resort()
                 && controller.get_unready_cause() == Some(UnreadyCause::Isolated);
             (state != GatewayState::Ready && !is_idle || actual != expected).then(|| {
                 format!("divergence: gateway:{index} is {state:?} and serves {actual:?}, not {expected:?}")

@@ -420,3 +420,55 @@ fn gateway_without_peers_refuses_nothing_while_another_has_more_endpoints() {
     cluster.run_for(10 * SECOND);
     open_flows(&mut cluster, client, SERVICE, 20);
 }
+
+#[test]
+fn gateways_that_start_without_the_inside_network_reset_no_plain_flow() {
+    // The number of such gateways, and of the gateways in their `peers`, which start with themselves.
+    for (isolated_count, listed_count) in [(1, 0), (1, 1), (2, 4)] {
+        let mut site = Site::new();
+        let (cluster, connected) = (&mut site.cluster, site.gateways);
+        let backend = cluster.add_backend(1);
+        cluster.wait_until_ready();
+        let opener = cluster.start_connect(site.peer, 0, SERVICE);
+        cluster.run_for(SECOND);
+        cluster.has_membership = false;
+        let isolated =
+            Vec::from_iter((0..isolated_count).flat_map(|_| cluster.add_gateways::<1>()));
+        let gateways = isolated.iter().chain(&connected).take(listed_count);
+        let addresses =
+            Vec::from_iter(gateways.map(|&id| cluster.get_gateway(id).unwrap().get_addresses()[1]));
+        for &gateway in &isolated {
+            cluster.update_gateway(gateway, |gateway, _| {
+                gateway.controller.set_configured_peers(&addresses)
+            });
+        }
+        let rules = partition_cluster(cluster, &isolated, &[&connected[..], &[backend]].concat());
+        cluster.run_for(EVERY_TIMEOUT);
+        site.router.route_all(cluster.get_address(isolated[0]));
+        cluster.send(opener, b"request");
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_flow(opener).error, None);
+        assert!(is_last_resort(cluster, isolated[0]));
+        let is_ready = get_state(cluster, isolated[0]) == GatewayState::Ready;
+        assert_eq!(is_ready, listed_count == 0);
+        heal_partition(cluster, rules);
+        assert_request_arrives(cluster, backend);
+    }
+}
+
+#[test]
+fn gateway_that_restarts_without_its_peers_endpoints_withdraws() {
+    let mut cluster = TestCluster::new();
+    let [isolated, _] = cluster.add_gateways();
+    let backends = [1, 2, 3, 4].map(|endpoint_id| cluster.add_backend(endpoint_id));
+    cluster.wait_until_ready();
+    let isolated = cluster.restart_gateway(isolated);
+    let rules = backends.map(|backend| cluster.cut_link(backend, isolated));
+    for duration in [11 * SECOND, EVERY_TIMEOUT] {
+        cluster.run_for(duration);
+        assert_eq!(get_state(&cluster, isolated), GatewayState::Starting);
+    }
+    heal_partition(&mut cluster, rules.into());
+    cluster.run_for(2 * SECOND);
+    assert_eq!(get_state(&cluster, isolated), GatewayState::Ready);
+}

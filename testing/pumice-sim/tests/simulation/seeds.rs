@@ -76,15 +76,6 @@ fn known_issue_rare_fault_schedules_miss_a_bound_of_two_seconds() {
     assert!(failures.is_empty(), "late seeds: {failures:#?}");
 }
 
-/// A backend starts with its wall clock a day back. Days later it takes its predecessor's counter for a
-/// successor's, so the predecessor's flows get no reset before `user_timeout`.
-#[test]
-#[should_panic(expected = "after its deadline")]
-fn known_issue_process_whose_clock_was_set_back_resets_its_predecessors_flows() {
-    let failures = run_seeds([319009262], |_, _| {}).failures;
-    assert!(failures.is_empty(), "{failures:#?}");
-}
-
 #[test]
 fn a_seed_sends_the_same_bytes_at_the_same_times() {
     for seed in 0..200 {

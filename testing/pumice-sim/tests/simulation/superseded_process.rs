@@ -8,7 +8,7 @@ use pumice_wire::InnerAddress;
 
 use crate::fixtures::{
     EVERY_TIMEOUT, assert_no_reset, count_cached_flows, count_flows, exchange_all,
-    get_public_address, open_flows,
+    get_public_address, open_flows, open_inbound_flow,
 };
 
 const FLOW_COUNT: usize = 3;
@@ -262,7 +262,8 @@ fn old_process_regains_its_identity_once_its_dead_successors_flows_have_timed_ou
     );
 }
 
-/// The old process takes a counter from the future for that of a predecessor, and raises its own.
+/// No peer can report the successor, so the old process takes a counter from the future for that of a
+/// predecessor, and raises its own.
 #[test]
 fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_old_process() {
     for is_restarted in [false, true] {
@@ -270,7 +271,8 @@ fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_
         let (cluster, new_flows) = (&mut split.cluster, split.new_flows.clone());
         let new_gateway = cluster.find_gateway(new_flows[0].opener).unwrap();
         remove_rules(cluster, &split.device_cuts);
-        split.device_cuts = cut_pairs(cluster, &[(split.new_device, new_gateway)]);
+        let pairs = [split.new_device, split.old_gateway].map(|id| (id, new_gateway));
+        split.device_cuts = cut_pairs(cluster, &pairs);
         let errors = split.send_messages(&new_flows[1..]);
         assert!(errors.iter().all(is_reset), "errors = {errors:?}");
         let old_process = split.cluster.get_endpoint(split.old_process).unwrap();
@@ -279,19 +281,78 @@ fn successors_flows_are_reset_and_not_rerouted_at_a_gateway_that_hears_only_the_
     }
 }
 
-#[test]
-#[should_panic(expected = "the successor's flow was reset")]
-fn known_issue_old_process_resets_no_flow_of_a_successor_whose_clock_is_ahead() {
-    let mut split = SplitIdentity::new(true, 86_400_000);
-    let (cluster, opener) = (&mut split.cluster, split.new_flows[0].opener);
-    let new_gateway = cluster.find_gateway(opener).unwrap();
+/// Leaves the successor's device only the gateway that hears the old process, whose clock is a day behind.
+fn check_flow_of_successor_with_clock_lead(is_restarted: bool, is_peer_heard: bool) {
+    let mut split = SplitIdentity::new(is_restarted, 86_400_000);
+    let (cluster, flow) = (&mut split.cluster, split.new_flows[0]);
+    let new_gateway = cluster.find_gateway(flow.opener).unwrap();
     remove_rules(cluster, &split.device_cuts);
-    cut_pairs(cluster, &[(split.new_device, new_gateway)]);
-    cluster.send(opener, b"request");
-    cluster.run_for(10 * SECOND);
+    let mut cuts = cut_pairs(cluster, &[(split.new_device, new_gateway)]);
+    if !is_peer_heard {
+        cuts.extend(cut_pairs(cluster, &[(split.old_gateway, new_gateway)]));
+    }
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(60 * SECOND);
     assert_eq!(
-        cluster.get_flow(opener).error,
+        cluster.get_flow(flow.opener).error,
         None,
         "the successor's flow was reset"
     );
+    remove_rules(cluster, &cuts);
+    cluster.wait_until(|cluster| {
+        cluster
+            .get_flow(flow.acceptor)
+            .received
+            .ends_with(b"request")
+    });
+    split.assert_convergence();
+}
+
+#[test]
+fn old_process_resets_no_flow_of_a_successor_whose_clock_is_ahead() {
+    for is_restarted in [false, true] {
+        check_flow_of_successor_with_clock_lead(is_restarted, true);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the successor's flow was reset")]
+fn known_issue_old_process_behind_a_partition_resets_no_flow_of_a_successor_whose_clock_is_ahead() {
+    check_flow_of_successor_with_clock_lead(true, false);
+}
+
+/// Starts a backend whose wall clock is 300 s behind its predecessor's at cold gateways, and later sends on
+/// a flow of the predecessor. Meanwhile, one gateway is down for a while or for good.
+fn check_reset_after_clock_step(is_peer_restarted: bool) {
+    let mut cluster = TestCluster::new();
+    let gateways = cluster.add_gateways::<2>();
+    let flow = open_inbound_flow(&mut cluster);
+    cluster.kill(flow.acceptor.process);
+    gateways.into_iter().for_each(|id| drop(cluster.kill(id)));
+    let [_, peer] = gateways.map(|id| cluster.restart_gateway(id));
+    cluster.wall_clock_millis -= 300_000;
+    cluster.add_backend(1);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(peer);
+    cluster.update_membership();
+    cluster.run_for(10 * SECOND);
+    if is_peer_restarted {
+        cluster.restart_gateway(peer);
+    }
+    cluster.run_for(400 * SECOND);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(2 * SECOND);
+    let error = cluster.get_flow(flow.opener).error;
+    assert!(is_reset(&error), "the lost flow has no reset after 2 s");
+}
+
+#[test]
+fn process_whose_clock_was_set_back_resets_its_predecessors_flows() {
+    check_reset_after_clock_step(true);
+}
+
+#[test]
+#[should_panic(expected = "the lost flow has no reset after 2 s")]
+fn known_issue_process_whose_clock_was_set_back_resets_its_predecessors_flows_without_a_peer() {
+    check_reset_after_clock_step(false);
 }

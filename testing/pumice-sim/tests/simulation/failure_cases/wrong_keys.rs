@@ -497,15 +497,26 @@ fn endpoints_that_learned_a_wrong_key_do_not_keep_the_cluster_unready() {
 }
 
 #[test]
+fn flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_it() {
+    check_flow_under_retired_key(10 * SECOND);
+}
+
+#[test]
 #[should_panic(expected = "the flow was lost with its key")]
-fn known_issue_flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_it() {
+fn known_issue_flows_of_a_gateway_with_a_retired_key_outlive_it_before_it_meets_a_peer() {
+    check_flow_under_retired_key(0);
+}
+
+/// Opens a flow through a gateway without `peers` that has a retired key, and kills that gateway
+/// `overlap_micros` after the start of two others.
+fn check_flow_under_retired_key(overlap_micros: u64) {
     let mut cluster = TestCluster::new();
     set_keys(&mut cluster, &[10], 1);
     let [stale] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
     set_keys(&mut cluster, &[20], 2);
     cluster.add_gateways::<2>();
-    cluster.run_for(10 * SECOND);
+    cluster.run_for(overlap_micros);
     cluster.kill(stale);
     cluster.send(flow.opener, b"request");
     cluster.run_for(20 * SECOND);
@@ -514,4 +525,22 @@ fn known_issue_flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_i
         received.ends_with(b"request"),
         "the flow was lost with its key"
     );
+}
+
+#[test]
+fn repeated_syn_replaces_a_backup_under_another_key_with_the_same_id() {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[11], 1);
+    let [gateway] = cluster.add_gateways();
+    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+    cluster.wait_until_ready();
+    let cut = cluster.cut_link(backend, gateway);
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    cluster.run_for(SECOND / 100);
+    assert_eq!(count_flows(&cluster, backend), 1);
+    set_keys(&mut cluster, &[10], 1);
+    reload_gateway(&mut cluster, gateway);
+    cluster.network.remove_rule(cut);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_flow(opener).session_id.is_some());
 }

@@ -1,0 +1,15 @@
+# Flows under a retired key were lost with the only gateway that had it
+
+**Found** during the [fix of unverified keys](unverified-key-loses-flows.md), in a scripted cluster. A gateway without `peers` started first with a retired key and opened a flow. Two current gateways joined, and 10 s later it stopped. The flow was lost.
+
+**Root cause.** The gateway had learned that its key was retired, and could still open the backup. But endpoints asked only ready gateways to reseal, and accepted no lower key.
+
+**Fix.** An endpoint sends the backups under a retired key to a starting gateway that announces that key. The gateway answers under the fallback key, which the endpoint accepts in place of a retired one. A ready gateway then reseals as usual.
+It needs the new release on that gateway and on the inside endpoints.
+
+**Failed attempt.** Treating a gateway without `peers` as unverified covers every order of events, but a cluster of one then never uses its sealing key until a reload, nor tells endpoints of it. Four tests failed,
+among them `gateway_with_another_key_under_the_current_id_resets_and_seals_nothing`: such a gateway is no witness against a wrong one that joins it.
+
+**What remains.** If the gateway stops before it meets another, it has had the inputs of a cluster of one with a current file. Only the failed attempt serves both. Setting `peers` avoids the problem.
+
+Tests: `flows_of_a_gateway_without_peers_and_with_a_retired_key_outlive_it`, and `known_issue_flows_of_a_gateway_with_a_retired_key_outlive_it_before_it_meets_a_peer`.
