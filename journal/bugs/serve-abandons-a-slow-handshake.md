@@ -16,3 +16,9 @@ A drain now waits for answered handshakes. A server may close a connection that 
 With more than 32 overdue handshakes of unvalidated openers, the oldest still fail if the server stops listening before their ACKs arrive (`known_issue_late_final_ack_behind_32_later_ones_needs_a_listener`).
 
 **Tests.** `late_final_ack_needs_no_listener_at_the_server`, `drain_waits_for_a_late_final_ack`, and for what must not change, `late_final_ack_reconnects_to_a_server_that_has_closed_its_idle_socket` and `unanswered_handshakes_keep_at_most_32_connections_to_the_server`.
+
+**Why the rest has no fix.** Let 33 plain SYNs be answered, and all final ACKs be late. Whichever is real, the backend has seen the same packets, and a plain client can prove its address only by that ACK.
+So either forged SYNs hold any number of connections, or the real one may be released. One unused connection can also block a server's only worker, so even a higher limit leaves releases.
+A released handshake now [waits 10 s for a listener](busy-server-resets-a-late-handshake.md). Only a server that stays away resets it, as Linux resets a final ACK whose listener has closed.
+
+The drain has the same two executions: a client that has vanished, and one whose ACK an outage delays for 29 s. Ending the drain earlier would reset the second. A vanished client of an established connection has always delayed it as long.

@@ -17,3 +17,7 @@ The released library returned the response. The current one failed with `Connect
 **Cost.** The earlier bug is open again. The rustdoc now states the behaviour, and `shutdown` avoids it.
 
 **Tests.** `read_half_with_reset_on_drop_outlives_the_write_half` failed before the change.
+
+**Why no fix exists.** Take two programs that write the same bytes, drop the write half and read. The first has finished, and its peer responds after any delay. The second was cancelled, and its peer waits for the end of the stream.
+Until that response, both endpoints have seen the same calls and segments. TCP can tell the peer only with a FIN, which completes the second's truncated data, or a reset, which loses the first's response.
+A new frame that fails only the peer's reads does no better: a kernel or a proxy can pass it on only as one of those two, and a library peer that reads its next request while it responds would fail where it works today.
