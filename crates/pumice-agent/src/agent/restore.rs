@@ -132,12 +132,14 @@ impl Agent {
         }
     }
 
-    /// Adds a flow of an earlier process, unless one of its tuples or its session id is taken.
+    /// Adds a flow of an earlier process, unless one of its tuples or its session id is taken, or
+    /// gateways would drop its segments.
     pub fn restore_flow(&mut self, now: Instant, saved: SavedFlow<'_>) -> Option<FlowId> {
         if self.flows.find_by_tuple(&saved.tuple).is_some()
             || self.flows.find_by_session(saved.session_id).is_some()
             || SavedFlow::get_plain_tuple(saved.backup)
                 .is_some_and(|tuple| self.plain.find(&tuple).is_some())
+            || self.is_plain_service_forbidden(saved.backup)
         {
             return None;
         }
@@ -173,6 +175,14 @@ impl Agent {
         self.restore_plain_flow(now, id, &saved);
         self.schedule_flow(id.index);
         Some(id)
+    }
+
+    /// Whether `backup` is that of a plain client's flow to a service that the credential lacks.
+    fn is_plain_service_forbidden(&self, backup: Backup<'_>) -> bool {
+        let threshold = PlainRecord::from_backup(backup).and_then(|record| record.threshold);
+        (threshold.zip(self.config.credential.as_ref())).is_some_and(|(threshold, credential)| {
+            !credential.claims.services.contains(&threshold.service_id)
+        })
     }
 
     /// Makes the restored flow `id` a plain one, if its backup is the record of one.

@@ -65,7 +65,7 @@ pub struct InsideHost {
     pub process: Process,
     pub namespace: Namespace,
     pub id: usize,
-    arguments: String,
+    pub arguments: String,
 }
 
 impl Site {

@@ -269,3 +269,21 @@ fn cookies_outlive_a_restart_and_stay_spent() {
     listener.set_nonblocking(true).unwrap();
     assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }
+
+#[test]
+fn restart_without_a_service_resets_its_plain_flows() {
+    let Some(site) = Site::start_with(&[], "holder_timeout = '3s'") else {
+        return;
+    };
+    let mut backend = add_first_backend(&site, false);
+    let [mut client, server] = connect_pair(&site, &backend);
+    exchange_messages(&client, &server);
+    site.run_pumice(
+        "credential issue --id 1 --address 10.0.0.1 --address fd00::1 --service api --output 1.credential --force",
+    );
+    backend.arguments = backend.arguments.replace("web=", "api=");
+    site.restart_endpoint(&mut backend);
+    assert_reset(&server);
+    client.write_all(b"request").unwrap();
+    assert_reset(&client);
+}

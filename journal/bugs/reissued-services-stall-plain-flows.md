@@ -1,0 +1,11 @@
+# Plain flows hung after a restart without their service
+
+**Found by** an independent model tester. A TUN backend got a credential for another service and restarted. Its 5 plain clients had neither data nor a reset after 150 s.
+
+**Cause.** The agent restored the flows and claimed their segments, but gateways dropped what it sent from that service's address.
+
+**Fix.** It does not restore them. Their sockets are reset, and gateways reset the clients as for any lost plain flow. Flows with a session continue.
+
+**Cost.** Their slots count as `lost_slots`. A client learns of it when it sends, and not before a gateway has run for `holder_timeout`.
+
+**Test.** `restart_without_a_service_resets_its_plain_flows`.
