@@ -13,6 +13,8 @@ use super::records::{Handshake, build_old_ack};
 
 /// Linux's `TCP_MIN_SND_MSS` less the longest SACK option, rounded down.
 const MIN_SEGMENT_SIZE: usize = 16;
+/// With a window of at most 2^30 bytes, no wrap of the sequence numbers matters before this many.
+const WRAP_FREE_LENGTH: u32 = 1 << 31;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -147,6 +149,8 @@ pub(super) struct Connection {
     /// Whether the peer has sent timestamps since the handshake. It sends none if a middlebox has removed
     /// them from the SYN-ACK.
     has_received_timestamps: bool,
+    /// Whether the peer may have sent enough for a segment from before a wrap to be in the window.
+    pub may_have_wrapped: bool,
     /// Those of the kernel's last segment.
     timestamps: Option<Timestamps>,
     local_fin: Fin,
@@ -187,6 +191,7 @@ impl Connection {
             added_timestamps: None,
             replayed_window_scale: None,
             has_received_timestamps: false,
+            may_have_wrapped: false,
             is_window_closed: false,
             timestamps: None,
             local_fin: Fin::Absent,
@@ -234,7 +239,9 @@ impl Connection {
         if socket.has_sent_fin && socket.in_flight_length == 0 {
             self.local_fin = Fin::Acknowledged;
         }
-        let (send_unacknowledged, receive_next) = self.handshake.get_sequences(socket.byte_counts?);
+        let byte_counts = socket.byte_counts?;
+        self.may_have_wrapped = byte_counts.1 >= WRAP_FREE_LENGTH.into();
+        let (send_unacknowledged, receive_next) = self.handshake.get_sequences(byte_counts);
         let send_next = send_unacknowledged + socket.in_flight_length;
         if socket.has_sent_fin && socket.in_flight_length > 0 {
             self.local_fin = Fin::Sent(send_next);
@@ -298,6 +305,8 @@ impl Connection {
         }
         (self.position, self.timestamps) = (Some(position), header.timestamps);
         self.is_kernel_silent = false;
+        self.may_have_wrapped |=
+            header.acknowledgment - self.handshake.get_peer_syn().get_end() >= WRAP_FREE_LENGTH;
         self.local_fin.record_segment(header, payload.len());
         self.remote_fin.record_acknowledgment(header);
         if header.get_end_sequence(payload.len()) != header.sequence
@@ -345,7 +354,11 @@ impl Connection {
             && self.has_received_timestamps
             && header.get_end_sequence(payload.len()) != header.sequence
         {
-            return;
+            if self.may_have_wrapped {
+                return;
+            }
+            // The peer's agent has been replaced by a release that adds no timestamps.
+            self.has_received_timestamps = false;
         }
         // The final ACK is the bridge's own.
         self.has_received_timestamps |= header.timestamps.is_some()

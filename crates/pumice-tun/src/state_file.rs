@@ -24,6 +24,8 @@ const MAGIC: [u8; 4] = *b"PUMA";
 const COOKIE_MAGIC: [u8; 4] = *b"PUMC";
 const VERSION: u16 = 1;
 const IDENTITY_SLOT: u32 = 0;
+/// Every flow needs the identity, so its slot has a copy here, with another checksum.
+const IDENTITY_COPY_OFFSET: usize = 400;
 const CLUSTER_SLOT: u32 = 1;
 const FIRST_FLOW_SLOT: u32 = 2;
 /// The file has each flow's session id and migration key.
@@ -98,7 +100,12 @@ impl StateFile {
     }
 
     pub fn read_identity(&self) -> Option<IdentityRecord> {
-        self.read_record(IDENTITY_SLOT)
+        self.read_record(IDENTITY_SLOT).or_else(|| {
+            let mut bytes = [0; SLOT_LENGTH];
+            let copy = &mut bytes[..SLOT_LENGTH - IDENTITY_COPY_OFFSET];
+            (self.file.read_exact_at(copy, IDENTITY_COPY_OFFSET as u64)).ok()?;
+            decode_slot(MAGIC, &mut bytes)
+        })
     }
 
     pub fn read_access(&self) -> Option<AccessRecord> {
@@ -148,7 +155,10 @@ impl StateFile {
     }
 
     pub fn write_identity(&self, identity: IdentityRecord, access: AccessRecord) -> io::Result<()> {
-        self.write_record(IDENTITY_SLOT, &(identity, access))
+        let mut bytes = encode_slot(MAGIC, &(identity, access));
+        let copy = encode_slot(MAGIC, &identity);
+        bytes[IDENTITY_COPY_OFFSET..].copy_from_slice(&copy[..SLOT_LENGTH - IDENTITY_COPY_OFFSET]);
+        self.file.write_all_at(&bytes, get_offset(IDENTITY_SLOT))
     }
 
     pub fn write_cluster(&self, record: &ClusterRecord) -> io::Result<()> {
@@ -204,14 +214,18 @@ impl StateFile {
     }
 
     fn write_slot<'a>(&self, magic: [u8; 4], slot: u32, record: &impl Field<'a>) -> io::Result<()> {
-        let mut bytes = [0; SLOT_LENGTH];
-        let output = &mut bytes.as_mut_slice();
-        (magic, (VERSION, record.get_length() as u16)).write(output);
-        record.write(output);
-        let length = SLOT_LENGTH - output.len();
-        crc32fast::hash(&bytes[..length]).write(&mut &mut bytes[length..]);
-        self.file.write_all_at(&bytes, get_offset(slot))
+        (self.file).write_all_at(&encode_slot(magic, record), get_offset(slot))
     }
+}
+
+fn encode_slot<'a>(magic: [u8; 4], record: &impl Field<'a>) -> SlotBytes {
+    let mut bytes = [0; SLOT_LENGTH];
+    let output = &mut bytes.as_mut_slice();
+    (magic, (VERSION, record.get_length() as u16)).write(output);
+    record.write(output);
+    let length = SLOT_LENGTH - output.len();
+    crc32fast::hash(&bytes[..length]).write(&mut &mut bytes[length..]);
+    bytes
 }
 
 /// Opens the regular file at `path`, and returns it with its path after symbolic links. Only this user
@@ -376,6 +390,30 @@ mod tests {
         let file = StateFile::open(&path).unwrap();
         assert_eq!(file.read_identity(), new_file.read_identity());
         assert_eq!(file.read_cluster(), Some(cluster));
+    }
+
+    #[test]
+    fn damaged_byte_of_the_first_slot_keeps_the_identity() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state");
+        let file = create_file(&path, 0);
+        let identity = IdentityRecord {
+            underlay_address: get_address(),
+            ..file.read_identity().unwrap()
+        };
+        let access = AccessRecord {
+            anycast: Some(get_address()),
+            credential_path: [b'a'; 255].into(),
+        };
+        file.write_identity(identity, access.clone()).unwrap();
+        assert_eq!(file.read_access(), Some(access));
+        let intact = fs::read(&path).unwrap();
+        for offset in 0..SLOT_LENGTH {
+            let mut damaged = intact.clone();
+            damaged[offset] ^= 0x10;
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(file.read_identity(), Some(identity), "offset {offset}");
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use pumice_testbed::{FilterAction, LinkFilter, wait_for_value, wait_until};
-use pumice_wire::{Datagram, Frame, Packet, PacketBuilder, SegmentHeader, TcpFlags};
+use pumice_wire::{Datagram, Frame, Packet, PacketBuilder, SackBlock, SegmentHeader, TcpFlags};
 use socket2::SockRef;
 
 use crate::fixture::{Agent, CLIENT_IP, Network, SERVICE_IPV4};
@@ -109,6 +109,24 @@ fn old_segment_at_the_expected_sequence_number_is_discarded() {
     // The control: with a current timestamp, such a copy is delivered.
     flow.repeat_datagram(&new_datagram, |header| header.sequence += 4);
     flow.assert_next_bytes(b"new ");
+}
+
+/// An agent of 0.3.0 does not continue the timestamps that its predecessor has added.
+#[test]
+fn peer_may_stop_sending_timestamps_before_a_wrap() {
+    let Some(network) = Network::start(&[]) else {
+        return;
+    };
+    let flow = CapturedFlow::open(&network);
+    let datagram = flow.send_message(b"data");
+    flow.repeat_datagram(&datagram, |header| {
+        header.sequence += 4;
+        // An option of the same length.
+        let (start, end) = (header.acknowledgment - 1, header.acknowledgment);
+        header.sack_blocks.push(SackBlock { start, end });
+        header.timestamps = None;
+    });
+    flow.assert_next_bytes(b"data");
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn restore_connection(
     (connection.slot, connection.origin) = (Some(slot), record.origin.map(Box::new));
     connection.saved_key_id = agent.get_backup_key_id(id);
     connection.has_delivered_data = trailer.has_delivered_data;
-    connection.is_socket_unlisted = true;
+    (connection.is_socket_unlisted, connection.may_have_wrapped) = (true, true);
     connection.added_timestamps = trailer.added_timestamps.map(AddedTimestamps::restore);
     connection.replayed_window_scale = trailer.replayed_window_scale;
     connection.is_window_closed = trailer.is_window_closed;

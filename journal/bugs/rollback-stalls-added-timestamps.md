@@ -1,0 +1,12 @@
+# A rollback stalled the flows of a host without TCP timestamps
+
+**Found by** an independent model tester, who restarted a TUN agent with the binary of 0.3.0 on a host with `tcp_timestamps=0`. 10 of 10 flows with other agents stalled and were reset.
+
+**Cause.** That release does not continue the [added timestamps](kernel-without-timestamps-accepts-stale-bytes.md). The peer's agent dropped data without any, since it could be from before a wrap.
+
+**Fix.** It cannot be until 2 GiB have arrived. Before that, the peer's agent takes such data as a sign that timestamps have ended. All 10 flows continue.
+
+**What remains.** A flow still stalls if its peer has received more, is an agent of 0.3.0, or was itself restored behind its host's NAT. The built-in TCP accepts such data for the first 2.5 GiB.
+Accepting more would reopen the delivery of stale bytes.
+
+**Test.** `peer_may_stop_sending_timestamps_before_a_wrap`.
