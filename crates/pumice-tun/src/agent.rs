@@ -119,6 +119,7 @@ impl TunAgent {
             path.clone(),
             local_addresses.collect(),
         ));
+        tasks.spawn(leave_for_other_claims(&credential_watcher, path.clone()));
         tasks.spawn(follow_credential(credential_watcher, path.clone()));
         let lookup_trigger = resolver.get_trigger();
         let lookup_interval = resolver.get_lookup_interval();
@@ -169,6 +170,7 @@ impl TunAgent {
             match status.state {
                 AgentState::Fenced => break Err(TunError::Fenced),
                 AgentState::Revoked => break Err(TunError::Revoked),
+                AgentState::Departed => break Err(TunError::ClaimsChanged),
                 AgentState::Ready
                     if status.has_heard_gateway
                         && !std::mem::replace(&mut self.has_been_ready, true) =>
@@ -361,6 +363,21 @@ async fn follow_credential(mut watcher: CredentialWatcher, path: Arc<DataPath>) 
         let credential = watcher.wait_for_change().await;
         path.update_bridge(&mut Output::default(), |bridge, now, _| {
             bridge.agent.replace_keys(now, &credential)
+        });
+    }
+}
+
+fn leave_for_other_claims(
+    watcher: &CredentialWatcher,
+    path: Arc<DataPath>,
+) -> impl Future<Output = ()> + use<> {
+    let source = path.clone();
+    let other_claims = watcher
+        .wait_for_other_claims(move || source.bridge.lock().agent.list_gateways_if_cut_off());
+    async move {
+        other_claims.await;
+        path.update_bridge(&mut Output::default(), |bridge, now, _| {
+            bridge.agent.leave(now)
         });
     }
 }

@@ -33,6 +33,9 @@ pub enum TunError {
     /// The gateways refuse the credential.
     #[error("the credential is revoked")]
     Revoked,
+    /// The host of a group has moved to an address with another identity.
+    #[error("the host has another identity in its group; start the agent again")]
+    ClaimsChanged,
     /// A system call has failed.
     #[error("cannot {action}")]
     System {

@@ -206,6 +206,54 @@ impl CredentialWatcher {
         self.credential.clone()
     }
 
+    /// Returns a future that completes once this host of a group needs a restart, because no gateway
+    /// accepts it and one gives it other claims, as for a new address. `list_gateways_if_cut_off` returns
+    /// the endpoint's gateways while none of them accepts it.
+    pub fn wait_for_other_claims<F: Fn() -> Option<Vec<SocketAddr>>>(
+        &self,
+        list_gateways_if_cut_off: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let config = self.config.clone();
+        let claims = match (&self.known_file, &self.credential) {
+            (Some(CredentialKind::Group(group)), Some(own)) => {
+                Some((group.claims.clone(), own.claims.clone()))
+            }
+            _ => None,
+        };
+        async move {
+            let Some((group_claims, own_claims)) = claims else {
+                return std::future::pending().await;
+            };
+            let mut contact_time = Instant::now();
+            loop {
+                tokio::time::sleep(FILE_POLL_INTERVAL).await;
+                let Some(gateways) = list_gateways_if_cut_off() else {
+                    contact_time = Instant::now();
+                    continue;
+                };
+                // The former address may return.
+                if contact_time.elapsed() < CREDENTIAL_TIMEOUT.min(config.user_timeout.0) {
+                    continue;
+                }
+                let group_claims = group_claims.clone();
+                let enroll = move |config: &EndpointConfig| match read_file(config) {
+                    Ok(Some(CredentialKind::Group(group))) if group.claims == group_claims => {
+                        config.enroll_host(&group, CREDENTIAL_TIMEOUT).ok()
+                    }
+                    _ => None,
+                };
+                let credential = call_blocking(config.with_gateways(&gateways), enroll).await;
+                if credential.is_some_and(|new| new.claims != own_claims)
+                    && list_gateways_if_cut_off().is_some()
+                {
+                    return tracing::error!(
+                        "this host's address has changed, and with it its identity in the credential's group"
+                    );
+                }
+            }
+        }
+    }
+
     /// Waits until the file has new keys for the same claims, and a gateway has accepted them.
     /// So a wrong file never costs a running endpoint its flows.
     pub async fn wait_for_change(&mut self) -> Credential {

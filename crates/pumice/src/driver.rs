@@ -101,12 +101,14 @@ impl Driver {
         })
     }
 
-    /// Runs until the endpoint has closed, or the cluster has fenced or revoked it.
+    /// Runs until the endpoint has closed, or the cluster has fenced or revoked it, or given its host other claims.
     pub async fn run(mut self, mut resolver: Resolver, mut credential_watcher: CredentialWatcher) {
         let state = self.state.clone();
         let source = state.clone();
         credential_watcher
             .set_gateway_source(move || source.lock().stack.get_agent().iter_gateways().collect());
+        let other_claims = credential_watcher
+            .wait_for_other_claims(|| state.lock().stack.get_agent().list_gateways_if_cut_off());
         let update_seeds = async {
             loop {
                 let seeds = resolver.wait_for_change().await;
@@ -133,6 +135,7 @@ impl Driver {
             () = run_turns => {}
             () = update_seeds => {}
             () = update_keys => {}
+            () = other_claims => {}
         }
     }
 

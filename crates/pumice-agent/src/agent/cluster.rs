@@ -52,6 +52,11 @@ impl Agent {
         }
     }
 
+    /// The known gateways, if none of them accepts this inside endpoint.
+    pub fn list_gateways_if_cut_off(&self) -> Option<Vec<std::net::SocketAddr>> {
+        (self.get_status().accepted_gateway_count == 0).then(|| self.iter_gateways().collect())
+    }
+
     /// Whether gateways have accepted this endpoint, and none of them has an address for `service`.
     pub fn is_service_unknown(&self, service: ServiceId) -> bool {
         (self.registration.as_ref()).is_some_and(|state| state.is_service_unknown(service))

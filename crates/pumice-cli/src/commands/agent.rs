@@ -5,9 +5,11 @@ use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use pumice::StartError;
 use pumice_config::ConfigDuration;
 use pumice_node::config::Prefix;
-use pumice_tun::{TunAgent, TunConfig, TunInstance, TunListener, remove_instance};
+use pumice_tun::{TunAgent, TunConfig, TunError, TunInstance, TunListener, remove_instance};
+use pumice_wire::EnrollmentError;
 
 use super::endpoint_arguments::EndpointArguments;
 use super::endpoint_metrics::MetricsArguments;
@@ -65,7 +67,7 @@ pub struct Arguments {
     offer: OfferArguments,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 struct InstanceArguments {
     /// The name of the TUN device
     #[arg(long, short, value_name = "NAME", default_value = "pumice0")]
@@ -122,18 +124,15 @@ fn parse_service(text: &str) -> Result<(String, NonZeroU16), &'static str> {
 pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.query.take() {
         None => {
-            let metrics = arguments.metrics.clone();
-            let config = build_config(arguments)?;
-            return run_with_stop_count(async |stop_count| {
-                // After one signal the agent still starts, to drain the flows of its state file.
-                let agent = tokio::select! {
-                    agent = TunAgent::start(config) => agent?,
-                    () = wait_for_signals(stop_count.clone(), 2) => {
-                        anyhow::bail!("a second signal interrupted the start")
-                    }
-                };
-                let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
-                Ok(agent.run(stop_count).await?)
+            let instance = arguments.instance.clone().into();
+            return run_agent(arguments).inspect_err(|error| {
+                // A group's host learns of its revocation before it has restored anything.
+                if let Some(TunError::Start(StartError::Enrollment(EnrollmentError::Revoked))) =
+                    error.downcast_ref()
+                    && let Err(error) = remove_instance(&instance)
+                {
+                    tracing::error!(%error, "cannot remove the device of the revoked agent");
+                }
             });
         }
         Some(Query::Status(instance)) => {
@@ -152,6 +151,22 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(Query::Cleanup(instance)) => remove_instance(&instance.into())?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn run_agent(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let metrics = arguments.metrics.clone();
+    let config = build_config(arguments)?;
+    run_with_stop_count(async |stop_count| {
+        // After one signal the agent still starts, to drain the flows of its state file.
+        let agent = tokio::select! {
+            agent = TunAgent::start(config) => agent?,
+            () = wait_for_signals(stop_count.clone(), 2) => {
+                anyhow::bail!("a second signal interrupted the start")
+            }
+        };
+        let _metrics_server = metrics.start_server(agent.create_status_reader()).await?;
+        Ok(agent.run(stop_count).await?)
+    })
 }
 
 fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
