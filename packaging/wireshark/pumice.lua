@@ -343,7 +343,7 @@ local frames = {
     [40] = { "TaggedDeny", {
         read_session_id, define_integer("peer_id", 4), define_hex("nonce_tag", 4), define_integer("is_closed", 1),
     } },
-    [41] = { "SynReceipt", { read_session_id } },
+    [41] = { "SynReceipt", { read_session_id, define_integer("is_dropped", 1) } },
     [45] = { "Plain", { read_link_token, read_packet } },
     [46] = { "PlainSyn", { read_attempt, read_port, read_threshold, read_quota, read_packet } },
     [47] = { "PlainReject", { define_integer("plain_reject_reason", 1), read_attempt, read_packet } },

@@ -9,7 +9,7 @@ mod orphans;
 mod outbound;
 mod restore;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::net::IpAddr;
 
 use pumice_agent::{Agent, FlowId};
@@ -129,6 +129,8 @@ pub(super) struct Bridge {
     checks: BTreeSet<(Instant, FlowId)>,
     inherited_timeouts: inherited_timeouts::InheritedTimeouts,
     ack_timers: ack_prompts::AckTimers,
+    /// When to see whether the kernel has answered each SYN, in order.
+    syn_timers: VecDeque<(Instant, FlowId)>,
     /// The segments of the current datagram whose handling needs `agent`.
     deferred_segments: Vec<inbound::DeferredSegment>,
 }
@@ -155,6 +157,7 @@ impl Bridge {
             checks: BTreeSet::new(),
             inherited_timeouts: Default::default(),
             ack_timers: ack_prompts::AckTimers::default(),
+            syn_timers: VecDeque::new(),
             deferred_segments: Vec::new(),
         }
     }

@@ -362,7 +362,11 @@ frames! {
         is_closed: bool,
     }
     /// Inside acceptor to gateway: your [`Frame::Syn`] has arrived, but no SYN-ACK will pass through you.
-    SynReceipt = 41 { session_id: SessionId }
+    SynReceipt = 41 {
+        session_id: SessionId,
+        /// Whether its server has dropped the SYN, as it does while its accept queue is full.
+        is_dropped: bool,
+    }
     /// Between a gateway and an inside endpoint: a packet as its plain peer sends or receives it.
     Plain = PLAIN_FRAME_TYPE { token: LinkToken, packet: &'a [u8] }
     /// Gateway to backend: a plain client's SYN.

@@ -108,7 +108,7 @@ fn describe_frame(frame: &Frame<'_>) -> String {
             peer_id,
             ..
         } => format!("TaggedDeny {session_id} peer={peer_id}"),
-        Frame::SynReceipt { session_id } => format!("SynReceipt {session_id}"),
+        Frame::SynReceipt { session_id, .. } => format!("SynReceipt {session_id}"),
         Frame::Reset { session_id, cause } => format!("Reset {session_id} {cause:?}"),
         Frame::Unreachable { session_id } => format!("Unreachable {session_id}"),
         Frame::Backup { backup } => format!("Backup {}", describe_backup(backup)),

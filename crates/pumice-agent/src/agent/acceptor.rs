@@ -205,7 +205,28 @@ impl Agent {
     /// Frees the slot of a SYN that gets no SYN-ACK through `target`. Its timeout would count as overload.
     pub(super) fn send_syn_receipt(&mut self, target: Target, session_id: SessionId) {
         if self.endpoint_id.is_inside() {
-            (self.io.link).push_frame(target, &Frame::SynReceipt { session_id });
+            (self.io.link).push_frame(
+                target,
+                &Frame::SynReceipt {
+                    session_id,
+                    is_dropped: false,
+                },
+            );
+        }
+    }
+
+    /// Reports that the transport has dropped the latest SYN of `id`. The opener repeats it, and other
+    /// backends are preferred meanwhile.
+    pub fn report_dropped_syn(&mut self, id: FlowId) {
+        if let Some(flow) = self.flows.get_by_id(id)
+            && let Some(target) = self.get_syn_ack_target(id.index)
+            && self.endpoint_id.is_inside()
+        {
+            let receipt = Frame::SynReceipt {
+                session_id: flow.session_id,
+                is_dropped: true,
+            };
+            self.io.link.push_frame(target, &receipt);
         }
     }
 

@@ -563,3 +563,25 @@ fn connect_proxy_under_overload_delays_its_clients_and_resets_none() {
         }
     }
 }
+
+#[test]
+fn syns_that_a_full_accept_queue_drops_cause_no_refusal() {
+    let Some(mut network) = Network::start(&[]) else {
+        return;
+    };
+    network.cluster.kill_gateway(1).unwrap();
+    let (_agents, listener) = (network.start_agents(), network.listen());
+    SockRef::from(&listener).listen(0).unwrap();
+    let _queued = network.connect(SERVICE_IPV4).unwrap();
+    std::thread::scope(|scope| {
+        let clients = [(); 24].map(|()| {
+            std::thread::sleep(Duration::from_millis(50));
+            scope.spawn(|| network.connect(SERVICE_IPV4))
+        });
+        // A gateway refuses a SYN that has waited for 4 s.
+        std::thread::sleep(Duration::from_secs(12));
+        SockRef::from(&listener).listen(128).unwrap();
+        let errors = clients.map(|client| client.join().unwrap().err().map(|error| error.kind()));
+        assert_eq!(errors, [None; 24]);
+    });
+}

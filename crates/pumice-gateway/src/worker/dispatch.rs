@@ -153,7 +153,10 @@ impl<'a> Turn<'a> {
                 nonce_tag,
                 is_closed,
             } => self.handle_tagged_deny(input, session_id, peer_id, nonce_tag, is_closed),
-            Frame::SynReceipt { session_id } => self.handle_syn_receipt(input, session_id),
+            Frame::SynReceipt {
+                session_id,
+                is_dropped,
+            } => self.handle_syn_receipt(input, session_id, is_dropped),
             Frame::Reseal { backup } => self.handle_reseal(input, backup),
             Frame::AddressProof {
                 claim,

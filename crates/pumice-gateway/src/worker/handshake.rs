@@ -240,10 +240,16 @@ impl<'a> Turn<'a> {
         &mut self,
         input: &Input<'a>,
         session_id: SessionId,
+        is_dropped: bool,
     ) -> Result<(), DropReason> {
-        let Sender::Inside(_) = input.sender else {
+        /// Longer than an opener's interval between its first SYNs.
+        const AVOIDANCE_DURATION: std::time::Duration = std::time::Duration::from_secs(3);
+        let Sender::Inside(acceptor) = input.sender else {
             return Err(DropReason::Unauthenticated);
         };
+        if is_dropped {
+            (acceptor.saturated_until).advance(self.now + AVOIDANCE_DURATION);
+        }
         if let Some((sent_at, acceptor_id)) = self.state.admission.remove_sent(session_id) {
             (self.state.scheduler).release_syn_slot(self.now, acceptor_id, sent_at);
         }

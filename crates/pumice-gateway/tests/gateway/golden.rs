@@ -236,7 +236,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlainRelay { packet },
         Frame::SilentBackends { process_id: 9, bounds: &[0, 0, 0, 7, 0, 1, 0, 0, 0, 0, 0, 0] },
         Frame::TaggedDeny { session_id, peer_id: endpoint_id, nonce_tag: nonce.get_tag(), is_closed: true },
-        Frame::SynReceipt { session_id },
+        Frame::SynReceipt { session_id, is_dropped: true },
         Frame::PlanDigest { sender: address, digest: token, uptime_millis: 5000, is_final: true },
         Frame::PlanRequest { token, requester: address, offset: 1100 },
         Frame::PlanPage { token, digest: token, offset: 1100, bytes: &[1, 2, 3] },

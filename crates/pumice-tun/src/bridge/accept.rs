@@ -23,6 +23,8 @@ use crate::records::{Handshake, PROBE_ACKNOWLEDGMENT_OFFSET, SynFields, build_ol
 const MAX_HELD_BYTES: usize = 16 << 20;
 /// Covers the 64 KiB that a SYN-ACK's window allows, in segments of 536 bytes.
 const MAX_HELD_SEGMENT_COUNT: usize = 128;
+/// The kernel answers a SYN while it is written, or has dropped it.
+const SYN_ANSWER_TIMEOUT: Duration = Duration::from_millis(50);
 /// The mean wait before the first retry. It doubles up to 1.6 s.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u8 = 4;
@@ -147,7 +149,10 @@ impl Bridge {
         let is_next = header.sequence == handshake.syn.get_end();
         let control = header.flags & (TcpFlags::SYN | TcpFlags::RST);
         match (connection.stage, control) {
-            (Stage::Offered, TcpFlags::SYN) => self.write_syn(id, output),
+            (Stage::Offered, TcpFlags::SYN) => {
+                self.write_syn(id, output);
+                self.syn_timers.push_back((now + SYN_ANSWER_TIMEOUT, id));
+            }
             // The kernel is not asked again, because it could pick another sequence number.
             (Stage::Accepting, TcpFlags::SYN) => {
                 (self.agent).send_segment(now, id, &handshake.build_syn_ack(), [&[], &[]]);
@@ -184,6 +189,15 @@ impl Bridge {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A gateway would take the SYNs that a full accept queue drops for overload, and refuse later ones.
+    pub(super) fn report_dropped_syns(&mut self, now: Instant) {
+        while let Some((_, id)) = self.syn_timers.pop_front_if(|(time, _)| *time <= now) {
+            if (self.connections.get_mut(id)).is_some_and(|open| open.stage == Stage::Offered) {
+                self.agent.report_dropped_syn(id);
+            }
         }
     }
 

@@ -37,11 +37,13 @@ impl Bridge {
     pub fn get_deadline(&self) -> Instant {
         let ack_deadline = self.ack_timers.0.front().map(|(time, ..)| *time);
         let deadlines = self.agent.get_deadline().into_iter().chain(ack_deadline);
+        let deadlines = deadlines.chain(self.syn_timers.front().map(|(time, _)| *time));
         deadlines.min().unwrap_or(Instant::MAX)
     }
 
     pub fn handle_timeout(&mut self, now: Instant, output: &mut Coalescer) {
         self.agent.handle_timeout(now);
+        self.report_dropped_syns(now);
         while let Some((_, id, end)) = self.ack_timers.0.pop_front_if(|(time, ..)| *time <= now) {
             let connection = self.connections.get_mut(id);
             if let Some(connection) = connection.filter(|open| open.stage == Stage::Established) {
