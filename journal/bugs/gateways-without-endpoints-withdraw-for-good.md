@@ -22,4 +22,4 @@ Tests: `gateways_that_lost_a_peer_before_their_last_backend_keep_their_route`, `
 `last_gateway_refuses_nothing_once_it_has_lost_its_endpoints_too`, and the end of `bird_announces_the_address_while_a_gateway_is_ready`.
 
 The seeded simulator's rule that every gateway ends ready cannot hold in the first execution: seeds 1679 and 1822 end in it, with the inputs of `gateway_that_restarts_without_the_inside_network_stays_starting`.
-Such a gateway must now be the last resort. The simulator then starts a backend, and requires every gateway to be ready within two leases.
+Such a gateway must now be the last resort. The simulator then starts a backend, and requires every gateway to be ready within two leases. A configured peer that has never started counts as gone (seed 510001451).

@@ -59,6 +59,8 @@ pub(super) struct Visibility {
     outnumbered_since: Option<Instant>,
     /// Whether the configuration has `peers`, even if they name only this gateway.
     pub has_peer_list: bool,
+    /// When the controller was created, until its first pass.
+    creation_time: Option<Instant>,
     /// Until then, a gateway that has heard nothing may be the first of its cluster to start.
     start_grace_end: Instant,
     /// The issue of the newest nonce that a heartbeat has echoed, and that heartbeat's arrival.
@@ -85,6 +87,7 @@ pub(super) struct Visibility {
 impl Visibility {
     pub fn new(now: Instant, fill_end: Instant, start_grace_end: Instant) -> Self {
         Self {
+            creation_time: Some(now),
             start_grace_end,
             all_heard_at: now,
             fill_end,
@@ -130,6 +133,12 @@ fn compute_lapse_deadline(entry: &Entry) -> Instant {
 impl Controller {
     /// Call it after each pass over the directory, `interval` before the next.
     pub(super) fn update_visibility(&mut self, now: Instant, interval: Duration) {
+        // The runtime may take seconds to attach an XDP program, and nothing was heard meanwhile.
+        if let Some(delay) = self.visibility.creation_time.take().map(|time| now - time) {
+            self.visibility.start_grace_end += delay;
+            self.first_lease_end += delay;
+            self.is_snapshot_stale = true;
+        }
         let is_standalone = self.is_standalone();
         let contact_timeout = self.config.heartbeat_period * CONTACT_PERIOD_COUNT;
         let heard_count = 1 + self.peers.count_heard(now, contact_timeout);

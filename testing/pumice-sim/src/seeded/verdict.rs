@@ -1,8 +1,6 @@
 //! The healed phase that ends a run, and the verdict on it.
 
-use pumice_check::{
-    Micros, NEVER, Outcome, Record, Role, SECOND, Target, check_history, to_micros,
-};
+use pumice_check::{Micros, NEVER, Outcome, Record, Role, SECOND, check_history, to_micros};
 use pumice_gateway::{EndpointState, UnreadyCause};
 use pumice_wire::GatewayState;
 use pumice_workload::StrayDetector;
@@ -144,8 +142,8 @@ impl Run<'_> {
             })
             .collect();
         expected.sort_unstable();
-        let started_count = (self.instances.range(..Target::new(Role::Backend, 0))).count();
-        let is_peer_gone = self.iter_gateways().count() < started_count;
+        // A configured peer that has never started is as silent as a dead one.
+        let is_peer_gone = self.iter_gateways().count() < self.plan.options.gateways.len();
         let divergences = self.iter_gateways().filter_map(|(index, id, Gateway { controller, .. })| {
             let mut actual: Vec<_> = (controller.iter_endpoints(self.cluster.read_clock(id)))
                 .filter(|endpoint| endpoint.state == EndpointState::Leased)

@@ -4,8 +4,9 @@
 use std::iter::repeat;
 
 use pumice_agent::FlowError;
+use pumice_gateway::Controller;
 use pumice_sim::{ANYCAST, FilterAction, ProcessId, RuleId, SECOND, SERVICE, TestCluster};
-use pumice_wire::{GatewayState, RefuseReason};
+use pumice_wire::{GatewayState, Instant, RefuseReason};
 
 use crate::fixtures::{EVERY_TIMEOUT, exchange_all, open_flows};
 use crate::plain_site::Site;
@@ -471,4 +472,21 @@ fn gateway_that_restarts_without_its_peers_endpoints_withdraws() {
     heal_partition(&mut cluster, rules.into());
     cluster.run_for(2 * SECOND);
     assert_eq!(get_state(&cluster, isolated), GatewayState::Ready);
+}
+
+#[test]
+fn first_gateway_becomes_ready_after_a_slow_start() {
+    let cluster = TestCluster::new();
+    let mut config = cluster.gateway_config.clone();
+    (config.data_address, config.control_address) =
+        (cluster.create_address(0, 1), cluster.create_address(0, 2));
+    config.expects_peers = true;
+    let settings = cluster.settings.clone();
+    let mut controller = Controller::new(config, settings, [1; 32], Instant::ZERO).unwrap();
+    // The runtime attaches its XDP program before the controller's first turn.
+    let states = [5, 6, 9].map(|seconds| {
+        controller.handle_timeout(Instant::from_micros(seconds * SECOND));
+        controller.get_state() == GatewayState::Ready
+    });
+    assert_eq!(states, [true, true, false]);
 }
