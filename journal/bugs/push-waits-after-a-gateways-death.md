@@ -10,15 +10,29 @@
 
 **Test.** `device_that_moves_does_not_wait_for_its_dead_gateway`: 6.08 s before the fix.
 
-## Open: a push waits for up to 36 s
+## A drain delayed a push by up to 36 s
 
-The NAT admits only the dead gateway's address, and only the silent device can open another mapping. It learns of the death from its next keepalive.
-No fix was tried, since each of these fails by its arithmetic or needs ECMP:
+**Cause.** An idle device sends nothing, so its gateway's drain ended after the quiet period of 1.5 s, long before the keepalive that would have shown it.
+
+**Fix.** A draining gateway answers every [`ListWatch`](idle-device-loses-replaced-cluster.md), and those answers count as traffic. The device moves its idle flows to another gateway, and leaves a watch there.
+The first version lost the fourth of four drains in a row: a flow that had just probed was no longer idle, and chose another gateway than the watch.
+
+**Cost.** A drain lasts a second longer for each 2,000 idle devices of a worker, up to `drain_timeout`.
+
+**Test.** `short_drains_of_one_gateway_after_another_delay_no_push`.
+
+## Open: a push waits for up to 36 s after a crash
+
+A NAT that admits any source has no such delay (`push_through_a_nat_that_does_not_filter_is_prompt_after_its_gateway_dies`). Behind one that filters, no fix exists without more idle traffic or a shared address.
+
+Take two executions in which the device has sent to the set *S* of gateways within the NAT's timeout. In the first all run. In the second, those of *S* crash just after the device's last exchange, and the backend pushes.
+The NAT admits only sources in *S*, and no survivor has such an address, so the device receives nothing in either. It therefore sends its next datagram at the same time in both, and no push arrives before that.
+Meeting 2 s in the second execution thus means sending every 2 s in the first, or an *S* that the crash does not cover.
 
 | option | why not |
 |---|---|
-| a keepalive each second | 250 MB a month, against a budget of 10 |
-| a second mapping, to another gateway | 18 MB a month, and a symmetric NAT gives it an address for which the record has no room |
-| a survivor sends from the dead gateway's address | This is `anycast`, which avoids the delay. |
+| a keepalive every 2 s | 127 MB a month, against a budget of 10. `nat_keepalive_interval` allows it. |
+| *S* of two gateways | 18 MB a month. Without most replies it could fit over IPv4, but a forgotten mapping, which only a reply reveals, would then delay pushes for longer than a crash does now. A symmetric NAT gives the second mapping an address for which the record has no room. |
+| a survivor sends from the dead gateway's address | This is `anycast`, or the takeover of an advertised address. |
 
 **Test.** `known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies`.

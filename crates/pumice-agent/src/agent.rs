@@ -154,6 +154,7 @@ pub struct Agent {
     host_timers: TimerQueue,
     last_fetched_list: Arc<GatewayList>,
     registration: Option<Registration>,
+    list_watch: Option<nat::ListWatch>,
     turnover: Turnover,
     turnover_scan: timers::Scan,
 }
@@ -251,6 +252,7 @@ impl Agent {
             destination_delays: DestinationDelays::default(),
             host_timers: TimerQueue::default(),
             last_fetched_list: seeds.clone(),
+            list_watch: None,
             turnover: Turnover::default(),
             turnover_scan: timers::Scan::default(),
             io: Io {

@@ -57,6 +57,8 @@ labelled_enum! {
         OpenRedirected = "open_redirected",
         /// A backup was sealed under the current key for its holder.
         BackupResealed = "backup_resealed",
+        /// A device behind a NAT was told of a new gateway, or of this one's drain.
+        ListWatchAnswered = "list_watch_answered",
         /// A device's segment came from another address than its record names.
         AddressChallenged = "address_challenged",
         /// A device proved a new address.

@@ -36,6 +36,11 @@ impl GatewayList {
         }
     }
 
+    /// The list with the addresses at which outside endpoints reach the gateways.
+    pub fn get_outside_list(&self) -> &Self {
+        self.advertised.as_deref().unwrap_or(self)
+    }
+
     /// The encoding of as many gateways from `first_index` on as fit in `max_length` bytes.
     pub fn get_page(&self, first_index: usize, max_length: usize) -> &[u8] {
         let Some(&start) = self.offsets.get(first_index) else {

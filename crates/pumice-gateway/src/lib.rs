@@ -16,6 +16,7 @@ mod flow_events;
 mod gateway_list;
 mod keys;
 mod limits;
+mod list_watches;
 mod offload;
 mod plain;
 mod policy;

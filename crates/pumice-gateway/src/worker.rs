@@ -35,6 +35,7 @@ use self::scheduling::Request;
 use crate::admission::AdmissionController;
 use crate::digests::DigestSet;
 use crate::flow_events::FlowEvents;
+use crate::list_watches::ListWatches;
 use crate::plain::{HolderCache, LookupTable};
 use crate::pool_use::PoolUse;
 use crate::recovery::RecoveryTable;
@@ -48,6 +49,8 @@ use crate::{Counters, Event, FinSource, FlowEventKind, GatewayConfig, Session, S
 
 /// The most timers of one [`Worker::handle_timeout`]. The deadline stays due for the rest.
 const MAX_TIMERS_PER_TURN: usize = 1024;
+/// Above a gateway's 300,000 flows at the design size, for all its workers.
+const MAX_LIST_WATCH_COUNT: usize = 1 << 19;
 const MAX_LATENCY_MICROS: u64 = 10_000_000;
 /// Routers deliver an ICMP error about the anycast address to any gateway (RFC 7690), so the sender of
 /// a datagram from that address cannot discover a path's MTU.
@@ -91,6 +94,7 @@ struct WorkerState {
     admission: AdmissionController,
     recoveries: RecoveryTable,
     plain: PlainState,
+    list_watches: ListWatches,
     outbox: Outbox,
     /// Reused for a packet on its way out of a recovery.
     packet_buffer: Vec<u8>,
@@ -146,6 +150,7 @@ impl Worker {
                 holders,
                 LookupTable::new(config.get_worker_share(config.max_held_bytes), seed),
             ),
+            list_watches: ListWatches::new(config.get_worker_share(MAX_LIST_WATCH_COUNT)),
             outbox: Outbox::new(get_datagram_limit(config.path_mtu))
                 .with_anycast_limit(get_datagram_limit(ANYCAST_PATH_MTU)),
             packet_buffer: Vec::new(),
@@ -198,6 +203,7 @@ impl Worker {
         }
         turn.handle_overdue_requests(MAX_TIMERS_PER_TURN);
         turn.handle_lookup_ticks(4 * MAX_TIMERS_PER_TURN);
+        turn.answer_list_watches();
         let evicted_count = self.state.cache.sweep(now);
         self.state
             .counters
@@ -215,6 +221,7 @@ impl Worker {
             self.state.recoveries.get_deadline(),
             self.state.plain.lookups.get_deadline(),
             self.state.cache.get_deadline(),
+            self.state.list_watches.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -24,11 +24,12 @@ use crate::runtime::{ControlLoop, Node, RequestError, WorkerLoop};
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The events that show that an endpoint still uses this gateway.
-const TRAFFIC_EVENTS: [Event; 4] = [
+const TRAFFIC_EVENTS: [Event; 5] = [
     Event::PacketForwarded,
     Event::CacheMiss,
     Event::SynForwarded,
     Event::AcceptForwarded,
+    Event::ListWatchAnswered,
 ];
 
 /// Runs the gateway that the file at `config_path` describes.

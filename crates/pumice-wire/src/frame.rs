@@ -393,6 +393,9 @@ frames! {
     /// Between control addresses: backends without a lease, each with the highest draw of each kind among
     /// its plain flows that the sender knows of.
     SilentBackends = 56 { process_id: u64, bounds: &'a [u8] }
+    /// Device to gateway, and back with the current version when the gateway drains or lists one that the
+    /// device may not know.
+    ListWatch = 57 { token: u32, list_version: u64 }
     /// Between control addresses: a hash of the sender's service names, public pool, routes and egress
     /// rules. They are final once no other gateway's can replace them.
     PlanDigest = 60 { sender: SocketAddr, digest: u64, uptime_millis: u64, is_final: bool }

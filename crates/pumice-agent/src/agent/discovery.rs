@@ -65,6 +65,18 @@ impl Agent {
         self.set_refresh_deadline(LOCAL_HOST, now);
     }
 
+    /// Starts a refresh of the local host's list at the listed gateway `key`. Retries ask any gateway.
+    pub(super) fn refresh_from_gateway(&mut self, now: Instant, key: GatewayKey) {
+        let max_interval = self.get_refresh_interval(LOCAL_HOST);
+        let host = &mut self.hosts[LOCAL_HOST as usize];
+        if let Some(address) = host.gateways.get_address(key) {
+            let min_interval = FIRST_REFRESH_DELAY.max(host.get_horizon() / 4);
+            (host.refresh_timer).start_attempt(now, min_interval, max_interval);
+            self.io.get_prober(now, LOCAL_HOST).send_probe(address);
+        }
+        self.schedule_host(LOCAL_HOST);
+    }
+
     pub(super) fn start_discovery(&mut self, now: Instant, host_index: u32) {
         self.set_refresh_deadline(
             host_index,
@@ -212,6 +224,7 @@ impl Agent {
             let interval =
                 (self.get_refresh_interval(host_index)).mul_f32(self.rng.random_range(0.9..1.0));
             (self.hosts[host_index as usize].refresh_timer).finish_attempt(now + interval);
+            self.watch_list(now, host_index);
         }
     }
 

@@ -207,6 +207,7 @@ impl Agent {
                 lapse_counter,
                 holder_ids,
             } => self.handle_nat_keepalive(arrival, address_hash, lapse_counter, holder_ids),
+            Frame::ListWatch { token, .. } => self.handle_list_watch(arrival, token),
             Frame::Reset { session_id, cause } => {
                 self.handle_reset(arrival.now, session_id, cause, deliver)
             }

@@ -8,6 +8,7 @@
 
 mod alias;
 mod anycast;
+mod watch;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use pumice_wire::codec::{Field, encode};
 use pumice_wire::{DatagramToken, EndpointId, Frame, Instant, hash_underlay_address};
 use rand::Rng;
 
+pub(super) use self::watch::ListWatch;
 use super::input::DropReason;
 use super::{Agent, Arrival};
 use crate::FlowId;
@@ -125,6 +127,10 @@ impl Agent {
             let nat = &mut self.hosts[host_index as usize].nat;
             nat.handle_handshake(presence, (arrival.key, address_hash), is_only_flow);
             self.start_nat_timer(arrival.now, host_index);
+        }
+        // The watch follows a refresh, so that a short connection costs none.
+        if self.is_watch_due(arrival.now, host_index) {
+            self.expedite_refresh(arrival.now, host_index);
         }
     }
 
@@ -361,7 +367,7 @@ impl Agent {
         nat.download = None;
         self.record_gateway_heard_by_host(arrival, host_index, Evidence::None);
         let host = &mut self.hosts[host_index as usize];
-        let mut is_check_due = false;
+        let (mut is_check_due, old_gateway) = (false, host.nat.gateway);
         if self.config.anycast.is_none() {
             // A flow on a gateway that drains chooses another when it probes.
             let gateway = if host.gateways.is_usable(arrival.key) {
@@ -393,6 +399,13 @@ impl Agent {
         } else {
             self.restart_nat_timer(arrival.now, host_index);
         }
+        if has_changed && host_index == LOCAL_HOST {
+            self.list_watch = None;
+        }
+        // After a failover the list has changed too, and a watch would bring its fetch into the storm.
+        if arrival.key == old_gateway {
+            self.watch_list(arrival.now, host_index);
+        }
         Ok(())
     }
 
@@ -415,7 +428,8 @@ impl Agent {
                 && is_device_flow(flow, host_index)
                 && !flow.sequences.is_waiting()
             {
-                if flow.sequences.get_idle_time(now) >= min_idle_time
+                if (flow.sequences.get_idle_time(now) >= min_idle_time
+                    || !host.gateways.is_usable(flow.gateway))
                     && host.gateways.is_usable(host.nat.gateway)
                 {
                     (flow.gateway, flow.gateway_epoch) = (host.nat.gateway, host.gateways.epoch);

@@ -71,6 +71,10 @@ impl ListFetch {
         self.known_version = None;
     }
 
+    pub fn get_known_version(&self) -> Option<u64> {
+        self.known_version
+    }
+
     pub fn is_known_version(&self, version: u64) -> bool {
         self.known_version == Some(version)
     }

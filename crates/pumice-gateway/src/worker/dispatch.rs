@@ -168,6 +168,13 @@ impl<'a> Turn<'a> {
                 self.handle_path_failure(input, gateway, backup)
             }
             Frame::NatRefresh {} => Ok(()),
+            Frame::ListWatch {
+                token,
+                list_version,
+            } => {
+                self.handle_list_watch(input, token, list_version);
+                Ok(())
+            }
             Frame::NatKeepalive { holder_ids, .. } => self.handle_nat_keepalive(input, holder_ids),
             Frame::Enroll {
                 request, claims, ..

@@ -12,6 +12,7 @@ use super::Turn;
 use super::input::Input;
 use crate::gateway_list::GatewayList;
 use crate::keys::derive_credential;
+use crate::list_watches::Watch;
 use crate::recovery::Source;
 use crate::{DropReason, Event};
 
@@ -60,9 +61,33 @@ impl<'a> Turn<'a> {
     /// The list with the addresses at which the sender of `input` reaches the gateways.
     fn get_gateway_list(&self, input: &Input<'_>) -> &'a GatewayList {
         let list = &self.snapshot.gateway_list;
-        (list.advertised.as_deref())
-            .filter(|_| !input.source.requires_tag)
-            .unwrap_or(list)
+        match input.source.requires_tag {
+            true => list,
+            false => list.get_outside_list(),
+        }
+    }
+
+    pub(super) fn handle_list_watch(&mut self, input: &Input<'_>, token: u32, list_version: u64) {
+        let watch = Watch {
+            token,
+            flags: input.source.flags,
+            start_time: self.now,
+        };
+        let list = self.snapshot.gateway_list.get_outside_list();
+        (self.state.list_watches).insert(input.source.address, watch, list_version, list);
+    }
+
+    pub(super) fn answer_list_watches(&mut self) {
+        let list = self.snapshot.gateway_list.get_outside_list();
+        let is_draining = self.snapshot.state == GatewayState::Draining;
+        for (address, watch) in (self.state.list_watches).take_batch(self.now, list, is_draining) {
+            let frame = Frame::ListWatch {
+                token: watch.token,
+                list_version: list.version,
+            };
+            self.send_frame(&self.get_outside_route(address, watch.flags), &frame);
+            self.count_event(Event::ListWatchAnswered);
+        }
     }
 
     pub(super) fn handle_list_request(

@@ -240,6 +240,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlanDigest { sender: address, digest: token, uptime_millis: 5000, is_final: true },
         Frame::PlanRequest { token, requester: address, offset: 1100 },
         Frame::PlanPage { token, digest: token, offset: 1100, bytes: &[1, 2, 3] },
+        Frame::ListWatch { token: 7, list_version },
     ];
     let mut text = String::new();
     for frame in &frames {

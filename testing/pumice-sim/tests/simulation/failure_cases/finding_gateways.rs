@@ -159,23 +159,32 @@ fn idle_device_survives_the_replacement_of_every_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "the request was lost")]
-fn known_issue_idle_device_behind_a_filtering_nat_misses_a_quick_replacement_of_every_gateway() {
-    let mut cluster = TestCluster::new();
-    let old_gateways = cluster.add_gateways::<2>();
-    let flow = open_translated_flows(&mut cluster, NatKind::PortRestricted, 1)[0];
-    cluster.run_for(10 * SECOND);
-    cluster.add_gateways::<2>();
-    cluster.run_for(5 * SECOND);
-    for gateway in old_gateways {
-        cluster.kill(gateway);
+fn idle_device_behind_a_filtering_nat_survives_a_quick_replacement_of_every_gateway() {
+    for kind in [NatKind::PortRestricted, NatKind::Symmetric] {
+        for idle_seconds in [10, 100, 10_000] {
+            let mut cluster = TestCluster::new();
+            cluster.network.is_recording = false;
+            let mut gateways = cluster.add_gateways::<2>();
+            let flow = open_translated_flows(&mut cluster, kind, 1)[0];
+            for idle_seconds in [idle_seconds, 100] {
+                cluster.run_for(idle_seconds * SECOND);
+                let old_gateways = std::mem::replace(&mut gateways, cluster.add_gateways());
+                cluster.run_for(5 * SECOND);
+                for gateway in old_gateways {
+                    cluster.kill(gateway);
+                }
+                cluster.update_membership();
+            }
+            cluster.run_for(20 * SECOND);
+            cluster.send(flow.opener, b"last request");
+            cluster.run_for(2 * SECOND);
+            let received = &cluster.get_flow(flow.acceptor).received;
+            assert!(
+                received.ends_with(b"last request"),
+                "{kind:?}, {idle_seconds}"
+            );
+        }
     }
-    cluster.update_membership();
-    cluster.run_for(20 * SECOND);
-    cluster.send(flow.opener, b"last request");
-    cluster.run_for(100 * SECOND);
-    let received = &cluster.get_flow(flow.acceptor).received;
-    assert!(received.ends_with(b"last request"), "the request was lost");
 }
 
 #[test]

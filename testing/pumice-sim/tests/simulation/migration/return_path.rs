@@ -217,6 +217,47 @@ fn push_arrives_after_another_gateway_has_taken_over_the_public_address() {
 }
 
 #[test]
+fn short_drains_of_one_gateway_after_another_delay_no_push() {
+    for (kind, is_ipv6) in NatKind::ALL
+        .into_iter()
+        .flat_map(|kind| [(kind, false), (kind, true)])
+    {
+        for (flow_count, idle_seconds) in [(1, 100), (5, 100), (1, 10)] {
+            let (mut cluster, _) = create_cluster_with_underlay::<6>(is_ipv6);
+            let connections = open_translated_flows(&mut cluster, kind, flow_count);
+            cluster.run_for(idle_seconds * SECOND);
+            for _ in 0..4 {
+                let gateway = (cluster.find_gateway(connections[0].opener))
+                    .expect("the flow has left the last one");
+                cluster.update_gateway(gateway, |gateway, now| gateway.controller.start_drain(now));
+                cluster.update_membership();
+                // The default `drain_quiet_period`.
+                cluster.run_for(3 * SECOND / 2);
+                cluster.kill(gateway);
+                cluster.update_membership();
+                cluster.run_for(3 * SECOND);
+            }
+            let delay = measure_push(&mut cluster, &connections);
+            assert!(
+                delay < 2 * SECOND,
+                "{kind:?}, {is_ipv6}, {flow_count}, {idle_seconds}: {delay}"
+            );
+        }
+    }
+}
+
+#[test]
+fn push_through_a_nat_that_does_not_filter_is_prompt_after_its_gateway_dies() {
+    let (mut cluster, _) = create_cluster::<3>();
+    let connections = open_translated_flows(&mut cluster, NatKind::FullCone, 1);
+    cluster.run_for(60 * SECOND);
+    let gateway = cluster.find_gateway(connections[0].opener).unwrap();
+    cluster.kill(gateway);
+    let delay = measure_push(&mut cluster, &connections);
+    assert!(delay < 2 * SECOND, "delay = {delay} µs");
+}
+
+#[test]
 #[should_panic(expected = "the push waits for the device's next keepalive")]
 fn known_issue_push_to_an_idle_nat_device_is_late_after_its_gateway_dies() {
     let (mut cluster, _) = create_cluster::<3>();
