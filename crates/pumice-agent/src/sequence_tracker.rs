@@ -56,6 +56,8 @@ bitflags::bitflags! {
         /// A late ACK has covered a part of the flight and reported no gap. The rest may be as late, so
         /// TCP's own retransmissions are cut to loss probes.
         const FLIGHT_LATE = 1 << 19;
+        /// The peer's last segment has reported a gap.
+        const GAP_REPORTED = 1 << 20;
     }
 }
 
@@ -272,6 +274,11 @@ impl SequenceTracker {
 
     pub fn is_new_acknowledgment(&self, header: &SegmentHeader) -> bool {
         header.acknowledgment != self.last_acknowledgment
+    }
+
+    /// Whether the peer's last segment has reported a gap, less than `max_age` before `now`.
+    pub fn has_recent_gap(&self, now: Instant, max_age: Duration) -> bool {
+        self.flags.contains(Flags::GAP_REPORTED) && self.get_idle_time(now) < max_age
     }
 
     pub fn is_window_shrunk(&self) -> bool {
@@ -520,6 +527,7 @@ impl SequenceTracker {
         };
 
         self.last_receive_time = now;
+        self.flags.set(Flags::GAP_REPORTED, has_gap);
         // A peer that sends new content repeats it until it gets an ACK.
         if observation.has_content && !is_duplicate && !self.flags.contains(Flags::PROBING) {
             self.flags.remove(Flags::ACK_UNCONFIRMED);

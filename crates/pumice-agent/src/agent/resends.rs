@@ -8,7 +8,8 @@ use rand::Rng;
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
 use crate::failover::{
-    BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, Silence, TimeoutAction, WaitReason,
+    BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, Silence, TimeoutAction,
+    WaitReason,
 };
 use crate::host::LOCAL_HOST;
 
@@ -216,8 +217,10 @@ impl Agent {
         let flow = &mut self.flows[index];
         flow.gateway_epoch = self.hosts[flow.host_index as usize].gateways.epoch;
         // Routers need longer than the first timeout to drop a gateway, so TCP's first one is useful.
-        flow.is_suppressing_retransmissions =
-            self.config.anycast.is_none() || flow.resend_timer.timeout_count > 0;
+        // A resend may repeat what the peer has behind a gap, and only TCP can then fill that.
+        flow.is_suppressing_retransmissions = (self.config.anycast.is_none()
+            || flow.resend_timer.timeout_count > 0)
+            && !flow.sequences.has_recent_gap(now, RECOVERY_BOUND);
         self.back_off(now, index);
         self.repeat_segment(now, index);
         let flow = &mut self.flows[index];
@@ -234,7 +237,6 @@ impl Agent {
     pub(super) fn resend_lost_content(&mut self, now: Instant, index: u32) {
         self.flows[index].resend_timer.handle_proven_loss(now);
         self.resend_segment(now, index);
-        self.flows[index].is_suppressing_retransmissions = false;
     }
 
     /// Sends something that the peer of the flow at `index` must answer.
