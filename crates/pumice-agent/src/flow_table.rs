@@ -13,6 +13,7 @@ use rand::Rng;
 use slab::Slab;
 
 use crate::flow::{Flow, FlowId, Phase};
+use crate::port_finder::{PortFinder, Suggestion};
 
 /// The indexes of flows, by the key that `get_key` takes from a flow.
 #[derive(Debug)]
@@ -55,11 +56,11 @@ impl<K: Hash + Eq> HashIndex<K> {
         self.indexes.insert_unique(hash(&index), index, hash);
     }
 
-    fn remove(&mut self, flows: &Slab<Flow>, index: u32) {
+    /// Returns whether `index` was present.
+    fn remove(&mut self, flows: &Slab<Flow>, index: u32) -> bool {
         let hash = self.hasher.hash_one((self.get_key)(&flows[index as usize]));
-        if let Ok(entry) = self.indexes.find_entry(hash, |other| *other == index) {
-            entry.remove();
-        }
+        let entry = self.indexes.find_entry(hash, |other| *other == index);
+        entry.map(|entry| entry.remove()).is_ok()
     }
 }
 
@@ -80,13 +81,9 @@ pub(crate) struct FlowTable {
     recent_syns: (u64, [usize; 2]),
     /// The active flows that this endpoint has accepted, by local port, without unvalidated handshakes.
     accepted_counts: BTreeMap<u16, u32>,
-    /// Recent searches that found no free port, by their tuple with the lowest port and their highest port.
-    /// Freeing any tuple clears it, so a full pool costs one scan for each freed tuple, not for each SYN.
-    exhausted_searches: Vec<(Tuple, u16)>,
+    port_finder: PortFinder,
 }
 
-/// More searches than this evict each other, which costs only their repetition.
-const MAX_EXHAUSTED_SEARCHES: usize = 256;
 /// An unvalidated handshake counts as a flow for one to two of these, in which a real one completes.
 const HANDSHAKE_PERIOD_MILLIS: u64 = 500;
 
@@ -103,7 +100,7 @@ impl FlowTable {
             unvalidated_count: 0,
             recent_syns: (0, [0; 2]),
             accepted_counts: BTreeMap::new(),
-            exhausted_searches: Vec::new(),
+            port_finder: PortFinder::new(hash_seed),
         }
     }
 
@@ -218,8 +215,9 @@ impl FlowTable {
     }
 
     pub fn free_tuple(&mut self, index: u32) {
-        self.by_tuple.remove(&self.flows, index);
-        self.exhausted_searches.clear();
+        if self.by_tuple.remove(&self.flows, index) {
+            (self.port_finder).release_tuple(&self.flows[index as usize].tuple);
+        }
     }
 
     /// Removes an expired flow.
@@ -264,30 +262,16 @@ impl FlowTable {
         add(&mut self.active_count);
     }
 
-    /// A port of `ports` for which `make_tuple` gives a free tuple. The order of the search is
-    /// random, so that simultaneous conflicts get different suggestions from a nearly full pool.
+    /// A port of `ports` for which `make_tuple` gives a free tuple.
     pub fn find_free_port(
         &mut self,
         rng: &mut impl Rng,
         ports: RangeInclusive<u16>,
+        suggestion: Option<Suggestion>,
         make_tuple: impl Fn(u16) -> Tuple,
     ) -> Option<u16> {
-        let search = (make_tuple(*ports.start()), *ports.end());
-        if self.exhausted_searches.contains(&search) {
-            return None;
-        }
-        // An odd stride visits every residue of a power of two.
-        let mask = (ports.len().next_power_of_two() - 1) as u16;
-        let (start, stride) = (rng.random::<u16>(), rng.random::<u16>() | 1);
-        let port = (0..=mask)
-            .map(|step| start.wrapping_add(step.wrapping_mul(stride)) & mask)
-            .filter_map(|offset| ports.start().checked_add(offset))
-            .find(|port| ports.contains(port) && self.find_by_tuple(&make_tuple(*port)).is_none());
-        if port.is_none() {
-            self.exhausted_searches.truncate(MAX_EXHAUSTED_SEARCHES - 1);
-            self.exhausted_searches.insert(0, search);
-        }
-        port
+        let is_free = |port| self.by_tuple.find(&self.flows, &make_tuple(port)).is_none();
+        (self.port_finder).find_port(rng, (make_tuple(0), ports), suggestion, is_free)
     }
 }
 

@@ -18,6 +18,7 @@ mod link;
 mod listeners;
 mod nat_keepalive;
 mod plain;
+mod port_finder;
 mod registration;
 mod response_sampler;
 mod sequence_tracker;

@@ -10,6 +10,7 @@ use super::{Agent, Arrival};
 use crate::backup_store::check_backup;
 use crate::flow::{Flow, Phase};
 use crate::link::Target;
+use crate::port_finder::Suggestion;
 use crate::{FlowId, ListenError, Listener};
 
 /// About 64 MB. Beyond it SYNs are rejected: a handshake is never evicted, because its opener may
@@ -139,7 +140,13 @@ impl Agent {
                     ..tuple
                 };
                 let ports = port_range.0.max(1)..=port_range.1;
-                free_port = self.flows.find_free_port(&mut self.rng, ports, make_tuple);
+                let suggestion = Some(Suggestion {
+                    now: arrival.now,
+                    requester: segment.header.sequence.0,
+                });
+                free_port = self
+                    .flows
+                    .find_free_port(&mut self.rng, ports, suggestion, make_tuple);
             } else {
                 self.counters.rejection_count += 1;
             }

@@ -81,7 +81,7 @@ impl Agent {
             };
             tuple.source.port = self
                 .flows
-                .find_free_port(&mut self.rng, EPHEMERAL_PORTS, make_tuple)
+                .find_free_port(&mut self.rng, EPHEMERAL_PORTS, None, make_tuple)
                 .ok_or(ConnectError::PortsExhausted(tuple.destination))?;
         } else if let Some(index) = self.flows.find_by_tuple(&tuple) {
             if self.flows[index].is_active() || !self.flows[index].is_opener {

@@ -194,7 +194,7 @@ impl Agent {
             None => client.port,
             Some(_) => self
                 .flows
-                .find_free_port(&mut self.rng, 1..=u16::MAX, make_tuple)
+                .find_free_port(&mut self.rng, 1..=u16::MAX, None, make_tuple)
                 .ok_or(DropReason::Unexpected)?,
         };
         let phase = Phase::Accepting {

@@ -215,3 +215,43 @@ fn client_of_a_dropped_flow_is_reset_and_the_next_user_of_its_port_sees_nothing(
         inject_late_segments(&mut cluster, old, new);
     }
 }
+
+#[test]
+fn clients_of_a_full_destination_do_not_race_for_each_freed_port() {
+    const PORT_COUNT: usize = 20_000;
+    let mut cluster = TestCluster::new();
+    cluster.network.is_recording = false;
+    cluster.settings.public_ports = 5000..=4999 + PORT_COUNT as u16;
+    cluster.add_gateways::<1>();
+    let clients = Vec::from_iter((1..=200).map(|id| cluster.add_client(id)));
+    cluster.add_server();
+    cluster.wait_until_ready();
+    let start_connects = |cluster: &mut TestCluster| {
+        let ends = Vec::from_iter(
+            clients
+                .iter()
+                .map(|&client| cluster.start_connect(client, 0, SERVER)),
+        );
+        cluster.run_for(SECOND / 20);
+        ends
+    };
+    let ends = Vec::from_iter(
+        (0..PORT_COUNT / clients.len() + 3).flat_map(|_| start_connects(&mut cluster)),
+    );
+    for &end in &ends[..100] {
+        let connection = cluster.finish_connect(end);
+        cluster.close(connection);
+    }
+    cluster.run_for(LINGER);
+
+    let old_count = cluster.sum_counters().get_event(Event::ConflictRetried);
+    let ends = start_connects(&mut cluster);
+    let retry_count = cluster.sum_counters().get_event(Event::ConflictRetried) - old_count;
+    let refusal_count = (ends.iter())
+        .filter(|&&end| {
+            cluster.get_flow(end).error == Some(FlowError::Refused(RefuseReason::PortsExhausted))
+        })
+        .count();
+    assert_eq!(refusal_count, 100);
+    assert!(retry_count <= 105, "retry_count = {retry_count}");
+}
