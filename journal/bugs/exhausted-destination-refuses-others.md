@@ -7,3 +7,16 @@
 **Fix.** The limit applies only to destinations whose own recent handshakes were late. A queue in the host's socket or link makes all of them late, so real overload sheds as before. None of 2,000 fails.
 
 Test: `late_destination_causes_no_refusal_of_another`.
+
+## The race for each freed port
+
+The same tester had seen connects of up to 40 s with hundreds of clients and tens of thousands of ports.
+
+**Cause.** The acceptor suggested a freed port to every SYN that conflicted until one had returned with it, so all but one conflicted again. Each freed tuple also cleared the record of failed searches, and the next SYN scanned the whole range.
+
+**Fix.** A search that meets 256 ports in use scans its range once, and then keeps a list of the free ports until an eighth of the range is free. A suggested port is reserved for 250 ms.
+The reservation names the SYN's sequence number, or a duplicate of that SYN would be refused the last port because of its own reservation.
+
+With 200 clients, 20,000 ports and 100 of them free, 200 simultaneous SYNs cause at most 105 retries, against 391.
+
+Tests: `clients_of_a_full_destination_do_not_race_for_each_freed_port`, and those of `port_finder`.

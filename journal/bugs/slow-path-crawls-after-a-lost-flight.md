@@ -39,4 +39,10 @@ Probes grow by a byte at each proof, or the answers to all those in a queue woul
 **Cost.** A recovery whose successful resend is a probe takes one more round trip. Timeouts 1, 2, 4, 8 and so on still carry the payload, which also serves a peer that stores nothing behind a gap.
 The five downloads now take 7 to 10 s more, since nothing tells a sender that a queue has vanished before its next probe.
 
+## Linux's retransmissions were withheld
+
+Captures of the TUN agents on the lossy link showed the remaining stalls, of up to 90 s. The agent can repeat only the kernel's last segment, which the peer often had already. The kernel's retransmission of the gap had been dropped or cut to a probe,
+so it waited for its own timeout, which a round-trip sample across the outage had raised to over 10 s.
+Nothing is dropped now while the peer reports a gap. And only the built-in TCP's retransmissions are withheld on a slow path: Linux detects a needless timeout itself.
+
 Tests: `flow_repeats_a_lost_flight_promptly_once_its_link_is_fast_again`, `proven_loss_ends_a_slow_path_and_is_followed_by_whole_payloads` and `only_the_first_answer_to_a_current_loss_probe_proves_a_loss`.

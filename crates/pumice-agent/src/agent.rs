@@ -155,6 +155,9 @@ pub struct Agent {
     last_fetched_list: Arc<GatewayList>,
     registration: Option<Registration>,
     list_watch: Option<nat::ListWatch>,
+    /// Whether the transport repeats its whole flight after a needless timeout, as the built-in TCP does.
+    /// Linux detects such a timeout, and waits for another if a retransmission is withheld.
+    pub(crate) is_flight_repeated: bool,
     turnover: Turnover,
     turnover_scan: timers::Scan,
 }
@@ -253,6 +256,7 @@ impl Agent {
             host_timers: TimerQueue::default(),
             last_fetched_list: seeds.clone(),
             list_watch: None,
+            is_flight_repeated: false,
             turnover: Turnover::default(),
             turnover_scan: timers::Scan::default(),
             io: Io {

@@ -74,6 +74,7 @@ impl Stack {
         now: Instant,
     ) -> Self {
         let mut agent = Agent::new(config, random_seed, wall_clock_millis, now);
+        agent.is_flight_repeated = !agent.get_config().is_plain_peer;
         let sockets = Sockets::new(tcp_config, agent.fork_rng(), agent.get_config());
         Self { agent, sockets }
     }

@@ -191,7 +191,7 @@ impl Agent {
         let flow = &mut self.flows[index];
         let is_late = observation.has_progress
             && arrival.now - flow.resend_timer.wait_start > RECOVERY_BOUND
-            && !self.config.is_plain_peer;
+            && self.is_flight_repeated;
         (flow.sequences).update_late_flight(is_late, observation.has_gap);
         if observation.has_progress {
             let (host_index, timer) = (flow.host_index, &flow.resend_timer);
@@ -224,10 +224,11 @@ impl Agent {
         if !observation.has_progress {
             timer.handle_peer_segment(arrival.now, observation.idle_time);
         }
-        // On a slow path TCP's timeouts are needless too, and each would repeat a whole flight. A gap shows
+        // On a slow path the built-in TCP's timeouts are needless too, and each would repeat a whole flight. A gap shows
         // a real loss. A peer that cannot store what follows one reports none, so the suppression also expires.
         // A late answer may be that to a resend, and the loss probes that follow it show whether more is lost.
         flow.is_suppressing_retransmissions |= timer.is_path_slow()
+            && self.is_flight_repeated
             && !observation.has_gap
             && !(is_late && flow.sequences.is_content_awaited())
             && arrival.now - timer.wait_start < self.config.user_timeout / 2;
