@@ -340,6 +340,8 @@ These counts cover P4 only: a waived bound of P5 is not counted.
 
 ## Open
 
+All but one of these have [since been fixed](bugs/rare-schedules-are-late.md).
+
 | seeds | late by | cause |
 |---|---|---|
 | 70207842 | 0.09 s (P4), at `951cff8` | [A gateway's pause inflates the holder's heartbeat interval](#corrected-checks). |

@@ -1,17 +1,22 @@
-# Rare fault schedules miss a bound of two seconds
+# Rare fault schedules missed a bound of two seconds
 
-**Open. Found by** sweeps of millions of seeds. [simulation.md](../simulation.md#open) lists thirteen, with most causes. None loses a flow.
+**Found by** sweeps of millions of seeds. [simulation.md](../simulation.md#open) lists thirteen. None loses a flow.
 
-After the changes to failover, six of the thirteen still fail. The others pass by chance, since no fix was aimed at them. Traces of the six show:
+Seven had begun to pass only because timers had moved, so all were traced at `e52f8e1`. Each cause has a scripted test, and the twelve that pass are regression seeds.
 
-| seed | cause |
+| seeds | cause |
 |---|---|
-| 160314951 | Behind routers, a gateway with a cached session cannot send to the holder. It takes each denial at once, and the reset is 3.2 s late. |
-| 130476939 | Behind routers, a request waits 2 s at a gateway that cannot reach the holder, and the answer waits 1 s there again. |
-| 4030900621 | An aborting client's RSTs go to a dead gateway until it learns of the new one, with half of the control traffic lost. |
-| 71489139 | A request joins the backoff of an unanswered keepalive. |
-| 4050350879, 111060094 | Not traced to the end. The second, in which every datagram is replayed, is now 2.5 s late instead of 0.8 s. |
+| 4043076811, 170447719, 4050704163 | [Queries waited behind other flows' lost ones.](queries-wait-behind-lost-ones.md) |
+| 110638603, 130476939 | That, and [each relay waited for a silence of its own](each-relay-waits-for-a-silence.md). |
+| 131199635, 4050350879, 4013144603, 160599630 | [A guess at a silent gateway took a whole interval.](guess-takes-a-whole-backoff.md) |
+| 111060094 | [Replays drew flows to a dead gateway.](replays-draw-flows-to-a-dead-gateway.md) |
+| 71489139 | [A request joined the backoff of a keepalive.](request-joins-a-keepalives-backoff.md) |
+| 160314951 | [A denial waited for the membership.](denial-waits-for-the-membership.md) |
 
-No fix has been tried. Test: `known_issue_rare_fault_schedules_miss_a_bound_of_two_seconds`.
+## Open: 4030900621
 
-Seed 770017403 fails in another way, and has not been traced: under ECMP, with a fifth of all datagrams lost, the only running gateway has a wrong key file for 4 s, and one connect is never answered.
+A client aborts at 3.087 s, as the last gateway is replaced. Half of all control datagrams are lost and the rest are up to 0.72 s late. The new gateway first accepts the backend at 5.043 s, and the deadline is 5.087 s. The first acceptance reaches the client at 5.288 s, which resends at once, and the reset follows in 6 ms.
+
+Only an RST in those 44 ms, to a gateway that had not yet accepted its sender as far as that knew, would have been in time. The bound assumes that the survivor hears the holder's heartbeats. The checker's rule for that covers only a first heartbeat, and I did not widen it.
+
+Test: `known_issue_rare_fault_schedules_miss_a_bound_of_two_seconds`.

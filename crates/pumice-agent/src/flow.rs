@@ -279,6 +279,7 @@ impl Flow {
             self.sequences.is_answer_required(),
         );
         let is_reply = self.sequences.is_new_acknowledgment(header);
+        let had_content = self.sequences.is_content_awaited();
         let kind = self.sequences.handle_sent(header, length);
         match kind {
             SentKind::Original if !was_required => {
@@ -287,6 +288,9 @@ impl Flow {
                 if is_reply && !self.is_opener {
                     self.resend_timer.reason = WaitReason::Peer;
                 }
+            }
+            SentKind::Original if !had_content && self.sequences.is_content_awaited() => {
+                self.resend_timer.handle_first_content(now)
             }
             SentKind::Retransmission => self.resend_timer.is_sample_valid = false,
             SentKind::Unanswered

@@ -1,5 +1,7 @@
 //! The list of gateways that endpoints fetch.
 
+use std::net::SocketAddr;
+
 use pumice_wire::GatewayInfo;
 use pumice_wire::codec::{Field, encode};
 use siphasher::sip::SipHasher24;
@@ -13,6 +15,8 @@ pub(crate) struct GatewayList {
     pub version: u64,
     /// The list for outside endpoints, if any gateway advertises another address to them.
     pub advertised: Option<Box<Self>>,
+    /// The data addresses of the ready gateways that report to this one, but are not members.
+    pub unlisted_addresses: Vec<SocketAddr>,
     encoding: Vec<u8>,
     /// Where each gateway starts in `encoding`, then its length.
     offsets: Vec<usize>,
@@ -31,6 +35,7 @@ impl GatewayList {
             version: u64::from(cluster_id) << 32 | SipHasher24::new().hash(&encoding) >> 32,
             gateways,
             advertised: None,
+            unlisted_addresses: Vec::new(),
             encoding,
             offsets,
         }

@@ -72,6 +72,22 @@ impl Agent {
             self.move_after_loss(now, index);
         }
         self.resend_segment(now, index);
+        if should_move && reason != WaitReason::Sweep && now - wait_start >= horizon {
+            self.shorten_wait_for_guess(now, index);
+        }
+    }
+
+    /// Skips the backoff if the flow at `index` has just tried a silent gateway, although another answers.
+    /// Such a guess is seldom right, and must not take the turn of the other.
+    fn shorten_wait_for_guess(&mut self, now: Instant, index: u32) {
+        let flow = &mut self.flows[index];
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        let (timer, heard_time) = (&mut flow.resend_timer, gateways.heard_time);
+        // A gateway that answered early in a long wait may have died since.
+        let recent_time = timer.wait_start + (heard_time - timer.wait_start) / 2;
+        if heard_time > timer.wait_start && !gateways.is_heard_after(flow.gateway, recent_time) {
+            timer.limit_interval(now);
+        }
     }
 
     fn select_timeout_action(&mut self, now: Instant, index: u32) -> (TimeoutAction, PathState) {

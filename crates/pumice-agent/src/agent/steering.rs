@@ -4,7 +4,7 @@ use pumice_wire::{DatagramFlags, Horizon, Instant};
 
 use super::{Agent, Arrival};
 use crate::discovery::GatewayKey;
-use crate::failover::{Evidence, RECOVERY_BOUND, WaitReason};
+use crate::failover::{Evidence, MIN_RESEND_INTERVAL, RECOVERY_BOUND, WaitReason};
 use crate::flow::Phase;
 use crate::link::Target;
 use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
@@ -293,6 +293,13 @@ impl Agent {
         let old_gateway = flow.gateway;
         // Late copies must not pin a flow that is resending, so it follows only the first duplicate.
         let is_followed = match observation.is_duplicate {
+            // Nor must those of a dead gateway take a flow from one that is heard.
+            true if gateways.is_failed(arrival.key)
+                && gateways.is_usable(flow.gateway)
+                && gateways.is_heard_after(flow.gateway, arrival.now - MIN_RESEND_INTERVAL) =>
+            {
+                false
+            }
             true => !is_resending || flow.sequences.duplicate_count == 1,
             false => observation.has_content || is_follower && is_ready && !is_resending,
         };

@@ -285,6 +285,20 @@ impl ResendTimer {
         }
     }
 
+    /// Makes the next timeout follow a segment that is sent at `now` without a backoff.
+    pub fn limit_interval(&mut self, now: Instant) {
+        let deadline = now + self.get_base_timeout() + MIN_RESEND_INTERVAL;
+        self.set_deadline(self.get_deadline().min(deadline));
+    }
+
+    /// Restarts the backoff for content that joins the wait of a probe, since P4's bound begins with it.
+    pub fn handle_first_content(&mut self, now: Instant) {
+        if self.timeout_count > 0 && self.may_expedite() {
+            self.contact_millis = self.get_age_millis(now);
+            self.limit_interval(now);
+        }
+    }
+
     /// Restarts the backoff if a segment of the peer ends a long `idle_time` but answers nothing.
     #[inline]
     pub fn handle_peer_segment(&mut self, now: Instant, idle_time: Duration) {

@@ -264,8 +264,16 @@ impl Controller {
         let advertised = Vec::from_iter(list.gateways.iter().filter_map(advertise));
         list.advertised = (advertised != list.gateways)
             .then(|| Box::new(GatewayList::new(cluster_id, advertised)));
+        list.unlisted_addresses = (self.peers.reports.iter())
+            .filter(|(address, report)| {
+                report.gateway.state == GatewayState::Ready
+                    && !self.peers.members.contains_key(address)
+            })
+            .map(|(address, _)| *address)
+            .collect();
         if (list.version, &list.gateways)
             != (self.gateway_list.version, &self.gateway_list.gateways)
+            || list.unlisted_addresses != self.gateway_list.unlisted_addresses
         {
             self.gateway_list = Arc::new(list);
             self.is_snapshot_stale = true;

@@ -63,7 +63,7 @@ impl<'a> Turn<'a> {
             // An anonymous source may be spoofed, so none of its frames may be answered twice.
             if input.needs_relay && datagram.trailer.is_none() {
                 input.needs_relay = false;
-                self.relay_datagram(
+                self.relay_or_drop_datagram(
                     &input.source,
                     &[&bytes[..HEADER_LENGTH], frame_bytes].concat(),
                 );
@@ -71,7 +71,7 @@ impl<'a> Turn<'a> {
         }
         // The tag covers the whole datagram, so its other frames are handled twice, as if duplicated.
         if input.needs_relay {
-            self.relay_datagram(&input.source, bytes);
+            self.relay_or_drop_datagram(&input.source, bytes);
         }
     }
 

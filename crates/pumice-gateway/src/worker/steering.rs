@@ -199,10 +199,23 @@ impl<'a> Turn<'a> {
 
     /// Passes `datagram` to a peer if [`Self::find_relay`] finds one. Returns whether it did.
     pub(super) fn relay_datagram(&mut self, source: &Source, datagram: &[u8]) -> bool {
-        let Some(mut route) = self
-            .find_relay(source)
-            .filter(|_| datagram.len() <= MAX_RELAYED_LENGTH)
-        else {
+        self.send_relay(self.find_relay(source), source, datagram)
+    }
+
+    /// Like [`Self::relay_datagram`], for a `datagram` that is otherwise dropped. The membership may lag behind
+    /// a peer's start, so without a ready member this tries a gateway that has only reported, and may be dead.
+    pub(super) fn relay_or_drop_datagram(&mut self, source: &Source, datagram: &[u8]) {
+        let route = self.find_relay(source).or_else(|| {
+            let addresses = &self.snapshot.gateway_list.unlisted_addresses;
+            let index = (self.now.as_millis() as usize / 64).checked_rem(addresses.len())?;
+            (source.is_relayable && !self.is_congested())
+                .then(|| self.get_peer_route(addresses[index], source.lane))
+        });
+        self.send_relay(route, source, datagram);
+    }
+
+    fn send_relay(&mut self, route: Option<Route<'a>>, source: &Source, datagram: &[u8]) -> bool {
+        let Some(mut route) = route.filter(|_| datagram.len() <= MAX_RELAYED_LENGTH) else {
             return false;
         };
         // A relay has the priority of the datagram in it, so it promotes no outside sender.

@@ -33,3 +33,4 @@ mod stream_integrity;
 mod superseded_process;
 mod trust;
 mod unanswered_segments;
+mod wasted_resends;

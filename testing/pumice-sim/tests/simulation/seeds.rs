@@ -58,15 +58,12 @@ fn regression_seeds_keep_every_promise() {
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
 }
 
-/// `journal/simulation.md` has their causes. A change of a timer alters some of them, but not all.
+/// The only gateway is new, and lost and delayed heartbeats keep it from accepting a holder until 44 ms
+/// before the deadline. `journal/bugs/rare-schedules-are-late.md` has the trace.
 #[test]
 #[should_panic(expected = "late seeds")]
 fn known_issue_rare_fault_schedules_miss_a_bound_of_two_seconds() {
-    let seeds = [
-        71489139, 110638603, 111060094, 130476939, 131199635, 160314951, 160599630, 170447719,
-        4013144603, 4030900621, 4043076811, 4050350879, 4050704163,
-    ];
-    let failures = run_seeds(seeds, |_, _| {}).failures;
+    let failures = run_seeds([4030900621], |_, _| {}).failures;
     let is_lateness =
         |text: &String| text.contains("waited") || text.contains("after its deadline");
     assert!(

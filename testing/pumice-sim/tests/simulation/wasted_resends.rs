@@ -1,0 +1,145 @@
+//! Resends that once went to a gateway known to be dead, or waited for the backoff of something else.
+
+use std::time::Duration;
+
+use pumice_agent::FlowError;
+use pumice_sim::{FilterAction, Micros, ProcessId, SECOND, TestCluster};
+use pumice_wire::{Frame, ResetCause};
+
+use crate::fixtures::*;
+
+/// When each recorded datagram with a segment left `sender`, and whether it went to `gateway`.
+fn list_segment_times(
+    cluster: &TestCluster,
+    sender: ProcessId,
+    gateway: ProcessId,
+) -> Vec<(Micros, bool)> {
+    let [source, destination] = [sender, gateway].map(|id| cluster.get_address(id));
+    (cluster.network.sent.iter())
+        .filter(|(_, datagram)| datagram.source == source && datagram.iter_packets().count() > 0)
+        .map(|(time, datagram)| (*time, datagram.destination == destination))
+        .collect()
+}
+
+#[test]
+fn resend_to_a_silent_gateway_does_not_take_the_turn_of_one_that_answers() {
+    for seed in 0..10 {
+        let mut cluster = TestCluster::with_seed(seed);
+        let [survivor, victims @ ..] = cluster.add_gateways::<4>();
+        let connection = open_inbound_flow(&mut cluster);
+        cluster.run_for(SECOND);
+        for victim in victims {
+            cluster.kill(victim);
+        }
+        // The survivor answers probes and forwards, but the peer's answers are lost.
+        let backend = cluster.get_address(connection.acceptor.process);
+        (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+            datagram.source == backend && datagram.iter_packets().count() > 0
+        });
+        cluster.send(connection.opener, b"request");
+        cluster.run_for(10 * SECOND);
+        cluster.network.sent.clear();
+        cluster.run_for(60 * SECOND);
+        let times = list_segment_times(&cluster, connection.opener.process, survivor);
+        let guesses = Vec::from_iter(times.windows(2).filter(|pair| !pair[0].1));
+        assert!(guesses.len() > 2, "seed {seed}: {times:?}");
+        assert!(
+            (guesses.iter()).all(|pair| pair[1].0 - pair[0].0 < SECOND),
+            "seed {seed}: {times:?}"
+        );
+    }
+}
+
+#[test]
+fn replays_from_a_dead_gateway_draw_no_flow_from_a_working_one() {
+    for seed in 0..10 {
+        let mut cluster = TestCluster::with_seed(seed);
+        cluster.network.latency = 10_000;
+        cluster.add_gateways::<2>();
+        let connection = open_inbound_flow(&mut cluster);
+        let victim = cluster.find_gateway(connection.opener).unwrap();
+        let victim_address = cluster.get_address(victim);
+        cluster.network.sent.clear();
+        cluster.exchange(connection.opener, connection.acceptor);
+        let copies = Vec::from_iter(
+            (cluster
+                .network
+                .sent
+                .iter()
+                .map(|(_, datagram)| datagram.clone()))
+            .filter(|datagram| datagram.source == victim_address),
+        );
+        cluster.kill(victim);
+        exchange_all(&mut cluster, &[connection]);
+        for index in 0..150 {
+            // By then both ends have found the gateway dead.
+            if index == 50 {
+                cluster.network.sent.clear();
+            }
+            for end in [connection.opener, connection.acceptor] {
+                cluster.send(end, b"message");
+            }
+            for copy in &copies {
+                cluster.inject(0, copy.clone());
+            }
+            cluster.run_for(SECOND / 50);
+        }
+        let lost_count = count_frames(&cluster, |datagram, frame| {
+            let has_payload = datagram
+                .iter_packets()
+                .any(|packet| !packet.payload.is_empty());
+            datagram.destination == victim_address
+                && matches!(frame, Frame::Packet { .. })
+                && has_payload
+        });
+        assert_eq!(lost_count, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn request_does_not_join_the_backoff_of_a_keepalive() {
+    let mut cluster = TestCluster::new();
+    cluster.agent_config.keepalive_interval = Duration::from_secs(10);
+    let [gateway] = cluster.add_gateways();
+    Router::install(&mut cluster, gateway);
+    let connection = open_inbound_flow(&mut cluster);
+    let backend = cluster.get_address(connection.acceptor.process);
+    let outage = (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        datagram.source == backend && datagram.iter_packets().count() > 0
+    });
+    cluster.run_for(40 * SECOND);
+    cluster.send(connection.opener, b"request");
+    cluster.run_for(SECOND);
+    cluster.network.remove_rule(outage);
+    cluster.network.sent.clear();
+    let delay = cluster.wait_until(|cluster| {
+        !list_segment_times(cluster, connection.opener.process, gateway).is_empty()
+    });
+    assert!(delay < SECOND, "delay = {delay} µs");
+}
+
+#[test]
+fn denial_is_relayed_to_a_peer_that_the_membership_still_lacks() {
+    let mut cluster = TestCluster::new();
+    let [gateway, _] = cluster.add_gateways();
+    Router::install(&mut cluster, gateway);
+    let connection = open_inbound_flow(&mut cluster);
+    let device = connection.opener.process;
+    let outage = cluster.cut_link(device, gateway);
+    cluster.cut_link(gateway, connection.acceptor.process);
+    cluster.run_for(10 * SECOND);
+    cluster.update_gateway(gateway, |gateway, now| {
+        gateway.controller.set_peers(now, [])
+    });
+    let address = cluster.get_address(device);
+    cluster.kill(device);
+    cluster.start_endpoint(0, address);
+    cluster.network.remove_rule(outage);
+    let start = cluster.now();
+    cluster.send(connection.acceptor, b"push");
+    assert_eq!(
+        cluster.wait_for_error(connection.acceptor),
+        FlowError::Reset(ResetCause::Denied)
+    );
+    assert!(cluster.now() - start < 2 * SECOND);
+}
