@@ -1,9 +1,37 @@
-# New connections delay the recoveries of a burst
+# New connections delayed the recoveries of a burst
 
-**Open. Found by** an independent model tester, on real processes and in the recorded runs: a 300,000-flow storm took up to 3.6 s on a few gateway cores, and in a lasting overload recoveries took up to 11 s.
+**Found by** an independent model tester, on real processes and in the recorded runs: a 300,000-flow storm took up to 3.6 s on a few gateway cores, and in a lasting overload recoveries took up to 11 s.
 
-In the model, 40 gateways are offered twice their capacity in new connections, and a dead gateway's flows all send within 200 ms. No flow breaks, but the longest stall is 8.8 s. The same flows spread over 10 s keep the 2 s.
+In the model, 40 gateways are offered twice their capacity in new connections, and a dead gateway's flows all send within 200 ms. The longest stall was 8.8 s, and I had blamed all of it on the connections. A control run refuted that. Longest stalls in seconds, for three seeds:
 
-**Cause.** Not traced. The tester suspects the probes that waiting devices send after 1.4 s, and `Queued` notices to endpoints behind routers, which cannot move anyway. No fix has been tried.
+| new connections | endpoints steer | routers steer |
+|---|---|---|
+| none | 8.7, 8.0, 8.2 | 6.8, 6.3, 6.7 |
+| twice the capacity, queued | 8.7, 8.4, 8.5 | 7.9, 7.2, 8.5 |
+| the same at shedding gateways | 11.2, 11.3, 10.1 | 10.4, 11.1, 7.9 |
+| **the same, with the fix** | 9.7, 9.6, 9.0 | 6.9, 7.3, 7.8 |
 
-Test: `known_issue_new_connections_delay_the_recoveries_of_a_burst_at_overloaded_gateways`.
+**Cause.** A shedding worker read SYNs as fast as established flows' packets, because a refused opener sends nothing more and an ignored one resends. It went on doing so while misses were queued, and each refusal takes as long as a hit.
+
+**Fix.** While established flows are queued, a shedding worker reads one batch of SYNs in a turn, like any other.
+
+**Cost.** More SYNs are dropped during the burst, and their openers resend. Behind routers 17% to 20% fewer short connections completed in the run, and with steering endpoints 8% to 11% more. The change was not measured on real processes.
+
+Test: `new_connections_give_way_to_the_recoveries_of_a_burst_at_shedding_gateways`.
+
+## Open: the burst itself
+
+The burst alone exceeds these gateways: its floor, the shortest span over which it builds no queue, is 2.2 to 2.6 s. No design meets 2 s here, so the earlier test, which demanded that, was wrong. But the stalls are three to four floors long. Without new connections and with steering endpoints, reading and answering probes takes about a fifth of the survivors' CPU in the first four seconds, and `Queued` an eighth. The 3,000 flows cause 15,000 recoveries, because waiting flows and bystanders leave gateways that are only busy.
+
+Removing either suspected cause of extra work gains at most 0.6 s:
+
+| experiment | longest stall, s | before |
+|---|---|---|
+| A search starts after a horizon, and not after 1 s. This halves the probes. | 9.6, 8.7, 8.6 | 8.7, 8.0, 8.2 |
+| No `Queued`, behind routers | 6.2, 6.1, 6.7 | 6.8, 6.3, 6.7 |
+| The same at shedding gateways, before the fix | 10.3, 11.1, 8.4 | 10.4, 11.1, 7.9 |
+| No `Queued`, with steering endpoints (one seed) | 10.3 | 8.6 |
+
+A device cannot tell a full socket from a dead gateway, and I found no cheaper way to tell it.
+
+Test: `known_issue_burst_beyond_the_gateways_capacity_takes_over_twice_its_cpu_time`.

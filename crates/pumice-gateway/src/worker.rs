@@ -260,6 +260,12 @@ impl Worker {
         self.state.admission.is_shedding(now)
     }
 
+    /// Whether SYNs should be read as fast as other input, so that they are refused and not dropped. A
+    /// refusal takes as long as a hit, so this ends while established flows are queued.
+    pub fn should_drain_syns(&self, now: Instant) -> bool {
+        self.is_shedding(now) && !self.has_backlog()
+    }
+
     /// Whether a lasting backlog makes the worker refuse some new connections.
     pub fn is_overloaded(&self, now: Instant) -> bool {
         self.state.scheduler.is_overloaded(now)

@@ -212,6 +212,7 @@ impl WorkerLoop {
     fn receive_input(&mut self, now: Instant, readable: &[bool]) -> io::Result<bool> {
         let has_backlog = self.worker.has_backlog();
         let is_shedding = self.worker.is_shedding(now);
+        let should_drain_syns = self.worker.should_drain_syns(now);
         let (sockets, mut has_input) = (self.sockets.get_service_order(), false);
         let has_plain_peers = self.plain_queue.is_some();
         let mut handle = |has_plain_packets, now, batch: &ReceiveBatch| {
@@ -224,7 +225,7 @@ impl WorkerLoop {
             )
         };
         for (class, (indexes, mut work_budget)) in CLASSES.into_iter().enumerate() {
-            if class == OPENING_CLASS && is_shedding {
+            if class == OPENING_CLASS && should_drain_syns {
                 // The opener of a dropped SYN sends about 15 more datagrams, and a refused one none.
                 work_budget = OUTSIDE_WORK_BUDGET;
             } else if class == OPENING_CLASS && has_backlog {

@@ -181,8 +181,10 @@ impl Process for Gateway {
         self.workers.iter().any(Worker::has_backlog)
     }
 
-    fn is_shedding(&self, now: Instant) -> bool {
-        self.workers.iter().any(|worker| worker.is_shedding(now))
+    fn should_drain_syns(&self, now: Instant) -> bool {
+        self.workers
+            .iter()
+            .any(|worker| worker.should_drain_syns(now))
     }
 
     fn record_backlog(&mut self, _now: Instant, backlog: Backlog) {

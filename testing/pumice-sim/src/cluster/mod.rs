@@ -93,8 +93,8 @@ pub trait Process {
         false
     }
 
-    /// Whether the process refuses the SYNs that it cannot start at once.
-    fn is_shedding(&self, _now: Instant) -> bool {
+    /// Whether the process reads SYNs as fast as other input, to refuse them.
+    fn should_drain_syns(&self, _now: Instant) -> bool {
         false
     }
 
@@ -384,7 +384,7 @@ impl<E: Process, N: Network> Cluster<E, N> {
             processor.read_batch(
                 &mut node.inbox,
                 process.has_backlog(),
-                process.is_shedding(now),
+                process.should_drain_syns(now),
             )
         });
         if let Some(backlog) = backlog {

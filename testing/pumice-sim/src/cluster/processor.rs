@@ -69,12 +69,12 @@ impl Processor {
 
     /// Appends the input of one turn to `inbox`, with a real worker's shares of the first two sockets.
     /// SYNs are read only once those are empty, whereas a real worker reads one batch regardless. Like
-    /// that worker, it reads fewer while the process `has_backlog`, and its full share while it `is_shedding`.
+    /// that worker, it reads fewer while the process `has_backlog`, and its full share if it `should_drain_syns`.
     pub(super) fn read_batch(
         &mut self,
         inbox: &mut Vec<Datagram>,
         has_backlog: bool,
-        is_shedding: bool,
+        should_drain_syns: bool,
     ) -> Backlog {
         let mut read_socket = |socket: &mut VecDeque<Datagram>, limit: usize| {
             inbox.extend(socket.drain(..limit.min(socket.len())));
@@ -82,7 +82,7 @@ impl Processor {
         };
         let longest = read_socket(&mut self.priority, 4 * BATCH_LENGTH)
             .max(read_socket(&mut self.outside, BATCH_LENGTH));
-        let open_limit = match (is_shedding, longest, has_backlog) {
+        let open_limit = match (should_drain_syns, longest, has_backlog) {
             (true, ..) => BATCH_LENGTH / 3,
             (_, 1.., _) => 0,
             (.., true) => 1,

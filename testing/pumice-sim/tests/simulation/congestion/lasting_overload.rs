@@ -42,16 +42,31 @@ fn overloaded_gateways_serve_established_flows_first() {
     );
 }
 
+/// The burst alone needs 2.2 to 2.6 s of these gateways' CPUs: the floors of `cpu-1/40`.
+fn create_burst(is_routed: bool, load_percent: u64) -> Storm {
+    Storm {
+        is_routed,
+        shedding_divisor: 1024,
+        duration: 12 * SECOND,
+        ..create_storm(Bottleneck::Gateways(40), load_percent)
+    }
+}
+
+#[test]
+fn new_connections_give_way_to_the_recoveries_of_a_burst_at_shedding_gateways() {
+    let [alone, overloaded] = [0, 200].map(|percent| create_burst(true, percent).run_to_end());
+    assert!(
+        overloaded.broken_count == 0 && overloaded.max_stall < alone.max_stall * 4 / 3,
+        "{alone:?} {overloaded:?}"
+    );
+}
+
 #[test]
 #[should_panic(expected = "recovery was late")]
-fn known_issue_new_connections_delay_the_recoveries_of_a_burst_at_overloaded_gateways() {
-    let storm = Storm {
-        duration: 12 * SECOND,
-        ..create_storm(Bottleneck::Gateways(40), 200)
-    };
-    let outcome = storm.run_to_end();
+fn known_issue_burst_beyond_the_gateways_capacity_takes_over_twice_its_cpu_time() {
+    let outcome = create_burst(false, 0).run_to_end();
     assert!(
-        outcome.max_stall < 2 * SECOND,
+        outcome.max_stall < 2 * 2_600_000,
         "recovery was late: {outcome:?}"
     );
 }
