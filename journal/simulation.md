@@ -340,7 +340,7 @@ These counts cover P4 only: a waived bound of P5 is not counted.
 
 ## Open
 
-All but one of these have [since been fixed](bugs/rare-schedules-are-late.md).
+These have [since been traced](bugs/rare-schedules-are-late.md). One is outside the assumptions, and the others are fixed.
 
 | seeds | late by | cause |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Found by** sweeps of millions of seeds. [simulation.md](../simulation.md#open) lists thirteen. None loses a flow.
 
-Seven had begun to pass only because timers had moved, so all were traced at `e52f8e1`. Each cause has a scripted test, and the twelve that pass are regression seeds.
+Seven had begun to pass only because timers had moved, so all were traced at `e52f8e1`. Each cause has a scripted test, and those twelve seeds are regression seeds.
 
 | seeds | cause |
 |---|---|
@@ -13,10 +13,10 @@ Seven had begun to pass only because timers had moved, so all were traced at `e5
 | 71489139 | [A request joined the backoff of a keepalive.](request-joins-a-keepalives-backoff.md) |
 | 160314951 | [A denial waited for the membership.](denial-waits-for-the-membership.md) |
 
-## Open: 4030900621
+## Outside the assumptions: 4030900621
 
 A client aborts at 3.087 s, as the last gateway is replaced. Half of all control datagrams are lost and the rest are up to 0.72 s late. The new gateway first accepts the backend at 5.043 s, and the deadline is 5.087 s. The first acceptance reaches the client at 5.288 s, which resends at once, and the reset follows in 6 ms.
 
 Only an RST in those 44 ms, to a gateway that had not yet accepted its sender as far as that knew, would have been in time. The bound assumes that the survivor hears the holder's heartbeats. The checker's rule for that covers only a first heartbeat, and I did not widen it.
 
-Test: `known_issue_rare_fault_schedules_miss_a_bound_of_two_seconds`.
+The seed has since begun to pass, because other timers moved. That proves nothing, so it is no regression seed.

@@ -170,12 +170,6 @@ impl RecoveryTable {
         .collect()
     }
 
-    /// The session of each recovery, in no order.
-    #[cfg(feature = "fault-injection")]
-    pub fn iter_session_ids(&self) -> impl Iterator<Item = SessionId> {
-        self.storage.index.iter().map(|&(session_id, _)| session_id)
-    }
-
     /// Starts a recovery without a timer. `holder_id` is 0 for every holder outside the directory.
     pub fn insert(
         &mut self,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pumice_wire::{EndpointId, Instant, SessionId};
+use pumice_wire::{EndpointId, Instant};
 
 use super::Worker;
 use crate::Session;
@@ -22,11 +22,6 @@ impl Worker {
     /// The cached sessions.
     pub fn iter_sessions(&self) -> impl Iterator<Item = Session> {
         self.state.cache.iter()
-    }
-
-    /// The session of each recovery, in no order.
-    pub fn iter_recovering_sessions(&self) -> impl Iterator<Item = SessionId> {
-        self.state.recoveries.iter_session_ids()
     }
 
     /// Empties the cache, which is always safe.

@@ -20,9 +20,6 @@ pub struct Gateway {
     pub workers: Vec<Worker>,
     /// The sessions of each datagram from which a full recovery table dropped a packet.
     pub overflows: Vec<(Instant, SessionId)>,
-    /// Whether `overflows` also gets the sessions whose recoveries such a datagram evicted. That
-    /// copies the table's sessions for each datagram, so it suits only a small table.
-    pub is_recording_evictions: bool,
     /// The addresses of old processes and clones, each with the incarnation of its host's current
     /// process. The controller hears one only while it serves that incarnation at another address.
     pub superseded_addresses: Vec<(SocketAddr, Incarnation)>,
@@ -52,7 +49,6 @@ impl Gateway {
             controller,
             workers,
             overflows: Vec::new(),
-            is_recording_evictions: false,
             superseded_addresses: Vec::new(),
             has_plain_peers,
             anycast_address: data_address,
@@ -127,10 +123,6 @@ impl Process for Gateway {
                     && !is_heartbeat_datagram(&datagram.bytes)
                 {
                     let overflow_count = count_overflows(worker);
-                    let mut evicted_ids = match self.is_recording_evictions {
-                        true => Vec::from_iter(worker.iter_recovering_sessions()),
-                        false => Vec::new(),
-                    };
                     match datagram.source.port() {
                         PLAIN_PEER_PORT if self.has_plain_peers => {
                             unwrap_plain_packets(&datagram.bytes)
@@ -139,10 +131,7 @@ impl Process for Gateway {
                         _ => worker.handle_datagram(now, datagram.source, &datagram.bytes),
                     }
                     if count_overflows(worker) > overflow_count {
-                        evicted_ids.retain(|&id| {
-                            worker.iter_recovering_sessions().all(|other| other != id)
-                        });
-                        let sessions = datagram.list_sessions().into_iter().chain(evicted_ids);
+                        let sessions = datagram.list_sessions().into_iter();
                         self.overflows
                             .extend(sessions.map(|session_id| (now, session_id)));
                     }

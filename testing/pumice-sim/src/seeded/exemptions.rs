@@ -27,8 +27,6 @@ struct Loss {
     source: SocketAddr,
     destination: SocketAddr,
     sessions: Vec<SessionId>,
-    /// The sessions of its `Query` frames.
-    queries: Vec<SessionId>,
     is_control: bool,
     is_probe: bool,
     /// Whether it is a heartbeat without a nonce, with which an inside endpoint joins a gateway.
@@ -77,10 +75,6 @@ impl LossLog {
         };
         self.losses.push(Loss {
             is_registration: datagram.iter_frames().any(is_registration),
-            queries: Vec::from_iter(datagram.iter_frames().filter_map(|frame| match frame {
-                Frame::Query { .. } => frame.peek_session_id(),
-                _ => None,
-            })),
             span,
             source: datagram.source,
             destination: datagram.destination,
@@ -110,17 +104,14 @@ impl LossLog {
     ) {
         let (ends, lease) = (&history.ends, history.log.lease);
         // What a failed gateway would have lost anyway exempts nothing.
-        let futile_losses = self.losses.extract_if(.., |loss| {
-            (plan.find_gateway(loss.destination)).is_some_and(|gateway| {
+        self.losses.retain(|loss| {
+            (plan.find_gateway(loss.destination)).is_none_or(|gateway| {
                 [loss.span.start, loss.span.end]
                     .iter()
-                    .all(|&at| !plan.routes.is_live(gateway, at))
+                    .any(|&at| plan.routes.is_live(gateway, at))
             })
         });
-        let mut futile_sends = Vec::from_iter(
-            futile_losses.map(|loss| (loss.span.start, loss.source.ip(), loss.sessions)),
-        );
-        futile_sends.append(&mut self.undelivered_sends);
+        let mut futile_sends = std::mem::take(&mut self.undelivered_sends);
         futile_sends.extend(
             (unbound.iter())
                 .map(|(at, datagram)| (*at, datagram.source.ip(), datagram.list_sessions())),
@@ -149,10 +140,8 @@ impl LossLog {
             &mut self.iter_failed_searches(&futile_sends),
         );
         for at in iter_long_blackholes(plan, &history.log.faults) {
-            add_drops(
-                Waiver::RouterBlackhole,
-                &mut ends.iter().map(|end| (at, SessionId(end.session))),
-            );
+            let mut drops = iter_recent_sessions(&futile_sends, at).map(|id| (at, id));
+            add_drops(Waiver::RouterBlackhole, &mut drops);
         }
     }
 
@@ -173,42 +162,17 @@ impl LossLog {
         }
         let is_ipv6 = plan.options.anycast.is_ipv6();
         let redirections = self.redirections.iter();
-        redirections.flat_map(move |&(at, gateway, session_id)| {
-            let targets = holders.get(&session_id).into_iter().flatten();
-            let times = targets.flat_map(|&target| {
-                self.list_unheard_times(
-                    at,
-                    [gateway, get_host_address(target, is_ipv6)],
-                    session_id,
-                    lease,
-                )
+        redirections.filter_map(move |&(at, gateway, session_id)| {
+            let targets = holders.get(&session_id)?;
+            let is_cut_off = self.losses.iter().any(|loss| {
+                (loss.is_control || loss.is_probe)
+                    && loss.is_recent(at, lease)
+                    && loss.has_host(gateway)
+                    && (targets.iter())
+                        .any(|&target| loss.has_host(get_host_address(target, is_ipv6)))
             });
-            Vec::from_iter(times.map(|at| (at, session_id)))
+            is_cut_off.then_some((at, session_id))
         })
-    }
-
-    /// Returns `redirected_at` if heartbeats or probes between `gateway` and `holder` were lost in the
-    /// `lease` before it. If a query for `session_id` was lost too, the flow has waited since then, so
-    /// this adds the times of the heartbeats and probes that were lost during that wait.
-    fn list_unheard_times(
-        &self,
-        redirected_at: Micros,
-        [gateway, holder]: [IpAddr; 2],
-        session_id: SessionId,
-        lease: Micros,
-    ) -> Vec<Micros> {
-        let losses = self.losses.iter().filter(|loss| {
-            loss.is_recent(redirected_at, lease) && loss.has_host(gateway) && loss.has_host(holder)
-        });
-        let queried_at = (losses.clone())
-            .rfind(|loss| loss.source.ip() == gateway && loss.queries.contains(&session_id))
-            .map_or(redirected_at, |loss| loss.span.start);
-        let control_losses = losses.filter(|loss| loss.is_control || loss.is_probe);
-        let redirection = control_losses.clone().next().map(|_| redirected_at);
-        (control_losses.map(|loss| loss.span.start))
-            .filter(|&at| at >= queried_at)
-            .chain(redirection)
-            .collect()
     }
 
     /// Yields those of `futile_sends`, which went to a failed gateway, that left just after the loss of
@@ -226,6 +190,16 @@ impl LossLog {
         });
         failed_searches.flat_map(|(at, _, sessions)| sessions.iter().map(|&id| (*at, id)))
     }
+}
+
+/// Yields the sessions of those `futile_sends` that precede `end` by at most 2 s.
+fn iter_recent_sessions(
+    futile_sends: &[(Micros, IpAddr, Vec<SessionId>)],
+    end: Micros,
+) -> impl Iterator<Item = SessionId> {
+    (futile_sends.iter())
+        .filter(move |(at, ..)| (end.saturating_sub(2 * SECOND)..=end).contains(at))
+        .flat_map(|(.., sessions)| sessions.iter().copied())
 }
 
 /// Yields the times at which routers have sent to failed gateways for more than half of the last 2 s.
@@ -278,34 +252,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn unheard_holder_exempts_only_the_wait_from_a_lost_query_to_the_redirection() {
-        let hosts = [[10, 0, 0, 0], [10, 1, 0, 0]].map(IpAddr::from);
-        let create_loss = |at, queries: &[SessionId]| Loss {
-            span: at..at,
-            source: (hosts[0], 7000).into(),
-            destination: (hosts[1], 7000).into(),
-            sessions: queries.to_vec(),
-            queries: queries.to_vec(),
-            is_control: queries.is_empty(),
-            is_probe: false,
-            is_registration: false,
-        };
-        let (queried_id, other_id) = (SessionId(1), SessionId(2));
-        let mut log = LossLog {
-            losses: vec![create_loss(20, &[queried_id])],
-            ..LossLog::default()
-        };
-        assert!(
-            log.list_unheard_times(40, hosts, queried_id, 100)
-                .is_empty()
-        );
-        log.losses
-            .extend([10, 30, 50].map(|at| create_loss(at, &[])));
-        assert_eq!(log.list_unheard_times(40, hosts, queried_id, 100), [30, 40]);
-        assert_eq!(log.list_unheard_times(40, hosts, other_id, 100), [40]);
-        assert!(
-            log.list_unheard_times(150, hosts, queried_id, 100)
-                .is_empty()
-        );
+    fn blackhole_exempts_only_the_flows_that_were_sent_into_it() {
+        let sender = IpAddr::from([10, 1, 0, 0]);
+        let sends = [1, 4, 6].map(|second| (second * SECOND, sender, vec![SessionId(second)]));
+        let sessions = Vec::from_iter(iter_recent_sessions(&sends, 5 * SECOND));
+        assert_eq!(sessions, [SessionId(4)]);
     }
 }

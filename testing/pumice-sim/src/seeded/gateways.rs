@@ -45,7 +45,6 @@ impl Run<'_> {
             clock,
         )
         .expect("generated settings are valid");
-        gateway.is_recording_evictions = tuning.max_recovery_count.is_some();
         if self.has_other_secret(index) {
             let peers = self
                 .iter_gateways()

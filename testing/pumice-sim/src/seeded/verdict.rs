@@ -32,7 +32,7 @@ impl Run<'_> {
             + self.script.get_max_delay()
             + 2 * to_micros(scenario.get_user_timeout())
             + 2 * scenario.cluster.cache_idle_timeout.map_or(0, to_micros)
-            + 12 * self.history.log.lease;
+            + 5 * SECOND;
         self.poll_until(limit, |run| {
             // A late segment or a superseded process may still complete a handshake.
             run.close_flows();

@@ -58,21 +58,6 @@ fn regression_seeds_keep_every_promise() {
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
 }
 
-/// The only gateway is new, and lost and delayed heartbeats keep it from accepting a holder until 44 ms
-/// before the deadline. `journal/bugs/rare-schedules-are-late.md` has the trace.
-#[test]
-#[should_panic(expected = "late seeds")]
-fn known_issue_rare_fault_schedules_miss_a_bound_of_two_seconds() {
-    let failures = run_seeds([4030900621], |_, _| {}).failures;
-    let is_lateness =
-        |text: &String| text.contains("waited") || text.contains("after its deadline");
-    assert!(
-        failures.values().flatten().all(is_lateness),
-        "{failures:#?}"
-    );
-    assert!(failures.is_empty(), "late seeds: {failures:#?}");
-}
-
 /// Behind a partition, a gateway rotates to another key 3 than its peer, reseals every backup, and then gets
 /// the peer's file.
 #[test]
