@@ -19,8 +19,11 @@ The same mistake had two more forms on the virtual clock:
 **Failed attempts.** A `Backup` frees the slot at older gateways too, but would cache and log a session that has ended. Taking the receipt as a sample, and sending none for the repeated SYN, still refused 627 of those 2,000.
 Two scripts with a delayed link and with a paused backend did not show the bug, since the opener avoided the slow gateway.
 
+The first version paused after a receipt as after a SYN-ACK. With the test's processes stopped at random for 91% of the time, 2 of 9 runs were refused behind a queue of such copies.
+Without that pause, none of 8 runs failed with stops of 100 ms on average, and 3 of 8 with stops of 200 ms. In those, each real SYN-ACK took 200 to 800 ms, which is overload.
+
 **Cost.** One frame of 11 bytes for each such SYN. Older gateways skip it, and older backends send none, so both ends must be upgraded.
 
 **Limit.** A SYN that is neither answered nor resent within 2 s still counts as overload: a server that took 4 s had 1,280 of 2,000 connections of one host refused, and one that took 2.5 s had none.
 
-Tests: `copies_of_answered_syns_delay_no_connection`, `syn_acks_that_avoid_a_draining_gateway_cause_no_refusal_there`, `syns_that_are_resent_while_a_server_is_slow_cause_no_refusal`.
+Tests: `copies_of_answered_syns_delay_no_connection`, `copies_of_answered_syns_cause_no_pause`, `syn_acks_that_avoid_a_draining_gateway_cause_no_refusal_there`, `syns_that_are_resent_while_a_server_is_slow_cause_no_refusal`.

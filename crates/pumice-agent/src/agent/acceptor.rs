@@ -102,15 +102,12 @@ impl Agent {
                     .store(&mut flow.backup, backup, Some(key_id));
             }
             flow.resend_timer.restart(arrival.now);
-            // The SYN-ACK follows this SYN. Its delay would count from the first one, so it is no sample.
+            // Only the first SYN's slot may wait for the SYN-ACK. That of a later one would measure too short
+            // a delay, or get no answer if the final ACK follows at once.
             let is_answered = flow.sequences.is_waiting();
-            let old_target = self.get_syn_ack_target(index);
-            if old_target.is_some_and(|old| old != arrival.sender) {
-                for target in old_target
-                    .filter(|_| !is_answered)
-                    .into_iter()
-                    .chain([arrival.sender])
-                {
+            let waiting_target = self.get_syn_ack_target(index).filter(|_| !is_answered);
+            if waiting_target != Some(arrival.sender) {
+                for target in waiting_target.into_iter().chain([arrival.sender]) {
                     self.send_syn_receipt(target, session_id);
                 }
             }

@@ -235,7 +235,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Frees the SYN's slot without a round-trip sample, since the acceptor sends a receipt at any time
-    /// before its SYN-ACK.
+    /// before its SYN-ACK. No pause follows, since most such SYNs are copies that open no connection.
     pub(super) fn handle_syn_receipt(
         &mut self,
         input: &Input<'a>,
@@ -250,8 +250,8 @@ impl<'a> Turn<'a> {
         if is_dropped {
             (acceptor.saturated_until).advance(self.now + AVOIDANCE_DURATION);
         }
-        if let Some((sent_at, acceptor_id)) = self.state.admission.remove_sent(session_id) {
-            (self.state.scheduler).release_syn_slot(self.now, acceptor_id, sent_at);
+        if let Some((_, acceptor_id)) = self.state.admission.remove_sent(session_id) {
+            (self.state.scheduler).release_syn_slot(self.now, acceptor_id, self.now);
         }
         Ok(())
     }

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use pumice_sim::{
-    BACKEND_PORT, End, FilterAction, Micros, ProcessId, SECOND, SERVER, SERVICE, TestCluster,
+    BACKEND_PORT, Datagram, End, FilterAction, Micros, ProcessId, SECOND, SERVER, SERVICE,
+    TestCluster,
 };
 use pumice_wire::{Frame, InnerAddress};
 
@@ -183,6 +184,16 @@ fn one_pause_of_the_opener_causes_no_refusal_after_it() {
     open_flows(&mut cluster, client, SERVICE, 400);
 }
 
+/// Removes the recorded datagrams, and returns those with an `Open`.
+fn take_opens(cluster: &mut TestCluster) -> Vec<Datagram> {
+    (cluster.network.sent.drain(..))
+        .map(|(_, datagram)| datagram)
+        .filter(|datagram| {
+            (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Open { .. }))
+        })
+        .collect()
+}
+
 /// A SYN that waits at one gateway is also resent through another, so a copy can follow its handshake.
 #[test]
 fn copies_of_answered_syns_delay_no_connection() {
@@ -196,17 +207,43 @@ fn copies_of_answered_syns_delay_no_connection() {
         for &connection in connections.iter().filter(|_| is_closed) {
             cluster.close(connection);
         }
-        for (_, datagram) in std::mem::take(&mut cluster.network.sent) {
-            if (datagram.iter_frames()).any(|frame| matches!(frame, Frame::Open { .. })) {
-                cluster.inject(0, datagram);
-                cluster.run_for(SECOND / 2);
-            }
+        for datagram in take_opens(&mut cluster) {
+            cluster.inject(0, datagram);
+            cluster.run_for(SECOND / 2);
         }
         let start = cluster.now();
         cluster.connect(device, SERVICE);
         let duration = cluster.now() - start;
         assert!(duration < SECOND / 10, "connect took {duration} µs");
     }
+}
+
+/// Late answers shrink the window below one SYN, so that a pause follows each.
+#[test]
+fn copies_of_answered_syns_cause_no_pause() {
+    let mut cluster = TestCluster::new();
+    let [gateway] = cluster.add_gateways();
+    let (backend, device) = (cluster.add_backend(1), cluster.add_device());
+    let (client, _) = (cluster.add_client(2), cluster.add_server());
+    cluster.wait_until_ready();
+    // Another holder's timely answer shows that the delay is the backend's own.
+    let connections = open_flows(&mut cluster, client, SERVER, 1);
+    cluster.run_for(SECOND);
+    clear_caches(&mut cluster, gateway);
+    exchange_all(&mut cluster, &connections);
+    cluster.connect(device, SERVICE);
+    let address = cluster.get_address(backend);
+    delay_datagrams_from(&mut cluster, address, SECOND / 10);
+    for _ in 0..20 {
+        cluster.connect(device, SERVICE);
+    }
+    for datagram in take_opens(&mut cluster) {
+        cluster.inject(0, datagram);
+    }
+    cluster.run_for(SECOND / 100);
+    let opener = cluster.start_connect(device, 0, SERVICE);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(count_unestablished(&cluster, &[Some(opener)]), 0);
 }
 
 #[test]
