@@ -15,6 +15,7 @@ With a congestion window of one segment, the later window update lets it send no
 
 That left the stall where not even one segment fits the budget. The segment now has room within the 32 KiB that a flow may always take: once one direction has 16 KiB, the other's minimum is 8 KiB.
 My first version gave every receiver 8 KiB. That is less than Linux's initial window, and ten uploads at a spent budget had gaps of up to 4 s instead of 1 s.
+With the final one, four uploads at a spent budget that had paused for 70 s had longest gaps of 0, 5, 15 and 18 s, against 37 s each before (one run each). What caused those gaps was not traced.
 
 **Cost.** At a spent budget, a flow that fills both directions is slower in the second. A segment of over 8 KiB is still kept only if the budget has room.
 

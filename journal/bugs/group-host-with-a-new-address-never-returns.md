@@ -5,6 +5,7 @@
 **Cause.** A host's identity in its group follows from its address, and its keys count only from there. It enrolled only at its start and after a change of the file.
 
 **Fix.** Once no gateway has accepted it for 30 s, or for a shorter `user_timeout`, it enrolls again. If that gives other claims, it resets its flows and exits with 1, so that a service manager restarts it. An outage gives no answer or the same claims, and ends nothing.
+The tester's host had not exited 45 s after the change, and had after 100 s.
 
 **Cost.** One request every few seconds from each host of a group that no gateway accepts. The flows of the former identity cannot continue.
 

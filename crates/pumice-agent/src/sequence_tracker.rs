@@ -223,6 +223,13 @@ impl SequenceTracker {
         self.flags.contains(Flags::PROBE_OPTIONAL)
     }
 
+    /// Whether a segment with `header` and `length` bytes is a window probe or a keepalive.
+    #[inline]
+    pub fn is_probe(&self, header: &SegmentHeader, length: usize) -> bool {
+        header.sequence.is_before(self.send_unacknowledged)
+            && !(header.get_end_sequence(length)).is_after(self.send_unacknowledged)
+    }
+
     /// Ends the wait for an optional probe. Returns whether that began the current wait.
     pub fn try_cancel_optional_probe(&mut self) -> bool {
         let is_optional = self.is_probe_optional();
@@ -429,9 +436,7 @@ impl SequenceTracker {
         if end.is_after(self.send_next) {
             self.send_next = end;
             SentKind::Original
-        } else if !end.is_after(self.send_unacknowledged)
-            && header.sequence.is_before(self.send_unacknowledged)
-        {
+        } else if self.is_probe(header, length) {
             self.flags.insert(Flags::PROBING);
             SentKind::Original
         } else if end != header.sequence {

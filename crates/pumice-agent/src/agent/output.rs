@@ -38,6 +38,11 @@ impl Agent {
         {
             return;
         }
+        if flow.sequences.is_probe_optional() && flow.sequences.is_probe(header, length) {
+            // The transport's own probe has a whole `user_timeout`, and then ends the flow.
+            self.flows[id.index].sequences.try_cancel_optional_probe();
+        }
+        let flow = &self.flows[id.index];
         match flow.phase {
             Phase::Opening { .. } | Phase::Accepting { .. } if is_syn => {
                 self.send_syn(now, id.index, header)

@@ -229,7 +229,9 @@ impl Stack {
     /// Sends a keepalive, unless the flow already awaits an answer. Without one it fails after
     /// `user_timeout`.
     pub fn send_keepalive(&mut self, now: Instant, id: FlowId) {
-        if !self.is_awaiting_answer(id)
+        let flow = self.agent.flows.get_by_id(id);
+        if (!self.is_awaiting_answer(id)
+            || flow.is_some_and(|flow| flow.sequences.is_probe_optional()))
             && let Ok((socket, _)) = self.get_socket(id)
         {
             socket.connection.resend(now);
