@@ -47,6 +47,27 @@ fn gateway_restores_the_routes_of_its_device_and_is_unready_without_forwarding()
 }
 
 #[test]
+fn gateway_is_unready_while_its_host_lacks_the_anycast_address() {
+    let Some(mut site) = Site::start(&["curl"]) else {
+        return;
+    };
+    site.gateway_hosts[2].run("ip address add 10.9.99.9/32 dev lo");
+    site.start_edited_gateway(2, |config| format!("anycast = '10.9.99.9:7400'\n{config}"));
+    let host = &site.gateway_hosts[2];
+    for (action, expected_text) in [
+        ("delete", "not assigned to this host\n503"),
+        ("add", "ready\n200"),
+    ] {
+        host.run(&format!("ip address {action} 10.9.99.9/32 dev lo"));
+        wait_until(&format!("/ready says {expected_text}"), || {
+            let command_line = "curl --silent --write-out %{http_code} --unix-socket 2.sock http://localhost/ready";
+            let output = site.start_program(host, command_line).wait_for_success();
+            output.contains(expected_text)
+        });
+    }
+}
+
+#[test]
 fn gateway_takes_a_route_from_another_gateway_of_its_host_only_after_that_one_has_ended() {
     let Some(mut site) = Site::start(&[]) else {
         return;

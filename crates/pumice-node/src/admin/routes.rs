@@ -46,6 +46,14 @@ async fn get_liveness(State(node): State<Arc<Node>>) -> Result<&'static str, Api
     Ok("live\n")
 }
 
+/// A bound socket outlasts its address, but a new one cannot be bound. This needs no netlink socket.
+fn find_missing_anycast_ip(node: &Node) -> Option<std::net::IpAddr> {
+    let mut address = node.get_config().anycast?;
+    address.set_port(0);
+    let error = std::net::UdpSocket::bind(address).err()?;
+    (error.kind() == std::io::ErrorKind::AddrNotAvailable).then_some(address.ip())
+}
+
 async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, ApiError> {
     let read_state = |control: &mut ControlLoop| {
         (
@@ -59,6 +67,10 @@ async fn get_readiness(State(node): State<Arc<Node>>) -> Result<impl IntoRespons
         if let Some(failure) = (node.plain_routes.as_ref()).and_then(|routes| routes.get_failure())
         {
             let text = format!("starting\nplain peers cannot be served: {failure}\n");
+            return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
+        }
+        if let Some(ip) = find_missing_anycast_ip(&node) {
+            let text = format!("starting\nthe anycast address {ip} is not assigned to this host\n");
             return Ok((StatusCode::SERVICE_UNAVAILABLE, None, text));
         }
         match timeout(WORKER_TIMEOUT, node.call_workers(|_| ())).await {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use pumice_config::FormatVersion;
 use pumice_gateway::{FlowEventKind, FlowLogMode, Worker};
+use pumice_io::read_clock;
 use pumice_wire::Instant;
 
 use super::files::{build_log_name, create_directory};
@@ -18,6 +19,10 @@ use crate::config::FlowLogConfig;
 /// A file is not written to after this time, so that it can be moved or deleted.
 pub(super) const FILE_DURATION: Duration = Duration::from_secs(3600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A worker that waits for 2 s discards its turn, so with such writes in every turn it would forward nothing.
+const MAX_WRITE_DURATION: Duration = Duration::from_millis(1750);
+/// After a longer write, established flows have the worker to themselves for this long.
+const SLOW_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct FlowLogWriter {
     config: FlowLogConfig,
@@ -105,11 +110,19 @@ impl FlowLogWriter {
             now - open.creation_time >= FILE_DURATION
                 || open.length >= self.retention.max_file_bytes
         });
-        if self.buffer.is_empty() || self.retry_time.is_some_and(|time| now < time) {
+        if (self.retry_time).map_or(self.buffer.is_empty(), |time| now < time) {
             return true;
         }
         let result = self.write_buffer(now, self.config.sync && has_new_flow);
         let directory = self.config.directory.display();
+        let duration = read_clock() - now;
+        if duration >= MAX_WRITE_DURATION {
+            self.failure_count += 1;
+            self.retry_time = Some(now + duration + SLOW_RETRY_INTERVAL);
+            worker.set_flow_log_mode(FlowLogMode::Blocked);
+            tracing::error!(%directory, ?duration, "the flow log is too slow; new connections are sent to other gateways");
+            return result.is_ok() || !has_new_flow;
+        }
         match result {
             Ok(()) => {
                 if self.retry_time.take().is_some() {
@@ -176,5 +189,32 @@ impl FlowLogWriter {
             }
         }
         Ok(open)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pumice_gateway::{ClusterKeys, Controller, GatewayConfig, Settings};
+
+    use super::*;
+
+    #[test]
+    fn slow_write_blocks_the_log_until_its_retry() {
+        let (directory, address) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 1).into());
+        let (config, now) = (FlowLogConfig::new(directory.path()), read_clock());
+        let settings = Settings::new(ClusterKeys::from_seed([1; 32]));
+        let controller =
+            Controller::new(GatewayConfig::new(address, address), settings, [2; 32], now);
+        let mut worker = controller.unwrap().create_worker(0, now);
+        let retention = Retention::start(&config, 1).unwrap();
+        let mut writer = FlowLogWriter::new(&config, retention, &mut worker);
+
+        writer.buffer.extend(b"{}\n");
+        std::thread::sleep(MAX_WRITE_DURATION);
+        assert!(writer.write_events(&mut worker, now));
+        let retry_time = writer.get_retry_time().expect("the log is not blocked");
+        assert!(retry_time >= now + MAX_WRITE_DURATION + SLOW_RETRY_INTERVAL);
+        assert!(writer.write_events(&mut worker, retry_time));
+        assert_eq!(writer.get_retry_time(), None);
     }
 }
