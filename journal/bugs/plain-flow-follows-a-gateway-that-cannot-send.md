@@ -9,6 +9,6 @@ An upload's ACKs took another gateway only after six retransmissions, whose inte
 Toward a plain peer any gateway forwards without state, so a needless move costs no recovery.
 
 **Cost.** 16 bytes for each plain flow, and one failover a minute while the fault lasts. A gateway that does not see the inside end's segments cannot waive the rules for a reset, which is why the flow returns.
-A backend with `anycast` cannot choose, and still stalls.
+A backend with `anycast` [takes a detour](anycast-backend-stays-at-a-gateway-that-cannot-send.md).
 
 **Test.** `plain_flow_leaves_a_gateway_that_cannot_send_to_its_peer`, for both openers and both directions.

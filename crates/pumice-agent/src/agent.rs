@@ -4,6 +4,7 @@ mod acceptor;
 mod backups;
 mod closing;
 mod cluster;
+mod detour;
 mod discovery;
 mod flows;
 mod input;
@@ -130,6 +131,8 @@ pub struct Agent {
 
     pub(crate) flows: FlowTable,
     pub(crate) plain: PlainTable,
+    /// By flow index: the gateways that replace the anycast address.
+    detours: std::collections::BTreeMap<u32, GatewayKey>,
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
@@ -238,6 +241,7 @@ impl Agent {
                     .or(config.is_plain_peer.then(Default::default)),
                 plain_key,
             ),
+            detours: Default::default(),
             quotas: SourceQuotas::default(),
             listeners: Listeners::default(),
             former_sessions: FormerSessions::default(),

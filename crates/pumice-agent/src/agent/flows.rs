@@ -110,6 +110,7 @@ impl Agent {
             self.expire_flow(id.index);
             self.schedule_flow(id.index);
             self.flows.remove(id.index);
+            self.detours.remove(&id.index);
             if host_index != LOCAL_HOST {
                 let mut host = self.hosts.remove(host_index as usize);
                 self.host_timers

@@ -27,7 +27,11 @@ impl Agent {
         let target = match (self.config.anycast, &flow.phase) {
             (Some(address), _) => {
                 let lane_count = self.hosts[flow.host_index as usize].anycast_lane_count;
-                Some(Target::for_flow(address, lane_count, flow.flow_key))
+                (self.find_detour(index)).or(Some(Target::for_flow(
+                    address,
+                    lane_count,
+                    flow.flow_key,
+                )))
             }
             (
                 None,
@@ -187,6 +191,7 @@ impl Agent {
             false => Evidence::None,
         };
         self.record_gateway_heard(arrival, index, evidence);
+        self.update_detour_after_segment(index, observation);
         let is_arrival_avoided = self.update_return_route(arrival, index, observation);
         let flow = &mut self.flows[index];
         let is_late = observation.has_progress

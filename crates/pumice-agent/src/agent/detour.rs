@@ -1,0 +1,63 @@
+//! Lets a flow of an inside endpoint with `anycast` leave the gateway that routers have chosen.
+//!
+//! That gateway may hear the endpoint and be unable to send to its peers. Routers then keep it, but an
+//! inside endpoint knows every gateway's own address.
+
+use super::Agent;
+use crate::link::Target;
+use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
+
+/// Routers get this many timeouts to drop a dead gateway, since a detour costs another recovery.
+const MIN_TIMEOUT_COUNT: u8 = 3;
+/// A queue causes fewer consecutive duplicates than this.
+const MIN_DUPLICATE_COUNT: u8 = 6;
+/// For either kind of loss of a plain flow, which any gateway forwards without a recovery.
+const MIN_PLAIN_LOSS_COUNT: u8 = 2;
+
+impl Agent {
+    /// The worker that the flow at `index` uses instead of the anycast address, if there is one.
+    #[inline]
+    pub(super) fn find_detour(&self, index: u32) -> Option<Target> {
+        let (flow, &key) = (&self.flows[index], self.detours.get(&index)?);
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        (gateways.get_target(key, flow.flow_key)).filter(|_| gateways.is_usable(key))
+    }
+
+    /// Chooses the path of the resend that follows a timeout of the flow at `index`.
+    pub(super) fn update_detour_after_timeout(&mut self, index: u32) {
+        let count = (self.flows[index].resend_timer.timeout_count).saturating_add(1);
+        self.update_detour(index, count, MIN_TIMEOUT_COUNT);
+    }
+
+    /// Chooses the path of the ACK of a segment. The resend timer does that for a flow that is resending.
+    #[inline]
+    pub(super) fn update_detour_after_segment(&mut self, index: u32, observation: Observation) {
+        let flow = &self.flows[index];
+        if observation.is_duplicate
+            && observation.has_content
+            && observation.idle_time >= DUPLICATE_BURST_GAP
+            && flow.resend_timer.timeout_count == 0
+        {
+            self.update_detour(index, flow.sequences.duplicate_count, MIN_DUPLICATE_COUNT);
+        }
+    }
+
+    /// The first of `loss_count` consecutive losses ends a detour. From `min_count` on, two in three lead
+    /// to each gateway in turn.
+    fn update_detour(&mut self, index: u32, loss_count: u8, min_count: u8) {
+        if self.config.anycast.is_none() || !self.endpoint_id.is_inside() {
+            return;
+        }
+        let min_count = (self.plain.get(index)).map_or(min_count, |_| MIN_PLAIN_LOSS_COUNT);
+        let flow = &self.flows[index];
+        match loss_count.checked_sub(min_count) {
+            Some(attempt) if attempt % 3 < 2 => {
+                let gateways = &self.hosts[flow.host_index as usize].gateways;
+                let excluded_key = crate::discovery::GatewayKey::NONE;
+                let key = gateways.select_any(flow.flow_key, excluded_key, attempt - attempt / 3);
+                self.detours.insert(index, key);
+            }
+            _ => _ = self.detours.remove(&index),
+        }
+    }
+}
