@@ -12,7 +12,7 @@ Each step needs an answer, so a flow has one segment in flight, and it takes no 
 **Wrong guess.** `storm_whose_queue_outlasts_every_lease_breaks_no_flow` failed with the first version, and the sweep was blamed. Alone it changed the longest stall from 86.7 s to 86.2 s. The cause was [another fix](long-round-trip-gets-no-list.md).
 
 **Cost.** No flow breaks, but this recovery is not within 2 s. With 1 of 40 gateways in the simulator, the last of 100 flows took 5.3 s, and 38.6 s with the full size's horizon of 8 s. On real processes with 2 of 40, the median was 1.5 s and the longest 4.6 s.
-Behind routers an endpoint cannot choose, and the gateway's random relay is unchanged.
+Behind routers an endpoint cannot choose, and [the gateway's relay](relays-miss-the-reachable-gateway.md) finds the path.
 
 Test: `resends_find_the_only_gateway_of_forty_that_reaches_the_backend`.
 The lateness is `known_issue_finding_the_only_gateway_that_reaches_a_backend_takes_over_two_seconds`.

@@ -15,6 +15,8 @@ Where they refuse, it keeps the peer's name, rule or routes, and so passes them 
 | Always believe the oldest gateway | One that has missed a reload would revert every restarted gateway. A peer with this gateway's own digest therefore wins, once its own check is over. |
 | A file of the last settings | A new or reimaged host has none, and a stale one would revert a change that the cluster has long made. |
 
+The first version also followed a peer's later reload, and so gave the ports of its own flows to another host. Now only a peer's first digest counts.
+
 **Cost.** 27 bytes in each status between gateways (39 over IPv6). A rolling restart no longer forces such a change; the steps that the reload's message names do.
 
 **Open.** With no running peer of this release, nothing has the former settings: a lone gateway, or all at once. Endpoints know their flows, but a gateway cannot let a backend say which address it may use.

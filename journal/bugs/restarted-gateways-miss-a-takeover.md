@@ -1,10 +1,12 @@
-# Restarted gateways miss the takeover of a crashed backend's address (open)
+# Restarted gateways missed the takeover of a crashed backend's address
 
 **Found by** an independent model tester. A backend crashed, the gateways restarted in turn, and another identity bound its address. A device's flows ended after 120.0 s, against 0.01 s without the restarts.
 
-**Cause.** A starting gateway gets the endpoints in lease and the former incarnations. An endpoint without a lease is neither, so no gateway still knows its address and `socket_identity`.
+**Cause.** A starting gateway got the endpoints in lease and the former incarnations. An endpoint without a lease is neither, so no gateway still knew its address and `socket_identity`.
 
-**Considered, not built.** Directory pages could carry them in a new frame. But a takeover is proven by the order of two nonces of one gateway's clock, and the new gateway has none for the old endpoint.
-It would also need a bound on the age of the peer's knowledge, or it could take a process that has moved for departed, and reset its live flows.
+**Fix.** The catch-up also passes the last 1,024 such sockets. A takeover is proven by the order of two nonces, and the new gateway has none for the old endpoint. But all of the peer's are older than its message, so
+a nonce that was issued after that message proves the order. The gateway drops an inherited socket as soon as it hears that incarnation itself, so it concludes nothing that the peer would not have.
 
-**Test.** `known_issue_flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts`.
+**Cost.** Up to 32 more datagrams at a start. They are not repeated, so a loss leaves the reset late, as does a restart of all gateways at once.
+
+Tests: `flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts`, `restarted_gateways_reset_no_flow_for_another_socket_at_a_silent_backends_address`.

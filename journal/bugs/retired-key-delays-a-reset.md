@@ -1,10 +1,14 @@
-# A flow with a retired key learns late of its backend's departure (open)
+# A flow with a retired key learned late of its backend's departure
 
 **Found by** an independent model tester. A device's flows were older than a key rotation, and it missed the RSTs of its backend's stop. They ended after 120.0 s, against under 0.01 s without the rotation.
 
-**Cause.** Only the holder's backup is resealed. The device's no longer verifies, so it does not show which incarnation had the flow, and the gateway answers `Unreachable`.
+**Cause.** Only the holder's backup is resealed. The device's no longer verifies, so it did not show which incarnation had the flow, and the gateway answered `Unreachable`.
 
-**Considered, not built.** Resetting on the departure alone could end a live flow: a successor that this gateway does not hear may hold it. Keeping retired keys to read the incarnation would defeat their retirement.
-A safe fix must give the device a resealed backup, or show that no gateway has a successor.
+**Fix.** A gateway keeps in memory the last 32 keys that reloads have removed. A record under one authorizes nothing. If it names a holder without a lease whose incarnation has ended, its own sender is reset.
+Whoever forges one needs the session id, with which a `Reset` can be forged anyway.
 
-**Test.** `known_issue_flow_with_a_retired_key_is_reset_after_its_backends_goodbye`.
+**Open.** A gateway that has started since the retirement never had the key, so the reset is late once all have. Such a gateway has the same inputs in two executions: the departed incarnation had the flow,
+or a successor that it has never heard has it, and the goodbye was that of an older process. Only the sealed record differs. Keeping the key in the key file, or sending it to peers, would defeat its retirement.
+Resealing the device's copy needs a device that is reachable during the rotation.
+
+Tests: `flow_with_a_retired_key_is_reset_after_its_backends_goodbye`, and `known_issue_gateway_that_never_had_a_retired_key_resets_its_flow_after_a_goodbye` for the rest.

@@ -372,6 +372,8 @@ local frames = {
     [62] = { "PlanPage", {
         read_token, define_hex("digest", 8), define_integer("plan_offset", 4), define_rest("plan", "bytes"),
     } },
+    [63] = { "RareLeases", { define_address("data address"), define_rest("endpoint_ids", "bytes") } },
+    [64] = { "SilentSockets", { read_token, define_rest("sockets", "bytes") } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -12,9 +12,11 @@ mod peers;
 mod plain_reports;
 mod readiness;
 mod registry;
+mod relay_hints;
 mod reports;
 mod rivals;
 mod service_bytes;
+mod silent_sockets;
 mod start_check;
 mod status;
 mod succession;
@@ -38,6 +40,8 @@ use self::peers::Peers;
 use self::readiness::ConfiguredPeers;
 pub use self::readiness::UnreadyCause;
 use self::registry::Registry;
+pub(crate) use self::relay_hints::RelayGroups;
+use self::relay_hints::RelayHints;
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 use self::start_check::StartCheck;
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
@@ -75,6 +79,8 @@ pub struct Controller {
     catch_up: CatchUp,
     start_check: StartCheck,
     rivals: rivals::Rivals,
+    silent_sockets: silent_sockets::SilentSockets,
+    relay_hints: RelayHints,
     key_reports: KeyReports,
     /// Present if the gateway serves plain peers.
     census: Option<Census>,
@@ -146,10 +152,13 @@ impl Controller {
                 first_lease_end,
                 has_partial_directory: false,
                 late_backends: BTreeSet::new(),
+                relay_groups: RelayGroups::default(),
                 lapse_counter,
             })),
             service_ids: collect_service_ids(&policy.settings),
             service_bytes: Default::default(),
+            relay_hints: RelayHints::default(),
+            silent_sockets: Default::default(),
             start_check: StartCheck::new(now, &policy.settings),
             key_reports,
             policy,
@@ -299,6 +308,10 @@ impl Controller {
             Frame::PlanDigest { .. } | Frame::PlanRequest { .. } | Frame::PlanPage { .. } => {
                 return self.handle_plan_frame(now, frame);
             }
+            Frame::RareLeases {
+                data_address,
+                endpoint_ids,
+            } => self.handle_rare_leases(now, data_address, endpoint_ids),
             Frame::KeyReport { body } => return self.handle_key_report(now, body),
             Frame::DirectoryRequest {
                 token,
@@ -326,6 +339,8 @@ impl Controller {
             self.check_leases(now);
             self.update_visibility(now, interval);
             self.update_plain_snapshot(now);
+            self.update_relay_groups(now);
+            self.check_silent_sockets();
             self.publish_connection_counts(now);
             self.check_keys(now);
             let period_fraction = interval.div_duration_f64(self.heartbeat_period);
@@ -336,6 +351,7 @@ impl Controller {
         self.advance_catch_up(now);
         if self.next_status_at <= now {
             self.send_plain_reports(now);
+            self.send_rare_leases(now);
             self.broadcast_status(now);
         }
     }
@@ -375,6 +391,7 @@ impl Controller {
                 first_lease_end: self.first_lease_end,
                 has_partial_directory: self.visibility.has_partial_directory,
                 late_backends: self.visibility.late_backends.clone(),
+                relay_groups: Arc::clone(&self.relay_hints.groups),
                 lapse_counter: self.lapse_counter,
             });
         }
@@ -441,17 +458,18 @@ impl Controller {
         if !is_same_cluster && !self.has_wrong_key_file() {
             return Err(SettingsError::ChangedClusterSecret);
         }
-        let policy = Arc::new(Policy::new(settings)?);
+        let policy = Policy::new(settings)?;
         self.check_address_changes(now, &policy)?;
         self.start_check.record_reload(&policy.settings);
         self.replace_policy(now, policy);
         Ok(())
     }
 
-    fn replace_policy(&mut self, now: Instant, policy: Arc<Policy>) {
+    fn replace_policy(&mut self, now: Instant, mut policy: Policy) {
+        policy.sealer.inherit_retired_keys(&self.policy.sealer);
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
         self.mark_stale_holders(&policy);
-        self.policy = policy;
+        self.policy = Arc::new(policy);
         self.service_ids = collect_service_ids(&self.policy.settings);
         if has_other_keys {
             self.configured_peers.clear_rejections();

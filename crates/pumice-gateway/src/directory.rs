@@ -89,6 +89,10 @@ impl Endpoint {
         self.signer.incarnation
     }
 
+    pub fn get_group_id(&self) -> Option<EndpointId> {
+        self.credential.member.map(|member| member.group_id)
+    }
+
     pub fn get_locator(&self) -> Locator {
         Locator::Inside {
             endpoint_id: self.get_id(),

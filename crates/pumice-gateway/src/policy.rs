@@ -149,8 +149,27 @@ impl Policy {
             || (credential.member).is_some_and(|member| self.is_revoked(member.group_id))
     }
 
+    /// Whether a revoked identifier could be that of a group with the host `endpoint_id`.
+    pub fn may_be_revoked_host(&self, endpoint_id: EndpointId) -> bool {
+        let mut lower_ids = self.settings.revoked_endpoints.range(..endpoint_id);
+        (lower_ids.next_back())
+            .is_some_and(|id| endpoint_id.0 - id.0 <= 1 << pumice_wire::MAX_GROUP_HOST_BITS)
+    }
+
     pub fn find_service(&self, address: InnerAddress) -> Option<&ServicePolicy> {
         self.services.get(&address)
+    }
+
+    /// Whether `source_ip` may use a flow whose restricted service address is gone, and whose service is one of
+    /// `service_ids`. Each must still have an address, some address a restriction, and none may exclude it.
+    pub fn is_allowed_by_all(&self, service_ids: &[ServiceId], source_ip: IpAddr) -> bool {
+        let services =
+            (self.services.values()).filter(|service| service_ids.contains(&service.service_id));
+        (service_ids.iter()).all(|&id| services.clone().any(|service| service.service_id == id))
+            && services.clone().any(ServicePolicy::has_allowed_sources)
+            && services
+                .clone()
+                .all(|service| service.allows_opener(true, source_ip))
     }
 
     /// The limiter of the service at `destination`, or else that of outbound flows.

@@ -5,17 +5,22 @@ use std::collections::BTreeMap;
 use aes_gcm_siv::{AeadInPlace, Aes128GcmSiv, KeyInit};
 use pumice_wire::codec::Field;
 use pumice_wire::{
-    BACKUP_VERSION, Backup, BackupContents, KeyId, MAX_BACKUP_LENGTH, MacKey, SealError,
-    SealingKey, SessionId,
+    BACKUP_VERSION, Backup, BackupContents, EndpointId, KeyId, MAX_BACKUP_LENGTH, MacKey,
+    SealError, SealingKey, SessionId,
 };
 
 use crate::keys::KeyedHasher;
-use crate::record::Record;
+use crate::record::{Record, Side};
 use crate::{ClusterKeys, DropReason, Secret};
 
 /// The id of the key that derives from the cluster secret, with which a gateway seals after the cluster
 /// has retired its own keys, or before anyone has confirmed them. It is below every other id, so holders have such backups resealed.
 pub(crate) const FALLBACK_KEY_ID: KeyId = KeyId(0);
+
+/// The position of each end's group in a session id, indexed by [`Side`].
+const GROUP_SHIFTS: [u32; 2] = [32, 16];
+/// Each reload copies the retired keys.
+const MAX_RETIRED_KEY_COUNT: usize = 32;
 
 /// Room for any backup.
 pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
@@ -70,6 +75,7 @@ pub(crate) struct Sealer {
     check_key: MacKey,
     /// Each key, and the cipher that opens its version 1 backups.
     keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
+    retired_keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
     /// The key with [`FALLBACK_KEY_ID`] of each accepted secret, first that of the cluster secret.
     fallback_keys: Vec<SealingKey>,
 }
@@ -84,6 +90,7 @@ impl Sealer {
             record_hasher: keys.hash_secret.derive_hasher("pumice v1 session id"),
             check_key: keys.hash_secret.derive_session_check_key(),
             keys: keys.sealing_keys.iter().map(expand_key).collect(),
+            retired_keys: BTreeMap::new(),
             fallback_keys: (keys.iter_secrets())
                 .map(|secret| secret.derive_secret("pumice v2 fallback key"))
                 .map(|secret| secret.derive_sealing_key())
@@ -91,8 +98,49 @@ impl Sealer {
         }
     }
 
-    pub fn compute_session_id(&self, record: &Record) -> SessionId {
-        SessionId(self.record_hasher.hash(record)).attach_check(&self.check_key)
+    /// `group_ids` has the group of each end, indexed by [`Side`]. A record has no room for those, so the
+    /// hash of the record encrypts them in the id.
+    pub fn compute_session_id(
+        &self,
+        record: &Record,
+        group_ids: [Option<EndpointId>; 2],
+    ) -> SessionId {
+        let groups =
+            pack_group(Side::Opener, group_ids[0]) ^ pack_group(Side::Acceptor, group_ids[1]);
+        SessionId(self.record_hasher.hash(record) ^ groups).attach_check(&self.check_key)
+    }
+
+    /// The group of the end `side`, given that of the other end. `record` must be as the SYN made it: for
+    /// any other, the result is a given group once in 2^48.
+    pub fn find_group(
+        &self,
+        record: &Record,
+        side: Side,
+        other_group_id: Option<EndpointId>,
+    ) -> Option<EndpointId> {
+        let groups = (self.record_hasher.hash(record) ^ record.session.session_id.0) & !0xffff;
+        let own_bits = groups ^ pack_group(side.get_opposite(), other_group_id);
+        let group_id = Some(EndpointId((own_bits >> GROUP_SHIFTS[side as usize]) as u32));
+        // An id of an earlier release has no groups.
+        group_id.filter(|_| groups != 0 && own_bits != 0 && pack_group(side, group_id) == own_bits)
+    }
+
+    /// Keeps the newest keys of `previous` that this sealer lacks, for [`Self::open_retired`].
+    pub fn inherit_retired_keys(&mut self, previous: &Self) {
+        let keys = previous.retired_keys.iter().chain(&previous.keys);
+        self.retired_keys = BTreeMap::from_iter(
+            (keys.filter(|(id, _)| !self.keys.contains_key(id)))
+                .map(|(&id, key)| (id, key.clone())),
+        );
+        while self.retired_keys.len() > MAX_RETIRED_KEY_COUNT {
+            self.retired_keys.pop_first();
+        }
+    }
+
+    /// Opens a backup under a key that a reload has removed. The key may have leaked, so the record must
+    /// authorize nothing.
+    pub fn open_retired(&self, contents: &BackupContents<'_>) -> Option<Record> {
+        open_with_key(self.retired_keys.get(&contents.key_id)?, contents).ok()
     }
 
     /// Whether a gateway may have issued `session_id`. One guess in 65,536 passes.
@@ -128,8 +176,8 @@ impl Sealer {
         if contents.version > BACKUP_VERSION || is_newer_key {
             return Err(OpenError::NotKnownYet);
         }
-        let mut buffer = [0; MAX_BACKUP_LENGTH];
         if contents.key_id == FALLBACK_KEY_ID {
+            let mut buffer = [0; MAX_BACKUP_LENGTH];
             // A fallback key that is not among these was retired with its secret.
             return (self.fallback_keys.iter())
                 .find_map(|key| {
@@ -138,19 +186,32 @@ impl Sealer {
                 })
                 .ok_or(OpenError::Unverifiable);
         }
-        let (key, old_cipher) = (self.keys.get(&contents.key_id)).ok_or(OpenError::Unverifiable)?;
-        let body = contents.write_body(&mut buffer);
-        let plaintext = match contents.version {
-            1 => open_version_1(old_cipher, body).ok_or(OpenError::Unverifiable)?,
-            _ => key.open_backup(body)?,
-        };
-        read_record(contents, plaintext).ok_or(OpenError::Unverifiable)
+        let key = (self.keys.get(&contents.key_id)).ok_or(OpenError::Unverifiable)?;
+        open_with_key(key, contents)
     }
 
     /// Whether `key_id` is one of this gateway's keys.
     pub fn has_key(&self, key_id: KeyId) -> bool {
         self.keys.contains_key(&key_id)
     }
+}
+
+fn pack_group(side: Side, group_id: Option<EndpointId>) -> u64 {
+    group_id.map_or(0, |id| u64::from(id.0) << GROUP_SHIFTS[side as usize])
+}
+
+#[inline]
+fn open_with_key(
+    (key, old_cipher): &(SealingKey, Aes128GcmSiv),
+    contents: &BackupContents<'_>,
+) -> Result<Record, OpenError> {
+    let mut buffer = [0; MAX_BACKUP_LENGTH];
+    let body = contents.write_body(&mut buffer);
+    let plaintext = match contents.version {
+        1 => open_version_1(old_cipher, body).ok_or(OpenError::Unverifiable)?,
+        _ => key.open_backup(body)?,
+    };
+    read_record(contents, plaintext).ok_or(OpenError::Unverifiable)
 }
 
 #[inline]

@@ -74,6 +74,7 @@ pub(crate) struct Snapshot {
     pub has_partial_directory: bool,
     /// The backends that may have just fallen silent here, and that a peer may still hear.
     pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
+    pub relay_groups: crate::controller::RelayGroups,
     /// Starts at a random value, and advances after any lease has lapsed.
     pub lapse_counter: u16,
 }

@@ -403,6 +403,10 @@ frames! {
     PlanRequest = 61 { token: u64, requester: SocketAddr, offset: u32 }
     /// The answer to [`Frame::PlanRequest`]. The last page is shorter than the others.
     PlanPage = 62 { token: u64, digest: u64, offset: u32, bytes: &'a [u8] }
+    /// Between control addresses: the sender's endpoints in lease that at most half of the gateways answer.
+    RareLeases = 63 { data_address: SocketAddr, endpoint_ids: &'a [u8] }
+    /// Ahead of the first [`Frame::DirectoryPage`]: the last known sockets of silent endpoints.
+    SilentSockets = 64 { token: u64, sockets: &'a [u8] }
 }
 
 impl<'a> Frame<'a> {

@@ -176,14 +176,18 @@ fn check_route_change(old: &Settings, new: &Settings) -> Result<(), SettingsErro
     .map_or(Ok(()), |prefix| Err(SettingsError::ChangedRoute(prefix)))
 }
 
-/// A threshold outlasts its flows, and a count includes the flows of agents, so both are needed. A
-/// backend that has stopped listening reports only its total count.
+/// A threshold outlasts its flows, and a count includes the flows of agents, so both are needed. An offer
+/// counts only the flows on its current port, so those that no offer counts may be of any service.
 fn iter_plain_services(entry: &Entry) -> impl Iterator<Item = ServiceId> {
     let report = &entry.report;
+    let port_counts = BTreeMap::from_iter(
+        (report.offers.iter()).map(|offer| (offer.port, u64::from(offer.flow_count))),
+    );
+    let has_other_flows = u64::from(report.flow_count) > port_counts.values().sum();
     (report.thresholds.iter())
         .map(|threshold| threshold.service_id)
-        .filter(|&service_id| {
+        .filter(move |&service_id| {
             let offer = (report.offers.iter()).find(|offer| offer.service_id == service_id);
-            offer.map_or(report.flow_count, |offer| offer.flow_count) > 0
+            has_other_flows || offer.map_or(report.flow_count, |offer| offer.flow_count) > 0
         })
 }

@@ -189,6 +189,7 @@ impl Controller {
         // The requester must not become ready before it has compared its settings.
         if first_id == FIRST_ID && !is_single {
             self.send_plan_digest(requester);
+            self.send_silent_sockets(now, token, requester);
         }
         let last_id = if is_single {
             first_id
@@ -263,6 +264,12 @@ impl Controller {
         now: Instant,
         page: &Frame<'_>,
     ) -> Result<(), DropReason> {
+        if let &Frame::SilentSockets { token, sockets } = page {
+            // During a transfer, so that a later replay cannot revive a socket that has since moved.
+            let is_current = token == self.catch_up.token && self.catch_up.transfer.is_some();
+            return (is_current.then(|| self.store_silent_sockets(now, sockets)))
+                .ok_or(DropReason::StaleAnswer);
+        }
         let &Frame::DirectoryPage {
             token,
             first_id,

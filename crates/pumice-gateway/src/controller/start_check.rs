@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use pumice_wire::{Frame, GatewayState, Instant};
@@ -48,6 +47,8 @@ pub(super) struct StartCheck {
     reference: Option<(SocketAddr, Rank)>,
     transfer: Option<PlanTransfer>,
     refusal: Option<SettingsError>,
+    /// The digest and the encoding of the plan, as of the latest request for a first page.
+    served_plan: Option<(u64, Vec<u8>)>,
 }
 
 impl StartCheck {
@@ -61,6 +62,7 @@ impl StartCheck {
             reference: None,
             transfer: None,
             refusal: None,
+            served_plan: None,
         }
     }
 
@@ -207,23 +209,32 @@ impl Controller {
         }
     }
 
-    fn send_plan_page(&mut self, now: Instant, token: u64, requester: SocketAddr, offset: u32) {
+    fn encode_own_plan(&self, now: Instant) -> Vec<u8> {
         let is_directory_partial = self.state == GatewayState::Starting
             || now < self.first_lease_end
             || self.visibility.has_partial_directory;
         let holders = self.find_plain_holders(now, &self.policy);
-        let plan = encode_plan(&self.policy.settings, |service_id| {
+        encode_plan(&self.policy.settings, |service_id| {
             self.config.holder_timeout.is_some()
                 && (is_directory_partial || holders.contains_key(&service_id))
-        });
+        })
+    }
+
+    fn send_plan_page(&mut self, now: Instant, token: u64, requester: SocketAddr, offset: u32) {
+        let digest = self.start_check.digest;
+        let plan = match self.start_check.served_plan.take() {
+            Some((served_digest, plan)) if served_digest == digest && offset > 0 => plan,
+            _ => self.encode_own_plan(now),
+        };
         let rest = plan.get(offset as usize..).unwrap_or_default();
         let frame = Frame::PlanPage {
             token,
-            digest: self.start_check.digest,
+            digest,
             offset,
             bytes: &rest[..rest.len().min(PAGE_LENGTH)],
         };
         self.send_to_peer(requester, &frame);
+        self.start_check.served_plan = Some((digest, plan));
     }
 
     fn finish_plan_transfer(&mut self, now: Instant) -> Result<(), DropReason> {
@@ -249,7 +260,7 @@ impl Controller {
             self.start_check.digest = compute_plan_digest(&policy.settings);
             self.start_check.refusal = refusal;
             if policy.settings != self.policy.settings {
-                self.replace_policy(now, Arc::new(policy));
+                self.replace_policy(now, policy);
             }
         }
     }

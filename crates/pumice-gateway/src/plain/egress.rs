@@ -97,7 +97,7 @@ impl EgressRule {
                 .is_none_or(|prefixes| prefixes.iter().any(|prefix| prefix.contains(&destination)))
     }
 
-    /// The destinations, with adjacent prefixes merged. Only those of the rule's IP version count.
+    /// The destinations, sorted and with adjacent prefixes merged. Only those of the rule's IP version count.
     fn list_destinations(&self) -> Vec<IpNet> {
         let any_prefix = IpNet::new_assert(self.public.addr(), 0).trunc();
         let mut prefixes = (self.destinations.as_ref()).map_or(vec![any_prefix], IpNet::aggregate);
@@ -124,12 +124,8 @@ impl EgressRule {
                 .collect(),
         );
         (settings.routes.iter())
-            .filter(|route| {
-                !own_routes
-                    .iter()
-                    .any(|prefix| prefix.contains(&route.prefix))
-            })
-            .find(|route| (destinations.iter()).any(|&prefix| has_overlap(prefix, route.prefix)))
+            .filter(|route| !is_covered(&own_routes, route.prefix))
+            .find(|route| find_overlap(&destinations, route.prefix).is_some())
             .map_or(Ok(()), |route| {
                 Err(EgressError::OverlappingPool(self.public, route.prefix))
             })
@@ -138,12 +134,15 @@ impl EgressRule {
     /// Checks that the rule carries every flow of those `old_rules` that it overlaps.
     fn check_succession(&self, old_rules: &[Self]) -> Result<(), EgressError> {
         let destinations = self.list_destinations();
-        let is_covered = |old: &IpNet| destinations.iter().any(|new| new.contains(old));
         for old_rule in (old_rules.iter()).filter(|old| has_overlap(old.public, self.public)) {
             if old_rule.conflicts_with(self.public, self.compute_fingerprint()) {
                 return Err(EgressError::ChangedRule(self.public));
             }
-            if !old_rule.list_destinations().iter().all(is_covered) {
+            if !old_rule
+                .list_destinations()
+                .iter()
+                .all(|&old| is_covered(&destinations, old))
+            {
                 return Err(EgressError::NarrowedDestinations(self.public));
             }
         }
@@ -278,6 +277,16 @@ pub(crate) fn is_routable(ip: IpAddr) -> bool {
 
 fn has_overlap(left: IpNet, right: IpNet) -> bool {
     left.contains(&right) || right.contains(&left)
+}
+
+/// The first of `prefixes`, which are sorted and disjoint, that overlaps `prefix`.
+fn find_overlap(prefixes: &[IpNet], prefix: IpNet) -> Option<&IpNet> {
+    let index = prefixes.partition_point(|other| other.broadcast() < prefix.network());
+    (prefixes.get(index)).filter(|&&other| has_overlap(other, prefix))
+}
+
+fn is_covered(prefixes: &[IpNet], prefix: IpNet) -> bool {
+    find_overlap(prefixes, prefix).is_some_and(|other| other.contains(&prefix))
 }
 
 fn get_bits(ip: IpAddr) -> u128 {

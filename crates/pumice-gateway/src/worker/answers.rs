@@ -61,6 +61,9 @@ impl<'a> Turn<'a> {
                 return Ok(());
             }
             Ok(_) => return Err(DropReason::RecordMismatch),
+            Err(OpenError::Unverifiable) if self.try_reset_by_retired_key(input, &contents) => {
+                return Err(DropReason::InvalidBackup);
+            }
             // The answer may be older than the endpoint's reseal, so it is no evidence yet. The
             // endpoint takes this empty record only if it has no newer key, and then answers with it.
             Err(error @ OpenError::Unverifiable)
@@ -82,6 +85,56 @@ impl<'a> Turn<'a> {
         };
         self.apply_answer(input, session_id, answer);
         Err(reason.into())
+    }
+
+    /// A device keeps the backup of its handshake, whose key may be retired. Resets the sender of `input`
+    /// if that backup names a holder that has ended, and returns whether it did.
+    #[cold]
+    fn try_reset_by_retired_key(
+        &mut self,
+        input: &Input<'a>,
+        contents: &BackupContents<'_>,
+    ) -> bool {
+        let Some(record) = self.snapshot.policy.sealer.open_retired(contents) else {
+            return false;
+        };
+        let mut is_reset = false;
+        for id in self.state.recoveries.find(contents.session_id) {
+            if let Some(&mut recovery) = self.state.recoveries.get_mut(id)
+                && let Purpose::Forward(key) = recovery.purpose
+                && self.is_from_source(input, &recovery)
+                && let Some(side) = record.session.find_sender(&key).map(Side::get_opposite)
+                && let Locator::Inside {
+                    endpoint_id,
+                    incarnation,
+                } = record.session.get_locator(side)
+                && (self.snapshot.directory.get_leased(self.now, endpoint_id)).is_none()
+                && (self.snapshot.directory.has_ended(endpoint_id, incarnation)
+                    || self.has_revoked_group(&record, side))
+            {
+                self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
+                is_reset = true;
+            }
+        }
+        is_reset
+    }
+
+    /// Whether the end `side` of `record`, which is the other end's copy, is a host of a revoked group
+    /// that this gateway has no entry of.
+    fn has_revoked_group(&self, record: &Record, side: Side) -> bool {
+        let (directory, policy) = (&self.snapshot.directory, &self.snapshot.policy);
+        let host_id = record.session.get_locator(side).get_endpoint_id();
+        if !policy.may_be_revoked_host(host_id) || directory.get(host_id).is_some() {
+            return false;
+        }
+        let sender = record.session.get_locator(side.get_opposite());
+        let sender_group_id = match directory.get(sender.get_endpoint_id()) {
+            Some(endpoint) if endpoint.get_locator() == sender => endpoint.get_group_id(),
+            _ if matches!(sender, Locator::Outside(_)) => None,
+            _ => return false,
+        };
+        (policy.sealer.find_group(record, side, sender_group_id))
+            .is_some_and(|group_id| group_id < host_id && policy.is_revoked(group_id))
     }
 
     /// Whether `sender` may hold a backup of `session`. A device that is asked for its copy may have moved since.
@@ -375,6 +428,9 @@ impl<'a> Turn<'a> {
                 else {
                     return self.advance_recovery(id);
                 };
+                if self.has_revoked_group(record, receiver) {
+                    return self.reset_sender(id, Event::PeerDeparted, ResetCause::PeerDeparted);
+                }
                 if recovery.holder_answer == Some(HolderAnswer::Damaged(incarnation))
                     && let Some(holder) = holder.filter(|holder| holder.is_leased(self.now))
                 {

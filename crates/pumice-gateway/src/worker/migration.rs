@@ -202,8 +202,14 @@ impl<'a> Turn<'a> {
             .find_service(session.opener_tuple.destination)
         {
             Some(service) => service.allows_opener(true, address.ip()),
-            // The prefixes have gone with the service.
-            None => !session.flags.contains(SessionFlags::RESTRICTED),
+            None if session.flags.contains(SessionFlags::RESTRICTED) => {
+                let holder = (self.snapshot.directory).get(session.acceptor.get_endpoint_id());
+                holder.is_some_and(|holder| {
+                    let service_ids = &holder.credential.claims.services;
+                    (self.snapshot.policy).is_allowed_by_all(service_ids, address.ip())
+                })
+            }
+            None => true,
         }
     }
 

@@ -25,9 +25,18 @@ pub(super) struct Offer {
 }
 
 impl Turn<'_> {
-    /// Sets the session id of `record`, which is a hash of its other fields.
+    /// Sets the session id of `record`, which is a hash of its other fields and of its ends' groups.
     pub(super) fn assign_session_id(&self, mut record: Record) -> Record {
-        record.session.session_id = self.snapshot.policy.sealer.compute_session_id(&record);
+        let ends = [record.session.opener, record.session.acceptor];
+        let group_ids = ends.map(|end| {
+            let end_id = Some(end.get_endpoint_id()).filter(|id| id.is_inside())?;
+            self.snapshot.directory.get(end_id)?.get_group_id()
+        });
+        record.session.session_id = self
+            .snapshot
+            .policy
+            .sealer
+            .compute_session_id(&record, group_ids);
         record
     }
 

@@ -131,7 +131,10 @@ impl<'a> Turn<'a> {
             | (_, Some(SenderCopy::Verified(Generation { incarnation, .. }))) => incarnation,
             // A peer may have the holder in lease, and otherwise asks the sender itself.
             (None, None)
-                if !directory.get_former_incarnations(holder_id).is_empty()
+                if (!directory.get_former_incarnations(holder_id).is_empty()
+                    || directory.get(holder_id).is_none()
+                        && self.now >= self.snapshot.first_lease_end
+                        && self.snapshot.policy.may_be_revoked_host(holder_id))
                     && self.find_relay(&recovery.source).is_none() =>
             {
                 self.wait_for_sender(id, recovery);

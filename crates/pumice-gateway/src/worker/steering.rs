@@ -140,7 +140,8 @@ impl<'a> Turn<'a> {
     }
 
     /// The route to a ready peer for the packets of `source`. The choice changes with time, so that
-    /// a retransmission may avoid a peer that cannot help either.
+    /// a retransmission may avoid a peer that cannot help either. Seven times in eight, it is one that reaches an
+    /// endpoint that this gateway and most others do not, if there is such a peer.
     pub(super) fn select_peer_route(&self, source: SocketAddr, lane: u8) -> Option<Route<'a>> {
         let (snapshot, own_address) = (self.snapshot, self.state.config.data_address);
         let mut peers = (snapshot.gateway_list.gateways.iter())
@@ -149,6 +150,15 @@ impl<'a> Turn<'a> {
             .policy
             .placement_hasher
             .hash(&(source, self.now.as_millis() / 64));
+        let groups = &snapshot.relay_groups;
+        if let Some(index) = usize::from((hash >> 32) as u16).checked_rem(groups.len())
+            && hash >> 61 != 0
+        {
+            let address = groups[index][hash as usize % groups[index].len()];
+            if peers.clone().any(|peer| peer.data_address == address) {
+                return Some(self.get_peer_route(address, lane));
+            }
+        }
         let index = (hash as usize).checked_rem(peers.clone().count())?;
         Some(self.get_peer_route(peers.nth(index)?.data_address, lane))
     }

@@ -93,3 +93,35 @@ fn reload_widens_the_destinations_of_a_rule_and_never_narrows_them() {
         assert_eq!(error.is_none(), is_accepted, "{destinations:?}");
     }
 }
+
+/// A comparison of every pair would take 10^11 steps, and the test would not end.
+#[test]
+fn reload_finds_the_one_change_among_300_000_prefixes() {
+    let create_prefix = |index: u32| {
+        ipnet::IpNet::new_assert(
+            std::net::Ipv4Addr::from_bits(20 << 24 | index << 2).into(),
+            31,
+        )
+    };
+    let mut settings = create_settings();
+    let prefixes = Vec::from_iter((0..300_000).map(create_prefix));
+    settings.egress_rules = vec![create_rule(POOL_ADDRESS, None)];
+    settings.egress_rules[0].destinations = Some(prefixes.clone());
+    let route = settings.routes[0];
+    settings.routes = Vec::from_iter(
+        (prefixes.into_iter()).map(|prefix| pumice_gateway::OutsideRoute { prefix, ..route }),
+    );
+    let mut gateway = Gateway::with_settings(10, settings, |_| {});
+    let error = try_reload(&mut gateway, |settings| _ = settings.routes.pop());
+    assert!(
+        matches!(error, Some(EgressError::OverlappingPool(_, prefix)) if prefix == create_prefix(299_999))
+    );
+    let error = try_reload(&mut gateway, |settings| {
+        settings.egress_rules[0]
+            .destinations
+            .as_mut()
+            .unwrap()
+            .pop();
+    });
+    assert!(matches!(error, Some(EgressError::NarrowedDestinations(_))));
+}

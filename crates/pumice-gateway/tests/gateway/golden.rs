@@ -241,6 +241,8 @@ fn every_frame_type_has_its_bytes() {
         Frame::PlanRequest { token, requester: address, offset: 1100 },
         Frame::PlanPage { token, digest: token, offset: 1100, bytes: &[1, 2, 3] },
         Frame::ListWatch { token: 7, list_version },
+        Frame::RareLeases { data_address: address, endpoint_ids: &[0, 0, 0, 7] },
+        Frame::SilentSockets { token, sockets: &[1, 2, 3] },
     ];
     let mut text = String::new();
     for frame in &frames {

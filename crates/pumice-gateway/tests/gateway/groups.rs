@@ -211,9 +211,66 @@ fn restarted_gateway_resets_the_flows_of_a_revoked_groups_host_that_it_hears() {
 }
 
 #[test]
-#[should_panic(expected = "the flow of a revoked host was not reset")]
-fn known_issue_restarted_gateway_resets_the_flows_of_a_revoked_groups_host_that_has_exited() {
+fn restarted_gateway_resets_the_flows_of_a_revoked_groups_host_that_has_exited() {
     assert_reset_after_revocation_by_restart(false);
+}
+
+#[test]
+fn restarted_gateway_asks_for_the_backup_of_an_unknown_host_and_resets_only_for_its_own_group() {
+    let (mut gateway, device) = (Gateway::new(10, |_| {}), Peer::create_device());
+    let mut host = enroll_host(&mut gateway, &create_group(), [10, 1, 0, 5])
+        .unwrap()
+        .unwrap();
+    gateway.register(&mut host);
+    let flow = gateway.open_flow(&device, 1, SERVICE, &host);
+    for (revoked_id, expected_count) in [(GROUP_ID.0, 1), (GROUP_ID.0 - 1, 0), (GROUP_ID.0 + 1, 0)]
+    {
+        let mut gateway = Gateway::new(10, |_| {});
+        gateway.replace_settings(|settings| {
+            settings.revoked_endpoints = [EndpointId(revoked_id)].into()
+        });
+        gateway.now += std::time::Duration::from_secs(4);
+        gateway.send_packet(&device, &flow.request[0]);
+        assert_eq!(gateway.get_event(pumice_gateway::Event::QuerySent), 1);
+        gateway.send_backup(&device, &flow.backup);
+        let reset_count = gateway.get_event(pumice_gateway::Event::PeerDeparted);
+        assert_eq!(reset_count, expected_count, "{revoked_id}");
+    }
+}
+
+#[test]
+fn restarted_gateway_tells_the_groups_of_both_ends_of_an_internal_flow_apart() {
+    let mut gateway = Gateway::new(10, |_| {});
+    let mut other_group = create_group().claims;
+    (other_group.base.endpoint_id.0, other_group.base.ipv4) =
+        (70_000, Some([100, 65, 0, 0].into()));
+    other_group.base.services.clear();
+    let secret = &gateway.controller.get_settings().keys.cluster_secret;
+    let other_group = pumice_gateway::issue_group_credential(secret, other_group);
+    let mut ends = [(other_group, 6), (create_group(), 5)].map(|(group, number)| {
+        let mut host = enroll_host(&mut gateway, &group, [10, 1, 0, number])
+            .unwrap()
+            .unwrap();
+        gateway.register(&mut host);
+        host
+    });
+    let flow = gateway.open_flow(&ends[0], 1, SERVICE, &ends[1]);
+    for (sender, packet, revoked_id, expected_count) in [
+        (0, &flow.request[0], GROUP_ID.0, 1),
+        (0, &flow.request[0], GROUP_ID.0 + 1, 0),
+        (1, &flow.response[0], 70_000, 1),
+        (1, &flow.response[0], 70_001, 0),
+    ] {
+        let mut gateway = Gateway::new(10, |_| {});
+        gateway.replace_settings(|settings| {
+            settings.revoked_endpoints = [EndpointId(revoked_id)].into()
+        });
+        gateway.register(&mut ends[sender]);
+        gateway.send_packet(&ends[sender], packet);
+        gateway.send_backup(&ends[sender], &flow.backup);
+        let reset_count = gateway.get_event(pumice_gateway::Event::PeerDeparted);
+        assert_eq!(reset_count, expected_count, "{revoked_id}");
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Tests of whole clusters on the virtual clock.
 
+mod anycast_paths;
 mod anycast_resends;
 mod attached_backup;
 mod bundling;

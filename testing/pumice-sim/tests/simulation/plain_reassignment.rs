@@ -128,3 +128,29 @@ fn address_passes_to_another_service_only_after_its_flows_have_ended() {
     site.rename_service().unwrap();
     site.assert_tuple_moves(connection.acceptor.process, backend);
 }
+
+#[test]
+fn address_keeps_its_name_while_a_backend_has_flows_on_its_former_port() {
+    let (mut site, connection) = create_site();
+    let result = (site.cluster).update_stack(connection.acceptor.process, |stack, now| {
+        let [old_address, address] = [8080, 8081].map(|port| InnerAddress {
+            ip: [0; 4].into(),
+            port,
+        });
+        stack.stop_listening(now, old_address);
+        let service = Some(ServiceId::from_name("web"));
+        stack.listen(
+            now,
+            Listener {
+                address,
+                service,
+                weight: 1,
+            },
+        )
+    });
+    result.unwrap();
+    site.cluster.run_for(3 * SECOND);
+    assert!(site.rename_service().is_err());
+    site.close_flow(connection);
+    site.rename_service().unwrap();
+}

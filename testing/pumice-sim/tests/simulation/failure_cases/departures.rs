@@ -108,10 +108,19 @@ fn assert_prompt_reset(cluster: &mut TestCluster, opener: End) {
 }
 
 #[test]
+fn flow_with_a_retired_key_is_reset_after_its_backends_goodbye() {
+    assert_reset_with_retired_key(false);
+}
+
+#[test]
 #[should_panic(expected = "no reset after 2 s")]
-fn known_issue_flow_with_a_retired_key_is_reset_after_its_backends_goodbye() {
+fn known_issue_gateway_that_never_had_a_retired_key_resets_its_flow_after_a_goodbye() {
+    assert_reset_with_retired_key(true);
+}
+
+fn assert_reset_with_retired_key(is_gateway_restarted: bool) {
     let mut cluster = TestCluster::new();
-    let [gateway] = cluster.add_gateways();
+    let [mut gateway] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
     cluster
         .settings
@@ -127,6 +136,10 @@ fn known_issue_flow_with_a_retired_key_is_reset_after_its_backends_goodbye() {
         });
         cluster.run_for(10 * SECOND);
     }
+    if is_gateway_restarted {
+        gateway = cluster.restart_gateway(gateway);
+        cluster.run_for(10 * SECOND);
+    }
     let cut = cluster.cut_link(gateway, flow.opener.process);
     cluster.update_stack(flow.acceptor.process, |stack, now| stack.leave(now));
     cluster.run_for(SECOND);
@@ -137,8 +150,7 @@ fn known_issue_flow_with_a_retired_key_is_reset_after_its_backends_goodbye() {
 }
 
 #[test]
-#[should_panic(expected = "no reset after 2 s")]
-fn known_issue_flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts() {
+fn flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts() {
     let mut cluster = TestCluster::new();
     let gateways: [_; 2] = cluster.add_gateways();
     let flow = open_inbound_flow(&mut cluster);
@@ -152,4 +164,26 @@ fn known_issue_flow_is_reset_after_a_takeover_that_follows_the_gateways_restarts
     cluster.add_backend_at(2, address);
     cluster.wait_until_ready();
     assert_prompt_reset(&mut cluster, flow.opener);
+}
+
+/// A NAT may have given the address to another socket, so the silent backend may still have the flow.
+#[test]
+fn restarted_gateways_reset_no_flow_for_another_socket_at_a_silent_backends_address() {
+    let mut cluster = TestCluster::new();
+    let gateways: [_; 2] = cluster.add_gateways();
+    cluster.agent_config.socket_identity = 1;
+    let flow = open_inbound_flow(&mut cluster);
+    let address = cluster.get_address(flow.acceptor.process);
+    cluster.kill(flow.acceptor.process);
+    cluster.run_for(5 * SECOND);
+    for gateway in gateways {
+        cluster.restart_gateway(gateway);
+        cluster.wait_until_ready();
+    }
+    cluster.agent_config.socket_identity = 2;
+    cluster.add_backend_at(2, address);
+    cluster.wait_until_ready();
+    cluster.send(flow.opener, b"after a long silence");
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_flow(flow.opener).error, None);
 }

@@ -54,6 +54,18 @@ fn flow_from_an_excluded_source_migrates_only_to_its_current_ip_address() {
 }
 
 #[test]
+fn flow_of_a_moved_service_migrates_within_its_allowed_sources() {
+    let (mut cluster, [gateway]) = create_cluster();
+    reload_service(&mut cluster, gateway, |service| {
+        service.allowed_sources = Some(vec!["10.7.0.0/24".parse().unwrap()])
+    });
+    let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
+    reload_service(&mut cluster, gateway, |service| service.address.port += 1);
+    cluster.nats[0].public_ip = [10, 7, 0, 2].into();
+    measure_exchange(&mut cluster, connection);
+}
+
+#[test]
 fn flow_of_a_removed_service_migrates_to_another_ip_address_only_if_any_was_allowed() {
     for is_restricted in [true, false] {
         let (mut cluster, [gateway]) = create_cluster();

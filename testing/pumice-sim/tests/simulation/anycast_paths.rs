@@ -1,0 +1,70 @@
+//! Endpoints that routers send to a gateway that cannot serve their flows.
+
+use pumice_sim::{ANYCAST, Connection, End, ProcessId, SECOND, SERVICE};
+
+use crate::plain_site::Site;
+
+/// Connects the plain peer and a device with `anycast` to `backend`, and returns both with their flows.
+fn open_flows(site: &mut Site, backend: ProcessId) -> [(ProcessId, Connection); 2] {
+    site.cluster.agent_config.anycast = Some(ANYCAST);
+    let device = site.cluster.add_device();
+    site.cluster.wait_until_ready();
+    [(site.peer, 0), (device, 1)].map(|(client, index)| {
+        let opener = site.cluster.start_connect(client, 0, SERVICE);
+        site.cluster.run_for(SECOND);
+        let acceptor = End {
+            process: backend,
+            index,
+        };
+        site.cluster.exchange(opener, acceptor);
+        (client, Connection { opener, acceptor })
+    })
+}
+
+#[test]
+fn relays_find_the_only_gateway_of_forty_that_reaches_the_backend() {
+    let mut site = Site::new();
+    let others: [_; 38] = site.cluster.add_gateways();
+    let backend = site.cluster.add_backend(1);
+    site.cluster.add_client(2);
+    let flows = open_flows(&mut site, backend);
+    for gateway in others.into_iter().chain([site.gateways[0]]) {
+        site.cluster.cut_link(gateway, backend);
+        site.cluster.cut_link(backend, gateway);
+    }
+    site.cluster.run_for(8 * SECOND);
+    for (_, Connection { opener, acceptor }) in flows {
+        site.cluster.send(opener, b"request");
+        site.cluster.run_for(2 * SECOND);
+        let received = &site.cluster.get_flow(acceptor).received;
+        assert!(
+            received.ends_with(b"request"),
+            "no relay has found the backend"
+        );
+    }
+}
+
+#[test]
+fn anycast_backend_leaves_a_gateway_that_cannot_send_to_its_peers() {
+    for is_upload in [true, false] {
+        let mut site = Site::new();
+        site.cluster.add_gateways::<1>();
+        site.cluster.agent_config.anycast = Some(ANYCAST);
+        let backend = site.cluster.add_backend(1);
+        for (client, Connection { opener, acceptor }) in open_flows(&mut site, backend) {
+            site.cluster.cut_link(site.gateways[0], client);
+            let (sender, receiver) = match is_upload {
+                true => (opener, acceptor),
+                false => (acceptor, opener),
+            };
+            let length = site.cluster.get_flow(receiver).received.len();
+            site.cluster.send(sender, &[7; 1_000_000]);
+            site.cluster.run_for(10 * SECOND);
+            let new_length = site.cluster.get_flow(receiver).received.len() - length;
+            assert_eq!(
+                new_length, 1_000_000,
+                "is_upload={is_upload} client={client:?}"
+            );
+        }
+    }
+}
