@@ -5,7 +5,8 @@
 **Cause.** With `anycast`, an endpoint never chose a gateway, although an inside one has every gateway's own address for its heartbeats.
 
 **Fix.** After three timeouts or six duplicates, or two of either for a plain flow, a flow of an inside endpoint takes a *detour* through a listed gateway. Two in three further losses try the next gateway, and the third the anycast address.
-A detour lasts until its first loss, or until its gateway is not ready.
+The first detour ends with its answer. A second one within 60 s lasts for the rest of that time, unless it loses a segment or its gateway is not ready.
+In the first version every detour lasted, so a router that was slow to drop a dead gateway took flows off its paths for good.
 
 **Not taken.** Suspending `anycast` for the whole endpoint: any dead device causes timeouts. Withdrawing the gateway: it cannot see a loss beyond its own link.
 

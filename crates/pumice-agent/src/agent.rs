@@ -132,7 +132,7 @@ pub struct Agent {
     pub(crate) flows: FlowTable,
     pub(crate) plain: PlainTable,
     /// By flow index: the gateways that replace the anycast address.
-    detours: std::collections::BTreeMap<u32, GatewayKey>,
+    detours: std::collections::BTreeMap<u32, detour::Detour>,
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,

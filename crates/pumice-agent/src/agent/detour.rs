@@ -3,7 +3,12 @@
 //! That gateway may hear the endpoint and be unable to send to its peers. Routers then keep it, but an
 //! inside endpoint knows every gateway's own address.
 
+use std::time::Duration;
+
+use pumice_wire::Instant;
+
 use super::Agent;
+use crate::discovery::GatewayKey;
 use crate::link::Target;
 use crate::sequence_tracker::{DUPLICATE_BURST_GAP, Observation};
 
@@ -13,12 +18,23 @@ const MIN_TIMEOUT_COUNT: u8 = 3;
 const MIN_DUPLICATE_COUNT: u8 = 6;
 /// For either kind of loss of a plain flow, which any gateway forwards without a recovery.
 const MIN_PLAIN_LOSS_COUNT: u8 = 2;
+/// How long a detour lasts, and how long after one the next is a lasting one.
+const DETOUR_DURATION: Duration = Duration::from_secs(60);
+
+/// A flow's first detour ends with its answer, since routers may only have been slow to drop a gateway.
+#[derive(Debug)]
+pub(super) struct Detour {
+    /// Absent between two detours.
+    gateway: Option<GatewayKey>,
+    /// Until then, a detour outlasts its answer.
+    lasting_until: Instant,
+}
 
 impl Agent {
     /// The worker that the flow at `index` uses instead of the anycast address, if there is one.
     #[inline]
     pub(super) fn find_detour(&self, index: u32) -> Option<Target> {
-        let (flow, &key) = (&self.flows[index], self.detours.get(&index)?);
+        let (flow, key) = (&self.flows[index], self.detours.get(&index)?.gateway?);
         let gateways = &self.hosts[flow.host_index as usize].gateways;
         (gateways.get_target(key, flow.flow_key)).filter(|_| gateways.is_usable(key))
     }
@@ -31,7 +47,21 @@ impl Agent {
 
     /// Chooses the path of the ACK of a segment. The resend timer does that for a flow that is resending.
     #[inline]
-    pub(super) fn update_detour_after_segment(&mut self, index: u32, observation: Observation) {
+    pub(super) fn update_detour_after_segment(
+        &mut self,
+        now: Instant,
+        index: u32,
+        observation: Observation,
+    ) {
+        if let Some(detour) = self.detours.get_mut(&index)
+            && (observation.has_progress || observation.has_content && !observation.is_duplicate)
+            && detour.lasting_until <= now
+        {
+            match detour.gateway.take() {
+                Some(_) => detour.lasting_until = now + DETOUR_DURATION,
+                None => _ = self.detours.remove(&index),
+            }
+        }
         let flow = &self.flows[index];
         if observation.is_duplicate
             && observation.has_content
@@ -53,11 +83,15 @@ impl Agent {
         match loss_count.checked_sub(min_count) {
             Some(attempt) if attempt % 3 < 2 => {
                 let gateways = &self.hosts[flow.host_index as usize].gateways;
-                let excluded_key = crate::discovery::GatewayKey::NONE;
-                let key = gateways.select_any(flow.flow_key, excluded_key, attempt - attempt / 3);
-                self.detours.insert(index, key);
+                let key =
+                    gateways.select_any(flow.flow_key, GatewayKey::NONE, attempt - attempt / 3);
+                let detour = self.detours.entry(index).or_insert(Detour {
+                    gateway: None,
+                    lasting_until: Instant::ZERO,
+                });
+                detour.gateway = Some(key);
             }
-            _ => _ = self.detours.remove(&index),
+            _ => _ = (self.detours.entry(index)).and_modify(|detour| detour.gateway = None),
         }
     }
 }

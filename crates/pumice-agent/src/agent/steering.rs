@@ -191,7 +191,7 @@ impl Agent {
             false => Evidence::None,
         };
         self.record_gateway_heard(arrival, index, evidence);
-        self.update_detour_after_segment(index, observation);
+        self.update_detour_after_segment(arrival.now, index, observation);
         let is_arrival_avoided = self.update_return_route(arrival, index, observation);
         let flow = &mut self.flows[index];
         let is_late = observation.has_progress

@@ -68,3 +68,35 @@ fn anycast_backend_leaves_a_gateway_that_cannot_send_to_its_peers() {
         }
     }
 }
+
+#[test]
+fn anycast_backend_returns_to_the_routers_choice_after_their_slow_withdrawal_of_a_gateway() {
+    let mut site = Site::new();
+    let [third] = site.cluster.add_gateways();
+    site.cluster.agent_config.anycast = Some(ANYCAST);
+    let backend = site.cluster.add_backend(1);
+    let flows = open_flows(&mut site, backend);
+    site.cluster.kill(site.gateways[0]);
+    for (_, connection) in flows {
+        site.cluster.send(connection.acceptor, b"push");
+    }
+    site.cluster.run_for(5 * SECOND);
+    site.router.route_all(site.cluster.get_address(third));
+    site.cluster.run_for(5 * SECOND);
+    site.cluster.network.sent.clear();
+    for (_, Connection { opener, acceptor }) in flows {
+        site.cluster.exchange(acceptor, opener);
+    }
+    let source = site.cluster.get_address(backend);
+    let [routed_count, direct_count] = [true, false].map(|is_routed| {
+        crate::fixtures::count_frames(&site.cluster, |datagram, frame| {
+            datagram.source == source
+                && frame.get_packet().is_some()
+                && (datagram.destination == ANYCAST) == is_routed
+        })
+    });
+    assert!(
+        routed_count > 0 && direct_count == 0,
+        "{routed_count} {direct_count}"
+    );
+}
