@@ -8,6 +8,9 @@
 
 **Not taken.** Fragmenting above 1,280 bytes would break the IPv6 paths that drop fragments and work today, and the XDP program cannot fragment.
 
-**Cost.** With `path_mtu = 1500`, segments to such a device carry 1,165 bytes instead of 1,385. Flows that were opened before, or without `anycast`, keep their size, and an IPv4 path below 1,280 bytes still stalls under ECMP.
+**Cost.** With `path_mtu = 1500`, segments to such a device carry 1,165 bytes instead of 1,385. Flows that were opened before, or without `anycast`, keep their size.
 
-Test: `datagrams_from_the_anycast_address_fit_the_minimum_mtu`.
+**Narrower IPv4 paths.** Another independent model tester stalled downloads behind a link of 1,200 bytes. So IPv4 datagrams from the anycast address no longer have DF, and the router fragments them.
+The XDP program takes their identification from its clock.
+
+Tests: `datagrams_from_the_anycast_address_fit_the_minimum_mtu`, `anycast_device_behind_a_narrow_ipv4_link_gets_full_segments`.

@@ -53,6 +53,7 @@ pub struct UdpSocket {
     source_table: Option<Mutex<SourceTable>>,
     /// Present in a group: the socket that sends in place of `socket`, once that one's buffer has filled.
     spare_socket: Option<Mutex<Option<Socket>>>,
+    allows_fragmentation: bool,
 }
 
 /// Creates an unbound socket for `address`. An IPv6 one serves IPv4 too, whatever `net.ipv6.bindv6only` is.
@@ -66,6 +67,15 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
         socket.set_only_v6(false)?;
     }
     Ok(socket)
+}
+
+fn clear_dont_fragment(socket: &Socket) -> io::Result<()> {
+    set_option(
+        socket,
+        libc::IPPROTO_IP,
+        libc::IP_MTU_DISCOVER,
+        &libc::IP_PMTUDISC_DONT,
+    )
 }
 
 impl UdpSocket {
@@ -100,6 +110,7 @@ impl UdpSocket {
             local_address: bound_address.unwrap_or(address),
             source_table: None,
             spare_socket: None,
+            allows_fragmentation: false,
         })
     }
 
@@ -132,6 +143,9 @@ impl UdpSocket {
                 enable_gro: false,
             };
             Self::bind_with(self.local_address, options, |socket| {
+                if self.allows_fragmentation {
+                    clear_dont_fragment(socket)?;
+                }
                 socket.set_reuse_port(true)
             })
         });
@@ -140,6 +154,12 @@ impl UdpSocket {
             *spare.lock().unwrap_or_else(PoisonError::into_inner) = Some(new.socket);
         }
         is_replaced
+    }
+
+    /// Lets routers fragment this socket's IPv4 datagrams, for an address whose ICMP errors reach another host.
+    pub fn allow_fragmentation(&mut self) -> io::Result<()> {
+        self.allows_fragmentation = true;
+        clear_dont_fragment(&self.socket)
     }
 
     /// The bound address, with the port that the kernel picked.

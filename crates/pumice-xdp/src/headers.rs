@@ -107,6 +107,15 @@ impl<const IS_IPV4: bool> Headers<IS_IPV4> {
         };
         (checksum.to_ne_bytes()).write(&mut &mut headers[Self::UDP_OFFSET + 6..]);
     }
+
+    /// Clears DF in the IPv4 `headers` that [`Self::write`] has filled, and sets their `identification`.
+    #[inline(always)]
+    pub fn allow_fragmentation(headers: &mut [u8], identification: u16) {
+        let ip_header = &mut headers[ETHERNET_HEADER_LENGTH..Self::UDP_OFFSET];
+        (identification, 0u16).write(&mut &mut ip_header[4..]);
+        0u16.write(&mut &mut ip_header[10..]);
+        finish_checksum(sum_bytes(ip_header)).write(&mut &mut ip_header[10..]);
+    }
 }
 
 /// Writes the header of a frame for `hop` that carries an IPv4 or IPv6 packet.

@@ -67,6 +67,44 @@ fn gateway_is_unready_while_its_host_lacks_the_anycast_address() {
     }
 }
 
+/// The router drops its ICMP errors, as if it had hashed them to another gateway.
+#[test]
+fn anycast_device_behind_a_narrow_ipv4_link_gets_full_segments() {
+    let Some(mut site) = Site::start(&["nft"]) else {
+        return;
+    };
+    site.gateway_hosts[2].run("ip address add 10.9.99.9/32 dev lo");
+    site.start_edited_gateway(2, |config| format!("anycast = '10.9.99.9:7400'\n{config}"));
+    let _backend = site.add_echo_backend(1, HostKind::Proxy);
+    for command in [
+        "ip route add 10.9.99.9 via 10.9.12.2",
+        "ip route add 10.9.1.2 dev link1 mtu lock 1000",
+        "nft table ip narrow { chain output { type filter hook output priority filter ; ip protocol icmp drop ; } ; }",
+    ] {
+        site.router.run(command);
+    }
+    std::fs::write(site.get_path("device.toml"), "anycast = '10.9.99.9:7400'").unwrap();
+    let arguments = format!(
+        "connect --config device.toml --listen 127.0.0.1:9000 --to {}",
+        SERVICES[0]
+    );
+    let _device = site.start_program(&site.peer, &format!("{PROGRAM} {arguments}"));
+    let mut stream = pumice_testbed::wait_for_value("the proxy listens", || {
+        EchoConnection::open(&site.peer, "127.0.0.1:9000").ok()
+    })
+    .stream;
+    let (request, mut response) = (vec![7; 30_000], vec![0; 30_000]);
+    wait_until("the XDP program has forwarded an echo", || {
+        let old_count = HAS_XDP.then(|| site.sum_counter("xdp.forwarded"));
+        stream.write_all(&request).unwrap();
+        stream
+            .read_exact(&mut response)
+            .expect("the download has stalled");
+        assert!(response == request);
+        old_count.is_none_or(|count| site.sum_counter("xdp.forwarded") > count + 50)
+    });
+}
+
 #[test]
 fn gateway_takes_a_route_from_another_gateway_of_its_host_only_after_that_one_has_ended() {
     let Some(mut site) = Site::start(&[]) else {

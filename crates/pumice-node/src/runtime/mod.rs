@@ -84,10 +84,16 @@ impl Node {
                 .map_err(NodeError::for_bind(key, address))
         };
         let data_group = bind_group("listen", config.listen)?;
-        let anycast_group = config
+        let mut anycast_group = config
             .anycast
             .map(|address| bind_group("anycast", address))
             .transpose()?;
+        for sockets in anycast_group
+            .iter_mut()
+            .flat_map(|group| &mut group.workers)
+        {
+            sockets.priority.allow_fragmentation()?;
+        }
         let control_socket =
             UdpSocket::bind(config.get_control_address(), SocketOptions::default())
                 .map_err(NodeError::for_bind("control", config.get_control_address()))?;

@@ -125,6 +125,11 @@ fn forward_packet<const IS_IPV4: bool, const N: usize, V: FlowContainer<N>>(
         port: get_parameters().ports[usize::from(is_anycast)],
     };
     dispatch.action = underlay.send_frame_between(next_hop, [&source, &destination], payload_sum);
+    // An ICMP error for the anycast address would reach any gateway. The clock's low bits differ between
+    // the datagrams of a burst, so their fragments do not mix.
+    if IS_IPV4 && is_anycast {
+        underlay.allow_fragmentation((now_nanos >> 4) as u16);
+    }
     let now_millis = (now_nanos / 1_000_000) as u32;
     if now_millis.wrapping_sub(slot.get_last_use()).cast_signed() >= USE_INTERVAL_MILLIS {
         slot.record_use(now_millis);

@@ -187,6 +187,15 @@ impl<'a, const IS_IPV4: bool> Underlay<'a, IS_IPV4> {
         select_output(self.context, hop)
     }
 
+    /// Lets routers fragment the IPv4 datagram whose headers have been written.
+    #[inline(always)]
+    pub fn allow_fragmentation(&mut self, identification: u16) {
+        // SAFETY: `parse` checked the length, and `self` is borrowed exclusively.
+        let headers =
+            unsafe { core::slice::from_raw_parts_mut(self.start as *mut u8, Self::PAYLOAD_OFFSET) };
+        Headers::<IS_IPV4>::allow_fragmentation(headers, identification);
+    }
+
     #[inline(always)]
     fn write_headers(&mut self, hop: &NextHop, addresses: [&UnderlayAddress; 2], payload_sum: u64) {
         let length = (self.get_frame_length() - Self::PAYLOAD_OFFSET) as u16;
