@@ -11,6 +11,10 @@ The same holds for any restart while the gateway, or the process that opened the
 - An untagged `Deny` from a device without a NAT. DHCP gives one device's address to another, whose denial then resets live flows. That is the worse bug.
 - A key from `/etc/machine-id` or from MAC addresses. Cloned images and containers share those, with the same effect, and the tag is half of the key of address proofs.
 
+**Why a device without stored state cannot be fixed.** In one execution, the device reboots and binds its address again. In the other, it loses its link and keeps running, and an identical device that has just booted
+gets its address; the first later returns at another address, and migrates. Until then, gateways and backends receive the same datagrams, from a process with no memory. A reset is right in the first, and breaks live flows in the second.
+The test itself is the second execution, since its old device still runs.
+
 A random secret in a file that outlasts a reboot would fix it for devices that have such a file.
 
 **Test.** `known_issue_rebooted_device_has_its_former_flows_reset_at_once`.

@@ -312,6 +312,9 @@ impl Controller {
                 data_address,
                 endpoint_ids,
             } => self.handle_rare_leases(now, data_address, endpoint_ids),
+            Frame::SilentSockets { token, sockets } => {
+                self.store_silent_sockets(now, token, sockets)
+            }
             Frame::KeyReport { body } => return self.handle_key_report(now, body),
             Frame::DirectoryRequest {
                 token,

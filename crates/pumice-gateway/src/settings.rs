@@ -145,6 +145,10 @@ pub enum SettingsError {
     )]
     RenamedAtStart(InnerAddress),
     #[error(
+        "service address {0} may have plain flows, which a move would break; add the new address beside it, set `access = \"inside\"` on it, and remove it in a later reload, which ends those that remain"
+    )]
+    MovedService(InnerAddress),
+    #[error(
         "addresses of {0} would get another `via`, whose server does not know the tuples of the former one's flows; change `public` to other addresses or ports in the same reload, or, if those flows have ended, first reload without any route that covers them"
     )]
     ChangedRoute(IpNet),

@@ -189,6 +189,7 @@ fn replace_settings(
     (controller.replace_settings(read_clock(), settings)).map_err(|error| match error {
         SettingsError::Egress(_)
         | SettingsError::ChangedRoute(_)
+        | SettingsError::MovedService(_)
         | SettingsError::RenamedService(..) => convert_settings_error(path, error),
         _ => create_key_error(error.to_string()),
     })

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use ipnet::IpNet;
 use pumice_wire::{EndpointId, InnerAddress, Instant, ServiceId};
 
@@ -15,7 +15,7 @@ use super::Controller;
 use super::registry::Entry;
 use crate::plain::{HolderCache, check_egress_change, revert_rule_changes};
 use crate::policy::Policy;
-use crate::{OutsideRoute, Settings, SettingsError};
+use crate::{OutsideRoute, Service, Settings, SettingsError};
 
 impl Controller {
     /// Replaces the table of holders, with the one that the workers have been given.
@@ -26,9 +26,11 @@ impl Controller {
     /// How long to wait before [`Self::replace_settings`] with `settings`, so that the backends have
     /// reported the flows that exist now.
     pub fn get_reload_delay(&self, settings: &Settings) -> Duration {
-        match self.iter_renamed_services(settings).next() {
-            Some(_) => self.heartbeat_period * 5 / 4,
-            None => Duration::ZERO,
+        let is_moved = self.config.holder_timeout.is_some()
+            && !list_moved_services(&self.policy.settings, settings).is_empty();
+        match is_moved || self.iter_renamed_services(settings).next().is_some() {
+            true => self.heartbeat_period * 5 / 4,
+            false => Duration::ZERO,
         }
     }
 
@@ -40,6 +42,11 @@ impl Controller {
         check_egress_change(&self.policy.settings, &policy.settings)?;
         check_route_change(&self.policy.settings, &policy.settings)?;
         let holders = self.find_plain_holders(now, policy);
+        if let Some(moved) = (list_moved_services(&self.policy.settings, &policy.settings).iter())
+            .find(|moved| holders.contains_key(&moved.service_id))
+        {
+            return Err(SettingsError::MovedService(moved.address));
+        }
         (self.iter_renamed_services(&policy.settings))
             .find_map(|(address, service_id)| Some((address, *holders.get(&service_id)?)))
             .map_or(Ok(()), |(address, endpoint_id)| {
@@ -109,6 +116,30 @@ impl Controller {
     }
 }
 
+/// Each address of `old` that `new` lacks while its service gains another, with the values of that other.
+/// A removal alone is how an operator ends an address's plain flows.
+fn list_moved_services(old: &Settings, new: &Settings) -> Vec<Service> {
+    let [old_addresses, new_addresses] = [old, new].map(|settings| {
+        HashSet::<_>::from_iter(settings.services.iter().map(|service| service.address))
+    });
+    let added = HashMap::<_, _>::from_iter(
+        (new.services
+            .iter()
+            .filter(|service| !old_addresses.contains(&service.address)))
+        .map(|service| (service.service_id, service)),
+    );
+    (old.services
+        .iter()
+        .filter(|service| !new_addresses.contains(&service.address)))
+    .filter_map(|service| {
+        Some(Service {
+            address: service.address,
+            ..(*added.get(&service.service_id)?).clone()
+        })
+    })
+    .collect()
+}
+
 /// Gives `new` the values of `running` wherever a reload would be refused, and returns one such refusal.
 /// `running` has only the services that may have plain flows.
 pub(super) fn revert_refused_changes(
@@ -130,6 +161,16 @@ pub(super) fn revert_refused_changes(
             refusal = Some(SettingsError::RenamedAtStart(service.address));
         }
     }
+    let moved_services = list_moved_services(running, new);
+    let moved_ids = HashSet::<_>::from_iter(moved_services.iter().map(|moved| moved.service_id));
+    (new.services).retain(|service| {
+        !moved_ids.contains(&service.service_id) || running_ids.contains_key(&service.address)
+    });
+    refusal = (moved_services
+        .first()
+        .map(|moved| SettingsError::MovedService(moved.address)))
+    .or(refusal);
+    new.services.extend(moved_services);
     if let Some(error) = revert_rule_changes(&running.egress_rules, &mut new.egress_rules) {
         refusal = Some(error.into());
     }

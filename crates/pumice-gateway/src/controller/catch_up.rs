@@ -79,6 +79,11 @@ impl CatchUp {
         self.wait_deadline.is_some()
     }
 
+    /// Whether `token` is that of a transfer in progress.
+    pub fn is_expected(&self, token: u64) -> bool {
+        token == self.token && self.transfer.is_some()
+    }
+
     pub fn is_active(&self) -> bool {
         self.is_waiting() || self.transfer.is_some() || !self.challenged.is_empty()
     }
@@ -264,12 +269,6 @@ impl Controller {
         now: Instant,
         page: &Frame<'_>,
     ) -> Result<(), DropReason> {
-        if let &Frame::SilentSockets { token, sockets } = page {
-            // During a transfer, so that a later replay cannot revive a socket that has since moved.
-            let is_current = token == self.catch_up.token && self.catch_up.transfer.is_some();
-            return (is_current.then(|| self.store_silent_sockets(now, sockets)))
-                .ok_or(DropReason::StaleAnswer);
-        }
         let &Frame::DirectoryPage {
             token,
             first_id,

@@ -12,7 +12,8 @@ use super::Controller;
 /// Fits the smallest datagram.
 const MAX_ENDPOINT_COUNT: usize = 256;
 
-/// For each endpoint without a lease here, the ready peers that have it in lease. Each set appears once.
+/// For each endpoint without a lease here, the peers that have it in lease: the ready ones, or else the
+/// others. Each set appears once.
 pub(crate) type RelayGroups = Arc<[Vec<SocketAddr>]>;
 
 #[derive(Default)]
@@ -60,16 +61,22 @@ impl Controller {
     pub(super) fn update_relay_groups(&mut self, now: Instant) {
         let hints = &mut self.relay_hints;
         hints.reports.retain(|_, (expires_at, _)| now < *expires_at);
-        let mut peers_by_id = BTreeMap::<_, Vec<_>>::new();
-        for peer in (self.peers.iter()).filter(|peer| peer.state == GatewayState::Ready) {
+        let mut peers_by_id = BTreeMap::<_, [Vec<_>; 2]>::new();
+        for peer in self.peers.iter() {
             let report = hints.reports.get(&peer.data_address);
             for &id in report.into_iter().flat_map(|(_, ids)| ids) {
                 if self.registry.directory.get_leased(now, id).is_none() {
-                    peers_by_id.entry(id).or_default().push(peer.data_address);
+                    let is_unready = peer.state != GatewayState::Ready;
+                    peers_by_id.entry(id).or_default()[usize::from(is_unready)]
+                        .push(peer.data_address);
                 }
             }
         }
-        let groups = RelayGroups::from_iter(BTreeSet::from_iter(peers_by_id.into_values()));
+        let groups = RelayGroups::from_iter(BTreeSet::from_iter(
+            peers_by_id
+                .into_values()
+                .map(|[ready, unready]| if ready.is_empty() { unready } else { ready }),
+        ));
         self.is_snapshot_stale |= groups != hints.groups;
         hints.groups = groups;
     }

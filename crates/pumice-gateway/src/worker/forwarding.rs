@@ -24,7 +24,8 @@ pub(super) enum TranslationError {
     /// The underlay source is not the sending end's.
     WrongSource,
     /// The directory lacks the sending end's incarnation, or has it out of lease at another address,
-    /// from which it may have moved. So the source cannot be checked.
+    /// from which it may have moved. So the source cannot be checked. Or that end has no lease, and a
+    /// peer should forward for it.
     UnknownSender,
     /// The directory lacks the receiving end's incarnation, or its lease has ended.
     UnreachableReceiver,
@@ -158,6 +159,12 @@ impl<'a> Turn<'a> {
                     .filter(|endpoint| endpoint.get_incarnation() == incarnation)
                     .filter(|endpoint| {
                         endpoint.address == source.address || endpoint.is_leased(self.now)
+                    })
+                    // A receiver that steers would answer through this gateway, which has no way back.
+                    .filter(|endpoint| {
+                        endpoint.is_leased(self.now)
+                            || session.flags.contains(SessionFlags::ANYCAST)
+                            || self.find_relay(source).is_none()
                     })
                     .ok_or(TranslationError::UnknownSender)?
                     .address

@@ -155,7 +155,7 @@ impl<'a> Turn<'a> {
             && hash >> 61 != 0
         {
             let address = groups[index][hash as usize % groups[index].len()];
-            if peers.clone().any(|peer| peer.data_address == address) {
+            if (snapshot.gateway_list.gateways.iter()).any(|peer| peer.data_address == address) {
                 return Some(self.get_peer_route(address, lane));
             }
         }

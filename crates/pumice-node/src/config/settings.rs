@@ -121,7 +121,9 @@ fn merge_value<T: Copy + PartialEq>(merged: &mut Option<T>, value: Option<T>) ->
 
 pub(crate) fn convert_settings_error(path: &Path, error: SettingsError) -> ConfigError {
     let key = match error {
-        SettingsError::DuplicateService(_) | SettingsError::RenamedService(..) => "services",
+        SettingsError::DuplicateService(_)
+        | SettingsError::MovedService(_)
+        | SettingsError::RenamedService(..) => "services",
         SettingsError::OutboundConnectionLimit => "outbound_limits.connections",
         SettingsError::Egress(_) => "egress",
         SettingsError::DuplicateRoute(_) | SettingsError::ChangedRoute(_) => "routes",

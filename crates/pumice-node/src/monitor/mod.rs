@@ -79,7 +79,7 @@ pub(crate) async fn run_monitor(node: &Node) -> Result<Infallible, RequestError>
     }
 }
 
-/// Routes the egress addresses that the gateway has taken from its peers, and reports the cause.
+/// Routes the addresses that the gateway has taken from its peers, and reports the cause.
 async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestError> {
     let refusal = node.control.call(|control| {
         let controller = &control.controller;
@@ -88,10 +88,9 @@ async fn apply_start_refusal(node: &Node) -> Result<Option<Problem>, RequestErro
             controller.get_start_refusal()?
         );
         let address = controller.get_info().data_address;
-        let rules = &controller.get_settings().egress_rules;
         Some((
             Problem::new(ProblemKind::SettingsNotApplied, address, detail),
-            Vec::from_iter(rules.iter().map(|rule| rule.public)),
+            Vec::from_iter(controller.get_settings().iter_plain_prefixes()),
         ))
     });
     let (problem, prefixes) = refusal.await?.unzip();

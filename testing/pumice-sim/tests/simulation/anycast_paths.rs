@@ -100,3 +100,45 @@ fn anycast_backend_returns_to_the_routers_choice_after_their_slow_withdrawal_of_
         "{routed_count} {direct_count}"
     );
 }
+
+/// The server steers, and would follow each of the client's segments to a gateway that cannot answer.
+#[test]
+fn gateway_relays_the_segments_of_an_anycast_client_that_it_cannot_reach() {
+    let mut site = Site::new();
+    site.cluster.add_server();
+    site.cluster.agent_config.anycast = Some(ANYCAST);
+    let client = site.cluster.add_client(1);
+    site.cluster.wait_until_ready();
+    let Connection { opener, acceptor } = site.cluster.connect(client, pumice_sim::SERVER);
+    site.cluster.exchange(opener, acceptor);
+    site.cluster.cut_link(site.gateways[0], client);
+    site.cluster.run_for(8 * SECOND);
+    for (sender, receiver) in [(acceptor, opener), (opener, acceptor)] {
+        let length = site.cluster.get_flow(receiver).received.len();
+        site.cluster.send(sender, &[7; 3_000_000]);
+        site.cluster.run_for(2 * SECOND);
+        let new_length = site.cluster.get_flow(receiver).received.len() - length;
+        assert_eq!(new_length, 3_000_000, "the transfer crawls");
+    }
+}
+
+#[test]
+fn relays_reach_the_only_gateway_of_a_backend_although_it_has_withdrawn() {
+    let mut site = Site::new();
+    let [only_gateway] = site.cluster.add_gateways();
+    let backend = site.cluster.add_backend(1);
+    let clients = [2, 3, 4, 5].map(|id| site.cluster.add_client(id));
+    let flows = open_flows(&mut site, backend);
+    let pairs = (clients.map(|client| (only_gateway, client)).into_iter())
+        .chain(site.gateways.map(|gateway| (gateway, backend)));
+    for (gateway, endpoint) in pairs {
+        site.cluster.cut_link(gateway, endpoint);
+        site.cluster.cut_link(endpoint, gateway);
+    }
+    site.cluster.run_for(15 * SECOND);
+    let controller = &site.cluster.get_gateway(only_gateway).unwrap().controller;
+    assert_eq!(controller.get_state(), pumice_wire::GatewayState::Starting);
+    for (_, Connection { opener, acceptor }) in flows {
+        site.cluster.exchange(opener, acceptor);
+    }
+}

@@ -199,3 +199,21 @@ fn known_issue_gateways_that_all_restart_at_once_with_another_service_name_keep_
     restart_gateway(&mut site, 0);
     assert_request_arrives(&mut site, connection);
 }
+
+#[test]
+fn service_with_plain_flows_moves_to_another_port_neither_by_a_reload_nor_by_restarts() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.settings.services[0].address.port += 1;
+    assert!(!reload_gateway(&mut site, 0));
+    assert_flow_outlasts_restarts(&mut site, connection);
+}
+
+/// A gateway knows no former addresses, so it neither forwards their segments nor resets them.
+#[test]
+#[should_panic(expected = "the request has not arrived")]
+fn known_issue_removed_service_address_keeps_its_plain_flows() {
+    let (mut site, connection) = create_inbound_site();
+    site.cluster.settings.services.remove(0);
+    assert!(reload_gateway(&mut site, 0) && reload_gateway(&mut site, 1));
+    assert_request_arrives(&mut site, connection);
+}
