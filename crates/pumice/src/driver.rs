@@ -230,8 +230,12 @@ impl Driver {
 
     /// Returns whether the stack had anything to send.
     fn transmit(&mut self, stack: &mut Stack, now: Instant) -> bool {
-        let get_queued_bytes = || get_send_queue_length(&self.socket).unwrap_or(0);
-        stack.set_throttled(self.uplink.check_congestion(now, get_queued_bytes));
+        let is_congested = self.uplink.check_congestion(
+            now,
+            || get_send_queue_length(&self.socket).unwrap_or(0),
+            || stack.get_agent().count_silent_gateways(),
+        );
+        stack.set_throttled(is_congested);
         let mut has_sent = false;
         stack.flush(now, |transmits| {
             has_sent = true;

@@ -11,6 +11,9 @@ use pumice_wire::Instant;
 const MIN_QUEUE_LIMIT_BYTES: usize = 32 << 10;
 /// The queue may also hold half of what was sent in about this time.
 const RATE_TIME_CONSTANT: Duration = Duration::from_millis(4);
+/// The heartbeats and probes of 3 s, which stay charged to the socket while a gateway on the host's own
+/// link answers no neighbour solicitation. They are ahead of no other datagram.
+const SILENT_GATEWAY_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub(crate) struct UplinkMonitor {
@@ -32,13 +35,15 @@ impl UplinkMonitor {
         &mut self,
         now: Instant,
         get_queued_bytes: impl FnOnce() -> usize,
+        count_silent_gateways: impl FnOnce() -> usize,
     ) -> bool {
         if self.is_congested || self.unchecked_bytes >= MIN_QUEUE_LIMIT_BYTES / 4 {
             let elapsed = now - std::mem::replace(&mut self.check_time, now);
             self.recent_bytes += std::mem::take(&mut self.unchecked_bytes) as f32;
             self.recent_bytes *= RATE_TIME_CONSTANT.div_duration_f32(RATE_TIME_CONSTANT + elapsed);
-            self.is_congested =
-                get_queued_bytes() > MIN_QUEUE_LIMIT_BYTES + self.recent_bytes as usize / 2;
+            let limit_bytes = MIN_QUEUE_LIMIT_BYTES + self.recent_bytes as usize / 2;
+            self.is_congested = (get_queued_bytes().checked_sub(limit_bytes))
+                .is_some_and(|excess| excess > SILENT_GATEWAY_BYTES * count_silent_gateways());
         }
         self.is_congested
     }
@@ -59,7 +64,7 @@ mod tests {
             for _ in 0..100 {
                 now += Duration::from_millis(1);
                 monitor.record_sent(bytes_per_milli);
-                monitor.check_congestion(now, || queued_bytes);
+                monitor.check_congestion(now, || queued_bytes, || 0);
             }
             assert_eq!(monitor.is_congested, expected, "{bytes_per_milli} bytes/ms");
         }

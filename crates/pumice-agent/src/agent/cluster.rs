@@ -29,6 +29,26 @@ pub(super) struct ResetWait {
 }
 
 impl Agent {
+    /// The number of seeds and known gateways that have failed or have not answered yet.
+    pub fn count_silent_gateways(&self) -> usize {
+        let gateways = &self.hosts[LOCAL_HOST as usize].gateways;
+        let seed_keys = self.io.seeds.iter().map(|seed| seed.key);
+        match &self.registration {
+            Some(registration) => {
+                let answering_count = usize::from(registration.count_answering_gateways());
+                let is_unknown = |&key: &_| registration.find_gateway_address(key).is_none();
+                registration.get_gateway_count() - answering_count
+                    + seed_keys.filter(is_unknown).count()
+            }
+            None => {
+                let list = gateways.get_list();
+                let unlisted_keys = seed_keys.filter(|&key| list.find(key).is_none());
+                let keys = list.iter().map(|gateway| gateway.key).chain(unlisted_keys);
+                keys.filter(|&key| gateways.is_failed(key)).count()
+            }
+        }
+    }
+
     /// Reports the result of a listener's health check. Gateways pick an unhealthy backend only
     /// while its service has no healthy one.
     pub fn set_healthy(&mut self, now: Instant, address: InnerAddress, is_healthy: bool) {

@@ -43,3 +43,38 @@ fn downloads_queue_little_ahead_of_heartbeats_and_other_flows() {
         assert!(queued_bytes < 250_000, "queued_bytes = {queued_bytes}");
     }
 }
+
+#[test]
+fn datagrams_for_dead_gateways_on_the_link_throttle_no_flow() {
+    let Some(network) = Network::start(&["nft"]) else {
+        return;
+    };
+    // Each unresolved neighbour keeps four datagrams for the whole test.
+    for (key, value) in [("retrans_time_ms", "600000"), ("unres_qlen_bytes", "4096")] {
+        (network.backend).set_sysctl(&format!("net/ipv4/neigh/eth0/{key}"), value);
+    }
+    let (_agent, listener) = (network.start_client_agent(""), network.listen());
+    let credential = network.get_credential_option("backend");
+    let dead_seeds = String::from_iter((100..160).map(|n| format!(" --gateway 10.9.2.{n}:7400")));
+    let arguments =
+        format!("serve {credential} --service web --to 127.0.0.1:{SERVER_PORT}{dead_seeds}");
+    let _serve = start_proxy(&network, &network.backend, &arguments);
+    let mut client = wait_for_value("a connection", || network.connect(SERVICE_IPV4).ok());
+    let mut server = accept_stream(&listener);
+    // The endpoint reads its queue length only after it has sent 8 KiB.
+    let mut buffer = [0; 20_000];
+    server.write_all(&buffer).unwrap();
+    client.read_exact(&mut buffer).unwrap();
+    exchange_messages(&client, &server);
+
+    // Without ACKs, a throttled flow stops after two segments.
+    for command in [
+        "add table ip filter",
+        "add chain ip filter output { type filter hook output priority 0 ; }",
+        "add rule ip filter output ip protocol udp drop",
+    ] {
+        network.client.run(&format!("nft {command}"));
+    }
+    server.write_all(&buffer).unwrap();
+    (client.read_exact(&mut buffer[..3500])).expect("a third segment arrives");
+}
