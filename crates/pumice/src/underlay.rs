@@ -52,7 +52,13 @@ impl Underlay {
         }
         let credential_watcher = CredentialWatcher::start(config, known_gateways).await?;
         let credential = credential_watcher.get_credential();
-        let mut resolver = Resolver::new(&config.gateways, config.resolve_interval.0);
+        // No router sees what is sent to an address of this host, so it would reach one gateway only.
+        let anycast = (config.anycast).filter(|&address| !is_assigned_to_host(address));
+        let hosts = match config.anycast {
+            Some(address) if anycast.is_none() && config.gateways.is_empty() => &[address.into()],
+            _ => &config.gateways[..],
+        };
+        let mut resolver = Resolver::new(hosts, config.resolve_interval.0);
         let has_other_address = !known_gateways.is_empty();
         let seeds = resolver.resolve_at_start(has_other_address).await;
         let are_gateways_fixed =
@@ -81,7 +87,7 @@ impl Underlay {
             credential,
             socket_identity: compute_socket_identity(socket.local_address(), None),
             seeds,
-            anycast: config.anycast,
+            anycast,
             user_timeout: config.user_timeout.0,
             keepalive_interval: config.keepalive_interval.0,
             list_refresh_interval: config.refresh_interval.map(|interval| interval.0),
@@ -107,6 +113,18 @@ pub fn read_wall_clock_millis() -> u64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
         .map_or(0, |time| time.as_millis() as u64)
+}
+
+/// Whether `address` is an address of this host, other than a loopback address.
+fn is_assigned_to_host(address: SocketAddr) -> bool {
+    let wildcard = match address {
+        SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    // A bind to `address` would also succeed under `ip_nonlocal_bind`.
+    let source = std::net::UdpSocket::bind((wildcard, 0))
+        .and_then(|socket| socket.connect(address).and_then(|()| socket.local_addr()));
+    !address.ip().is_loopback() && source.is_ok_and(|source| source.ip() == address.ip())
 }
 
 /// Loopback if all `gateways` are on it, and otherwise a wildcard that reaches all of them.

@@ -202,6 +202,28 @@ impl Network {
 }
 
 #[test]
+fn flows_of_an_endpoint_on_a_gateways_host_outlive_that_gateway() {
+    if !check_requirements(&[]) {
+        return;
+    }
+    let mut network = Network::start();
+    network.set_next_hops(&[1, 2]);
+    let config = EndpointConfig {
+        anycast: format!("{ANYCAST_IP}:7400").parse().ok(),
+        ..EndpointConfig::default()
+    };
+    let start_client = || network.runtime.block_on(Endpoint::start(config));
+    let client = network.gateways[0].call(start_client).unwrap();
+    let mut streams = open_streams(&network.runtime, &client, SERVICE_ADDRESS, FLOWS_PER_CLIENT);
+    assert_echoes(&network.runtime, &mut streams);
+    wait_until("the client knows every gateway", || {
+        client.get_status().gateway_count >= GATEWAY_COUNT
+    });
+    network.fixture.cluster.kill_gateway(0).unwrap();
+    assert_echoes(&network.runtime, &mut streams);
+}
+
+#[test]
 fn flows_survive_a_full_rehash_and_a_withdrawn_next_hop() {
     if !check_requirements(&[]) {
         return;
@@ -362,4 +384,26 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     // It may be the last one, which a backend must be able to reach through the anycast address.
     network.fixture.cluster.kill_gateway(0).unwrap();
     network.wait_for_next_hops(&[1]);
+}
+
+#[test]
+fn announcer_withdraws_the_address_at_each_signal_that_stops_it() {
+    for signal in ["HUP", "INT", "TERM"] {
+        // The shell replaces both programs, and signals itself once the address is announced.
+        let script = format!(
+            r#"curl() {{ echo 'HTTP/1.1 200 OK'; }}
+            birdc() {{ echo "$3 $4" >&2; }}
+            sleep() {{ kill -s {signal} $$; }}
+            . {EXAMPLE_DIRECTORY}/announce-when-ready"#
+        );
+        // A shell cannot trap a signal that its parent ignores.
+        let output = (Command::new("env").args(["--default-signal", "sh", "-c", &script]))
+            .output()
+            .unwrap();
+        let commands = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            commands.starts_with("enable anycast\n") && commands.contains("disable anycast\n"),
+            "SIG{signal}: {commands}"
+        );
+    }
 }
