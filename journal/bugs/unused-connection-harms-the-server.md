@@ -24,3 +24,6 @@ and for what must not change, `late_final_ack_gets_the_message_of_a_server_that_
 
 **An intermittent failure.** The test of the idle timeout's message failed once among other tests, with no second connection, and passed in 24 processes of its own. The cause was not isolated, so both candidates were removed.
 A process that another test is spawning can delay the FIN of a close, so the test now shuts its socket down first. The runtime's cached readiness can lag behind a FIN, so `serve` now asks the kernel.
+
+A third cause remained. `serve` judged whether the server had closed within 2 s when its own timer ran, so a delay of 1 s made that test's message count as a response.
+`paused_proxy_takes_no_idle_timeout_message_for_a_response` stops the proxy for that time, and failed. `serve` now takes the time of the close from the kernel. Whether this was the cause of those failures is not known.

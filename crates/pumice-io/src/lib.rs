@@ -60,7 +60,9 @@ pub use process::{
 #[cfg(feature = "tokio")]
 pub use readiness::ReadReadiness;
 pub use receive::{MAX_MESSAGE_BYTES, ReceiveBatch};
-pub use receive_queue::{get_receive_queue_length, has_peer_closed, has_received_fin};
+pub use receive_queue::{
+    get_receive_queue_length, get_response_duration, has_peer_closed, has_received_fin,
+};
 pub use send::{SendBatch, SendReport, Transmit};
 pub use send_deadline::{SendDeadline, write_before_deadline};
 pub use send_queue::get_send_queue_length;

@@ -24,6 +24,20 @@ pub fn has_peer_closed(socket: impl AsFd) -> bool {
 /// Its error does not tell: a reset gives `EPIPE` in CLOSE-WAIT, but `ECONNRESET` in LAST-ACK and
 /// CLOSING. Unlike a read, this call leaves that error pending.
 pub fn has_received_fin(socket: impl AsFd, read_length: u64) -> io::Result<bool> {
+    let info = read_tcp_info(&socket)?;
+    // This counter follows `RCV.NXT` after the handshake, so a FIN counts as one byte.
+    Ok(info.tcpi_bytes_received == read_length + get_receive_queue_length(socket)? + 1)
+}
+
+/// The time from the last data that the TCP `socket` has sent, or from its handshake, to the last segment
+/// of its peer. The kernel measures it, so a pause of this process does not count.
+pub fn get_response_duration(socket: impl AsFd) -> io::Result<std::time::Duration> {
+    let info = read_tcp_info(socket)?;
+    let millis = (info.tcpi_last_data_sent).saturating_sub(info.tcpi_last_ack_recv);
+    Ok(std::time::Duration::from_millis(millis.into()))
+}
+
+fn read_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {
     // SAFETY: `tcp_info` holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -38,8 +52,7 @@ pub fn has_received_fin(socket: impl AsFd, read_length: u64) -> io::Result<bool>
             &mut length,
         )
     })?;
-    // This counter follows `RCV.NXT` after the handshake, so a FIN counts as one byte.
-    Ok(info.tcpi_bytes_received == read_length + get_receive_queue_length(socket)? + 1)
+    Ok(info)
 }
 
 #[cfg(test)]

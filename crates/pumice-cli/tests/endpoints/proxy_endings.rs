@@ -215,6 +215,22 @@ fn late_final_ack_reconnects_to_a_server_that_has_sent_an_idle_timeout_message()
     assert_reconnected(&runtime, &server, stream);
 }
 
+#[test]
+fn paused_proxy_takes_no_idle_timeout_message_for_a_response() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (runtime, opening, mut accepted) = start_late_handshake(&fixture, &mut serve, &server);
+    std::thread::sleep(Duration::from_millis(500));
+    serve.send_signal(Signal::STOP);
+    std::thread::sleep(LONG_PAUSE);
+    accepted.write_all(b"408").unwrap();
+    accepted.shutdown(Shutdown::Write).unwrap();
+    serve.send_signal(Signal::CONT);
+    std::thread::sleep(LONG_PAUSE);
+    let stream = run(&runtime, opening).unwrap().unwrap();
+    assert_reconnected(&runtime, &server, stream);
+}
+
 /// The next connection at `server` must be that of `stream`.
 fn assert_reconnected(runtime: &Runtime, server: &Server, mut stream: Stream) {
     let mut accepted = wait_for_value("another connection at the server", || {

@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pumice_io::{get_receive_queue_length, has_peer_closed};
+use pumice_io::{get_receive_queue_length, get_response_duration, has_peer_closed};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::connections::{ConnectionError, Connections, describe_error};
 use super::protocol_header::{ProxySource, encode_local_header, encode_proxy_header};
@@ -203,7 +203,11 @@ async fn carry_connection(
 ) -> Result<(), ConnectionError> {
     let start_index = overdue.connection_count.load(Relaxed);
     let mut connection = overdue.connect_server(&server).await?;
-    if let Ok(result) = timeout(HANDSHAKE_TIMEOUT, stream.admit()).await {
+    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    // After a pause of this process, the final ACK can precede the expired timer.
+    if let Ok(result) = timeout_at(deadline, stream.admit()).await
+        && Instant::now() < deadline
+    {
         result.map_err(describe_error("completing the handshake"))?;
     } else {
         let completion =
@@ -234,7 +238,9 @@ async fn complete_overdue_handshake(
 ) -> Result<Option<ServerConnection>, ConnectionError> {
     // What precedes a later close may be the message of an idle timeout, such as HTTP's 408.
     let has_complete_response = has_peer_closed(&connection.socket)
-        && get_receive_queue_length(&connection.socket).is_ok_and(|length| length > 0);
+        && get_receive_queue_length(&connection.socket).is_ok_and(|length| length > 0)
+        && get_response_duration(&connection.socket)
+            .is_ok_and(|duration| duration < HANDSHAKE_TIMEOUT);
     let is_kept = tokio::select! {
         biased;
         _ = stream.admit() => true,
