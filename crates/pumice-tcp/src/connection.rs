@@ -52,6 +52,8 @@ bitflags::bitflags! {
         const OUTPUT_DISCARDED = 1 << 17;
         /// A segment after the peer's SYN had timestamps. A middlebox may have removed them from this end's.
         const TIMESTAMPS_RECEIVED = 1 << 18;
+        /// `TS.Recent` is that of a segment that waited for the application, so pure ACKs do not echo it.
+        const ECHO_DELAYED = 1 << 19;
     }
 }
 

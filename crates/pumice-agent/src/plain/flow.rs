@@ -176,7 +176,14 @@ impl PlainFlow {
             }
         }
         // A peer may drop the agent's own probes unless they have timestamps too (RFC 7323, 3.2).
-        header.timestamps = header.timestamps.or(self.last_timestamps);
+        if header.timestamps.is_none() {
+            // A new ACK with an old echo would give a false round-trip time. Linux takes none from 0.
+            let is_new_ack = (header.acknowledgment).is_after(self.window.last_acknowledgment);
+            header.timestamps = self.last_timestamps.map(|last| Timestamps {
+                echo: if is_new_ack { 0 } else { last.echo },
+                ..last
+            });
+        }
         self.record_sent(&header, payload_length);
         header
     }
@@ -233,5 +240,36 @@ impl PlainFlow {
             timestamps: self.last_timestamps,
             ..SegmentHeader::default()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_repeated_ack_gets_the_echo_of_an_earlier_segment() {
+        let address = std::net::SocketAddr::from(([192, 0, 2, 1], 80)).into();
+        let mut flow = PlainFlow::new(PlainRecord {
+            outer_tuple: Tuple {
+                source: address,
+                destination: address,
+            },
+            threshold: None,
+            splice: None,
+        });
+        let build_option = |echo| Some(Timestamps { value: 5, echo });
+        let mut send_ack = |acknowledgment, timestamps| {
+            let header = SegmentHeader {
+                acknowledgment: SequenceNumber(acknowledgment),
+                flags: TcpFlags::ACK,
+                timestamps,
+                ..SegmentHeader::default()
+            };
+            flow.translate_sent(&header, 0).timestamps
+        };
+        assert_eq!(send_ack(100, build_option(7)), build_option(7));
+        assert_eq!(send_ack(100, None), build_option(7));
+        assert_eq!(send_ack(200, None), build_option(0));
     }
 }

@@ -101,6 +101,7 @@ impl Connection {
         if self.has_ended() || self.is_orphan() {
             return Events::empty();
         }
+        self.flags.insert(Flags::ECHO_DELAYED);
         // The time sets only the deadline of a delayed ACK.
         let events =
             self.handle_content(config, self.last_send_time, header, payload, max_capacity);

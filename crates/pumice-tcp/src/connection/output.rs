@@ -57,7 +57,10 @@ impl Connection {
         } else {
             return None;
         };
-        Some(self.build_header(config, sequence, 0))
+        let mut header = self.build_header(config, sequence, 0);
+        // Linux would take the wait for a round trip, and repair its next losses only after as long.
+        (header.timestamps).take_if(|_| self.flags.contains(Flags::ECHO_DELAYED));
+        Some(header)
     }
 
     /// Records the next transmission of data or FIN, and returns its start and sequence length.

@@ -50,6 +50,7 @@ impl Connection {
             && !header.sequence.is_after(self.last_acknowledgment)
         {
             self.timestamps.echo = timestamps.value;
+            self.flags.remove(Flags::ECHO_DELAYED);
             if !header.flags.contains(TcpFlags::SYN) {
                 self.flags.insert(Flags::TIMESTAMPS_RECEIVED);
             }

@@ -106,8 +106,13 @@ fn check_truncated_segment(max_buffer_bytes: usize, capacity: usize) {
     cluster.run_for(10 * SECOND);
     cluster.kill(flow.opener.process);
     cluster.run_for(SECOND);
+    cluster.network.sent.clear();
     cluster.set_reading(flow.acceptor, true);
     cluster.run_for(SECOND);
+    let mut packets =
+        (cluster.network.sent.iter()).flat_map(|(_, datagram)| datagram.iter_packets());
+    let timestamps = packets.next().unwrap().parse_header().unwrap().timestamps;
+    assert_eq!(timestamps, None, "an echo of the kept segment");
     let received = &cluster.get_flow(flow.acceptor).received[start_length..];
     assert!((capacity..capacity + 2048).contains(&received.len()));
     assert!(received.len() > capacity, "the next segment is stored");
