@@ -208,7 +208,7 @@ impl<T> Holder<T> {
     ///
     /// One that is too short for a harmful queue is adopted once a window has shrunk to its minimum without
     /// lowering it. A longer one leaves no time for that. It is adopted at once, but only for as long as the
-    /// growing window makes no answers late.
+    /// growing window does not lengthen it by half.
     pub fn adopt_longer_route(
         &mut self,
         now: Instant,
@@ -218,7 +218,9 @@ impl<T> Holder<T> {
         let is_late = self.timing.get_timeliness(round_trip, AnswerKind::Reply) < 1.0;
         let is_steady = self.steady_run.record_round_trip(round_trip);
         let baseline = &mut self.timing.route_baseline;
-        if let Some(trial) = (self.route_trial).take_if(|trial| trial.record_answer(is_late))
+        // A doubled window doubles a queue, and a repeated query takes two round trips. Jitter adds less.
+        let is_far_late = round_trip > baseline.get_min() * 3 / 2;
+        if let Some(trial) = (self.route_trial).take_if(|trial| trial.record_answer(is_far_late))
             && now < self.route_trial_end
         {
             baseline.min_round_trips = [trial.former_round_trip.min(baseline.get_min()); 2];

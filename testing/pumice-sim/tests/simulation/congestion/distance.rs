@@ -7,6 +7,8 @@ use pumice_sim::{
     TestCluster,
 };
 use pumice_wire::{Frame, InnerAddress};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixtures::{clear_caches, exchange_all, open_flows};
 
@@ -120,18 +122,27 @@ fn route_that_grows_beyond_250_ms_does_not_throttle_recovery() {
 #[test]
 fn route_of_any_new_length_costs_at_most_seven_round_trips() {
     for delay in [120_000, 200_000, 240_000, 400_000, 550_000] {
-        let duration = time_recovery_on_longer_route(delay);
+        let duration = time_recovery_on_longer_route(delay, 0);
         assert!(duration < 7 * delay + SECOND / 2, "{delay}: {duration} µs");
     }
 }
 
+#[test]
+fn longer_route_with_jitter_does_not_throttle_recovery() {
+    for jitter in [25_000, 80_000, 120_000] {
+        let duration = time_recovery_on_longer_route(260_000, jitter);
+        assert!(duration < 2 * SECOND, "jitter = {jitter}: {duration} µs");
+    }
+}
+
 fn check_recovery_on_longer_route(added_delay: Micros) {
-    let duration = time_recovery_on_longer_route(added_delay);
+    let duration = time_recovery_on_longer_route(added_delay, 0);
     assert!(duration < 2 * SECOND, "recovery took {duration} µs");
 }
 
-/// Returns how long 3,000 recoveries take after their backend's route has become `added_delay` longer.
-fn time_recovery_on_longer_route(added_delay: Micros) -> Micros {
+/// Returns how long 3,000 recoveries take after their backend's route has become `added_delay` longer,
+/// and up to `max_jitter` more for each datagram.
+fn time_recovery_on_longer_route(added_delay: Micros, max_jitter: Micros) -> Micros {
     let mut cluster = TestCluster::new();
     cluster.network.is_recording = false;
     let [gateway] = cluster.add_gateways();
@@ -141,7 +152,13 @@ fn time_recovery_on_longer_route(added_delay: Micros) -> Micros {
     clear_caches(&mut cluster, gateway);
     assert!(exchange_all(&mut cluster, &connections[..10]) < 2 * SECOND);
     let address = cluster.get_address(backend);
-    delay_datagrams_from(&mut cluster, address, added_delay);
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    cluster
+        .network
+        .add_rule(move |datagram| match datagram.source == address {
+            true => FilterAction::Delay(added_delay + random.random_range(0..=max_jitter)),
+            false => FilterAction::Pass,
+        });
     clear_caches(&mut cluster, gateway);
     exchange_all(&mut cluster, &connections)
 }
