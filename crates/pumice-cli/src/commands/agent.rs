@@ -177,7 +177,11 @@ fn build_config(arguments: Arguments) -> anyhow::Result<TunConfig> {
     let mut config = TunConfig {
         endpoint,
         instance: arguments.instance.into(),
-        routes: arguments.routes.iter().map(|prefix| prefix.0).collect(),
+        routes: arguments
+            .routes
+            .iter()
+            .map(|prefix| prefix.to_canonical())
+            .collect(),
         listeners: Vec::new(),
         queue_count: arguments.queues,
         max_batch_delay: arguments.max_batch_delay.0,

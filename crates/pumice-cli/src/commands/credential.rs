@@ -115,8 +115,8 @@ fn issue_file(mut arguments: IssueArguments) -> anyhow::Result<()> {
     arguments.services.dedup();
     let claims = build_claims(&arguments).unwrap_or_else(exit_with_usage_error);
     let secret = load_keys(&arguments.keys)?.cluster_secret;
-    let (description, credential) = match arguments.hosts {
-        Some(Prefix(hosts)) => {
+    let (description, credential) = match arguments.hosts.map(Prefix::to_canonical) {
+        Some(hosts) => {
             let group = GroupClaims {
                 base: claims,
                 network: hosts.network(),

@@ -459,6 +459,27 @@ fn explain_applies_limits_and_allowed_sources() {
 }
 
 #[test]
+fn ipv4_mapped_addresses_match_ipv4_clients() {
+    let mut fixture = Fixture::start_with(1, |config| {
+        let prefix = "::ffff:127.0.0.0/104".to_owned().try_into().unwrap();
+        config.services[0].allowed_sources = Some(vec![prefix]);
+    });
+    let (runtime, credential) = (create_runtime(), fixture.issue_credential());
+    let _backend = start_echo_backend(&runtime, fixture.create_config(Some(&credential)));
+    let is_admitted = |ip: &str| {
+        let arguments =
+            format!("explain --from 198.51.100.7:9 --to {SERVICE_ADDRESS} --underlay {ip}");
+        run_command(&fixture, 0, &arguments).status.success()
+    };
+    wait_for_value("an admission", || is_admitted("127.0.0.1").then_some(()));
+    assert!(is_admitted("::ffff:127.0.0.1") && !is_admitted("::ffff:128.0.0.1"));
+    let client = start_endpoint(&runtime, fixture.create_config(None));
+    let _streams = open_streams(&runtime, &client, SERVICE_ADDRESS, 1);
+    let options = "--address ::ffff:203.0.113.0/120 --underlay ::ffff:127.0.0.1";
+    assert!(!list_flows(&fixture, 0, options).is_empty());
+}
+
+#[test]
 fn flows_of_a_dead_backend_leave_the_totals() {
     let (mut fixture, server) = (Fixture::start(1), Server::bind());
     let mut serve = fixture.spawn_serve(server.address, "");

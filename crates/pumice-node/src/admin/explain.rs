@@ -106,7 +106,7 @@ pub(super) async fn get_explanation(
     if let Some(message) = error_message {
         return Err(ApiError::new(StatusCode::BAD_REQUEST, message));
     }
-    let underlay_ip = query.underlay.unwrap_or(query.source.ip());
+    let underlay_ip = query.underlay.unwrap_or(query.source.ip()).to_canonical();
     let prediction = node.workers[0]
         .call(move |state| match query.plain {
             true => state.worker.predict_plain_placement(read_clock(), tuple),

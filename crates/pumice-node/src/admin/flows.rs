@@ -75,7 +75,10 @@ impl AdminClient {
 impl FlowQuery {
     fn is_match(&self, session: &Session, service_addresses: &[SocketAddr]) -> bool {
         let (opener_tuple, public_tuple) = (session.opener_tuple, session.public_tuple);
-        let is_in_prefix = |ip: IpAddr| self.address.is_none_or(|prefix| prefix.0.contains(&ip));
+        let is_in_prefix = |ip: IpAddr| {
+            self.address
+                .is_none_or(|prefix| prefix.to_canonical().contains(&ip))
+        };
         [
             opener_tuple.source,
             opener_tuple.destination,
@@ -91,7 +94,7 @@ impl FlowQuery {
                 .any(|end| end.get_endpoint_id().0 == id)
         }) && self.underlay.is_none_or(|prefix| {
             [session.opener, session.acceptor].iter().any(
-                |end| matches!(end, Locator::Outside(address) if prefix.0.contains(&address.ip())),
+                |end| matches!(end, Locator::Outside(address) if prefix.to_canonical().contains(&address.ip())),
             )
         }) && (self.service.is_none()
             || service_addresses.contains(&opener_tuple.destination.into()))

@@ -14,6 +14,17 @@ use serde::{Deserialize, Serialize};
 pub struct Prefix(pub IpNet);
 
 impl Prefix {
+    /// The IPv4 form of an IPv4-mapped prefix, or else the prefix itself. Packets have only that form.
+    pub fn to_canonical(self) -> IpNet {
+        match (
+            self.0.addr().to_canonical(),
+            self.0.prefix_len().checked_sub(96),
+        ) {
+            (ip @ IpAddr::V4(_), Some(length)) => IpNet::new_assert(ip, length),
+            _ => self.0,
+        }
+    }
+
     /// Every address of the prefix, the first and the last included.
     pub fn iter_addresses(&self) -> IpAddrRange {
         match self.0 {

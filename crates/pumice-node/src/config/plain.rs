@@ -63,8 +63,12 @@ impl EgressConfig {
             inner: self.inner.0,
             public: self.public.0,
             ports: self.ports.0.clone(),
-            destinations: (self.destinations.as_ref())
-                .map(|prefixes| prefixes.iter().map(|prefix| prefix.0).collect()),
+            destinations: (self.destinations.as_ref()).map(|prefixes| {
+                prefixes
+                    .iter()
+                    .map(|prefix| prefix.to_canonical())
+                    .collect()
+            }),
             is_draining: self.draining,
         }
     }

@@ -20,8 +20,12 @@ impl NodeConfig {
             address: service.address.into(),
             limits: service.limits,
             access: service.access.unwrap_or_default(),
-            allowed_sources: (service.allowed_sources.as_ref())
-                .map(|prefixes| prefixes.iter().map(|prefix| prefix.0).collect()),
+            allowed_sources: (service.allowed_sources.as_ref()).map(|prefixes| {
+                prefixes
+                    .iter()
+                    .map(|prefix| prefix.to_canonical())
+                    .collect()
+            }),
         });
         let routes = self.routes.iter().map(|route| OutsideRoute {
             prefix: route.prefix.0,
