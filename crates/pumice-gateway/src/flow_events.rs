@@ -52,6 +52,7 @@ pub enum FlowLogMode {
     /// It does, and the caller takes them in every turn, which bounds their number.
     Enabled,
     /// The log cannot be written. The worker forwards established flows, and opens no new one.
+    /// It reports only migrations, without which the log would name a former address.
     Blocked,
 }
 
@@ -64,7 +65,9 @@ pub(crate) struct FlowEvents {
 impl FlowEvents {
     #[inline]
     pub fn push(&mut self, kind: FlowEventKind, session: &Session) {
-        if self.mode == FlowLogMode::Enabled {
+        if self.mode == FlowLogMode::Enabled
+            || self.mode == FlowLogMode::Blocked && kind == FlowEventKind::Migrated
+        {
             self.pending.push(FlowEvent {
                 kind,
                 session: *session,

@@ -1,10 +1,12 @@
 //! The names in a flow log's directory.
 //!
 //! `TIME-RANDOM.jsonl` holds records. The empty marker `deleted-until-TIME` says that files with
-//! records up to that time were deleted.
+//! records up to that time were deleted. The empty marker `migrations-missing-START-END-RANDOM` says that
+//! a worker could not write the migrations of that period.
 
 use std::fs::DirBuilder;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -12,6 +14,7 @@ use jiff::Timestamp;
 
 const LOG_EXTENSION: &str = "jsonl";
 const MARKER_PREFIX: &str = "deleted-until-";
+const GAP_PREFIX: &str = "migrations-missing-";
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 
 /// Creates `directory` if it is missing.
@@ -58,4 +61,15 @@ pub(super) fn build_marker_name(time: Timestamp) -> String {
 pub(super) fn parse_marker_name(path: &Path) -> Option<Timestamp> {
     let name = path.file_name()?.to_str()?;
     name.strip_prefix(MARKER_PREFIX)?.parse().ok()
+}
+
+pub(super) fn build_gap_name(period: &RangeInclusive<Timestamp>) -> String {
+    let [start, end] = [period.start(), period.end()].map(|time| time.strftime(TIME_FORMAT));
+    format!("{GAP_PREFIX}{start}-{end}-{:016x}", rand::random::<u64>())
+}
+
+pub(super) fn parse_gap_name(path: &Path) -> Option<RangeInclusive<Timestamp>> {
+    let name = path.file_name()?.to_str()?;
+    let mut parts = name.strip_prefix(GAP_PREFIX)?.split('-');
+    Some(parts.next()?.parse().ok()?..=parts.next()?.parse().ok()?)
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -48,6 +49,7 @@ pub(super) struct Query {
     pub destination: Option<SocketAddr>,
     pub tolerance: Duration,
     pub deleted_until: Option<Timestamp>,
+    pub migration_gaps: Vec<RangeInclusive<Timestamp>>,
 }
 
 #[derive(Default)]
@@ -222,6 +224,20 @@ impl Query {
         })
     }
 
+    /// Whether a gap lies between the last record that proves a device's address and the time in question.
+    fn may_lack_migration(&self, history: &FlowHistory) -> bool {
+        let flow = history.get_flow();
+        let proof_time = (history.records.iter())
+            .rfind(|record| record.migrated == Some(true) && record.time <= self.time)
+            .map_or(history.records[0].time, |record| record.time);
+        matches!(flow.opener, FlowEnd::Underlay(_))
+            && !is_plain(flow)
+            && self.migration_gaps.iter().any(|gap| {
+                proof_time <= add_time(*gap.end(), self.tolerance)
+                    && *gap.start() <= add_time(self.time, self.tolerance)
+            })
+    }
+
     /// One holder for each address that the opener may have had, the likeliest first.
     fn describe_flow(&self, history: &FlowHistory, mut relation: Relation) -> Vec<Holder> {
         // A gateway's cache may keep a former address. Without records of migrations, which
@@ -256,6 +272,9 @@ impl Query {
             if record.time <= self.time {
                 likeliest = current;
             }
+        }
+        if relation == Relation::Held && self.may_lack_migration(history) {
+            relation = Relation::PossiblyHeld;
         }
         let mut listed_openers = HashSet::new();
         ([likeliest].into_iter().chain(candidates))
@@ -411,6 +430,7 @@ mod tests {
                     destination: None,
                     tolerance: Duration::from_millis(TOLERANCE_MILLIS as u64),
                     deleted_until: None,
+                    migration_gaps: Vec::new(),
                 };
                 let holders = query.find_holders(&records);
                 let is_true =

@@ -5,6 +5,7 @@
 
 mod files;
 mod holders;
+mod migration_gap;
 mod query;
 mod retention;
 mod writer;

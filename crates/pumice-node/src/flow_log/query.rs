@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use jiff::Timestamp;
 use pumice_config::ConfigError;
 
 use super::Record;
-use super::files::{has_log_extension, parse_marker_name};
+use super::files::{has_log_extension, parse_gap_name, parse_marker_name};
 use super::holders::{Holder, Query};
 
 /// Five times the longest record. A longer line is read in parts, which do not parse.
@@ -33,6 +34,8 @@ pub struct TupleHistory {
     pub damaged_line_count: usize,
     /// Retention has deleted records up to this time, in at least one of the directories.
     pub deleted_until: Option<Timestamp>,
+    /// The periods in which some gateway could not write its migrations.
+    migration_gaps: Vec<RangeInclusive<Timestamp>>,
 }
 
 impl TupleHistory {
@@ -42,6 +45,8 @@ impl TupleHistory {
         for path in paths {
             if let Some(time) = parse_marker_name(path) {
                 history.deleted_until = history.deleted_until.max(Some(time));
+            } else if let Some(period) = parse_gap_name(path) {
+                history.migration_gaps.push(period);
             } else if path.is_dir() {
                 history.read_directory(path, public_source)?;
             } else {
@@ -75,6 +80,8 @@ impl TupleHistory {
                     Err(_) if is_companion_file(&entry_path) => self.skipped_paths.push(entry_path),
                     result => result.map_err(|error| ConfigError::for_file(&entry_path, error))?,
                 }
+            } else if let Some(period) = parse_gap_name(&entry_path) {
+                self.migration_gaps.push(period);
             } else if parse_marker_name(&entry_path).is_none() {
                 self.skipped_paths.push(entry_path);
             }
@@ -149,6 +156,7 @@ impl TupleHistory {
             destination: destination.map(to_canonical),
             tolerance,
             deleted_until: self.deleted_until,
+            migration_gaps: self.migration_gaps.clone(),
         };
         query.find_holders(&self.records)
     }
@@ -188,6 +196,34 @@ mod tests {
         format!(
             r#"{{"version":1,"time":"1970-01-01T00:00:{second:02}Z","event":"{event}","flow":{{"session":"{endpoint_id:08x}","source":"10.0.0.1:5","destination":"198.51.100.1:80","public_source":"203.0.113.1:1024","public_destination":"198.51.100.1:80","opener":{{"endpoint_id":{endpoint_id}}},"acceptor":{{"underlay":"10.2.0.9:7500"}}}}}}"#
         )
+    }
+
+    #[test]
+    fn device_is_not_certain_between_a_gap_and_its_next_migration() {
+        let directory = tempfile::tempdir().unwrap();
+        let gap_name = "migrations-missing-19700101T000020Z-19700101T000030Z-0";
+        fs::write(directory.path().join(gap_name), "").unwrap();
+        let migration =
+            format_line(50, "recovered", 1).replace(r#""flow""#, r#""migrated":true,"flow""#);
+        let inside_text = [format_line(10, "opened", 1), migration].join("\n");
+        let device_text = inside_text.replace(r#""endpoint_id":1"#, r#""underlay":"10.1.0.200:9""#);
+        let later_text = device_text.replace("00:10Z", "00:35Z");
+        for (text, second, expected) in [
+            (&device_text, 15, Relation::Held),
+            (&device_text, 25, Relation::PossiblyHeld),
+            (&device_text, 45, Relation::PossiblyHeld),
+            (&device_text, 55, Relation::Held),
+            (&later_text, 45, Relation::Held),
+            (&inside_text, 45, Relation::Held),
+        ] {
+            fs::write(directory.path().join("a.jsonl"), text).unwrap();
+            let address = PUBLIC_SOURCE.parse().unwrap();
+            let history = TupleHistory::load(&[directory.path().into()], address).unwrap();
+            assert!(history.skipped_paths.is_empty());
+            let time = Timestamp::from_second(second).unwrap();
+            let holders = history.find_holders(time, None, Duration::from_secs(1));
+            assert_eq!(holders[0].relation, expected, "at {second} s in {text}");
+        }
     }
 
     #[test]

@@ -11,7 +11,8 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 
 use super::files::{
-    build_marker_name, create_directory, is_disk_full, is_log_name, parse_marker_name,
+    build_marker_name, create_directory, is_disk_full, is_log_name, parse_gap_name,
+    parse_marker_name,
 };
 use super::writer::FILE_DURATION;
 use crate::config::FlowLogConfig;
@@ -140,11 +141,28 @@ fn delete_old_files(
             tracing::warn!(%path, %max_size, "flow log file deleted before max_age, to stay within max_size");
         }
     }
+    // A file lasts until its last record expires, and may have flows from before a gap until then.
+    let gap_limit = subtract(config.max_age.0.saturating_add(FILE_DURATION));
+    result = result.and(delete_gap_markers(&config.directory, gap_limit));
     result.and(write_pending_marker(
         &config.directory,
         &mut markers,
         status,
     ))
+}
+
+/// Deletes the markers of the gaps that ended before `limit`.
+fn delete_gap_markers(directory: &Path, limit: Timestamp) -> io::Result<()> {
+    for entry in ignore_missing(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        let path = entry?.path();
+        if parse_gap_name(&path).is_some_and(|period| *period.end() < limit) {
+            ignore_missing(fs::remove_file(path))?;
+        }
+    }
+    Ok(())
 }
 
 /// Writes the marker before the deletion or, if it needs the space of `file`, directly after it.
@@ -254,6 +272,19 @@ mod tests {
         let time = Timestamp::from_second(day * DAY_SECONDS).unwrap();
         file.set_modified(time.into()).unwrap();
         path
+    }
+
+    #[test]
+    fn gap_marker_lasts_as_long_as_the_records_before_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = FlowLogConfig::new(directory.path());
+        let name = "migrations-missing-19700101T000000Z-19700101T000100Z-0";
+        let path = create_file(directory.path().join(name), 0, 0);
+        for (delay, is_kept) in [(FILE_DURATION, true), (2 * FILE_DURATION, false)] {
+            let now = Timestamp::UNIX_EPOCH + config.max_age.0 + delay;
+            delete_old_files(&config, now, &mut RetentionStatus::default()).unwrap();
+            assert_eq!(path.exists(), is_kept);
+        }
     }
 
     #[test]

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use pumice_config::FormatVersion;
-use pumice_gateway::{FlowEventKind, FlowLogMode, Worker};
+use pumice_gateway::{FlowEvent, FlowEventKind, FlowLogMode, Worker};
 use pumice_io::read_clock;
 use pumice_wire::Instant;
 
 use super::files::{build_log_name, create_directory};
+use super::migration_gap::MigrationGap;
 use super::{Record, Retention};
 use crate::config::FlowLogConfig;
 
@@ -23,14 +24,18 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_WRITE_DURATION: Duration = Duration::from_millis(1750);
 /// After a longer write, established flows have the worker to themselves for this long.
 const SLOW_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The most that a blocked log keeps for its retry: about 13,000 migrations.
+const MAX_KEPT_BYTES: usize = 4 << 20;
 
 pub(crate) struct FlowLogWriter {
     config: FlowLogConfig,
     retention: Retention,
     /// No file is reopened, so only a last line can be incomplete.
     file: Option<OpenFile>,
-    /// The lines of one turn. They are kept until a write succeeds.
+    /// The lines of one turn. They are kept, with later migrations, until a write succeeds.
     buffer: Vec<u8>,
+    /// Present while a migration is unwritten.
+    migration_gap: Option<MigrationGap>,
     /// Present while the log is blocked.
     retry_time: Option<Instant>,
     pub(crate) record_count: u64,
@@ -72,6 +77,7 @@ impl FlowLogWriter {
             retention,
             file: None,
             buffer: Vec::new(),
+            migration_gap: None,
             retry_time: None,
             record_count: 0,
             failure_count: 0,
@@ -91,13 +97,35 @@ impl FlowLogWriter {
     /// Writes the events of `worker`'s turn. Returns whether its outbox may be sent.
     #[must_use]
     pub(crate) fn write_events(&mut self, worker: &mut Worker, now: Instant) -> bool {
-        let (mut time, mut has_new_flow) = (None, false);
-        for event in worker.drain_flow_events() {
+        let has_new_flow = self.buffer_events(worker.drain_flow_events());
+        let may_send = self.flush_buffer(worker, now, has_new_flow);
+        if let Some(gap) = &mut self.migration_gap
+            && gap.update_marker(&self.config.directory, self.buffer.is_empty(), now)
+        {
+            self.migration_gap = None;
+        }
+        may_send
+    }
+
+    /// Returns whether one of `events` opens a flow.
+    fn buffer_events(&mut self, events: impl Iterator<Item = FlowEvent>) -> bool {
+        let (mut turn_time, mut has_new_flow) = (None, false);
+        for event in events {
+            let time = *turn_time.get_or_insert_with(Timestamp::now);
+            let is_migration = event.kind == FlowEventKind::Migrated;
+            if is_migration {
+                let gap = (self.migration_gap).get_or_insert_with(|| MigrationGap::new(time));
+                gap.add_migration(time);
+                if self.retry_time.is_some() && self.buffer.len() >= MAX_KEPT_BYTES {
+                    gap.has_lost_records = true;
+                    continue;
+                }
+            }
             let record = Record {
                 version: FormatVersion,
-                time: *time.get_or_insert_with(Timestamp::now),
+                time,
                 event: event.kind,
-                migrated: Some(event.kind == FlowEventKind::Migrated),
+                migrated: Some(is_migration),
                 flow: (&event.session).into(),
             };
             serde_json::to_writer(&mut self.buffer, &record)
@@ -106,6 +134,11 @@ impl FlowLogWriter {
             self.record_count += 1;
             has_new_flow |= event.kind == FlowEventKind::Opened;
         }
+        has_new_flow
+    }
+
+    /// Writes the buffer unless the log is blocked. Returns whether `worker`'s outbox may be sent.
+    fn flush_buffer(&mut self, worker: &mut Worker, now: Instant, has_new_flow: bool) -> bool {
         self.file.take_if(|open| {
             now - open.creation_time >= FILE_DURATION
                 || open.length >= self.retention.max_file_bytes
@@ -194,21 +227,82 @@ impl FlowLogWriter {
 
 #[cfg(test)]
 mod tests {
-    use pumice_gateway::{ClusterKeys, Controller, GatewayConfig, Settings};
+    use std::iter::repeat_n;
+    use std::net::SocketAddr;
+    use std::path::Path;
 
+    use pumice_gateway::{ClusterKeys, Controller, GatewayConfig, Locator, Session, Settings};
+    use pumice_wire::{AddressCounter, SessionFlags, SessionId, Tuple};
+
+    use super::super::{Relation, TupleHistory};
     use super::*;
+    use crate::FlowEnd;
 
-    #[test]
-    fn slow_write_blocks_the_log_until_its_retry() {
-        let (directory, address) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 1).into());
-        let (config, now) = (FlowLogConfig::new(directory.path()), read_clock());
+    const PUBLIC_SOURCE: ([u8; 4], u16) = ([203, 0, 113, 1], 1024);
+
+    fn create_writer(directory: &Path, now: Instant) -> (FlowLogWriter, Worker) {
+        let (config, address) = (FlowLogConfig::new(directory), ([127, 0, 0, 1], 1).into());
         let settings = Settings::new(ClusterKeys::from_seed([1; 32]));
         let controller =
             Controller::new(GatewayConfig::new(address, address), settings, [2; 32], now);
         let mut worker = controller.unwrap().create_worker(0, now);
         let retention = Retention::start(&config, 1).unwrap();
-        let mut writer = FlowLogWriter::new(&config, retention, &mut worker);
+        (FlowLogWriter::new(&config, retention, &mut worker), worker)
+    }
 
+    /// An event of one flow, whose device has the address 10.1.0.`host`.
+    fn create_event(kind: FlowEventKind, host: u8) -> FlowEvent {
+        let address = SocketAddr::from(PUBLIC_SOURCE);
+        let tuple = Tuple {
+            source: address.into(),
+            destination: address.into(),
+        };
+        let session = Session {
+            session_id: SessionId(1),
+            opener_tuple: tuple,
+            public_tuple: tuple,
+            opener: Locator::Outside(([10, 1, 0, host], 9).into()),
+            acceptor: Locator::Outside(address),
+            address_counter: AddressCounter(0),
+            flags: SessionFlags::empty(),
+        };
+        FlowEvent { kind, session }
+    }
+
+    #[test]
+    fn blocked_log_keeps_migrations_and_marks_their_period() {
+        let overflow_count = MAX_KEPT_BYTES / 200;
+        for (count, expected) in [
+            (1, Relation::Held),
+            (overflow_count, Relation::PossiblyHeld),
+        ] {
+            let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
+            let (mut writer, mut worker) = create_writer(directory.path(), now);
+            let find_holder = || {
+                let history = TupleHistory::load(&[directory.path().into()], PUBLIC_SOURCE.into());
+                let holders =
+                    (history.unwrap()).find_holders(Timestamp::now(), None, Duration::ZERO);
+                (holders[0].relation, holders[0].flow.opener)
+            };
+            let get_opener = |host| FlowEnd::Underlay(([10, 1, 0, host], 9).into());
+            writer.buffer_events([create_event(FlowEventKind::Opened, 1)].into_iter());
+            assert!(writer.write_events(&mut worker, now));
+            assert_eq!(find_holder(), (Relation::Held, get_opener(1)));
+
+            writer.retry_time = Some(now + RETRY_INTERVAL);
+            writer.buffer_events(repeat_n(create_event(FlowEventKind::Migrated, 2), count));
+            assert!(writer.write_events(&mut worker, now));
+            assert!(writer.buffer.len() < MAX_KEPT_BYTES + 1000);
+            assert_eq!(find_holder(), (Relation::PossiblyHeld, get_opener(1)));
+            assert!(writer.write_events(&mut worker, now + RETRY_INTERVAL));
+            assert_eq!(find_holder(), (expected, get_opener(2)));
+        }
+    }
+
+    #[test]
+    fn slow_write_blocks_the_log_until_its_retry() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), read_clock());
+        let (mut writer, mut worker) = create_writer(directory.path(), now);
         writer.buffer.extend(b"{}\n");
         std::thread::sleep(MAX_WRITE_DURATION);
         assert!(writer.write_events(&mut worker, now));

@@ -43,12 +43,22 @@ fn fin_that_waits_for_a_recovery_is_reported() {
 
 #[test]
 fn migration_is_reported_with_the_new_address() {
+    check_migration_report(FlowLogMode::Enabled);
+}
+
+#[test]
+fn migration_is_reported_while_the_log_is_blocked() {
+    check_migration_report(FlowLogMode::Blocked);
+}
+
+fn check_migration_report(mode: FlowLogMode) {
     let (mut cluster, [gateway]) = create_cluster();
     set_log_mode(&mut cluster, gateway, FlowLogMode::Enabled);
     let connection = open_translated_flows(&mut cluster, NatKind::Symmetric, 1)[0];
     let old_opener = take_events(&mut cluster, gateway, FlowEventKind::Opened)[0]
         .session
         .opener;
+    set_log_mode(&mut cluster, gateway, mode);
     cluster.nats[0].clear_mappings();
     cluster.exchange(connection.opener, connection.acceptor);
     let events = take_events(&mut cluster, gateway, FlowEventKind::Migrated);
