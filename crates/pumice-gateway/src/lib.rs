@@ -48,6 +48,7 @@ pub use plain::{EgressError, EgressRule, HolderCache, HolderSlots, PortBlock};
 pub use pool_use::OfferCounts;
 pub use record::{Locator, Session};
 pub use rotation::{ClusterKeyReports, EndpointCoverage, KeyInUse, RotationBlocker};
+pub use sealer::FALLBACK_KEY_ID;
 pub use session_cache::{CachedFlow, Position, Region, ScanCursor, SessionStore};
 pub use settings::{
     Access, Algorithm, Balancing, GatewayConfig, OutsideRoute, Service, Settings, SettingsError,

@@ -18,6 +18,9 @@ pub struct ClusterKeyReports {
     pub reports: Vec<KeyReport>,
     /// The members without one.
     pub silent_gateways: Vec<SocketAddr>,
+    /// The reporting gateway, if it seals with the fallback key in place of the key in its report.
+    #[cfg_attr(feature = "serde", serde(default))]
+    pub fallback_gateway: Option<SocketAddr>,
 }
 
 /// Shows that no endpoint is missing from every directory. A gateway keeps nothing on disk, so it

@@ -15,7 +15,7 @@ use crate::{ClusterKeys, DropReason, Secret};
 
 /// The id of the key that derives from the cluster secret, with which a gateway seals after the cluster
 /// has retired its own keys, or before anyone has confirmed them. It is below every other id, so holders have such backups resealed.
-pub(crate) const FALLBACK_KEY_ID: KeyId = KeyId(0);
+pub const FALLBACK_KEY_ID: KeyId = KeyId(0);
 
 /// The position of each end's group in a session id, indexed by [`Side`].
 const GROUP_SHIFTS: [u32; 2] = [32, 16];

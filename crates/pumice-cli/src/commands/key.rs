@@ -163,7 +163,7 @@ fn activate_key(arguments: &CheckArguments) -> anyhow::Result<String> {
         next_step = "renew every credential with `pumice credential renew`, and run";
     }
     arguments
-        .wait_until_safe(|cluster| {
+        .wait_until_safe(None, |cluster| {
             let mut blockers = cluster.find_activation_blockers(key, arguments.gateway_count);
             blockers.extend(cluster.find_secret_blockers(&keys.cluster_secret));
             blockers
@@ -194,7 +194,7 @@ fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
     if !arguments.force {
         let wait_for_reports = || {
             check
-                .wait_until_safe(|cluster| {
+                .wait_until_safe(Some(sealing_key), |cluster| {
                     cluster.find_retirement_blockers(sealing_key, check.gateway_count, coverage)
                 })
                 .with_context(|| format!("cannot retire key {retired_ids}"))
@@ -222,11 +222,16 @@ fn retire_keys(arguments: &RetireArguments) -> anyhow::Result<String> {
 fn describe_cluster(arguments: &AdminArguments) -> anyhow::Result<String> {
     let cluster: ClusterKeyReports = arguments.create_client()?.fetch_json("/keys")?;
     let mut lines = Vec::from_iter(cluster.reports.iter().map(|report| {
+        let key_id = report.sealing_key_id;
+        let sealing_key = match cluster.fallback_gateway == Some(report.data_address) {
+            true => format!("the fallback key, in place of the unconfirmed key {key_id}"),
+            false => key_id.to_string(),
+        };
         format!(
             "{}: keys {}; seals with {}; {} backups under older keys; {} of {} endpoints have reported",
             report.data_address,
             join_ids(report.keys.iter().rev().map(|key| key.key_id)),
-            report.sealing_key_id,
+            sealing_key,
             report.old_backup_count,
             report.reported_count,
             report.reported_count + report.unreported_count,
@@ -248,8 +253,11 @@ impl FileArguments {
 }
 
 impl CheckArguments {
+    /// `sealing_key` is confirmed to a gateway that seals with the fallback key and so reseals no backup,
+    /// as when its peers are gone. The reload that follows a retirement would confirm its key file too.
     fn wait_until_safe(
         &self,
+        sealing_key: Option<KeyFingerprint>,
         find_blockers: impl Fn(&ClusterKeyReports) -> Vec<RotationBlocker>,
     ) -> anyhow::Result<ClusterKeyReports> {
         let (client, start_time) = (self.file.admin.create_client()?, Instant::now());
@@ -258,6 +266,13 @@ impl CheckArguments {
             let blockers = find_blockers(&cluster);
             if blockers.is_empty() {
                 return Ok(cluster);
+            }
+            if let Some(key) = sealing_key
+                && cluster.fallback_gateway.is_some()
+                && matches!(blockers[0], RotationBlocker::OldBackups(_))
+            {
+                // After a refusal the blocker remains.
+                client.post_json::<bool>("/keys/confirm", &key)?;
             }
             let needs_operator = matches!(blockers[..], [RotationBlocker::ColdGateways { .. }]);
             if needs_operator || start_time.elapsed() >= self.wait.0 {

@@ -14,6 +14,7 @@ mod flow_log;
 mod greedy_senders;
 mod https;
 mod incidents;
+mod key_metrics;
 mod library;
 mod monitoring;
 mod operations;

@@ -172,6 +172,8 @@ impl Controller {
         let mut cluster = ClusterKeyReports {
             reports: vec![self.build_key_report(now)],
             silent_gateways: Vec::new(),
+            fallback_gateway: (self.get_sealing_key_id() == Some(FALLBACK_KEY_ID))
+                .then_some(self.config.data_address),
         };
         for peer in self.peers.iter() {
             match self.key_reports.received.get(&peer.data_address) {
@@ -183,6 +185,30 @@ impl Controller {
         }
         cluster.reports.sort_by_key(|report| report.data_address);
         cluster
+    }
+
+    /// The key that seals new backups, which may not be the file's. It is absent in most key conflicts.
+    pub fn get_sealing_key_id(&self) -> Option<KeyId> {
+        self.key_reports.agreement.get_sealing_key_id()
+    }
+
+    /// Takes an operator's word that `key` is the cluster's sealing key. Returns whether it now seals.
+    pub fn confirm_sealing_key(&mut self, now: Instant, key: KeyFingerprint) -> bool {
+        if key != self.key_reports.arbiter.keys.summary.sealing_key {
+            return false;
+        }
+        let was_confirmed = self.are_keys_confirmed();
+        self.accept_operator_confirmation();
+        self.evaluate_keys(now, was_confirmed);
+        self.get_sealing_key_id() == Some(key.key_id)
+    }
+
+    /// An operator who rotates the keys of a gateway without peers vouches for the file. During the
+    /// catch-up, the gateway may just not have heard its peers and endpoints yet.
+    fn accept_operator_confirmation(&mut self) {
+        self.key_reports.is_unverified &= self.get_key_conflict().is_some()
+            || self.catch_up.is_waiting()
+            || !self.key_reports.received.is_empty();
     }
 
     /// How this gateway's keys differ from the cluster's. It then seals with none of them, and is not ready.
@@ -384,11 +410,7 @@ impl Controller {
     /// Like [`Self::check_keys`], for changed keys. A gateway that was in conflict has no vote on them.
     pub(super) fn check_reloaded_keys(&mut self, now: Instant) {
         let was_confirmed = self.are_keys_confirmed();
-        // An operator who rotates the keys of a gateway without peers vouches for the file. During the
-        // catch-up, the gateway may just not have heard its peers and endpoints yet.
-        self.key_reports.is_unverified &= self.get_key_conflict().is_some()
-            || self.catch_up.is_waiting()
-            || !self.key_reports.received.is_empty();
+        self.accept_operator_confirmation();
         (self.key_reports.arbiter).replace_keys(now, create_key_set(&self.policy.settings.keys));
         self.evaluate_keys(now, was_confirmed);
     }

@@ -84,7 +84,11 @@ pub struct EndpointEntry {
 impl EndpointEntry {
     /// Its `flow_count` while it is in lease, and otherwise 0, since it may be dead.
     pub(super) fn get_live_flow_count(&self) -> u32 {
-        self.flow_count * u32::from(self.state == "leased")
+        self.flow_count * u32::from(self.is_leased())
+    }
+
+    pub(super) fn is_leased(&self) -> bool {
+        self.state == "leased"
     }
 }
 

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
-use pumice_wire::{GatewayState, ServiceId};
+use pumice_gateway::FALLBACK_KEY_ID;
+use pumice_wire::{GatewayState, KeyId, ServiceId};
 
 use self::descriptions::find_help;
 use super::cluster::collect_cluster;
@@ -40,6 +41,8 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Scrape,
     scrape.add_status(&status);
     scrape.add_gauge("cache_capacity_flows", [], config.cache.capacity as f64);
     scrape.add_cluster(&cluster);
+    let sealing_key_id = (node.control).call(|control| control.controller.get_sealing_key_id());
+    scrape.add_keys(&cluster, sealing_key_id.await?);
     let service_bytes = (node.control)
         .call(|control| control.controller.get_service_bytes().clone())
         .await?;
@@ -143,21 +146,33 @@ impl Scrape {
             .iter()
             .map(|entry| u64::from(entry.get_live_flow_count()));
         self.add_gauge("endpoint_flows", [], flow_counts.sum::<u64>() as f64);
+        if cluster.get_reporter_summary().is_none() {
+            return;
+        }
+        let differing_count = cluster.iter_differing_gateways().count();
+        self.add_gauge("members_with_other_settings", [], differing_count as f64);
+    }
+
+    /// `sealing_key_id` is absent if the gateway seals nothing. The gauge then has the file's key.
+    fn add_keys(&mut self, cluster: &ClusterStatus, sealing_key_id: Option<KeyId>) {
         let Some(own) = cluster.get_reporter_summary() else {
             return;
         };
-        let differing_count = cluster.iter_differing_gateways().count();
-        self.add_gauge("members_with_other_settings", [], differing_count as f64);
-        self.add_gauge("sealing_key_id", [], own.sealing_key_id.into());
+        let sealing_key_id = sealing_key_id.map_or(own.sealing_key_id, |id| id.0);
+        self.add_gauge("sealing_key_id", [], sealing_key_id.into());
         // Endpoints choose the ids that they report, so only this gateway's keys get a series.
-        let mut backup_counts = BTreeMap::from_iter(own.key_ids.iter().map(|&id| (id, 0.0)));
+        let key_ids = own.key_ids.iter().chain([&FALLBACK_KEY_ID.0]);
+        let mut backup_counts = BTreeMap::from_iter(key_ids.map(|&id| (id, 0.0)));
         let mut unknown_count = 0.0;
-        for (key_id, &count) in cluster
-            .endpoints
-            .iter()
-            .flat_map(|entry| &entry.backup_counts)
-        {
-            *backup_counts.get_mut(key_id).unwrap_or(&mut unknown_count) += f64::from(count);
+        for entry in &cluster.endpoints {
+            for (key_id, &count) in &entry.backup_counts {
+                match backup_counts.get_mut(key_id) {
+                    Some(total) => *total += f64::from(count),
+                    None if entry.is_leased() => unknown_count += f64::from(count),
+                    // The retirement of its key has taken the endpoint to be dead.
+                    None => {}
+                }
+            }
         }
         for (key_id, count) in backup_counts {
             self.add_gauge("key_backups", [("key_id", key_id.to_string())], count);

@@ -1,0 +1,99 @@
+//! What the metrics and `pumice key` say of dead backends' keys, and of the fallback key.
+
+use std::process::Command;
+
+use pumice_io::PortReservation;
+use pumice_testbed::{Process, wait_until};
+
+use crate::echo::*;
+use crate::fixture::{Fixture, PROGRAM, SERVICE_ADDRESS, Server};
+use crate::monitoring::{fetch_metrics, run_command, wait_for_metric};
+
+#[track_caller]
+fn run_commands(fixture: &Fixture, commands: &[&str]) {
+    for arguments in commands {
+        let output = run_command(fixture, 0, arguments);
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    }
+}
+
+fn format_series(key_id: &str) -> String {
+    format!(r#"pumice_key_backups{{key_id="{key_id}"}}"#)
+}
+
+#[test]
+fn retired_key_of_a_dead_backend_is_not_missing() {
+    let (mut fixture, server) = (Fixture::start(1), Server::bind());
+    let mut serve = fixture.spawn_serve(server.address, "");
+    let (_connect, proxy) = fixture.spawn_connect(SERVICE_ADDRESS, None);
+    let _sockets = server.open_connection(proxy);
+    wait_for_metric(&fixture, 0, &format_series("1"), 1.0);
+    serve.kill();
+    let retire = "key retire --endpoint-count 0 --wait 80s";
+    run_commands(
+        &fixture,
+        &[
+            "key add",
+            "reload",
+            "key activate",
+            "reload",
+            retire,
+            "reload",
+        ],
+    );
+    wait_until("the metrics to lack key 1", || {
+        !fetch_metrics(&fixture, 0).contains_key(&format_series("1"))
+    });
+    assert_eq!(fetch_metrics(&fixture, 0)[&format_series("unknown")], 0.0);
+}
+
+#[test]
+fn gateway_without_running_peers_reports_the_fallback_key_and_completes_a_rotation() {
+    let (mut fixture, runtime) = (Fixture::start(1), create_runtime());
+    run_commands(&fixture, &["key add", "reload", "key activate"]);
+    let (peer_ports, path) = (
+        PortReservation::acquire().unwrap(),
+        fixture.cluster.get_config_path(0),
+    );
+    let endpoint_configs = {
+        let credential = fixture.issue_credential();
+        [Some(credential.as_path()), None].map(|path| fixture.create_config(path))
+    };
+    fixture.cluster.kill_gateway(0).unwrap();
+    let peer_address = peer_ports.get_address([127, 0, 0, 1]);
+    (fixture
+        .cluster
+        .edit_configs(|config| config.peers = vec![peer_address]))
+    .unwrap();
+    let _gateway = Process::spawn(
+        Command::new(PROGRAM)
+            .args(["gateway", "--config"])
+            .arg(&path),
+    );
+    let [backend_config, client_config] = endpoint_configs;
+    let _backend = start_echo_backend(&runtime, backend_config);
+    let client = start_endpoint(&runtime, client_config);
+    let mut streams = open_streams(&runtime, &client, SERVICE_ADDRESS, 5);
+
+    // A reload of the same keys, as for a log rotation, confirms nothing.
+    run_commands(&fixture, &["reload"]);
+    wait_for_metric(&fixture, 0, "pumice_endpoint_flows", 5.0);
+    wait_until("the key metrics", || {
+        fetch_metrics(&fixture, 0).contains_key("pumice_sealing_key_id")
+    });
+    let metrics = fetch_metrics(&fixture, 0);
+    assert_eq!(metrics[&format_series("unknown")], 0.0);
+    assert_eq!(metrics[&format_series("0")], 5.0);
+    assert_eq!(metrics["pumice_sealing_key_id"], 0.0);
+    let text = String::from_utf8(run_command(&fixture, 0, "key status").stdout).unwrap();
+    assert!(text.contains("seals with the fallback key"), "{text}");
+
+    run_commands(
+        &fixture,
+        &["key retire --endpoint-count 1 --wait 80s", "reload"],
+    );
+    let metrics = fetch_metrics(&fixture, 0);
+    assert_eq!(metrics[&format_series("2")], 5.0);
+    assert_eq!(metrics["pumice_sealing_key_id"], 2.0);
+    assert_echoes(&runtime, &mut streams);
+}
