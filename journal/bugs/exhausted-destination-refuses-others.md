@@ -18,5 +18,6 @@ The same tester had seen connects of up to 40 s with hundreds of clients and ten
 The reservation names the SYN's sequence number, or a duplicate of that SYN would be refused the last port because of its own reservation.
 
 With 200 clients, 20,000 ports and 100 of them free, 200 simultaneous SYNs cause at most 105 retries, against 391.
+On real processes with as many clients and ports, of which 19,500 were held, and 1,500 connections a second, one run each: 5,578 were established for 3,418, the longest connect took 0.29 s for 2.5 s, and none to the other server was refused.
 
 Tests: `clients_of_a_full_destination_do_not_race_for_each_freed_port`, and those of `port_finder`.

@@ -15,4 +15,14 @@ Each step needs an answer, so a flow has one segment in flight, and it takes no 
 Behind routers an endpoint cannot choose, and [the gateway's relay](relays-miss-the-reachable-gateway.md) finds the path.
 
 Test: `resends_find_the_only_gateway_of_forty_that_reaches_the_backend`.
-The lateness is `known_issue_finding_the_only_gateway_that_reaches_a_backend_takes_over_two_seconds`.
+
+## Within two seconds
+
+No faster sweep is safe, since an endpoint cannot tell a partition from a storm that has lapsed every lease. But the gateways know who reaches the backend, from `RareLeases`.
+A `Redirect` now names such a peer ahead of the `Unreachable`, and the flow resends through it at once. The last of the 100 flows takes 0.09 s at either horizon. The sweep remains for older gateways.
+It is a frame of its own, so the `Unreachable` keeps its meaning for an endpoint that cannot use the named gateway.
+
+Test: `redirect_finds_the_only_gateway_that_reaches_a_backend_within_two_seconds`.
+
+**Open.** A gateway names a backend only after its heartbeats count few answering gateways, which takes about a lease. At the full size's horizon, a request that is sent 2 or 3 s after the partition backs off meanwhile, and takes 6.3 s. One at 4 s takes 1.9 s.
+A shorter backoff there is the storm's multiplication again. `known_issue_request_just_after_a_partition_precedes_the_redirects` shows it.

@@ -374,6 +374,7 @@ local frames = {
     } },
     [63] = { "RareLeases", { define_address("data address"), define_rest("endpoint_ids", "bytes") } },
     [64] = { "SilentSockets", { read_token, define_rest("sockets", "bytes") } },
+    [70] = { "Redirect", { read_session_id, define_address("data address") } },
 }
 local frame_names = {}
 for frame_type, frame in pairs(frames) do

@@ -40,8 +40,8 @@ use self::peers::Peers;
 use self::readiness::ConfiguredPeers;
 pub use self::readiness::UnreadyCause;
 use self::registry::Registry;
-pub(crate) use self::relay_hints::RelayGroups;
 use self::relay_hints::RelayHints;
+pub(crate) use self::relay_hints::{RedirectTargets, RelayGroups};
 pub use self::reports::{DirectoryEvent, DirectoryEventKind, PeerSummaries};
 use self::start_check::StartCheck;
 pub use self::status::{ControllerStatus, EndpointState, EndpointStatus};
@@ -153,6 +153,7 @@ impl Controller {
                 has_partial_directory: false,
                 late_backends: BTreeSet::new(),
                 relay_groups: RelayGroups::default(),
+                redirect_targets: RedirectTargets::default(),
                 lapse_counter,
             })),
             service_ids: collect_service_ids(&policy.settings),
@@ -395,6 +396,7 @@ impl Controller {
                 has_partial_directory: self.visibility.has_partial_directory,
                 late_backends: self.visibility.late_backends.clone(),
                 relay_groups: Arc::clone(&self.relay_hints.groups),
+                redirect_targets: Arc::clone(&self.relay_hints.redirect_targets),
                 lapse_counter: self.lapse_counter,
             });
         }

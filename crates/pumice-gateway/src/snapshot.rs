@@ -75,6 +75,7 @@ pub(crate) struct Snapshot {
     /// The backends that may have just fallen silent here, and that a peer may still hear.
     pub late_backends: BTreeSet<(ServiceId, EndpointId)>,
     pub relay_groups: crate::controller::RelayGroups,
+    pub redirect_targets: crate::controller::RedirectTargets,
     /// Starts at a random value, and advances after any lease has lapsed.
     pub lapse_counter: u16,
 }

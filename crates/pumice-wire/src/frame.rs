@@ -407,6 +407,8 @@ frames! {
     RareLeases = 63 { data_address: SocketAddr, endpoint_ids: &'a [u8] }
     /// Ahead of the first [`Frame::DirectoryPage`]: the last known sockets of silent endpoints.
     SilentSockets = 64 { token: u64, sockets: &'a [u8] }
+    /// Gateway to endpoint, ahead of an `Unreachable`: the peer at `gateway` reaches the session's holder.
+    Redirect = 70 { session_id: SessionId, gateway: SocketAddr }
 }
 
 impl<'a> Frame<'a> {
@@ -434,6 +436,7 @@ impl<'a> Frame<'a> {
             | Self::Reset { session_id, .. }
             | Self::AddressChallenge { session_id, .. }
             | Self::Queued { session_id, .. }
+            | Self::Redirect { session_id, .. }
             | Self::Unreachable { session_id } => Some(session_id),
             Self::AddressProof { claim, .. } => Some(claim.session_id),
             Self::Backup { backup } | Self::Repair { backup } => backup.peek_session_id(),
@@ -455,6 +458,7 @@ impl<'a> Frame<'a> {
                 | Self::PlainReturn { .. }
                 | Self::Unreachable { .. }
                 | Self::Queued { .. }
+                | Self::Redirect { .. }
                 | Self::Probe { .. }
                 | Self::ProbeReply { .. }
                 | Self::ListRequest { .. }

@@ -216,6 +216,10 @@ impl Agent {
                 self.probe_after_unreachable(arrival.now, session_id);
                 Ok(())
             }
+            Frame::Redirect {
+                session_id,
+                gateway,
+            } => self.handle_redirect(arrival, session_id, gateway),
             Frame::Queued {
                 session_id,
                 wait_millis,

@@ -1,5 +1,6 @@
 //! What a flow does when its answer is overdue, or a gateway reports on it.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use pumice_wire::{DatagramFlags, Instant, SessionId};
@@ -7,6 +8,7 @@ use rand::Rng;
 
 use super::input::DropReason;
 use super::{Agent, Arrival, NoticeKind};
+use crate::discovery::GatewayKey;
 use crate::failover::{
     BackoffInput, Evidence, MIN_RESEND_INTERVAL, PathState, RECOVERY_BOUND, Silence, TimeoutAction,
     WaitReason,
@@ -18,6 +20,7 @@ impl Agent {
     pub(super) fn handle_resend_timeout(&mut self, now: Instant, index: u32) {
         let flow = &mut self.flows[index];
         flow.proof_time = None;
+        flow.resend_timer.allow_redirect();
         if self.config.is_plain_peer {
             flow.sequences.cancel_confirmation();
             let deadline = now + self.config.user_timeout;
@@ -333,6 +336,30 @@ impl Agent {
         flow.is_suppressing_retransmissions = true;
         self.record_gateway_heard(arrival, index, Evidence::AliveSince(now));
         self.schedule_flow(index);
+        Ok(())
+    }
+
+    /// Resends through the gateway at `address`, which the flow's own knows to reach its peer.
+    pub(super) fn handle_redirect(
+        &mut self,
+        arrival: &Arrival,
+        session_id: SessionId,
+        address: SocketAddr,
+    ) -> Result<(), DropReason> {
+        let index = (self.flows.find_by_session(session_id)).ok_or(DropReason::Unexpected)?;
+        let (flow, key) = (&mut self.flows[index], GatewayKey::from_address(address));
+        let gateways = &self.hosts[flow.host_index as usize].gateways;
+        if self.config.anycast.is_none()
+            && flow.gateway == arrival.key
+            && flow.can_resend()
+            && !gateways.is_failed(key)
+            && flow.resend_timer.try_redirect()
+        {
+            flow.gateway = key;
+            self.counters.move_count += 1;
+            self.resend_segment(arrival.now, index);
+            self.schedule_flow(index);
+        }
         Ok(())
     }
 

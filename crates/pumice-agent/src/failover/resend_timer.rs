@@ -99,6 +99,8 @@ bitflags::bitflags! {
         const PAYLOAD_DUE = 8;
         /// The last answer took longer than [`RECOVERY_BOUND`].
         const LAST_LONG = 16;
+        /// The flow has followed a `Redirect` since its last timeout.
+        const REDIRECTED = 32;
     }
 }
 
@@ -128,7 +130,7 @@ impl ResendTimer {
         *self = Self {
             wait_start: now,
             round_trip_micros: self.round_trip_micros,
-            samples: self.samples - Samples::PAYLOAD_DUE,
+            samples: self.samples - (Samples::PAYLOAD_DUE | Samples::REDIRECTED),
             ..Self::default()
         };
         self.set_deadline(now + self.get_base_timeout());
@@ -378,6 +380,22 @@ impl ResendTimer {
             self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
         }
         is_first || was_queued
+    }
+
+    /// Whether the flow may follow a `Redirect`. Two gateways with stale reports could send it back and
+    /// forth, and one that follows `Queued` may be as old as a storm's queue.
+    pub fn try_redirect(&mut self) -> bool {
+        let may_follow =
+            !self.samples.contains(Samples::REDIRECTED) && self.reason != WaitReason::Queued;
+        if may_follow {
+            self.samples
+                .insert(Samples::REDIRECTED | Samples::PAYLOAD_DUE);
+        }
+        may_follow
+    }
+
+    pub fn allow_redirect(&mut self) {
+        self.samples.remove(Samples::REDIRECTED);
     }
 
     /// Takes a further `Unreachable` from the flow's gateway. If the backoff is too slow to try all

@@ -52,6 +52,10 @@ pub(super) struct Peers {
 }
 
 impl Peers {
+    pub fn get_advertised_address(&self, data_address: SocketAddr) -> Option<SocketAddr> {
+        self.reports.get(&data_address)?.advertised_address
+    }
+
     /// The members, each as it last described itself.
     pub fn iter(&self) -> impl Iterator<Item = GatewayInfo> {
         (self.members.iter()).map(|(address, member)| {

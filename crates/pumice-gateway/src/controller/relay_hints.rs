@@ -16,11 +16,23 @@ const MAX_ENDPOINT_COUNT: usize = 256;
 /// others. Each set appears once.
 pub(crate) type RelayGroups = Arc<[Vec<SocketAddr>]>;
 
+/// A ready peer that has an endpoint in lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RedirectTarget {
+    pub data_address: SocketAddr,
+    /// Where outside endpoints reach it.
+    pub outside_address: SocketAddr,
+}
+
+/// The same peers by endpoint, for the senders that choose their gateway themselves.
+pub(crate) type RedirectTargets = Arc<BTreeMap<EndpointId, Vec<RedirectTarget>>>;
+
 #[derive(Default)]
 pub(super) struct RelayHints {
     /// By data address, with the time of its expiry.
     reports: BTreeMap<SocketAddr, (Instant, Vec<EndpointId>)>,
     pub groups: RelayGroups,
+    pub redirect_targets: RedirectTargets,
 }
 
 impl Controller {
@@ -72,6 +84,19 @@ impl Controller {
                 }
             }
         }
+        let create_target = |&data_address: &SocketAddr| RedirectTarget {
+            data_address,
+            outside_address: self
+                .peers
+                .get_advertised_address(data_address)
+                .unwrap_or(data_address),
+        };
+        let targets = BTreeMap::from_iter(
+            (peers_by_id.iter())
+                .map(|(&id, [ready, _])| (id, ready.iter().map(create_target).collect())),
+        );
+        self.is_snapshot_stale |= targets != *hints.redirect_targets;
+        hints.redirect_targets = Arc::new(targets);
         let groups = RelayGroups::from_iter(BTreeSet::from_iter(
             peers_by_id
                 .into_values()

@@ -354,12 +354,17 @@ impl<'a> Turn<'a> {
             {
                 route.header.flags.insert(DatagramFlags::NOT_READY);
             }
-            self.send_frame(
-                &route,
-                &Frame::Unreachable {
-                    session_id: recovery.purpose.get_session_id(),
-                },
-            );
+            let session_id = recovery.purpose.get_session_id();
+            if let Some(gateway) = self.select_redirect_target(&recovery) {
+                self.send_frame(
+                    &route,
+                    &Frame::Redirect {
+                        session_id,
+                        gateway,
+                    },
+                );
+            }
+            self.send_frame(&route, &Frame::Unreachable { session_id });
         }
     }
 }

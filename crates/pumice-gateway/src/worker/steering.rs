@@ -13,7 +13,7 @@ use super::input::Input;
 use crate::gateway_list::GatewayList;
 use crate::keys::derive_credential;
 use crate::list_watches::Watch;
-use crate::recovery::Source;
+use crate::recovery::{Recovery, Source};
 use crate::{DropReason, Event};
 
 /// A `List` frame without entries.
@@ -161,6 +161,21 @@ impl<'a> Turn<'a> {
         }
         let index = (hash as usize).checked_rem(peers.clone().count())?;
         Some(self.get_peer_route(peers.nth(index)?.data_address, lane))
+    }
+
+    /// A peer that reaches the holder of the failed `recovery`, at the address that its source knows. The
+    /// choice changes with time, since the source may not reach every peer.
+    pub(super) fn select_redirect_target(&self, recovery: &Recovery) -> Option<SocketAddr> {
+        let (source, purpose) = (&recovery.source, recovery.purpose);
+        let targets = (self.snapshot.redirect_targets.get(&purpose.get_peer_id()))
+            .filter(|_| !self.is_congested() && !source.flags.contains(SessionFlags::ANYCAST))?;
+        let hasher = &self.snapshot.policy.placement_hasher;
+        let hash = hasher.hash(&(purpose.get_session_id(), self.now.as_millis() / 64));
+        let target = targets[(hash as usize).checked_rem(targets.len())?];
+        Some(match source.requires_tag {
+            true => target.data_address,
+            false => target.outside_address,
+        })
     }
 
     pub(super) fn get_peer_route(&self, address: SocketAddr, lane: u8) -> Route<'a> {

@@ -243,6 +243,7 @@ fn every_frame_type_has_its_bytes() {
         Frame::ListWatch { token: 7, list_version },
         Frame::RareLeases { data_address: address, endpoint_ids: &[0, 0, 0, 7] },
         Frame::SilentSockets { token, sockets: &[1, 2, 3] },
+        Frame::Redirect { session_id, gateway: address },
     ];
     let mut text = String::new();
     for frame in &frames {

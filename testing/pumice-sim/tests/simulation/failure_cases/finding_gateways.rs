@@ -83,19 +83,30 @@ fn backend_returns_to_a_gateway_that_it_had_forgotten_when_its_seed_dies() {
 #[test]
 fn resends_find_the_only_gateway_of_forty_that_reaches_the_backend() {
     for case in [(false, 0, 10), (false, 40, 40), (true, 0, 50)] {
-        check_sweep(case);
+        check_sweep(case, true, 10);
     }
+    check_sweep((false, 0, 10), false, 10);
+    check_sweep((true, 0, 50), false, 10);
+}
+
+#[test]
+fn redirect_finds_the_only_gateway_that_reaches_a_backend_within_two_seconds() {
+    check_sweep((true, 0, 2), true, 10);
+    check_sweep((false, 0, 2), true, 10);
 }
 
 #[test]
 #[should_panic(expected = "the sweep took")]
-fn known_issue_finding_the_only_gateway_that_reaches_a_backend_takes_over_two_seconds() {
-    check_sweep((true, 0, 2));
+fn known_issue_request_just_after_a_partition_precedes_the_redirects() {
+    for delay_seconds in 1..5 {
+        check_sweep((true, 0, 2), true, delay_seconds);
+    }
 }
 
 /// `case` is whether the horizon is that of the full size, the seconds for which no gateway reaches the
-/// backend, and the most seconds that a request may wait after that.
-fn check_sweep(case: (bool, u64, u64)) {
+/// backend, and the most seconds that a request may wait after that. It is sent `delay_seconds` after the
+/// partition. Gateways of an earlier release have no hints.
+fn check_sweep(case: (bool, u64, u64), has_hints: bool, delay_seconds: u64) {
     let (is_full_size, outage_seconds, max_wait_seconds) = case;
     let mut cluster = TestCluster::new();
     cluster.network.is_recording = false;
@@ -112,7 +123,11 @@ fn check_sweep(case: (bool, u64, u64)) {
     if outage_seconds == 0 {
         cluster.network.remove_rule(rules[0]);
     }
-    cluster.run_for(10 * SECOND);
+    (cluster.network).add_filter(FilterAction::Drop, move |datagram| {
+        !has_hints
+            && (datagram.iter_frames()).any(|frame| matches!(frame, Frame::RareLeases { .. }))
+    });
+    cluster.run_for(delay_seconds * SECOND);
     for connection in &connections {
         cluster.send(connection.opener, b"request");
     }
