@@ -24,7 +24,7 @@ Duration over the link's time for the payload alone, for downloads in the simula
 
 - Letting TCP's retransmissions pass after the first slow timeout brought the collapse back. They now pass after half of `user_timeout`, for a peer that drops what follows a gap and so reports none.
 - Evidence after 1 s of silence misjudged networks that delay a fifth of their datagrams by 1.4 s: 2 of 40,000 seeds missed the 2 s. Demanding three or five such ACKs instead lost the last row.
-- Two more of 40,000 seeds missed it after a plain outage: the peer's agent repeats its last ACK without SACK blocks. The evidence now counts only if the flow's last sample was late, as the original of any needless resend was, and the peer has sent no gap or probe since. Demanding that it took over a second lost the first row.
+- Two more of 40,000 seeds missed it after a plain outage: the peer's agent repeats its last ACK without SACK blocks. The evidence now counts only if the flow's last sample was late, as the original of any needless resend was, and the peer has sent no gap since. Demanding that it took over a second lost the first row.
 - The simulator's plain peers run the agent too. They dropped their own retransmissions and had no resends, until they were exempted.
 
 **Cost.** The evidence takes one round trip, in which each flow still resends about 20 segments: on real processes the ten downloads took 123 s against 68 s. A flow on a slow path leaves a dead gateway only after its longer timeout, unless the host suspects that gateway first.

@@ -23,7 +23,7 @@ use super::input::DropReason;
 use super::{Agent, Arrival};
 use crate::FlowId;
 use crate::discovery::GatewayKey;
-use crate::failover::Evidence;
+use crate::failover::{DestinationDelays, Evidence};
 use crate::flow::{Flow, Phase};
 use crate::host::LOCAL_HOST;
 use crate::link::Target;
@@ -411,6 +411,10 @@ impl Agent {
 
     /// Makes the host's flows probe their peers as soon as a gateway answers.
     pub(super) fn handle_local_move(&mut self, now: Instant, host_index: u32) {
+        if host_index == LOCAL_HOST {
+            // The handshakes on the new route would all seem late, if it is longer.
+            self.destination_delays = DestinationDelays::default();
+        }
         let nat = &mut self.hosts[host_index as usize].nat;
         nat.handle_move(now);
         self.schedule_host(host_index);

@@ -219,8 +219,6 @@ impl Agent {
             }
         } else if observation.is_redundant_ack && !self.config.is_plain_peer {
             (flow.resend_timer).handle_redundant_ack(arrival.now, self.config.user_timeout);
-        } else if observation.is_duplicate && !observation.has_content {
-            flow.resend_timer.leave_slow_path(arrival.now);
         } else if observation.has_gap {
             flow.resend_timer.handle_gap();
         }

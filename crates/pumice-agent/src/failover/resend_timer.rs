@@ -361,16 +361,6 @@ impl ResendTimer {
         self.samples.remove(Samples::LAST_AMBIGUOUS);
     }
 
-    /// Takes a probe of the peer, which may mean that this end's segments are lost. The ACK that the peer
-    /// repeats before its probe was then no answer to a resend.
-    pub fn leave_slow_path(&mut self, now: Instant) {
-        self.samples.remove(Samples::LAST_AMBIGUOUS);
-        if self.is_path_slow() && self.timeout_count > 0 {
-            self.round_trip_micros = MAX_EARLY_SILENCE.as_micros() as u32;
-            self.set_deadline(self.get_deadline().min(now + MIN_RESEND_INTERVAL));
-        }
-    }
-
     /// Restarts the backoff at the first `Unreachable`, and at each from a gateway that `is_starting` and so
     /// serves the flow a moment later. Returns whether this is the first, or the first since `Queued`.
     pub fn handle_unreachable(&mut self, now: Instant, is_starting: bool) -> bool {

@@ -312,3 +312,14 @@ fn syns_that_are_resent_while_a_server_is_slow_cause_no_refusal() {
         assert_eq!(failure_counts, [0, 0], "step_count = {step_count}");
     }
 }
+
+#[test]
+fn move_to_a_longer_route_causes_no_refusal() {
+    let (mut cluster, _, _) = create_cluster();
+    let device = cluster.add_device();
+    assert_eq!(count_failures(&mut cluster, device, &[SERVICE]), 0);
+    let address = cluster.get_address(device);
+    delay_datagrams_from(&mut cluster, address, 3 * SECOND / 10);
+    cluster.update_stack(device, |stack, now| stack.handle_route_change(now));
+    assert_eq!(count_failures(&mut cluster, device, &[SERVICE]), 0);
+}

@@ -1,10 +1,11 @@
 //! Transfers over a slow link with a deep queue, on which no answer is timely.
 
-use pumice_sim::{FilterAction, Micros, SECOND, SERVICE, TestCluster};
+use pumice_sim::{FilterAction, Micros, NatKind, SECOND, SERVICE, TestCluster};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::fixtures::{exchange_all, get_full_size_horizon, open_flows, open_inbound_flow};
+use crate::migration::add_translated_device;
 
 /// Linux's default queue of 1,000 full packets.
 const QUEUE_BYTE_COUNT: u64 = 1000 * 1300;
@@ -18,6 +19,7 @@ struct Transfer {
     message_count: usize,
     is_download: bool,
     is_full_size: bool,
+    nat_kind: Option<NatKind>,
 }
 
 impl Transfer {
@@ -34,10 +36,16 @@ impl Transfer {
             cluster.gateway_config.min_horizon = get_full_size_horizon();
         }
         cluster.add_gateways::<2>();
-        cluster.add_backend(1);
-        let device = cluster.add_device();
-        cluster.wait_until_ready();
-        let (ip, byte_time) = (cluster.get_address(device).ip(), 8000 / self.kilobit_rate);
+        let (device, ip) = if let Some(kind) = self.nat_kind {
+            let device = add_translated_device(&mut cluster, kind);
+            (device, cluster.nats[0].public_ip)
+        } else {
+            cluster.add_backend(1);
+            let device = cluster.add_device();
+            cluster.wait_until_ready();
+            (device, cluster.get_address(device).ip())
+        };
+        let byte_time = 8000 / self.kilobit_rate;
         (cluster.network).limit_byte_rate(ip, byte_time, queue_byte_count * byte_time);
         let connections = open_flows(&mut cluster, device, SERVICE, self.flow_count);
         cluster.run_for(10 * SECOND);
@@ -94,6 +102,34 @@ fn resends_leave_a_slow_link_to_the_payload() {
                 message_count,
                 is_download: index < 2,
                 is_full_size: index % 2 == 1,
+                nat_kind: None,
+            };
+            let slowdown = transfer.measure_slowdown();
+            println!("{transfer:?}: slowdown = {slowdown:.2}");
+            assert!(slowdown < 3.0, "{transfer:?}");
+        }
+    }
+}
+
+#[test]
+fn resends_leave_a_slow_link_behind_a_nat_to_the_payload() {
+    for (kilobit_rate, flow_count, message_length) in
+        [(64, 10, 50_000), (64, 4, 100_000), (20, 1, 100_000)]
+    {
+        for (nat_kind, is_download) in [
+            (NatKind::PortRestricted, true),
+            (NatKind::PortRestricted, false),
+            (NatKind::FullCone, true),
+            (NatKind::Symmetric, true),
+        ] {
+            let transfer = Transfer {
+                kilobit_rate,
+                flow_count,
+                message_length,
+                message_count: 1,
+                is_download,
+                is_full_size: false,
+                nat_kind: Some(nat_kind),
             };
             let slowdown = transfer.measure_slowdown();
             println!("{transfer:?}: slowdown = {slowdown:.2}");
@@ -113,6 +149,7 @@ fn slow_link_that_loses_datagrams_carries_mostly_payload() {
                 message_count: 1,
                 is_download: true,
                 is_full_size: false,
+                nat_kind: None,
             };
             let slowdown =
                 transfer.measure_slowdown_with_losses(queue_length * 1300, loss_probability);
@@ -150,6 +187,7 @@ fn first_resends_of_many_flows_keep_a_slow_queue_within_user_timeout() {
         message_count: 1,
         is_download: true,
         is_full_size: false,
+        nat_kind: None,
     };
     assert!(transfer.measure_slowdown() < 10.0);
 }

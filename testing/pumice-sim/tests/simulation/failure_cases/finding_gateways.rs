@@ -118,6 +118,10 @@ fn check_sweep(case: (bool, u64, u64), has_hints: bool, delay_seconds: u64) {
     let device = cluster.add_device();
     cluster.wait_until_ready();
     let connections = open_flows(&mut cluster, device, SERVICE, 100);
+    if !has_hints {
+        // The filter also drops a status that shares the datagram, so gateways need an endpoint to stay ready.
+        cluster.add_backend(2);
+    }
     cluster.run_for(SECOND);
     let rules = gateways.map(|gateway| cluster.cut_link(backend, gateway));
     if outage_seconds == 0 {
