@@ -52,6 +52,12 @@ impl<'a> Turn<'a> {
             self.state.admission.record_frames(1);
             let result = match frame {
                 Ok(Frame::Relay { .. }) if is_relayed => Err(DropReason::UnexpectedFrame),
+                // Only a worker sets `lane_count`, so this is a reply. Answering it would never end.
+                Ok(Frame::NatKeepalive { .. } | Frame::ListWatch { .. })
+                    if datagram.header.lane_count != 0 =>
+                {
+                    Err(DropReason::UnexpectedFrame)
+                }
                 Ok(frame) => self.handle_frame(&mut input, frame),
                 Err(error) => Err(error.into()),
             };

@@ -220,3 +220,38 @@ fn outside_sender_cannot_reach_a_third_party_through_a_gateway() {
         "the SYN was not refused"
     );
 }
+
+/// The replies to these requests have the requests' own types.
+#[test]
+fn request_in_the_name_of_a_gateway_is_answered_only_once() {
+    let keepalive = Frame::NatKeepalive {
+        address_hash: 0,
+        lapse_counter: 0,
+        holder_ids: &[],
+    };
+    let watch = Frame::ListWatch {
+        token: 1,
+        list_version: 0,
+    };
+    for frame in [keepalive, watch] {
+        for source_index in 0..2 {
+            let mut cluster = TestCluster::new();
+            let gateways = cluster.add_gateways::<2>();
+            cluster.wait_until_ready();
+            // A draining gateway answers every watch.
+            for id in gateways {
+                cluster.update_gateway(id, |gateway, now| gateway.controller.start_drain(now));
+            }
+            let addresses = gateways.map(|id| cluster.get_address(id));
+            let request =
+                Datagram::from_frame(addresses[source_index], addresses[0], frame.clone());
+            cluster.network.sent.clear();
+            cluster.inject(0, request);
+            cluster.run_for(2 * SECOND);
+            let reply_count = count_frames(&cluster, |_, frame| {
+                matches!(frame, Frame::NatKeepalive { .. } | Frame::ListWatch { .. })
+            });
+            assert_eq!(reply_count, 1, "{frame:?}, source_index = {source_index}");
+        }
+    }
+}
