@@ -253,7 +253,11 @@ impl ResendTimer {
         let is_new = self.reason != WaitReason::Queued;
         if is_new {
             let backoff = BACKOFF_FACTOR * hold_time.max(now - self.wait_start);
-            let interval = backoff + self.get_base_timeout();
+            let mut interval = backoff + self.get_base_timeout();
+            // An early silence may have been spent on dead gateways, and a short hold is no storm.
+            if hold_time < MIN_RESEND_INTERVAL && now - self.wait_start < RECOVERY_BOUND {
+                interval = interval.min(MAX_EARLY_INTERVAL);
+            }
             self.wait(now, WaitReason::Queued, interval, input);
         }
         is_new
@@ -572,6 +576,24 @@ mod tests {
             assert!(timer.handle_queued(to_instant(300), hold_time, build_input(250, 0.0)));
             assert!(!timer.handle_queued(to_instant(400), hold_time, build_input(250, 0.0)));
             assert!(timer.get_deadline().as_millis().abs_diff(expected_millis) <= 1);
+        }
+    }
+
+    #[test]
+    fn short_hold_after_dead_gateways_leaves_a_resend_within_p4() {
+        for (hold_millis, expected_millis) in [(60, 666), (300, 3665)] {
+            let (mut timer, now) = (create_timer(), to_instant(1800));
+            timer.handle_queued(
+                now,
+                Duration::from_millis(hold_millis),
+                build_input(16_000, 0.0),
+            );
+            assert!(
+                (timer.get_deadline() - now)
+                    .as_millis()
+                    .abs_diff(expected_millis)
+                    <= 1
+            );
         }
     }
 
