@@ -472,6 +472,7 @@ impl Controller {
 
     fn replace_policy(&mut self, now: Instant, mut policy: Policy) {
         policy.sealer.inherit_retired_keys(&self.policy.sealer);
+        policy.sealer.inherit_replaced_keys(&self.policy.sealer);
         let has_other_keys = policy.settings.keys != self.policy.settings.keys;
         self.mark_stale_holders(&policy);
         self.policy = Arc::new(policy);

@@ -22,6 +22,9 @@ const GROUP_SHIFTS: [u32; 2] = [32, 16];
 /// Each reload copies the retired keys.
 const MAX_RETIRED_KEY_COUNT: usize = 32;
 
+/// Bounds the attempts to open one backup.
+const MAX_REPLACED_KEY_COUNT: usize = 8;
+
 /// Room for any backup.
 pub(crate) type BackupBuffer = [u8; MAX_BACKUP_LENGTH];
 
@@ -78,6 +81,8 @@ pub(crate) struct Sealer {
     retired_keys: BTreeMap<KeyId, (SealingKey, Aes128GcmSiv)>,
     /// The key with [`FALLBACK_KEY_ID`] of each accepted secret, first that of the cluster secret.
     fallback_keys: Vec<SealingKey>,
+    /// The keys that reloads have replaced under ids of `keys`, newest first. They only open backups.
+    replaced_keys: Vec<(KeyId, SealingKey)>,
 }
 
 impl Sealer {
@@ -95,7 +100,33 @@ impl Sealer {
                 .map(|secret| secret.derive_secret("pumice v2 fallback key"))
                 .map(|secret| secret.derive_sealing_key())
                 .collect(),
+            replaced_keys: Vec::new(),
         }
+    }
+
+    /// Keeps the keys of `old` whose ids now have other keys. No other gateway may have them, and flows
+    /// that were sealed before a wrong key file was corrected need them.
+    pub fn inherit_replaced_keys(&mut self, old: &Self) {
+        if self.check_key != old.check_key {
+            return;
+        }
+        let old_keys = old.keys.iter().map(|(&id, &(key, _))| (id, key));
+        self.replaced_keys = (old_keys.chain(old.replaced_keys.iter().copied()))
+            .filter(|(id, key)| self.keys.get(id).is_some_and(|(own, _)| own != key))
+            .take(MAX_REPLACED_KEY_COUNT)
+            .collect();
+    }
+
+    /// Opens a backup that one of the replaced keys has sealed.
+    pub fn open_with_replaced_key(&self, contents: &BackupContents<'_>) -> Option<Record> {
+        let mut keys = (self.replaced_keys.iter()).filter(|(id, _)| *id == contents.key_id);
+        keys.find_map(|(_, key)| {
+            let mut buffer = [0; MAX_BACKUP_LENGTH];
+            read_record(
+                contents,
+                key.open_backup(contents.write_body(&mut buffer)).ok()?,
+            )
+        })
     }
 
     /// `group_ids` has the group of each end, indexed by [`Side`]. A record has no room for those, so the
@@ -188,6 +219,7 @@ impl Sealer {
         }
         let key = (self.keys.get(&contents.key_id)).ok_or(OpenError::Unverifiable)?;
         open_with_key(key, contents)
+            .or_else(|error| self.open_with_replaced_key(contents).ok_or(error))
     }
 
     /// Whether `key_id` is one of this gateway's keys.

@@ -58,6 +58,16 @@ impl<'a> Turn<'a> {
                 (self.state.recoveries).clear_denial(locator.get_endpoint_id(), session_id);
                 self.cache_session(&record.session, FlowEventKind::Recovered);
                 self.apply_answer(input, session_id, Answer::Record(&record));
+                if let Sender::Inside(holder) = input.sender
+                    && (self
+                        .snapshot
+                        .policy
+                        .sealer
+                        .open_with_replaced_key(&contents))
+                    .is_some()
+                {
+                    self.send_repair(holder, &record, Event::BackupResealed);
+                }
                 return Ok(());
             }
             Ok(_) => return Err(DropReason::RecordMismatch),

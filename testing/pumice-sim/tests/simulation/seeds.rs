@@ -58,15 +58,6 @@ fn regression_seeds_keep_every_promise() {
     assert!(result.failures.is_empty(), "{:#?}", result.failures);
 }
 
-/// Behind a partition, a gateway rotates to another key 3 than its peer, reseals every backup, and then gets
-/// the peer's file.
-#[test]
-#[should_panic(expected = "timed out although both endpoints survived")]
-fn known_issue_flows_outlive_a_key_that_is_replaced_under_its_id() {
-    let failures = run_seeds([210082543], |_, _| {}).failures;
-    assert!(failures.is_empty(), "{failures:#?}");
-}
-
 #[test]
 fn a_seed_sends_the_same_bytes_at_the_same_times() {
     for seed in 0..200 {

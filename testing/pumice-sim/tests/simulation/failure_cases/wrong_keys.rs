@@ -544,3 +544,37 @@ fn repeated_syn_replaces_a_backup_under_another_key_with_the_same_id() {
     cluster.run_for(5 * SECOND);
     assert!(cluster.get_flow(opener).session_id.is_some());
 }
+
+/// Opens a flow under a wrong key 1, corrects the file, and replaces the gateway.
+fn check_flow_under_replaced_key(is_flow_idle: bool) {
+    let mut cluster = TestCluster::new();
+    set_keys(&mut cluster, &[11], 1);
+    let [gateway] = cluster.add_gateways();
+    let flow = open_inbound_flow(&mut cluster);
+    set_keys(&mut cluster, &[10], 1);
+    // The second reload changes nothing, and must keep the replaced key.
+    (0..2).for_each(|_| reload_gateway(&mut cluster, gateway));
+    cluster.run_for(EVERY_TIMEOUT);
+    if !is_flow_idle {
+        exchange_all(&mut cluster, &[flow]);
+    }
+    cluster.restart_gateway(gateway);
+    cluster.send(flow.opener, b"request");
+    cluster.run_for(130 * SECOND);
+    let received = &cluster.get_flow(flow.acceptor).received;
+    assert!(
+        received.ends_with(b"request"),
+        "the flow was lost with its key"
+    );
+}
+
+#[test]
+fn flow_outlives_a_key_that_is_replaced_under_its_id() {
+    check_flow_under_replaced_key(false);
+}
+
+#[test]
+#[should_panic(expected = "the flow was lost with its key")]
+fn known_issue_idle_flow_outlives_a_key_that_is_replaced_under_its_id() {
+    check_flow_under_replaced_key(true);
+}
