@@ -17,6 +17,7 @@
 | without a NAT | 1.4 |
 
 **Fix.** The rule is gone. It guarded against a mistaken slow path, which a [loss probe](slow-path-crawls-after-a-lost-flight.md) now ends. None of 35,000 seeds failed without it, among them the two for which it was added.
+On real processes the ten downloads took 108 s through proxies and 119 s through TUN agents. The fourth row's variant completed none there.
 The copies stay, since without them a flow depends on a gateway that may not reach the device.
 
 Test: `resends_leave_a_slow_link_behind_a_nat_to_the_payload`.

@@ -603,3 +603,42 @@ fn build_header(
         ..SegmentHeader::default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use pumice_agent::{Agent, AgentConfig};
+    use pumice_wire::SackBlock;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the resend repeats what the peer has")]
+    fn known_issue_tun_resend_fills_no_gap_before_the_kernels_last_segment() {
+        let [source, destination] =
+            [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 80)).into());
+        let tuple = Tuple {
+            source,
+            destination,
+        };
+        let mut agent = Agent::new(AgentConfig::default(), [0; 32], 0, Instant::ZERO);
+        let id = agent.open_flow(Instant::ZERO, tuple, 0).unwrap();
+        let mut connection = Connection::new(id, tuple, Stage::Established, Handshake::default());
+        let [start, middle, end] = [100, 200, 300].map(SequenceNumber);
+        for sequence in [start, middle] {
+            connection.record_sent(
+                &build_header(sequence, SequenceNumber(1), TcpFlags::ACK),
+                &[7; 100],
+            );
+        }
+        let mut answer = build_header(SequenceNumber(1), start, TcpFlags::ACK);
+        answer.sack_blocks.push(SackBlock { start: middle, end });
+        connection.deliver_segment(&answer, &[], &mut Coalescer::default());
+        let (header, _) = connection.build_resend(1200).unwrap();
+        assert_eq!(
+            header.sequence, start,
+            "the resend repeats what the peer has"
+        );
+    }
+}
