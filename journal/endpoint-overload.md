@@ -117,7 +117,7 @@ The second million seeds then found three late recoveries, by up to 0.7 s:
 
 ## What remains
 
-- Behind routers, a gateway that is offered twice its capacity in SYN-ACKs alone cannot shed them. With four such gateways and a 5 s queue, 1 of 31,000 active flows breaks. Withdrawing its route would end that, but could cascade, and is not built.
+- Behind routers, a gateway that is offered twice its capacity in SYN-ACKs alone cannot shed them. With four such gateways and a 5 s queue, 1 of 31,000 active flows breaks. Withdrawing its route would end that, but could cascade, and is not built. It has since been [fixed](bugs/return-traffic-starves-a-slow-gateway.md) in another way.
 - At 60% load behind a 5 s queue, slow gateways with separate devices serve every established flow, but go on refusing half of the new connections.
 - Goodput under overload is a third to two thirds of capacity, and less for a host that spends its core on being refused.
 - A storm that outlasts a few seconds now costs more connections. On VMs `zone-loss-small` refused 50,886 until 32 s after the loss, against 30,221 until 12 s, though on slower machines. I suspect the slow recovery after relapses.

@@ -133,6 +133,8 @@ pub struct Agent {
     pub(crate) plain: PlainTable,
     /// By flow index: the gateways that replace the anycast address.
     detours: std::collections::BTreeMap<u32, detour::Detour>,
+    /// Until then, accepted flows start with a detour.
+    admission_detours_end: Instant,
     quotas: SourceQuotas,
     listeners: Listeners,
     tombstones: Tombstones,
@@ -242,6 +244,7 @@ impl Agent {
                 plain_key,
             ),
             detours: Default::default(),
+            admission_detours_end: Instant::ZERO,
             quotas: SourceQuotas::default(),
             listeners: Listeners::default(),
             former_sessions: FormerSessions::default(),

@@ -39,6 +39,18 @@ impl Agent {
         (gateways.get_target(key, flow.flow_key)).filter(|_| gateways.is_usable(key))
     }
 
+    /// Sends the new flow at `index` through `gateway`, which admitted it, if a detour has recently helped.
+    /// An overloaded gateway can refuse its own SYNs, but not the return traffic of other gateways' flows.
+    pub(super) fn start_admission_detour(&mut self, now: Instant, index: u32, gateway: GatewayKey) {
+        if now < self.admission_detours_end {
+            let detour = Detour {
+                gateway: Some(gateway),
+                lasting_until: now + DETOUR_DURATION,
+            };
+            self.detours.insert(index, detour);
+        }
+    }
+
     /// Chooses the path of the resend that follows a timeout of the flow at `index`.
     pub(super) fn update_detour_after_timeout(&mut self, index: u32) {
         let count = (self.flows[index].resend_timer.timeout_count).saturating_add(1);
@@ -57,6 +69,9 @@ impl Agent {
             && (observation.has_progress || observation.has_content && !observation.is_duplicate)
             && detour.lasting_until <= now
         {
+            if detour.gateway.is_some() && self.flows[index].resend_timer.timeout_count > 0 {
+                self.admission_detours_end = now + DETOUR_DURATION;
+            }
             match detour.gateway.take() {
                 Some(_) => detour.lasting_until = now + DETOUR_DURATION,
                 None => _ = self.detours.remove(&index),

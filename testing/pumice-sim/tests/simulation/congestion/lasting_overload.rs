@@ -160,6 +160,17 @@ fn slow_gateways_behind_routers_shed_the_connections_that_others_admit() {
     check_overload(storm, 20 * SECOND, 28_000);
 }
 
+/// The return traffic of the connections that other gateways admit would fill the four slow ones.
+#[test]
+fn slow_gateways_behind_routers_serve_their_devices_at_twice_the_capacity() {
+    let storm = Storm {
+        is_routed: true,
+        duration: 30 * SECOND,
+        ..create_storm(Bottleneck::Gateways(4), 200)
+    };
+    check_overload(storm, 15 * SECOND, 50_000);
+}
+
 #[test]
 fn overloaded_backends_shed_connections() {
     let storm = Storm {
