@@ -20,8 +20,8 @@ A gateway's load then follows what it admits. Like any detour, this one ends at 
 
 **Not used.** Withdrawing the route could cascade. Always answering through the admitting gateway would take the choice from the routers in normal operation too.
 
-**Cost.** One entry in the map of detours for each such flow, and a lookup in it for each of its segments; not measured. Routers that are slow to drop a dead gateway start those 60 s too.
+**Cost.** One entry in the map of detours for each such flow, and a lookup in it for each of its segments; not measured. Routers that are slow to drop a dead gateway start those 60 s too. In a lab run with two kills, a drain and a pause, the longest recovery was 1.63 s against 1.32 s, in one run each.
 
 **Limit.** Flows with plain peers, and the flows that an inside endpoint opens, start at the anycast address as before.
 
-Test: `slow_gateways_behind_routers_serve_their_devices_at_twice_the_capacity`.
+Test: `slow_gateways_behind_routers_serve_their_devices_at_twice_the_capacity`, whose longest stall is 32 s without the fix.
