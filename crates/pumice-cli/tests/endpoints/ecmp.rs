@@ -384,6 +384,25 @@ fn bird_announces_the_address_while_a_gateway_is_ready() {
     // It may be the last one, which a backend must be able to reach through the anycast address.
     network.fixture.cluster.kill_gateway(0).unwrap();
     network.wait_for_next_hops(&[1]);
+
+    // A ready gateway has the same header if it has no peer and half of its endpoints have died.
+    let config_path = network.fixture.cluster.get_config_path(0);
+    serve_ready_last_resort(&config_path.with_extension("sock"));
+    network.wait_for_next_hops(&[0]);
+}
+
+/// Replaces the admin socket at `path`, and answers every request with 200 and `pumice-last-resort`.
+fn serve_ready_last_resort(path: &Path) {
+    use std::io::{Read, Write};
+
+    let _ = std::fs::remove_file(path);
+    let listener = std::os::unix::net::UnixListener::bind(path).unwrap();
+    let answer = b"HTTP/1.1 200 OK\r\npumice-last-resort: true\r\ncontent-length: 0\r\n\r\n";
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let _ = (stream.read(&mut [0; 1024])).and_then(|_| stream.write_all(answer));
+        }
+    });
 }
 
 #[test]
