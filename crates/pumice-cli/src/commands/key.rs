@@ -114,7 +114,8 @@ fn add_key(arguments: &AddArguments) -> anyhow::Result<String> {
     let (path, old_keys) = arguments.file.load_keys()?;
     let (mut keys, name) = (old_keys.clone(), path.display());
     let mut key_id = get_newest_key(&keys).key_id;
-    if key_id == keys.sealing_key_id {
+    // An inactive key of the same file has leaked with the cluster secret.
+    if key_id == keys.sealing_key_id || arguments.cluster_secret && keys.standby_secret.is_none() {
         key_id = add_sealing_key(&mut keys).map_err(|cause| ConfigError::for_file(&path, cause))?;
         keys.dead_endpoint_silence = None;
     }

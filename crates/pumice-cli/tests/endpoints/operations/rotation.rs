@@ -196,6 +196,7 @@ fn cluster_secret_rotates_under_load_and_a_crashed_backend_does_not_block_it() {
     let old_keys = read_keys(&site);
     site.run_command(0, "key add", 0);
     site.reload_gateways();
+    let leaked_keys = read_keys(&site).sealing_keys;
     site.run_command(0, "key add --cluster-secret", 0);
     wait_for_refusal(&site, "activate", &["does not have the new cluster secret"]);
     site.reload_gateways();
@@ -218,5 +219,7 @@ fn cluster_secret_rotates_under_load_and_a_crashed_backend_does_not_block_it() {
             .iter_secrets()
             .all(|secret| *secret != old_keys.cluster_secret)
     );
+    let final_keys = read_keys(&site).sealing_keys;
+    assert!(final_keys.keys().all(|id| !leaked_keys.contains_key(id)));
     site.finish_load(load);
 }
